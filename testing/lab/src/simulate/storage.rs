@@ -12,7 +12,7 @@ use tidewater_rules::{
 };
 use tidewater_runtime::{Micros, Next, Priority, Thread};
 use tidewater_sim::Disk;
-use tidewater_store::{Error, Notice, ReadError, Share};
+use tidewater_store::{BLOCK_BYTES, Error, Notice, ReadError, Share};
 
 use super::{
     MS, Nanos,
@@ -63,6 +63,16 @@ impl Storage {
             compacts,
             rng,
         }
+    }
+
+    /// Makes the running thread pay and wait for one sync.
+    pub fn wait_for_sync(&mut self, bytes: usize) {
+        charge(Unit::SyncCall, 1);
+        cause(Effect::Block(if self.slow {
+            SLOW_SYNC
+        } else {
+            hardware().costs.delays.sync_time(bytes, &mut self.rng)
+        }));
     }
 
     fn note_synced(&mut self, records: usize) {
@@ -176,6 +186,10 @@ pub fn within(fragments: &[Arc<Fragment>], max_bytes: usize) -> &[Arc<Fragment>]
 struct Unwritten {
     bytes: usize,
     wanted_sync: Option<u64>,
+    /// As in the store, a sync is reported once another has followed it.
+    unconfirmed: Option<u64>,
+    /// How many records there were when a block was last written only for that.
+    confirmed_to: Option<usize>,
     synced_at: Micros,
     stalled: bool,
 }
@@ -218,25 +232,31 @@ impl Open {
         if storage.full {
             return Next::At(now + RETRY_AFTER);
         }
-        let syncs = unwritten.wanted_sync.is_some() || now >= unwritten.synced_at + SYNC_EVERY;
+        let is_asked = unwritten.unconfirmed.or(unwritten.wanted_sync).is_some();
+        let syncs = is_asked || now >= unwritten.synced_at + SYNC_EVERY;
         if !syncs && unwritten.bytes < WRITE_OUT_BYTES {
             return Next::At(unwritten.synced_at + SYNC_EVERY);
         }
-        let (bytes, wanted, records) =
-            (std::mem::take(&mut unwritten.bytes), unwritten.wanted_sync.take(), storage.disk.len());
+        let (mut bytes, records) = (std::mem::take(&mut unwritten.bytes), storage.disk.len());
+        let has_news = records > storage.disk.synced();
+        let confirms = unwritten.unconfirmed.is_some() && !has_news && unwritten.confirmed_to != Some(records);
+        if confirms {
+            (bytes, unwritten.confirmed_to) = (BLOCK_BYTES, Some(records));
+        }
         charge(Unit::StoredByte, bytes);
         storage.written = records;
         if syncs {
             unwritten.synced_at = now;
-            if records > storage.disk.synced() {
-                charge(Unit::SyncCall, 1);
-                let delays = &hardware().costs.delays;
-                cause(Effect::Block(if storage.slow { SLOW_SYNC } else { delays.sync_time(bytes, &mut storage.rng) }));
+            if has_news || confirms {
+                storage.wait_for_sync(bytes);
             }
+            let is_confirmed = unwritten.confirmed_to == Some(records);
+            let done = unwritten.wanted_sync.take_if(|_| is_confirmed).or(unwritten.unconfirmed);
+            unwritten.unconfirmed = unwritten.wanted_sync.take();
             let open = self.clone();
             RUNTIME.then(move || {
                 open.storage.lock().unwrap().note_synced(records);
-                wanted.into_iter().for_each(|number| open.notify(Notice::Synced(number)));
+                done.into_iter().for_each(|number| open.notify(Notice::Synced(number)));
             });
         }
         Next::Now

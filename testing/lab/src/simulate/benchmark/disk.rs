@@ -18,6 +18,8 @@ const SIZES: [usize; 2] = [26_000, 480_000];
 const ROUNDS: [usize; 2] = [2_000, 200];
 const PAYLOAD_BYTES: usize = 75;
 const GAP: Duration = Duration::from_millis(3);
+/// The journal confirms each sync with another, and the costs are those of one.
+const SYNCS_IN_A_ROW: f64 = 2.0;
 /// Into how many equally likely ranges the times of small syncs are cut.
 const RANGES: usize = 50;
 
@@ -51,7 +53,7 @@ pub fn measure(costs: &mut Costs, dir: &Path) -> Result<()> {
     let (mut small, small_work) = syncs(dir, SIZES[0], ROUNDS[0])?;
     let (large, large_work) = syncs(dir, SIZES[1], ROUNDS[1])?;
     let work = Linear::through(SIZES, [small_work, large_work]);
-    costs.add(Unit::SyncCall, work.fixed - 2.0 * costs.of(Unit::Sleep));
+    costs.add(Unit::SyncCall, (work.fixed - 2.0 * costs.of(Unit::Sleep)) / SYNCS_IN_A_ROW);
     costs.add(Unit::StoredByte, work.each);
 
     let waits = [median(small.clone()) - small_work / 1e3, median(large) - large_work / 1e3];
@@ -59,7 +61,9 @@ pub fn measure(costs: &mut Costs, dir: &Path) -> Result<()> {
     costs.delays.sync_us_per_mib = byte_us * f64::from(1 << 20);
     let charged_us = small_work / 1e3 + byte_us * SIZES[0] as f64 + costs.delays.wake_us;
     small.sort_by(f64::total_cmp);
-    costs.delays.sync_us =
-        small.chunks(small.len() / RANGES).map(|range| range[range.len() / 2] - charged_us).collect();
+    costs.delays.sync_us = small
+        .chunks(small.len() / RANGES)
+        .map(|range| (range[range.len() / 2] - charged_us) / SYNCS_IN_A_ROW)
+        .collect();
     Ok(())
 }
