@@ -20,6 +20,7 @@ use super::{
     clients::{Answers, Caller, Submissions},
     costs::Unit,
     processor::CORES,
+    promises::Promises,
     step::{Effect, Outward, RUNTIME, cause, charge},
     storage::Storage,
 };
@@ -313,24 +314,19 @@ impl State {
     }
 }
 
-/// The door, as the core sees it.
-pub struct Inside(pub Arc<Door>);
-
-impl Inside {
+impl Door {
     /// Has another thread write, so that the answers of one turn share a write.
-    fn write_later(&self) {
-        let door = self.0.clone();
+    fn write_later(self: &Arc<Self>) {
+        let door = self.clone();
         cause(Effect::Delegate(Box::new(move || {
             let mut state = door.state.lock().unwrap();
             state.look_up(&door.storage.lock().unwrap());
             state.write();
         })));
     }
-}
 
-impl Audience for Inside {
-    fn deliver(&self, answer: Output) {
-        let state = &mut *self.0.state.lock().unwrap();
+    fn deliver(self: &Arc<Self>, answer: Output) {
+        let state = &mut *self.state.lock().unwrap();
         let was_idle = state.lookups.is_empty() && state.sessions.values().all(|session| session.unwritten.is_empty());
         let given_up_at = RUNTIME.micros() + LOOKUP_PATIENCE;
         match answer {
@@ -352,7 +348,7 @@ impl Audience for Inside {
                 }
                 // One that has expired may have been ordered before it did.
                 let expired = state.pending.get(&ticket).filter(|_| refusal == Refusal::Expired);
-                match expired.and_then(|pending| self.0.storage.lock().unwrap().find(&pending.id, pending.expiry)) {
+                match expired.and_then(|pending| self.storage.lock().unwrap().find(&pending.id, pending.expiry)) {
                     Some(index) => state.lookups.push((ticket, index, given_up_at)),
                     None => state.refuse(ticket, refusal),
                 }
@@ -361,6 +357,24 @@ impl Audience for Inside {
         }
         if was_idle {
             self.write_later();
+        }
+    }
+}
+
+/// The door, as the core sees it.
+pub struct Inside(Arc<Door>, Arc<Promises>);
+
+impl Inside {
+    pub fn new(door: Arc<Door>) -> Inside {
+        Inside(door.clone(), Promises::start(door.storage.clone(), move |answer| door.deliver(answer)))
+    }
+}
+
+impl Audience for Inside {
+    fn deliver(&self, answer: Output) {
+        match answer {
+            Output::Refused { .. } => self.0.deliver(answer),
+            _ => self.1.push(answer),
         }
     }
 

@@ -3,7 +3,7 @@
 //! | file | simulates |
 //! | --- | --- |
 //! | `step`, `processor`, `costs` | threads on a machine's cores, and what their work costs |
-//! | `process`, `socket`, `storage`, `door` | a node's process, and what its core is given |
+//! | `process`, `socket`, `storage`, `door`, `promises` | a node's process, and what its core is given |
 //! | `host`, `line`, `tunnel`, `clients` | a machine, with its line, its faults and its users |
 //! | `replicas`, `settling` | the ledger, and each node's link to it |
 //! | `hosts`, `atlas`, `world` | all of them together |
@@ -24,6 +24,7 @@ mod line;
 mod probes;
 mod process;
 mod processor;
+mod promises;
 #[cfg(test)]
 mod relay_tests;
 mod replicas;

@@ -139,7 +139,7 @@ impl Process {
                 log: Box::new(StoredFragments { storage, commons: commons.clone() }),
                 recovered,
                 recent_ids: recent_ids.expect("memory can be read"),
-                audience: Box::new(Inside(door.clone())),
+                audience: Box::new(Inside::new(door.clone())),
                 machine: wrapping(wings.clone()),
                 relayed: Box::new(move |message| switches.borrow().relayed(message)),
                 decode_bundle: bundle_decoder(commons, gateway),
