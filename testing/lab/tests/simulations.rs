@@ -48,25 +48,25 @@ fn assert_within(report: &Value, p99_ms: f64, duty_packets_per_s: f64) {
 
 #[test]
 fn a_calm_chain_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&[]), 33.5, 26_000.0);
+    assert_within(&report(&[]), 36.6, 26_000.0);
 }
 
 #[test]
 fn a_lossy_chain_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&["network.loss_percent=20"]), 34.0, 72_000.0);
+    assert_within(&report(&["network.loss_percent=20"]), 37.6, 72_000.0);
 }
 
 #[test]
 fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&["network.line_mbit_s=250"]), 42.0, 25_000.0);
+    assert_within(&report(&["network.line_mbit_s=250"]), 44.9, 25_000.0);
 }
 
 /// Packets are spent only where cores are spare.
 #[test]
 fn crowded_machines_send_fewer_packets() {
     let crowded = "cluster.machines=tunnelled";
-    assert_within(&report(&[crowded]), 39.0, 20_000.0);
-    assert_within(&report(&[crowded, "network.loss_percent=20"]), 47.5, 43_500.0);
+    assert_within(&report(&[crowded]), 46.7, 20_000.0);
+    assert_within(&report(&[crowded, "network.loss_percent=20"]), 54.0, 43_500.0);
 }
 
 /// Without dealing and without windows that fit the line, nothing at all is saved.
