@@ -95,6 +95,9 @@ pub struct GatewayConfig {
 pub struct LogConfig {
     pub format: LogFormat,
     pub filter: String,
+    /// With it, the marks of all gateways split a wait into stages. It is off since the file grows without end, and one
+    /// gateway's marks say little. The lab turns it on for its runs: see journal/measuring-what-ships.md.
+    pub marks_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +153,7 @@ impl Default for GatewayConfig {
 
 impl Default for LogConfig {
     fn default() -> LogConfig {
-        LogConfig { format: LogFormat::Text, filter: "info,openraft=error".into() }
+        LogConfig { format: LogFormat::Text, filter: "info,openraft=error".into(), marks_file: None }
     }
 }
 
@@ -160,7 +163,9 @@ impl Config {
         let mut config: Config = read_toml(path)?;
         config.validate().with_context(|| format!("bad file {}", path.display()))?;
         let folder = std::path::absolute(path)?.with_file_name("");
-        for path in [&mut config.genesis, &mut config.key, &mut config.data_dir] {
+        for path in
+            [&mut config.genesis, &mut config.key, &mut config.data_dir].into_iter().chain(&mut config.log.marks_file)
+        {
             *path = folder.join(&*path);
         }
         Ok(config)

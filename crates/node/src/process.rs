@@ -10,7 +10,7 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 
-use crate::{Config, Environment, Role, data_folder, descriptors, exit, logging, replica, sequencer};
+use crate::{Config, Environment, Role, data_folder, descriptors, exit, logging, marks, replica, sequencer};
 
 const REPLICA_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
@@ -27,7 +27,7 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
     outcome
 }
 
-fn live(mut config: Config, environment: Environment) -> Result<()> {
+fn live(mut config: Config, mut environment: Environment) -> Result<()> {
     if config.role == Role::Gateway {
         Priority::Brief.apply();
     }
@@ -48,6 +48,9 @@ fn live(mut config: Config, environment: Environment) -> Result<()> {
     descriptors::fit_clients(&mut config);
     if config.role == Role::Follower && genesis.gateways.iter().any(|gateway| gateway.key == key.public()) {
         tracing::warn!("the key is a gateway's, but the role is follower, so the node does none of its duties");
+    }
+    if let Some(path) = &config.log.marks_file {
+        environment.machine = marks::marking_in_file(environment.machine, path)?;
     }
     let threads = if config.role == Role::Ledger { REPLICA_THREADS.min(cores()) } else { config.api.threads };
     let mut builder = tokio::runtime::Builder::new_multi_thread();

@@ -89,6 +89,19 @@ fn a_follower_that_no_fault_has_hit_must_end_with_the_settled_log() {
     assert!(violation["evidence"][0].as_str().unwrap().starts_with("follower-1"));
 }
 
+/// It runs the `tidewater` beside the lab, which `cargo test --workspace` builds.
+#[test]
+fn plain_nodes_give_the_stages_of_a_wait() {
+    let _machine = MACHINE.lock();
+    let dir = with_faults("");
+    let report = report(dir.path(), "run s.toml --out out --set network.zone_rtt_ms=0 --set network.loss_percent=0", 0);
+    assert_all_settled(&report);
+    let cluster: Value = serde_json::from_slice(&fs::read(dir.path().join("out/cluster.json")).unwrap()).unwrap();
+    assert!(cluster["nodes"][3]["command"][0].as_str().unwrap().ends_with("/tidewater"), "{cluster}");
+    let stages = &report["typical"]["stage_percent"];
+    assert!(["admission", "cut", "spread", "sync", "answer"].iter().all(|stage| stages[stage].is_number()), "{stages}");
+}
+
 #[test]
 fn a_run_in_stretches_accounts_for_every_transaction() {
     let _machine = MACHINE.lock();

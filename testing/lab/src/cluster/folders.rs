@@ -46,6 +46,7 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
 pub fn make_twin(node: &NodeEntry) -> Result<NodeEntry> {
     let mut config = Config::load(&node.config)?;
     config.data_dir = twin_data(node);
+    config.log.marks_file = None;
     config.network.listen.set_port(0);
     config.api.listen.set_port(0);
     let folder = node.config.with_file_name("twin");

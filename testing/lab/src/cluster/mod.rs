@@ -23,6 +23,7 @@ use tidewater_rules::{Genesis, Hash, SecretKey};
 
 use crate::{
     scenario::{Action, Scenario, overlay},
+    trace::MARKS_FILE,
     wrapped::{Peer, Surroundings},
 };
 
@@ -195,6 +196,7 @@ fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root
     genesis.claim_blocks = settings.claim_blocks.unwrap_or(genesis.claim_blocks);
     for node in &mut plan.nodes {
         node.config.network.datagram_bytes = scenario.network.datagram_bytes;
+        node.config.log.marks_file = (node.placement.role == Role::Gateway).then(|| MARKS_FILE.into());
         if let Some(root) = data_root {
             node.config.data_dir = std::path::absolute(root.join(&node.placement.name))?;
         }

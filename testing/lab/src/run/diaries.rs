@@ -1,9 +1,13 @@
-//! Reading what the wrapped nodes have written down.
+//! Reading what the nodes have written down.
+
+use std::fs;
+
+use tidewater_node::Mark;
 
 use super::Run;
 use crate::{
     report::Findings,
-    trace::Mark,
+    trace::MARKS_FILE,
     wrapped::{Diary, Entry},
 };
 
@@ -16,18 +20,17 @@ impl Run {
             findings.follower_bytes += findings.metrics.bytes_followers_received();
         }
         for node in self.layout.readers().filter_map(|node| node.entry.as_ref()) {
-            let mut marks = Vec::new();
-            for entry in Diary::take(&node.config) {
-                match entry {
-                    Entry::Mark(mark) => marks.push(Mark { at_us: self.clock.run_us(mark.at_us), ..mark }),
-                    Entry::Counted { at_us, bytes_to_followers, line_drops } => {
-                        if scenario.measured().contains(&self.clock.run_us(at_us)) {
-                            findings.follower_bytes += bytes_to_followers;
-                            findings.line_drops += line_drops;
-                        }
-                    }
+            for Entry { at_us, bytes_to_followers, line_drops } in Diary::take(&node.config) {
+                if scenario.measured().contains(&self.clock.run_us(at_us)) {
+                    findings.follower_bytes += bytes_to_followers;
+                    findings.line_drops += line_drops;
                 }
             }
+            let file = node.config.with_file_name(MARKS_FILE);
+            let text = fs::read_to_string(&file).unwrap_or_default();
+            _ = fs::remove_file(file);
+            let marks = text.lines().filter_map(Mark::parse);
+            let marks = marks.map(|mark| Mark { at_us: self.clock.run_us(mark.at_us), ..mark }).collect();
             findings.trace.add(&node.name, marks, &findings.tally.samples);
         }
     }

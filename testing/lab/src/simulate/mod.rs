@@ -48,7 +48,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_client::Verifier;
-use tidewater_node::Role;
+use tidewater_node::{Mark, Role};
 use tidewater_rules::{SLOT_MS, Schedule, Slot};
 use tidewater_sim::Checksum;
 
@@ -64,7 +64,6 @@ use crate::{
     run::{Books, FOLLOWERS_READY, GATEWAYS_READY, Judge, PROGRESS_US, Seen, describe_change},
     scenario::Scenario,
     site::Site,
-    trace::Mark,
 };
 
 /// Virtual time since the simulation began, or a span of it.

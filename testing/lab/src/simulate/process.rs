@@ -6,8 +6,8 @@ use anyhow::Error;
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_liars::Liar;
 use tidewater_net::{Entropy, Network};
-use tidewater_node::{Config, Core, DecodeBundle, Parts, Role, Unconnected, WrapMachine};
-use tidewater_protocol::{Machine, RecentIds};
+use tidewater_node::{Config, Core, DecodeBundle, Mark, Parts, Role, Unconnected, WrapMachine, marking};
+use tidewater_protocol::RecentIds;
 use tidewater_rules::{Schedule, SecretKey};
 use tokio::sync::{mpsc, watch};
 
@@ -23,10 +23,7 @@ use super::{
     storage::{OpenJournal, Storage, StoredFragments},
     tunnel::Tunnel,
 };
-use crate::{
-    trace::{Mark, Traced},
-    wrapped::{Backstage, Note, Peer, Switches, Tap},
-};
+use crate::wrapped::{Backstage, Note, Peer, Switches, Tap};
 
 /// What a node's processes have written down for the lab.
 #[derive(Default)]
@@ -80,15 +77,12 @@ impl Backstage for Wings {
 
 /// Wraps each state machine as a wrapped node of a real run does.
 fn wrapping(wings: Arc<Wings>) -> WrapMachine {
-    Box::new(move |node, config, schedule| {
-        let machine: Box<dyn Machine> = match wings.atlas.surroundings.liars {
-            true => Box::new(Tap::new(Liar::new(node, config, schedule), wings.clone())),
-            false => Box::new(node),
-        };
-        let diary = wings.diary.clone();
-        let mark = move |mark| diary.lock().unwrap().marks.push(mark);
-        Box::new(Traced::new(machine, config, schedule, step::unix_micros, mark))
-    })
+    let diary = wings.diary.clone();
+    let lying: WrapMachine = Box::new(move |node, config, schedule| match wings.atlas.surroundings.liars {
+        true => Box::new(Tap::new(Liar::new(node, config, schedule), wings.clone())),
+        false => Box::new(node),
+    });
+    marking(lying, step::unix_micros, move |mark| diary.lock().unwrap().marks.push(mark))
 }
 
 pub struct Process {

@@ -70,7 +70,7 @@ struct Timeline<'a> {
 impl<'a> Timeline<'a> {
     fn new(trace: &'a Trace) -> Timeline<'a> {
         let mut timeline = Timeline::default();
-        for (node, mark) in trace.0.iter().flat_map(|(node, marks)| marks.iter().map(move |mark| (&**node, mark))) {
+        for (node, mark) in trace.0.iter().flat_map(|(node, marks)| marks.0.iter().map(move |mark| (&**node, mark))) {
             match mark.moment {
                 Moment::Submitted => timeline.submitted.entry((mark.fragment, node)).or_insert(mark.at_us),
                 Moment::Signed => timeline.signed.entry(mark.fragment).or_insert(mark.at_us),
@@ -206,7 +206,7 @@ mod tests {
         let [first, second, fragment] = [0, 1, 2].map(|sequence| Position { slot: Slot(1), sequence });
         let mut trace = Trace::default();
         let mut mark = |gateway: u16, fragment, moment, at_us| {
-            trace.0.entry(format!("gateway-{gateway}")).or_default().push(Mark { fragment, moment, at_us });
+            trace.0.entry(format!("gateway-{gateway}")).or_default().0.push(Mark { fragment, moment, at_us });
         };
         gateways.iter().for_each(|gateway| mark(*gateway, fragment, Moment::Submitted, at_us(0)));
         [(first, 0), (second, at_us(1)), (fragment, at_us(2))]

@@ -2,41 +2,41 @@
 //! waits over them. It explains figures; no verdict rests on it.
 
 mod blame;
-mod tracer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use blame::{Breakdown, Stage};
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::Position;
-pub use tracer::Traced;
+use tidewater_node::{Mark, Moment};
+use tidewater_rules::{Position, Slot};
 
-use crate::measure::Samples;
+use crate::{measure::Samples, packed::Table};
 
-/// A moment in a fragment's life, as one gateway saw it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
-    pub fragment: Position,
-    pub moment: Moment,
-    pub at_us: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-pub enum Moment {
-    /// The gateway's protocol was given the first of the gateway's own transactions that the fragment saved.
-    Submitted,
-    /// The leader made it.
-    Signed,
-    /// A witness had all of it.
-    Stored,
-    /// A witness's disk had it.
-    Synced,
-}
+/// Where a gateway of a real run writes its marks, in its folder.
+pub const MARKS_FILE: &str = "marks";
 
 /// The marks of each gateway, in run time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Trace(BTreeMap<String, Vec<Mark>>);
+pub struct Trace(BTreeMap<String, Marks>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Marks(#[serde(with = "crate::packed")] Vec<Mark>);
+
+impl Table<4> for Vec<Mark> {
+    fn rows(&self) -> Vec<[u64; 4]> {
+        self.iter()
+            .map(|Mark { fragment, moment, at_us }| [fragment.slot.0, fragment.sequence.into(), *moment as u64, *at_us])
+            .collect()
+    }
+
+    fn from_rows(rows: impl Iterator<Item = [u64; 4]>) -> Self {
+        let mark = |[slot, sequence, moment, at_us]: [u64; 4]| {
+            let fragment = Position { slot: Slot(slot), sequence: sequence as u32 };
+            Some(Mark { fragment, moment: *Moment::ALL.get(moment as usize)?, at_us })
+        };
+        rows.filter_map(mark).collect()
+    }
+}
 
 impl Trace {
     /// Adds a gateway's marks, but for those that cannot concern any sampled wait. `samples` are its host's.
@@ -44,7 +44,7 @@ impl Trace {
         let own = samples.waits().filter(|wait| wait.gateway_name() == gateway);
         let fragments: BTreeSet<Position> = own.filter_map(|wait| Some(wait.saved?.fragment)).collect();
         marks.retain(|mark| mark.moment != Moment::Submitted || fragments.contains(&mark.fragment));
-        self.0.entry(gateway.into()).or_default().append(&mut marks);
+        self.0.entry(gateway.into()).or_default().0.append(&mut marks);
     }
 
     pub fn merge(&mut self, mut other: Trace) {

@@ -1,4 +1,4 @@
-//! What a wrapped node writes down for the report, outside its data and away from its own threads.
+//! What a wrapped node counts for the report, outside its data and away from its own threads.
 
 use std::{
     collections::HashSet,
@@ -7,7 +7,7 @@ use std::{
     net::SocketAddr,
     path::Path,
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -17,27 +17,22 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_net::{Arrival, Route, Socket};
 use tidewater_netem::Lines;
 
-use crate::{clock::unix_micros, trace::Mark};
+use crate::clock::unix_micros;
 
 const FILE: &str = "diary";
 /// A kill loses up to this much.
 const WRITE_EVERY: Duration = Duration::from_millis(50);
 
-/// Times are true Unix microseconds.
+/// What was counted since the entry before, at a true Unix microsecond.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub enum Entry {
-    Mark(Mark),
-    /// Since the last such entry.
-    Counted {
-        at_us: u64,
-        bytes_to_followers: u64,
-        line_drops: u64,
-    },
+pub struct Entry {
+    pub at_us: u64,
+    pub bytes_to_followers: u64,
+    pub line_drops: u64,
 }
 
 #[derive(Default)]
 pub struct Diary {
-    unwritten: Mutex<Vec<Entry>>,
     bytes_to_followers: AtomicU64,
 }
 
@@ -48,29 +43,22 @@ impl Diary {
         let diary = Arc::<Diary>::default();
         let (for_writer, mut drops_written) = (diary.clone(), 0);
         let mut write = move || {
-            let mut entries = std::mem::take(&mut *for_writer.unwritten.lock().unwrap());
             let bytes_to_followers = for_writer.bytes_to_followers.swap(0, Relaxed);
             let line_drops = lines.dropped() - drops_written;
             drops_written += line_drops;
-            if bytes_to_followers + line_drops > 0 {
-                entries.push(Entry::Counted { at_us: unix_micros(), bytes_to_followers, line_drops });
+            match bytes_to_followers + line_drops {
+                0 => Ok(()),
+                _ => file.write_all(&borsh::to_vec(&Entry { at_us: unix_micros(), bytes_to_followers, line_drops })?),
             }
-            let mut bytes = Vec::new();
-            entries.iter().try_for_each(|entry| entry.serialize(&mut bytes))?;
-            file.write_all(&bytes)
         };
         std::thread::Builder::new().name("diary".into()).spawn(move || {
             loop {
-                // What cannot be written is dropped: the report then has fewer marks.
+                // What cannot be written is dropped: the report then counts less.
                 _ = write();
                 std::thread::sleep(WRITE_EVERY);
             }
         })?;
         Ok(diary)
-    }
-
-    pub fn mark(&self, mark: Mark) {
-        self.unwritten.lock().unwrap().push(Entry::Mark(mark));
     }
 
     /// Reads a node's diary, and deletes it. A node that is not wrapped has none.

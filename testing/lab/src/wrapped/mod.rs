@@ -30,7 +30,6 @@ use tidewater_liars::Liar;
 use tidewater_net::{self as net, Socket};
 use tidewater_netem::{Blocked, Lines, Netem, quic::Impaired};
 use tidewater_node::{Config, Environment, Role};
-use tidewater_protocol::Machine;
 use tidewater_rules::PublicKey;
 use tokio::sync::watch;
 
@@ -38,7 +37,6 @@ use crate::{
     clock::unix_micros,
     load::seeded,
     scenario::{Action, Network},
-    trace::Traced,
 };
 
 pub const CLOCK_JUMP_MS: u64 = 3_600_000;
@@ -131,13 +129,9 @@ pub fn run(config_file: &Path) -> Result<()> {
         clock: Arc::new(clock),
         ledger_gate: Some(rig),
         relayed: Box::new(move |message| for_relay.borrow().relayed(message)),
-        machine: Box::new(move |node, config, schedule| {
-            let machine: Box<dyn Machine> = match for_machine.notes {
-                Some(_) => Box::new(Tap::new(Liar::new(node, config, schedule), for_machine.clone())),
-                None => Box::new(node),
-            };
-            let diary = for_machine.diary.clone();
-            Box::new(Traced::new(machine, config, schedule, unix_micros, move |mark| diary.mark(mark)))
+        machine: Box::new(move |node, config, schedule| match for_machine.notes {
+            Some(_) => Box::new(Tap::new(Liar::new(node, config, schedule), for_machine.clone())),
+            None => Box::new(node),
         }),
     };
     tidewater_node::run(config, environment)
