@@ -1,4 +1,4 @@
-//! Stands in for a node's link to the ledger, which is asynchronous code on TCP. It does what that does, at the same
+//! Stands in for a node's link to the ledger, which is asynchronous code on QUIC. It does what that does, at the same
 //! times and over the same line: it follows blocks, posts batches, hands in proofs and fetches what the node lacks.
 
 use std::{ops::Range, sync::Arc};
@@ -36,7 +36,9 @@ struct Transfer {
 impl Transfer {
     fn start(hosts: &mut Hosts, from: usize, to: usize, bytes: usize) -> Transfer {
         let now = hosts.now();
-        let sent_at = hosts[from].lines.stream(now, Direction::Out, bytes as u64);
+        // What the network loses is sent again.
+        let arriving = (1.0 - hosts.atlas.surroundings.network.loss_percent / 100.0).max(1e-6);
+        let sent_at = hosts[from].lines.stream(now, Direction::Out, (bytes as f64 / arriving) as u64);
         Transfer { from, to, sent_at, received_at: hosts[to].lines.stream(now, Direction::In, bytes as u64) }
     }
 
