@@ -1,12 +1,10 @@
 //! What the API needs from the node around it.
 
-use std::{future::ready, pin::Pin, sync::Arc};
+use std::sync::Arc;
 
 use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_protocol::{Client, Status, Submission};
-use tidewater_rules::{
-    ArmVote, Offence, Position, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
-};
+use tidewater_rules::{ArmVote, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_store::Log;
 
 use crate::Ledger;
@@ -14,7 +12,7 @@ use crate::Ledger;
 #[derive(Clone, Debug)]
 pub struct Identity {
     pub name: String,
-    /// The node's own key, which also signs its operator's commands.
+    /// The node's own key.
     pub key: PublicKey,
     pub gateway: bool,
 }
@@ -37,23 +35,12 @@ pub trait Backend: Send + Sync + 'static {
     fn report_offence(&self, offence: Arc<Offence>);
     /// See [`tidewater_protocol::Machine::dropped_arms`].
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote>;
-    fn sign_off(&self, slot: Slot);
     /// The node's metrics as Prometheus text, without an end marker.
     fn metrics(&self) -> String;
 
     /// The gateways of [`Status::attendance`], with their names and links.
     fn peers(&self, _status: &Status) -> Vec<PeerStatus> {
         Vec::new()
-    }
-
-    /// Asks the ledger's leader where the inbox's log ends now. The last block can be many slots older.
-    fn ask_posted(&self) -> Pin<Box<dyn Future<Output = Option<Position>> + Send + '_>> {
-        Box::pin(ready(None))
-    }
-
-    /// Whether the node has seen a new block since its start, holds all that it settles, and knows the ledger's time.
-    fn has_caught_up_with_ledger(&self) -> bool {
-        false
     }
 
     fn registration(&self) -> Option<Registration> {

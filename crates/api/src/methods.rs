@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_client::wire::{
-    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, OutcomeOf, Read, Report, RpcError, SignOff,
-    Slots, Submit, Subscribe, Unsubscribe,
+    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, OutcomeOf, Read, Report, RpcError, Slots,
+    Submit, Subscribe, Unsubscribe,
 };
 use tidewater_inbox::Query;
 
@@ -64,7 +64,6 @@ methods! {
     "tw_claim" => Claim(Box<ClaimFor>),
     "tw_report" => Report(Report),
     "tw_offences" => Offences(Nothing),
-    "tw_signOff" => SignOff(SignOff),
     "rpc.discover" => Discover(Nothing),
 }
 
@@ -111,7 +110,6 @@ impl Call {
             Call::Claim(claim) => json(peer, peer.claim(*claim).await?),
             Call::Report(Report { evidence }) => json(peer, peer.report(evidence).await?),
             Call::Offences(Nothing {}) => json(peer, peer.convictions()),
-            Call::SignOff(command) => json(peer, peer.sign_off(command).await?),
             Call::Discover(Nothing {}) => peer.charge(OPENRPC.into()),
             Call::Subscribe(_) | Call::Unsubscribe(_) => {
                 Err(RpcError::new(Cause::InvalidRequest, "subscriptions need a WebSocket, and cannot be in a batch"))

@@ -1,9 +1,9 @@
-//! The node's status, the schedule, and the operator's sign-off.
+//! The node's status and the schedule.
 
 use std::sync::Arc;
 
-use tidewater_client::wire::{Cause, Conviction, KnownOffence, NextDuty, RpcError, SignOff, SlotDuty, Slots, Status};
-use tidewater_protocol::{Hindrance, furthest_wish};
+use tidewater_client::wire::{Cause, Conviction, KnownOffence, NextDuty, RpcError, SlotDuty, Slots, Status};
+use tidewater_protocol::Hindrance;
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
 use tokio::sync::SemaphorePermit;
 
@@ -12,7 +12,6 @@ use crate::{listener::Peer, server::Server};
 const MAX_SLOTS: u64 = 256;
 /// How far ahead the next duty is looked for: in any epoch, a member's turn to lead comes sooner.
 const DUTY_HORIZON: u64 = 1024;
-const SIGN_OFF_AGE_MS: u64 = 60_000;
 
 pub(crate) fn name(schedule: &Schedule, id: GatewayId) -> String {
     schedule.member(id).map_or_else(|| id.to_string(), |member| member.name.clone())
@@ -126,46 +125,6 @@ impl Server {
             schedule.insert(signed.map_or_else(|| schedule.genesis().first_epoch(), |epoch| epoch.value.clone()));
         }
         Ok(schedule.epoch(slot).is_ok())
-    }
-
-    /// A gateway that is out of reach can post a batch at any time, so no earlier word of the inbox will do.
-    async fn holds_all_posted(&self) -> bool {
-        self.backend.has_caught_up_with_ledger()
-            && self
-                .backend
-                .ask_posted()
-                .await
-                .is_some_and(|posted| self.backend.log().checkpoint().position() >= posted)
-    }
-
-    pub async fn sign_off(&self, command: SignOff) -> Result<bool, RpcError> {
-        let refuse = |why: &str| Err(RpcError::new(Cause::Unauthorized, why));
-        if !command.is_signed_by(&self.chain, &self.identity.key) {
-            return refuse("the command is not signed with this node's key for this chain");
-        }
-        if command.unix_ms.abs_diff(self.backend.unix_ms()) > SIGN_OFF_AGE_MS {
-            return refuse("the command's time is more than a minute from this node's clock");
-        }
-        if !self.identity.gateway {
-            return Err(tidewater_rules::Refusal::NotAGateway.into());
-        }
-        // It is kept for good, and weakens every takeover up to its slot.
-        let by_the_clock = furthest_wish(self.backend.schedule().genesis(), self.backend.unix_ms());
-        let status = self.backend.status();
-        let furthest = by_the_clock.max(status.highest_wish).max(status.forgettable);
-        if command.slot > furthest {
-            let why = format!("by this node's clock and its peers' word, no slot after {furthest} can have begun");
-            return Err(RpcError::new(Cause::InvalidParams, why));
-        }
-        // The chain could otherwise go on from below its settled log, and never settle again.
-        if status.hears_too_few_disks && !self.holds_all_posted().await {
-            let why = "so many disks are lost that only the ledger knows how far the chain has come; try again once this \
-                       gateway reaches the ledger, has seen a new block and has fetched the settled log";
-            return Err(RpcError::new(Cause::LedgerUnavailable, why));
-        }
-        tracing::warn!(slot = command.slot.0, "the operator has signed a slot off");
-        self.backend.sign_off(command.slot);
-        Ok(true)
     }
 }
 

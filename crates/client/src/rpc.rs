@@ -18,15 +18,14 @@ use hyper_util::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
-use tidewater_rules::{ChainId, Level, SecretKey, Slot};
+use tidewater_rules::Level;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Error,
     address::{Address, Connector, root_cause},
     allowance::Allowance,
-    unix_ms,
-    wire::{At, Cause, Conviction, Evidence, Lengths, Page, Report, RpcError, SignOff, Status},
+    wire::{At, Cause, Conviction, Evidence, Lengths, Page, Report, RpcError, Status},
 };
 
 pub(crate) const MAX_RESPONSE_BYTES: usize = 64 * 1024 * 1024;
@@ -170,11 +169,6 @@ impl Rpc {
     /// Hands evidence to the node, which answers with a proof if it sees a contradiction at once.
     pub async fn report(&self, evidence: Evidence) -> Result<Option<Conviction>, Error> {
         self.call("tw_report", Report { evidence }).await
-    }
-
-    /// Tells the node, whose own key `key` is, that the missing witnesses of `slot` and earlier are gone for good.
-    pub async fn sign_off(&self, chain: &ChainId, key: &SecretKey, slot: Slot) -> Result<(), Error> {
-        self.call::<bool>("tw_signOff", SignOff::sign(chain, key, slot, unix_ms())).await.map(drop)
     }
 
     pub(crate) fn no_answer(&self, why: impl ToString) -> Error {

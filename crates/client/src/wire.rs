@@ -18,10 +18,7 @@ pub use page::{Entry, Page, PageFragment};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 pub use status::{KnownOffence, NextDuty, SlotDuty, Status};
 pub use tidewater_rules::Lengths;
-use tidewater_rules::{
-    ChainId, GatewayId, Hash, Level, Offence, Promise, PublicKey, Purpose, SecretKey, Signature, SignedHeader, Slot,
-    encode,
-};
+use tidewater_rules::{GatewayId, Hash, Level, Offence, Promise, SignedHeader, Slot};
 
 /// Bytes that JSON shows as hex. Like a [`Hash`](struct@Hash), they are read in either case, with or without `0x`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -186,28 +183,4 @@ pub enum Evidence {
 pub struct Conviction {
     pub offender: GatewayId,
     pub offence: Arc<Offence>,
-}
-
-/// `tw_signOff`: an operator's command, signed with the key of the node that it is sent to.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SignOff {
-    pub slot: Slot,
-    /// When it was signed. A node takes it for a minute either way.
-    pub unix_ms: u64,
-    pub signature: Signature,
-}
-
-impl SignOff {
-    fn message(slot: Slot, unix_ms: u64) -> Vec<u8> {
-        encode(&("sign_off", slot, unix_ms))
-    }
-
-    pub fn sign(chain: &ChainId, key: &SecretKey, slot: Slot, unix_ms: u64) -> SignOff {
-        SignOff { slot, unix_ms, signature: key.sign(Purpose::Operator, chain, &SignOff::message(slot, unix_ms)) }
-    }
-
-    pub fn is_signed_by(&self, chain: &ChainId, key: &PublicKey) -> bool {
-        key.verify(Purpose::Operator, chain, &SignOff::message(self.slot, self.unix_ms), &self.signature)
-    }
 }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Genesis, Hash, Header, Offence, POST_BYTES, Position, Post,
-    PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind,
+    PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind, walk::keeps_reports_without_record,
 };
 
 use self::tails::Tails;
@@ -88,7 +88,7 @@ impl Stall {
     ) -> Result<(), Rejection> {
         match request {
             StallRequest::Post(Post::Seal(seal)) => self.take_seal(seal, schedule, tip)?,
-            StallRequest::Post(Post::Tail { anchor, fragments }) => self.take_tail(anchor, fragments, tip)?,
+            StallRequest::Post(Post::Tail { anchor, fragments }) => self.take_tail(anchor, fragments, schedule, tip)?,
             StallRequest::SignOff { slot, round, signer, .. } => {
                 valid(round == self.round, "the orders of that round have lapsed")?;
                 self.take_order(signer, Order { slot, lapses_after: slot.min(now) }, schedule, tip)?;
@@ -116,7 +116,8 @@ impl Stall {
 
         // Gateways wait for a holder's seal, so it must be one that a leader can use.
         let tail = self.held_by(signer).filter(|_| said.signed_off_below >= self.signed_off_below());
-        let reported = said.reports.last().filter(|report| report.tip.slot >= said.covers_from);
+        let counts = |slot| slot >= said.covers_from || keeps_reports_without_record(schedule, slot) == Ok(true);
+        let reported = said.reports.last().filter(|report| counts(report.tip.slot));
         let keeps = |tail| reported.is_some_and(|report| report.tip.id() == tail) && !self.drops(said.floor.position());
         if tail.is_some_and(|tail| !keeps(tail)) {
             self.tails.receipts.remove(&signer);
@@ -142,7 +143,13 @@ impl Stall {
         self.seals.retain(|(signer, slot), _| Some(*slot) == self.announced || highest[signer] == *slot);
     }
 
-    fn take_tail(&mut self, anchor: Anchor, fragments: Vec<Arc<Fragment>>, tip: &Header) -> Result<(), Rejection> {
+    fn take_tail(
+        &mut self,
+        anchor: Anchor,
+        fragments: Vec<Arc<Fragment>>,
+        schedule: &Schedule,
+        tip: &Header,
+    ) -> Result<(), Rejection> {
         valid(self.announced.is_some() || self.ordered.is_some(), "no takeover is announced and no sign-off ordered")?;
         let mut tails = self.tails.clone();
         match anchor {
@@ -150,15 +157,15 @@ impl Stall {
                 self.admits(certificate.position())?;
                 tails.certificates.entry((certificate.header.id(), certificate.kind)).or_insert(certificate);
             }
-            Anchor::Receipt(receipt) => {
-                self.admits(receipt.fragment.position)?;
-                let last = tails.receipts.entry(receipt.signer).or_insert(receipt);
-                if last.fragment.position < receipt.fragment.position {
-                    *last = receipt;
-                }
+            Anchor::Receipts(votes) => {
+                votes.iter().try_for_each(|vote| self.admits(vote.fragment.position))?;
+                tails.add_receipts(votes);
             }
         }
         tails.fragments.extend(fragments.into_iter().map(|fragment| (fragment.id().hash, fragment)));
+        for certificate in tails.add_up_receipts(schedule).into_iter().filter(|saved| !self.drops(saved.position())) {
+            tails.certificates.entry((certificate.header.id(), certificate.kind)).or_insert_with(|| certificate.into());
+        }
         tails.prune(tip);
         let is_same = tails.receipts == self.tails.receipts
             && tails.certificates.keys().eq(self.tails.certificates.keys())

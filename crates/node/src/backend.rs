@@ -1,7 +1,6 @@
 //! The node, as its client API sees it.
 
 use std::{
-    pin::Pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -9,8 +8,8 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{PeerStatus, Registration};
-use tidewater_protocol::{Client, Input, LedgerWord, Message, Status, Submission};
-use tidewater_rules::{ArmVote, Offence, Position, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
+use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
@@ -25,24 +24,16 @@ pub struct NodeBackend {
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::Client,
     pub registration: OwnRegistration,
-    /// The height of the first block that it has seen. A batch that the inbox took before its start is in the next at the latest.
-    pub first_height: OnceLock<u64>,
     /// The slots in which the inbox's log and the schedule ended when the ledger's leader first answered.
     pub posted: OnceLock<(Slot, Slot)>,
     /// The last one, and until when it is given out.
     pub status: Mutex<(u64, Status)>,
 }
 
-/// Fills in [`NodeBackend::first_height`], and keeps the protocol told of the ledger.
+/// Keeps the protocol told of the ledger.
 pub async fn watch_ledger(backend: Arc<NodeBackend>) {
-    let NodeBackend { core, settler, first_height, .. } = &*backend;
     loop {
-        if settler.status().height > 0 {
-            first_height.get_or_init(|| settler.status().height);
-        }
-        if core.shared.gateway {
-            backend.tell_of_ledger();
-        }
+        backend.tell_of_ledger();
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
@@ -126,30 +117,12 @@ impl Backend for NodeBackend {
         self.core.shared.protocol.inspect(|driver| driver.machine().dropped_arms(slot)).unwrap_or_default()
     }
 
-    fn sign_off(&self, slot: Slot) {
-        tracing::warn!(slot = slot.0, "the operator has signed off the missing witnesses");
-        self.tell_of_ledger();
-        self.core.shared.give(Input::SignOff(slot));
-    }
-
     fn metrics(&self) -> String {
         metrics::scrape(&self.core.shared, &self.log, &self.settler, self.registration.get())
     }
 
     fn peers(&self, status: &Status) -> Vec<PeerStatus> {
         attendance::peers(&self.core.shared, status)
-    }
-
-    fn ask_posted(&self) -> Pin<Box<dyn Future<Output = Option<Position>> + Send + '_>> {
-        Box::pin(async { self.ledger.tip().await.ok().map(|tip| tip.position()) })
-    }
-
-    fn has_caught_up_with_ledger(&self) -> bool {
-        let (ledger, own) = (self.settler.status(), self.log.checkpoint().header);
-        self.first_height.get().is_some_and(|first| ledger.height > *first)
-            && !ledger.behind
-            && self.settler.clock_offsets().ledger_ms.is_some()
-            && (own.slot, own.end_index()) >= (ledger.settled_slot, ledger.settled)
     }
 
     fn registration(&self) -> Option<Registration> {

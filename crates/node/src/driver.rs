@@ -216,6 +216,7 @@ impl Driver {
             | Output::Found { .. }
             | Output::Refused { .. }
             | Output::Promised(_)
+            | Output::Errand(_)
             | Output::Arms(_) => {
                 audience.deliver(output);
             }
@@ -238,6 +239,7 @@ impl Driver {
             Event::Recovered => tracing::info!("willing to lead again"),
             Event::LostTurn { slot, reason, .. } => tracing::warn!(slot = slot.0, reason, "lost a turn"),
             Event::Sealed { slot } => tracing::info!(slot = slot.0, "sealed the earlier slots"),
+            Event::SignedOff { slot } => tracing::warn!(slot = slot.0, "the ledger has signed a slot off"),
             Event::SetAside { slot, signer, reason } => {
                 tracing::warn!(slot = slot.0, signer, reason, "set a seal aside")
             }

@@ -1,13 +1,11 @@
 //! What a machine is told only once, and its successor after a skip ahead must be told again.
 
 use tidewater_protocol::Input;
-use tidewater_rules::{PublicKey, Slot};
+use tidewater_rules::PublicKey;
 
 #[derive(Default)]
 pub struct Lasting {
     drains: bool,
-    /// A gateway that has yet to rejoin has this only in memory.
-    signed_off: Option<Slot>,
     peers: Vec<PublicKey>,
     disk_has_stalled: bool,
 }
@@ -16,7 +14,6 @@ impl Lasting {
     pub fn note(&mut self, input: &Input) {
         match input {
             Input::Drain => self.drains = true,
-            Input::SignOff(slot) => self.signed_off = self.signed_off.max(Some(*slot)),
             Input::Peers(peers) => self.peers.clone_from(peers),
             Input::DiskStalled(stalled) => self.disk_has_stalled = *stalled,
             _ => {}
@@ -25,7 +22,7 @@ impl Lasting {
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> + use<> {
         let states = [Input::Peers(self.peers.clone()), Input::DiskStalled(self.disk_has_stalled)];
-        states.into_iter().chain(self.drains.then_some(Input::Drain)).chain(self.signed_off.map(Input::SignOff))
+        states.into_iter().chain(self.drains.then_some(Input::Drain))
     }
 }
 
@@ -43,7 +40,7 @@ mod tests {
     use tidewater_protocol::{Client, Event, Hindrance, LedgerWord, Machine, Moment, Now, Output, Span, Status};
     use tidewater_rules::{
         ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Record, Refusal, Replica, Schedule, SecretKey,
-        SignedEpoch, Transaction,
+        SignedEpoch, Slot, Transaction,
     };
     use tidewater_runtime::Runtime;
     use tidewater_settle::Update;
@@ -179,18 +176,18 @@ mod tests {
     }
 
     #[test]
-    fn a_skip_ahead_forgets_no_drain_sign_off_or_stalled_disk() {
+    fn a_skip_ahead_forgets_no_drain_or_stalled_disk() {
         let dir = tempfile::tempdir().unwrap();
         let (core, told) = start(dir.path(), Options::default(), Arc::new(OsDisk), 0);
         let mut checkpoint = Certificate::genesis(core.shared.schedule().chain());
         checkpoint.header.header.slot = Slot(100);
-        [Input::Drain, Input::SignOff(Slot(7)), Input::DiskStalled(true)].into_iter().for_each(|i| core.shared.give(i));
+        [Input::Drain, Input::DiskStalled(true)].into_iter().for_each(|i| core.shared.give(i));
         core.hear_ledger(Update::StartFrom(Arc::new(checkpoint)));
         core.shared.give(Input::Backlog(12_345));
         let inputs = told.iter().take_while(|(_, input)| input != "Backlog(12345)");
         let given_again = Vec::from_iter(inputs.filter(|(from, _)| *from == Slot(100)).map(|(_, input)| input));
         core.stop();
-        for input in ["Drain", "SignOff(7)", "DiskStalled(true)"] {
+        for input in ["Drain", "DiskStalled(true)"] {
             assert!(given_again.iter().any(|given| given == input), "{input} is not in {given_again:?}");
         }
     }

@@ -183,6 +183,7 @@ impl Metrics {
                 "lost_turn"
             }
             Event::Sealed { .. } => "sealed",
+            Event::SignedOff { .. } => "signed_off",
             Event::SetAside { .. } => "set_aside",
             Event::Rejected { .. } => "rejected",
             Event::Rejoined { .. } => "rejoined",

@@ -104,6 +104,7 @@ impl Audience for ApiAndLedger {
     fn deliver(&self, answer: Output) {
         match answer {
             Output::Refused { .. } => self.answers.deliver(answer),
+            Output::Errand(errand) => self.settler.run_errand(errand),
             _ => self.answered.push(answer),
         }
     }

@@ -167,12 +167,11 @@ fn start(
         settler,
         ledger: ledger.clone().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
         registration,
-        first_height: Default::default(),
         posted: Default::default(),
         status: Default::default(),
     });
-    tokio::spawn(watch_ledger(backend.clone()));
     if gateway {
+        tokio::spawn(watch_ledger(backend.clone()));
         tokio::spawn(ask_inbox(backend.clone(), ledger));
     }
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);

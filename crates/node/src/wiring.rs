@@ -202,6 +202,8 @@ impl Core {
                 });
             }
             Update::Segment(segment) => shared.give(Input::Settled(segment)),
+            Update::Board(board) => shared.give(Input::Board(board)),
+            Update::Posted(fragments) => shared.give(Input::Posted(fragments)),
             Update::StartFrom(checkpoint) => shared.protocol.give(Command::StartFrom(checkpoint)),
             Update::Offence(offence) => {
                 let checked = check(&shared.schedule(), &shared.me, vec![(shared.me, Message::Offence(offence))]);

@@ -294,6 +294,9 @@ impl Chain {
     pub fn certify(&mut self, ctx: &mut Context, certificate: Arc<Certificate>) {
         ctx.check_disk(&certificate);
         let id = certificate.header.id();
+        if ctx.board.drops(id.position) {
+            return;
+        }
         if id.position > self.best.position() {
             (self.best, self.progress_at) = (certificate.clone(), ctx.now);
         }
@@ -327,6 +330,14 @@ impl Chain {
             }
         }
         self.assert_levels();
+    }
+
+    /// Stops waiting for the fragments of certificates that a sign-off has dropped. The log stays as it is.
+    pub fn forget_certificates(&mut self, is_dropped: impl Fn(Position) -> bool) {
+        self.waiting.retain(|(id, _), _| !is_dropped(id.position));
+        if is_dropped(self.best.position()) {
+            self.best = self.held.clone();
+        }
     }
 
     /// No certificate can break these, however many gateways lie. A node with a bug here would give false answers.

@@ -1,13 +1,13 @@
 //! What every part of a node shares: identity, schedule, time, and the way out.
 
-mod holders;
+pub(crate) mod holders;
 pub(crate) mod memory;
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
+use tidewater_rules::{Board, Duty, Errand, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot, Vote};
 
-use self::{holders::Holders, memory::Disk};
+use self::memory::Disk;
 use crate::{Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span, line::Line};
 
 pub(crate) use crate::time::MS;
@@ -21,6 +21,7 @@ pub(crate) enum Deferred {
     Send(Vec<GatewayId>, Delivery, Message),
     /// The node may now tell its peers of wishes up to this slot.
     Wish(Slot),
+    Errand(Errand),
 }
 
 pub(crate) struct Context {
@@ -43,7 +44,10 @@ pub(crate) struct Context {
     pub synced_wish: Slot,
     pub disk_has_stalled: bool,
     pub disk: Disk,
-    holders: Holders,
+    /// The ledger's board, as last read.
+    pub board: Arc<Board>,
+    /// Its holders, but for those whose tails have turned out to be invalid.
+    pub holders: Vec<Vote>,
     /// The last one, and when it came.
     pub ledger: (LedgerWord, Moment),
     /// Each with the number of the sync that releases it, and when it began to wait.
@@ -71,7 +75,8 @@ impl Context {
             synced_wish: Slot(0),
             disk_has_stalled: false,
             disk: Disk::default(),
-            holders: Holders::default(),
+            board: Arc::default(),
+            holders: Vec::new(),
             ledger: (LedgerWord::default(), now),
             deferred,
             syncs: 0,
@@ -191,6 +196,7 @@ impl Context {
             oldest.get_or_insert(began);
             match deferred {
                 Deferred::Send(to, delivery, message) => self.send(to, delivery, message),
+                Deferred::Errand(errand) => self.outputs.push(Output::Errand(errand)),
                 Deferred::Wish(slot) => self.synced_wish = self.synced_wish.max(slot),
             }
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, Backing, FragmentId, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey,
-    Segment, SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
+    ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Offence, Position, PublicKey, Record, Refusal,
+    Schedule, SecretKey, Segment, SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
 use crate::{Checked, Message, Moment, Span};
@@ -106,9 +106,10 @@ pub enum Input {
     Peers(Vec<PublicKey>),
     /// The node is about to stop: take no new duty and no new transaction. See [`Status::safe_to_stop`].
     Drain,
-    /// The operator accepts that the missing witnesses of this slot and of earlier ones are gone for good. While
-    /// [`Status::hears_too_few_disks`], the node must first have been given the ledger's whole log and schedule.
-    SignOff(Slot),
+    /// The ledger's board. It is given several times a second, changed or not, while it is in use or the final log stands still.
+    Board(Arc<Board>),
+    /// Fragments from the board, with their leaders' signatures checked.
+    Posted(Vec<Arc<Fragment>>),
 }
 
 /// What a node has heard from the ledger since its start.
@@ -234,6 +235,8 @@ pub enum Output {
     Arms(Vec<ArmVote>),
     /// A proof that this node had not seen, to be handed to the ledger.
     Offence(Arc<Offence>),
+    /// For the ledger's board.
+    Errand(Errand),
     Event(Event),
 }
 
@@ -283,6 +286,10 @@ pub enum Event {
         declined: bool,
     },
     Sealed {
+        slot: Slot,
+    },
+    /// The ledger has signed off the slots up to this one, and this gateway holds all that it kept.
+    SignedOff {
         slot: Slot,
     },
     /// As the leader of `slot`, this node does without a gateway's seal.
@@ -339,10 +346,6 @@ pub struct Status {
     pub next_slot: Option<Slot>,
     /// The last slot in which, as far as it has heard, any gateway can have signed.
     pub highest_wish: Slot,
-    /// The highest slot that another gateway's status can rightly name for forgotten votes.
-    pub forgettable: Slot,
-    /// A whole quorum may have lost its disks, and with them its votes and the end of the final log.
-    pub hears_too_few_disks: bool,
     /// The length of the log up to the highest saved fragment heard of, which this node may not hold yet.
     pub known: u64,
     /// The same for the highest one that it holds.

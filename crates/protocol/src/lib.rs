@@ -5,6 +5,7 @@
 //! inputs give the same outputs, so a real node and the simulator run the same code.
 
 mod accuser;
+mod board;
 mod chain;
 mod context;
 mod dealing;
@@ -29,7 +30,6 @@ pub use dealing::{ShardList, deal};
 pub use gateway::{
     RecentIds,
     attendance::{Attendance, Attendee, Condition},
-    furthest_wish,
     headroom::Headroom,
     inquest::Testimony,
 };

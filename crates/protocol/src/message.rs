@@ -243,10 +243,6 @@ pub enum Message {
     },
     /// The answer, from a node that has more.
     Epoch(Arc<SignedEpoch>),
-    /// Witness to gateways, while the chain waits: the last fragment that it gave a receipt for.
-    Holding {
-        tip: FragmentId,
-    },
     /// Gateway to leader: a transaction seems to be passed over, so how far is this stream taken?
     Query {
         slot: Slot,
@@ -397,7 +393,6 @@ impl Verify for Message {
             | Message::Deal { .. }
             | Message::Pass { .. }
             | Message::Tail { .. }
-            | Message::Holding { .. }
             | Message::Testimony(_)
             | Message::WantEpoch { .. }
             | Message::Ping { .. }

@@ -143,6 +143,15 @@ impl Machine for Node {
                 self.base.ctx.synced(sync);
                 gateway.stirred |= self.base.ctx.synced_wish > wish;
             }
+            (Input::Board(board), gateway) => {
+                if self.base.read_board(board) {
+                    match gateway {
+                        Some(gateway) => gateway.read_board(&mut self.base),
+                        None if self.base.ctx.board.ordered.is_some() => self.base.post_log(),
+                        None => {}
+                    }
+                }
+            }
             (Input::DiskStalled(stalled), _) => self.base.ctx.disk_has_stalled = stalled,
             (Input::ReadDelay(delay), _) => self.base.repair.read_delay = delay,
             (Input::Assembling(since), _) => self.base.repair.assembling_since = since,

@@ -188,6 +188,7 @@ impl Repair {
             self.usual_lag = (7 * self.usual_lag + self.lag(ctx).min(BEHIND)) / 8;
             self.awaited = None;
         }
+        self.awaited.take_if(|(position, _)| *position > best);
         self.awaited = self.awaited.or((best > held).then_some((best, ctx.now)));
         if held != self.held.0 {
             self.held = (held, ctx.now);

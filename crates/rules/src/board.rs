@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Certificate, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_SEAL_BYTES, Position, Schedule, Segment,
-    SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
+    Batch, Certificate, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Position,
+    Schedule, Segment, SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
 };
 
 /// About how much of a tail goes to the board, or comes from it, in one request.
@@ -97,7 +97,9 @@ impl Board {
                 let is_same = |old: &Arc<Certificate>| (old.header.id(), old.kind) == (new.header.id(), new.kind);
                 new.position() <= self.accepted || self.certificates.iter().any(is_same)
             }
-            Anchor::Receipt(new) => new.fragment.position <= self.accepted || self.receipts.contains(new),
+            Anchor::Receipts(new) => {
+                new.first().is_none_or(|new| new.fragment.position <= self.accepted || self.receipts.contains(new))
+            }
         };
         let (mut runs, mut bytes) = (Vec::<Vec<Arc<Fragment>>>::new(), 0);
         let tail = tail.into_iter().take_while(|fragment| fragment.id().position > self.accepted);
@@ -169,7 +171,8 @@ pub enum Errand {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Anchor {
     Certificate(Arc<Certificate>),
-    Receipt(Vote),
+    /// One witness's receipts for the end of its tail, newest first. With the others' they may make a certificate that no disk has.
+    Receipts(Vec<Vote>),
 }
 
 /// Anyone may bring one, since all of it is signed or vouched for.
@@ -193,9 +196,11 @@ impl Verify for Post {
             Post::Tail { anchor, fragments } => {
                 match anchor {
                     Anchor::Certificate(certificate) => certificate.collect(schedule, batch)?,
-                    Anchor::Receipt(vote) => {
-                        require(vote.kind == VoteKind::Receipt, "a tail needs a receipt or a certificate")?;
-                        vote.collect(schedule, batch)?;
+                    Anchor::Receipts(votes) => {
+                        require((1..=MAX_REPORT_HEADERS).contains(&votes.len()), "a tail has no receipt, or too many")?;
+                        let fits = |vote: &Vote| vote.kind == VoteKind::Receipt && vote.signer == votes[0].signer;
+                        require(votes.iter().all(fits), "a tail needs a certificate, or receipts of one witness")?;
+                        votes.iter().try_for_each(|vote| vote.collect(schedule, batch))?;
                     }
                 }
                 Segment { fragments: fragments.clone(), certificates: Vec::new() }.collect(schedule, batch)

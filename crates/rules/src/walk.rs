@@ -43,6 +43,11 @@ pub fn walk(schedule: &Schedule, slot: Slot, floor: &Header, seals: &[&Seal]) ->
     Counting::Current.walk(schedule, slot, floor, seals)
 }
 
+/// Whether a sign-off of `slot` keeps what a witness reports that has no record of it, as on a copied folder.
+pub fn keeps_reports_without_record(schedule: &Schedule, slot: Slot) -> Result<bool, Invalid> {
+    Ok(schedule.rules(slot)? >= 5)
+}
+
 /// The slots from `lowest` up to `slot` that the walk must look at. Any other is empty if the one above it was passed,
 /// since the same seals count for both and none of them armed it. This keeps a walk short after a long outage.
 fn turning_points(schedule: &Schedule, slot: Slot, lowest: Slot, seals: &[&Seal]) -> Result<BTreeSet<Slot>, Invalid> {
@@ -133,6 +138,11 @@ impl Counting {
         if !has_witnesses && !counted.signed_off {
             return Err(Unresolved::Witnesses(slot).into());
         }
+        if counted.signed_off && keeps_reports_without_record(schedule, slot)? {
+            let uncounted =
+                seals.iter().filter(|seal| duty.witnesses.contains(&seal.signer) && slot < seal.covers_from);
+            heard.passed_on.extend(uncounted.filter_map(|seal| seal.report(slot)));
+        }
         heard.signed_off = !(has_quorum && has_witnesses);
         Ok(Some(heard))
     }
@@ -143,7 +153,7 @@ struct Heard<'a> {
     slot: Slot,
     rule: WitnessRule,
     witnesses: Vec<&'a Seal>,
-    /// Empty, but in an opening with late seals.
+    /// Chains that may be adopted, though no seal that counts vouches for them.
     passed_on: Vec<&'a Report>,
     signed_off: bool,
 }

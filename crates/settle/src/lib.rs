@@ -3,6 +3,7 @@
 //! They follow its blocks and epochs, post batches when the node's gateway is scheduled, hand in proofs of lying, and
 //! fetch what the node lacks of the settled log. None of them is on the path of a preconfirmation.
 
+mod board;
 mod catch_up;
 mod epochs;
 mod file;
@@ -23,7 +24,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
 use tidewater_rules::{
-    Block, Certificate, GatewayId, Genesis, Offence, Position, Schedule, SecretKey, Segment, SignedEpoch, Slot,
+    Block, Board, Certificate, Errand, Fragment, GatewayId, Genesis, Offence, Position, Schedule, SecretKey, Segment,
+    SignedEpoch, Slot,
 };
 use tidewater_store::{Disk, Log};
 use tokio::{
@@ -81,6 +83,10 @@ pub enum Update {
     Offence(Arc<Offence>),
     /// The ledger has settled another fragment here than the final log has.
     Diverged(Position),
+    /// The board as it was just read. The node answers with [`Settler::run_errand`].
+    Board(Arc<Board>),
+    /// Fragments that it has asked the board for.
+    Posted(Vec<Arc<Fragment>>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -121,6 +127,7 @@ struct Shared {
     /// That block, and the slashed gateways.
     ledger_file: File,
     reports: Reports,
+    errands: Mutex<Vec<Errand>>,
     status: Mutex<Status>,
     times: LedgerTimes,
     /// The last of its slots for which the gateway posts nothing.
@@ -230,6 +237,7 @@ impl Settler {
             epochs_file: file(epochs::path(&config.dir)),
             block: Mutex::new(block),
             reports: Reports::open(file(config.dir.join("proofs"))),
+            errands: Mutex::default(),
             config,
             client,
             epochs_offered,
@@ -293,6 +301,7 @@ impl Settler {
             () = tasks.follow() => {}
             () = tasks.catch_up() => {}
             () = tasks.report() => {}
+            () = tasks.watch_board() => {}
             () = tasks.pass_on_offered_epochs() => {}
             () = self.0.epochs_file.keep() => {}
             () = self.0.past.keep() => {}

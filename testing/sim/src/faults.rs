@@ -2,7 +2,7 @@
 
 use tidewater_inbox::Request;
 use tidewater_liars::Lie;
-use tidewater_protocol::{Input, Machine, Status};
+use tidewater_protocol::{Machine, Status};
 use tidewater_rules::{Duty, GatewayId, SLOT_MS, Slot};
 
 use crate::{
@@ -83,14 +83,13 @@ impl World<'_> {
             }
             Action::SignOff => {
                 let slot = self.oracle.highest_saved.slot + 1;
-                self.oracle.signed_off_below = slot + 1;
-                hosts.iter().for_each(|host| self.at(self.time, Happening::Input(*host, Input::SignOff(slot).into())));
+                hosts.iter().for_each(|host| self.order_sign_off(*host, Some(slot)));
             }
-            Action::SignOffSlot(slot) => hosts.iter().for_each(|host| self.sign_off(*host, Some(Slot(slot)))),
-            Action::SignOffAsTold => hosts.iter().for_each(|host| self.sign_off(*host, self.named_slot(*host))),
+            Action::SignOffSlot(slot) => hosts.iter().for_each(|host| self.order_sign_off(*host, Some(Slot(slot)))),
+            Action::SignOffAsTold => hosts.iter().for_each(|host| self.order_sign_off(*host, self.named_slot(*host))),
             Action::SignOffHighest => {
                 let highest = hosts.iter().filter_map(|host| self.named_slot(*host)).max();
-                hosts.iter().for_each(|host| self.sign_off(*host, highest));
+                hosts.iter().for_each(|host| self.order_sign_off(*host, highest));
             }
             Action::Lie(_) | Action::Twin => {
                 self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
@@ -142,13 +141,6 @@ impl World<'_> {
         let told = host.process.as_ref().and_then(|process| process.machine.status(host.now(self.time)).waiting_for);
         self.trace(format_args!("node {index} waits for {told:?}"));
         told.and_then(|text| text.split_once("slot ")?.1.split(' ').next()?.parse().ok())
-    }
-
-    fn sign_off(&mut self, index: usize, slot: Option<Slot>) {
-        if let Some(slot) = slot {
-            self.oracle.signed_off_below = self.oracle.signed_off_below.max(slot + 1);
-            self.at(self.time, Happening::Input(index, Input::SignOff(slot).into()));
-        }
     }
 
     fn register(&mut self, host: usize) {

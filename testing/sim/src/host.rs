@@ -101,6 +101,14 @@ impl Host {
         !self.lied && self.troubles_in(span).next().is_none()
     }
 
+    /// Whether it ran all through `span` on a disk that works, with no fault of its own between it and the ledger.
+    pub fn reached_ledger_through(&self, span: Range<u64>) -> bool {
+        let is_harmless = |action| matches!(action, Action::Partition | Action::SlowDisk | Action::ClockJump(_));
+        !self.is_cut_from_ledger
+            && self.reached_ledger_at <= span.start
+            && self.troubles_in(span).all(|(action, _)| is_harmless(*action))
+    }
+
     pub fn was_wiped_in(&self, span: Range<u64>) -> bool {
         self.troubles_in(span).any(|(action, _)| matches!(action, Action::Wipe | Action::RestoreBackup))
     }

@@ -4,6 +4,7 @@
 //! and holds everything that was signed and answered against the settled log.
 
 mod agenda;
+mod board;
 mod claimants;
 mod claims;
 mod disk;
@@ -108,6 +109,8 @@ pub struct Outcome {
     pub counts: BTreeMap<&'static str, u64>,
     /// The longest time in which no fragment was saved, in milliseconds.
     pub longest_gap_ms: u64,
+    /// How long the ledger has waited between a quorum's orders and its sign-offs.
+    pub grace_ms: u64,
     /// The longest time from two conflicting headers reaching honest nodes to a connected node holding a proof.
     pub slowest_proof_ms: u64,
     /// The longest time from a submission to its being answered as saved.

@@ -183,6 +183,7 @@ impl World<'_> {
     }
 
     /// Whether each holder of a fragment has since lied or lost its disk, or had a fault and is not in the takeover.
+    /// A fault that left it in reach of the ledger from the order on is no excuse.
     pub fn missed_sign_off(&self, id: &FragmentId, holders: &Holders) -> bool {
         let Some(next) = self.opening_after(id.position.slot) else { return false };
         let Some(Basis::Takeover { seals, .. }) = next.opening().map(|opening| &opening.basis) else { return false };
@@ -191,7 +192,9 @@ impl World<'_> {
         holders.signers.iter().all(|id| {
             let host = &self.hosts[self.host_of(*id)];
             let span = holders.first_at.min(opened_at)..holders.first_at.max(opened_at);
-            let is_absent = !host.is_sound_in(span.clone()) && seals.iter().all(|seal| seal.signer != *id);
+            let came =
+                self.visits.first_ordered_at.is_some_and(|at| host.reached_ledger_through(at..opened_at.max(at + 1)));
+            let is_absent = !came && !host.is_sound_in(span.clone()) && seals.iter().all(|seal| seal.signer != *id);
             host.lied || host.was_wiped_in(span) || is_absent
         })
     }

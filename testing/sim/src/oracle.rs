@@ -231,8 +231,8 @@ mod tests {
 
     #[test]
     fn a_lost_fragment_excuses_no_other_wrong_index() {
-        let plan = Plan { version: 2, bursts_per_s: 100, ..Plan::calm(0, 32) }
-            .with(3_000, Savers, Isolate, Some(5_500))
+        let plan = Plan { version: 2, bursts_per_s: 100, heal_ms: 26_000, ..Plan::calm(0, 32) }
+            .with(3_000, Savers, Isolate, Some(11_500))
             .with(3_200, Holders(5), Wipe, Some(500))
             .with(3_200, Leader, Wipe, Some(500))
             .with(8_000, All, SignOffHighest, None);

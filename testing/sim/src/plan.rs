@@ -71,6 +71,8 @@ pub enum Action {
     Pause,
     /// The isolated nodes reach only each other. A lying witness talks to both sides.
     Isolate,
+    /// The same, but they reach the ledger too.
+    Partition,
     Mute,
     Deafen,
     /// It gets no message of over 1,000 bytes, as behind a path with a small MTU.
@@ -92,7 +94,7 @@ pub enum Action {
     Join,
     /// One that has left withdraws its stake, and registers with the same key.
     RegisterAgain,
-    /// Every running gateway's operator signs off the running slot and the next.
+    /// Each one's operator orders a sign-off of the running slot and the next.
     SignOff,
     /// Each signs off this slot, whatever the statuses say.
     SignOffSlot(u64),
@@ -208,7 +210,7 @@ impl Plan {
     pub fn of(seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
         let version = if rng.u32(..4) > 0 { LATEST_RULES } else { rng.u32(2..LATEST_RULES) };
-        spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix)
+        spells::add_partition(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix)
     }
 
     /// The plan that a seed gave before version 5 of the rules. Tests and the journal name such seeds.

@@ -107,6 +107,7 @@ impl World<'_> {
             if poster.is_online()
                 && let Err(rejection) = self.ledger.post(&poster.key, batch, unix_ms)
             {
+                self.oracle.add("batch refused after a sign-off", rejection.to_string().contains("sign-off").into());
                 self.trace(format_args!("batch refused: {rejection}"));
             }
         }
@@ -120,6 +121,7 @@ impl World<'_> {
         if let Some(changed) = self.ledger.seal(Hash::tagged("entropy", &self.rng.u64(..)), unix_ms) {
             self.oracle.add("set change", changed.into());
         }
+        self.visit_board();
         published.until(self.ledger.schedule.end_slot()).for_each(|slot| self.meet_resize(slot));
         for index in 0..self.hosts.len() {
             let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);

@@ -1,16 +1,23 @@
 //! Nodes read the settled log from the ledger.
 //!
-//! They do so only once no disk has it. Real nodes turn to the ledger far sooner, which here would hide a fault in fetching from peers.
+//! They do so only once no gateway has it but behind a partition. Real nodes turn to the ledger far sooner, which here would hide a fault in fetching from peers.
 
 use tidewater_protocol::Input;
 use tidewater_rules::Segment;
 
-use crate::world::{Happening, World};
+use crate::{
+    Action,
+    world::{Happening, World},
+};
 
 impl World<'_> {
     pub fn read_settled_log(&mut self) {
         let Some(checkpoint) = self.ledger.settled_checkpoint.clone() else { return };
-        let is_on_a_disk = self.hosts.iter().any(|host| host.disk.checkpoint().position() >= checkpoint.position());
+        let is_on_a_disk = self
+            .hosts
+            .iter()
+            .filter(|host| host.gateway && !host.has(Action::Partition))
+            .any(|host| host.disk.checkpoint().position() >= checkpoint.position());
         if is_on_a_disk || self.ledger.outages > 0 {
             return;
         }

@@ -28,6 +28,19 @@ pub fn add(mut plan: Plan, mix: Mix) -> Plan {
     plan
 }
 
+/// In one plan of three that loses disks, some gateways are cut off from their peers through the sign-off, but not from the ledger.
+pub fn add_partition(mut plan: Plan, mix: Mix) -> Plan {
+    let rng = &mut Rng::with_seed(plan.seed ^ 0x626f_6172_6400_0000);
+    if mix == Mix::Losses && rng.u32(..3) == 0 {
+        let at_ms = plan.faults[0].at_ms.saturating_sub(rng.u64(..300));
+        let (target, for_ms) =
+            (pick(rng, [Savers, Witnesses(1), Witnesses(2), LeaderAndWitnesses(2)]), rng.u64(3_000..20_000));
+        plan.heal_ms = plan.heal_ms.max(at_ms + for_ms);
+        plan.add(at_ms, target, Partition, Some(for_ms));
+    }
+    plan
+}
+
 /// The start and the length of a fault that begins among the plan's others. The plan lasts until it is over.
 fn spell(plan: &mut Plan, rng: &mut Rng, lengths_s: [u64; 3]) -> (u64, Option<u64>) {
     let (at_ms, for_ms) = (rng.u64(SLOT_MS..plan.heal_ms - SLOT_MS), 1_000 * pick(rng, lengths_s));

@@ -12,6 +12,7 @@ use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Record, Replic
 use crate::{
     Action, Fault, Outcome, Plan,
     agenda::Agenda,
+    board::Visits,
     claims::Claims,
     disk::Disk,
     host::{EPOCH_MS, Host},
@@ -75,6 +76,7 @@ pub struct World<'a> {
     pub oracle: Oracle,
     pub justice: Justice,
     pub claims: Claims,
+    pub visits: Visits,
     pub joined: usize,
     agenda: Agenda<Happening>,
     bundles: Bundles,
@@ -148,6 +150,7 @@ impl<'a> World<'a> {
             oracle,
             justice,
             claims,
+            visits: Visits::default(),
             joined: 0,
             agenda,
             bundles,
@@ -484,6 +487,7 @@ impl<'a> World<'a> {
                 offender.into_iter().for_each(|offender| self.justice.proved(index, offender, self.time));
                 self.reports.push(Request::Report { offence, reporter });
             }
+            Output::Errand(errand) => self.queue_errand(index, errand),
             Output::Event(event) => self.note(index, event),
             Output::Signed { tickets, header, tree } => {
                 self.promised(&tickets, header, &tree, tidewater_rules::Backing::None)
@@ -533,7 +537,8 @@ impl<'a> World<'a> {
         let hosts = |key| self.by_key.get(key).into_iter().flat_map(|host| [Some(*host), self.hosts[*host].twin]);
         for to in to.iter().flat_map(hosts).flatten() {
             let (sender, receiver) = (&self.hosts[from], &self.hosts[to]);
-            let across = sender.has(Action::Isolate) != receiver.has(Action::Isolate);
+            let across =
+                [Action::Isolate, Action::Partition].into_iter().any(|cut| sender.has(cut) != receiver.has(cut));
             let cut = sender.has(Action::Mute)
                 || receiver.has(Action::Deafen)
                 || (across && !(traffic == Traffic::Direct && (sender.is_two_faced() || receiver.is_two_faced())));

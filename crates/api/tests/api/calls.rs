@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use futures_util::{SinkExt, StreamExt};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
-use tidewater_client::{unix_ms, wire::SignOff};
 use tidewater_protocol::Event;
 use tidewater_rules::{Refusal, Slot, Transaction};
 use tokio::{
@@ -17,7 +16,7 @@ use tokio_tungstenite::{WebSocketStream, client_async, tungstenite::Message};
 use crate::{
     damage::{Calls, Pages, call, examples},
     node::{Conduct, Node},
-    world::{World, gateway_key, user},
+    world::World,
 };
 
 /// The whole response, head and body.
@@ -61,9 +60,6 @@ async fn bad_input_gets_an_error_that_names_its_cause() {
     let node = Node::start(&world);
     let mut forged = world.transactions(1, 1)[0].bytes().to_vec();
     forged[61] ^= 1;
-    let sign_off =
-        |key, unix_ms| call("tw_signOff", json!(SignOff::sign(&world.chain, &key, Slot(3), unix_ms))).to_string();
-    let far_ahead = SignOff::sign(&world.chain, &gateway_key(0), Slot::MAX, unix_ms());
     let mut unsigned = *world.fragment(&world.tip(), Slot(1), &[]).header();
     unsigned.header.count = 1;
     let cases = [
@@ -80,16 +76,11 @@ async fn bad_input_gets_an_error_that_names_its_cause() {
         (call("tw_submit", json!([hex::encode(forged)])).to_string(), "bad_signature"),
         (call("tw_report", json!([{ "header": unsigned }])).to_string(), "invalid_evidence"),
         (call("tw_ledger", json!({})).to_string(), "no_block_yet"),
-        (sign_off(user(), unix_ms()), "unauthorized"),
-        (sign_off(gateway_key(0), unix_ms() - 120_000), "unauthorized"),
-        (call("tw_signOff", json!(far_ahead)).to_string(), "invalid_params"),
     ];
     for (body, cause) in cases {
         assert_eq!(post(&node, body.as_bytes()).await["error"]["data"]["cause"], cause, "{body:.200}");
     }
-    assert_eq!((*node.backend.signed_off.lock().unwrap(), world.log.lengths().saved), (None, 0));
-    node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await.unwrap();
-    assert_eq!(*node.backend.signed_off.lock().unwrap(), Some(Slot(3)));
+    assert_eq!(world.log.lengths().saved, 0);
 
     let node = node.acting(Conduct::Refusing(Refusal::Overloaded));
     let refusal = post(&node, submit(&world.transactions(1, 1)[0]).to_string().as_bytes()).await;
@@ -243,39 +234,4 @@ async fn the_status_keeps_the_last_lost_turn_after_its_event_has_gone() {
     assert!(status.events.iter().all(|event| event["event"] == "sealed"));
     let lost = status.lost_turn.unwrap();
     assert_eq!((lost.slot, &*lost.reason), (Slot(7), "its line is too slow"));
-}
-
-#[tokio::test]
-async fn with_too_few_disks_left_a_sign_off_waits_for_the_ledger() {
-    let world = World::new();
-    for has_caught_up in [false, true] {
-        let node = Node::start(&world).acting(Conduct::Bereft(has_caught_up));
-        let outcome = node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await;
-        assert_eq!([outcome.is_ok(), node.backend.signed_off.lock().unwrap().is_some()], [has_caught_up; 2]);
-    }
-}
-
-/// The node has seen new blocks, and holds all that they settle.
-#[tokio::test]
-async fn with_too_few_disks_left_a_sign_off_asks_the_inbox_anew() {
-    let world = World::new();
-    let (_writer, log, _dir) = crate::world::open_store(&world.chain);
-    let node = Node::with(&world, log, tidewater_api::Limits::default()).acting(Conduct::Bereft(true));
-    let is_taken = async || node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await.is_ok();
-    let outage = world.outage.write().await;
-    assert!(!is_taken().await, "the inbox does not answer");
-    drop(outage);
-    assert!(is_taken().await);
-    world.save(&world.transactions(1, 8));
-    world.finalize();
-    assert!(!is_taken().await, "the inbox has more than the node");
-}
-
-#[tokio::test]
-async fn a_clock_that_differs_from_the_ledgers_bars_no_sign_off() {
-    let world = World::new();
-    let node = Node::start(&world).acting(Conduct::Bereft(true));
-    *node.backend.clock_ms.lock().unwrap() = Some(unix_ms() - 20_000);
-    node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await.unwrap();
-    assert!(node.backend.signed_off.lock().unwrap().is_some());
 }

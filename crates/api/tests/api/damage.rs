@@ -8,14 +8,14 @@ use std::{
 
 use serde_json::{Value, json, value::RawValue};
 use tidewater_client::{
-    Verifier, unix_ms,
-    wire::{Page, RpcError, SignOff},
+    Verifier,
+    wire::{Page, RpcError},
 };
-use tidewater_rules::{Level, SignedEpoch, Slot, encode};
+use tidewater_rules::{Level, SignedEpoch, encode};
 
 use crate::{
     node::Node,
-    world::{World, gateway_key, genesis, user},
+    world::{World, genesis, user},
 };
 
 pub fn call(method: &str, params: Value) -> Value {
@@ -48,7 +48,6 @@ pub fn examples(world: &World) -> Vec<Value> {
         call("tw_claim", json!({ "promise": lost, "transaction": hex::encode(victim[0].bytes()) })),
         call("tw_offences", json!({})),
         call("tw_status", json!({})),
-        call("tw_signOff", json!(SignOff::sign(&world.chain, &gateway_key(0), Slot(3), unix_ms()))),
         call("rpc.discover", json!({})),
         call("tw_unsubscribe", json!({ "subscription": 9 })),
         call("tw_subscribe", json!({ "index": 0, "level": "settled", "linked": true })),

@@ -1,9 +1,6 @@
 //! A real API server around a stand-in for the protocol, which saves each submission at once.
 
-use std::{
-    pin::Pin,
-    sync::{Arc, Mutex},
-};
+use std::sync::{Arc, Mutex};
 
 use tidewater_api::{Answers, Backend, Identity, Ledger, Limits};
 use tidewater_client::{Client, Rpc};
@@ -28,8 +25,6 @@ pub enum Conduct {
     Swapping,
     /// Finds each at index 0, as in a fragment that has lost since.
     Misplacing,
-    /// Nearly every disk of its set is lost, and it has or has not caught up with the ledger.
-    Bereft(bool),
 }
 
 pub struct StandIn {
@@ -37,7 +32,6 @@ pub struct StandIn {
     log: Log,
     pub answers: Answers,
     pub conduct: Mutex<Conduct>,
-    pub signed_off: Mutex<Option<Slot>>,
     /// What its clock shows, if not the time.
     pub clock_ms: Mutex<Option<u64>>,
 }
@@ -73,7 +67,7 @@ impl Backend for StandIn {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {
             Conduct::Honest => self.order(submitted),
-            Conduct::Ignoring | Conduct::Bereft(_) => {}
+            Conduct::Ignoring => {}
             Conduct::Refusing(Refusal::Overloaded) => return Err(Refusal::Overloaded),
             Conduct::Refusing(refusal) => {
                 submitted
@@ -113,22 +107,7 @@ impl Backend for StandIn {
 
     fn status(&self) -> Status {
         let ready = matches!(*self.conduct.lock().unwrap(), Conduct::Honest);
-        let hears_too_few_disks = matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(_));
-        Status { ready, hears_too_few_disks, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
-    }
-
-    fn clock_warning(&self) -> Option<String> {
-        matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(_))
-            .then(|| *self.clock_ms.lock().unwrap())?
-            .map(|_| "its clock is off".into())
-    }
-
-    fn ask_posted(&self) -> Pin<Box<dyn Future<Output = Option<Position>> + Send + '_>> {
-        Box::pin(async { self.world.outage.try_read().ok().map(|_| self.world.log.checkpoint().position()) })
-    }
-
-    fn has_caught_up_with_ledger(&self) -> bool {
-        matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(true))
+        Status { ready, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
     }
 
     fn schedule(&self) -> Schedule {
@@ -164,10 +143,6 @@ impl Backend for StandIn {
         (0..known).map(|id| ArmVote::sign(&self.world.chain, &gateway_key(id), id, slot, Slot(0))).collect()
     }
 
-    fn sign_off(&self, slot: Slot) {
-        *self.signed_off.lock().unwrap() = Some(slot);
-    }
-
     fn unix_ms(&self) -> u64 {
         self.clock_ms.lock().unwrap().unwrap_or_else(tidewater_client::unix_ms)
     }
@@ -190,9 +165,8 @@ impl Node {
     }
 
     pub fn with(world: &Arc<World>, log: Log, limits: Limits) -> Node {
-        let (answers, conduct, signed_off, clock_ms) = <(Answers, _, _, _)>::default();
-        let backend =
-            Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, signed_off, clock_ms });
+        let (answers, conduct, clock_ms) = <(Answers, _, _)>::default();
+        let backend = Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, clock_ms });
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let listener = (runtime.enter(), tidewater_api::bind(([127, 0, 0, 1], 0).into()).unwrap()).1;
         let url = format!("http://{}", listener.local_addr().unwrap());

@@ -8,7 +8,7 @@ use tidewater_api::Ledger;
 use tidewater_client::{
     Preconfirmation, Verifier,
     stream::{Answer, Placed, Run, encode_answer, encode_submission},
-    wire::{Judgement, Page, PageFragment, SignOff},
+    wire::{Judgement, Page, PageFragment},
 };
 use tidewater_inbox::{Claim, Fate, Query, Request};
 use tidewater_rules::*;
@@ -97,7 +97,6 @@ fn basics() {
             "headers": ([Header::genesis(&chain), opening, a].map(header)),
             "pairs": pairs.map(pair),
             "signed": { "header": a, "signed_bytes": hex::encode(signed_bytes), "key": leader.public(), "signature": signature },
-            "sign_off": { "seed": hex::encode([9; 32]), "params": SignOff::sign(&chain, &SecretKey::from_seed([9; 32]), Slot(7), 1_700_000_050_000) },
         }),
     );
     let schedule = world.schedule();

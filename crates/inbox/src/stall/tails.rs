@@ -6,7 +6,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::{Certificate, Fragment, FragmentId, GatewayId, Hash, Header, Vote, VoteKind};
+use tidewater_rules::{Certificate, Fragment, FragmentId, GatewayId, Hash, Header, Schedule, Vote, VoteKind};
 
 /// The room for certified fragments. That is more than can lie between two checkpoints, so a longer log passes through it
 /// as leaders post their batches.
@@ -22,18 +22,44 @@ const MAX_BARE_CERTIFICATES: usize = 64;
 pub(super) struct Tails {
     pub certificates: BTreeMap<(FragmentId, VoteKind), Arc<Certificate>>,
     pub receipts: BTreeMap<GatewayId, Vote>,
+    /// What came with each of those, itself included.
+    all_receipts: BTreeMap<GatewayId, Vec<Vote>>,
     pub fragments: BTreeMap<Hash, Arc<Fragment>>,
     /// The room that the certified ones take.
     pub certified_bytes: u64,
 }
 
 impl Tails {
+    /// Takes a witness's receipts, newest first, unless it has brought as high a one.
+    pub fn add_receipts(&mut self, votes: Vec<Vote>) {
+        let Some(&last) = votes.first() else { return };
+        if self.receipts.get(&last.signer).is_none_or(|old| old.fragment.position < last.fragment.position) {
+            self.receipts.insert(last.signer, last);
+            self.all_receipts.insert(last.signer, votes);
+        }
+    }
+
+    /// The certificates that the receipts add up to, for the fragments that are here.
+    pub fn add_up_receipts(&self, schedule: &Schedule) -> Vec<Certificate> {
+        let mut signatures = BTreeMap::<FragmentId, BTreeMap<_, _>>::new();
+        for vote in self.all_receipts.values().flatten() {
+            signatures.entry(vote.fragment).or_default().insert(vote.signer, vote.signature);
+        }
+        let certify = |(id, signatures): (FragmentId, BTreeMap<_, _>)| {
+            let (kind, header) = (VoteKind::Receipt, *self.fragments.get(&id.hash)?.header());
+            let is_saved = header.id() == id && signatures.len() >= kind.needed(schedule, id.position.slot).ok()?;
+            is_saved.then(|| Certificate { kind, header, signatures: signatures.into_iter().collect() })
+        };
+        signatures.into_iter().filter_map(certify).collect()
+    }
+
     /// Drops whatever the inbox's log has passed, nothing vouches for, or has no room. Lower certificates get room first.
     pub fn prune(&mut self, tip: &Header) {
         let (mut left, mut kept) = (std::mem::take(&mut self.fragments), BTreeMap::new());
         left.retain(|_, fragment| fragment.id().position > tip.position());
         self.certificates.retain(|(id, _), _| id.position > tip.position());
         self.receipts.retain(|_, receipt| receipt.fragment.position > tip.position());
+        self.all_receipts.retain(|witness, _| self.receipts.contains_key(witness));
         let mut keep_chain = |mut hash: Hash, room: &mut usize| {
             while let Some(fragment) = left.get(&hash).cloned()
                 && let Some(rest) = room.checked_sub(fragment.size().max(LEAST_FRAGMENT_BYTES))

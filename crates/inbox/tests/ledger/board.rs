@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_inbox::{MAX_UNCERTIFIED_BYTES, Outcome, Rejection, Request, StallRequest, grace_blocks};
 use tidewater_rules::{
-    Anchor, Board, Certificate, Fragment, GatewayId, Post, Report, Seal, SignOff, Slot, Transaction, VoteKind,
+    Anchor, Board, Certificate, Fragment, GatewayId, Post, Report, Seal, SignOff, Slot, Transaction, Verify, VoteKind,
 };
 
 use crate::world::{World, key};
@@ -62,7 +62,8 @@ impl World {
     }
 
     pub fn bring_witnessed(&mut self, witness: GatewayId, tail: &[Arc<Fragment>]) -> Result<(), Rejection> {
-        self.bring(Anchor::Receipt(self.vote(witness, VoteKind::Receipt, tail.last().unwrap())), tail)
+        let receipts = tail.iter().rev().map(|fragment| self.vote(witness, VoteKind::Receipt, fragment));
+        self.bring(Anchor::Receipts(receipts.collect()), tail)
     }
 
     pub fn wait_out_grace(&mut self) {
@@ -215,4 +216,17 @@ fn only_what_is_vouched_for_takes_room_and_a_witness_has_a_limit() {
     assert_eq!(world.bring_witnessed(world.witness(0), &junk), Err(Rejection::NothingNew));
     assert_eq!(world.board().fragments.len(), 1 + MAX_UNCERTIFIED_BYTES / junk[0].size());
     assert!(matches!(world.post(&tail), Ok(Outcome::Batch { .. })));
+}
+
+/// Only the user has the certificate, and the witnesses have given receipts for further fragments since.
+#[test]
+fn the_receipts_that_witnesses_bring_add_up_to_the_floor() {
+    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 4);
+    world.order_as_quorum(Slot(2));
+    for (place, length) in [4, 3, 3, 2, 4, 4, 2, 1].into_iter().enumerate() {
+        world.bring_witnessed(world.witness(place), &tail[..length]).unwrap();
+    }
+    world.wait_out_grace();
+    assert_eq!(world.board().sign_offs[0].floor, tail[1].id());
+    assert_eq!(world.board().certificates.last().unwrap().verify(world.schedule()), Ok(()));
 }

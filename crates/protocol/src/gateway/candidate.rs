@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
-    ArmVote, Basis, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES, Opening, Schedule,
-    Seal, SignedSeal, Slot,
+    ArmVote, Basis, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES, MAX_SEAL_BYTES,
+    Opening, Schedule, Seal, SignedSeal, Slot,
     walk::{Outcome, walk},
 };
 
@@ -22,18 +22,14 @@ use crate::{
 
 /// How long a reported chain may take to arrive before the seals that report it are set aside.
 const FETCH_WAIT: Span = Span::from_ms(120);
-/// How long a takeover by sign-off waits for the seals beyond a quorum. One of them may report the only copy that is left.
-pub(super) const SIGN_OFF_WAIT: Span = Span::from_ms(1_000);
 /// How long a takeover that needs restarted seals waits for the other gateways in reach: a round trip and a sync, with room
 /// for loss. No promise rests on it.
 const RESTARTED_WAIT: Span = Span::from_ms(150);
-/// The same where the seals show two branches. Only a proven liar's slot costs this, so it allows for several lost seals.
-const CONTESTED_WAIT: Span = Span::from_ms(500);
+/// The same where the seals show two branches, or a sign-off does without witnesses. Both are rare, so it allows for several lost seals.
+pub(super) const CONTESTED_WAIT: Span = Span::from_ms(500);
 /// Where the missing seals can still show that the losing branch was saved, successors wait until the log has stood still for
 /// this long. Not for ever, since a witness that has died or lies never seals.
 const UNDECIDED_WAIT: Span = Span::from_ms(4_000);
-/// No honest seal is larger, since the voter bounds its lists. A quorum of larger ones would not fit in an opening.
-pub(super) const MAX_SEAL_BYTES: usize = 64 * 1024;
 
 #[derive(Default)]
 pub(super) struct Candidate {
@@ -73,7 +69,7 @@ impl Candidate {
         if !(ctx.leads(seal.slot) && newer) {
             return;
         }
-        if borsh::object_length(&*seal).is_ok_and(|bytes| bytes <= MAX_SEAL_BYTES) {
+        if seal.size() <= MAX_SEAL_BYTES {
             self.seals.insert(seal.signer, seal);
         } else {
             self.set_aside(ctx, &seal, "it is too large");
@@ -131,7 +127,7 @@ impl Candidate {
         let votes: Vec<ArmVote> = self.votes.values().filter(counts).copied().collect();
         let (parent, opening, event) = self
             .hand_over(base, voter, closing, &votes)
-            .or_else(|| self.take_over(base, seen, voter, votes, in_reach.collect()))?;
+            .or_else(|| self.take_over(base, seen, votes, in_reach.collect()))?;
         self.opened = slot;
         self.wanted.clear();
         base.ctx.event(event);
@@ -178,20 +174,20 @@ impl Candidate {
         in_reach: &[GatewayId],
     ) -> bool {
         let (slot, parent_slot) = (self.armed, outcome.parent.position.slot);
-        let (Ok(epoch), Some(duty)) = (ctx.schedule.epoch(parent_slot), ctx.duty(parent_slot)) else { return false };
-        let is_missing = |id: &GatewayId| self.seals.get(id).is_none_or(|seal| seal.slot != slot);
+        let is_missing = |id: &GatewayId| {
+            self.seals.get(id).is_none_or(|seal| seal.slot != slot) && ctx.board.seal(*id, slot).is_none()
+        };
         let rests_on_restarted = || {
             let steady: Vec<&Seal> = seals.iter().copied().filter(|seal| seal.restarted_below <= parent_slot).collect();
             steady.len() < seals.len() && walk(&ctx.schedule, slot, floor, &steady).is_err()
         };
-        let unheard_witness = |id: &GatewayId| duty.witnesses.contains(id) && is_missing(id);
-        let (wait, hopes_for_more) = if outcome.signed_off {
-            (SIGN_OFF_WAIT, epoch.members.iter().any(|member| is_missing(&member.id)))
-        } else if outcome.contested && in_reach.iter().any(unheard_witness) {
+        // Any gateway may have the receipts, since the one that answered the user need not be a witness.
+        let (wait, is_in_doubt) = if outcome.contested || outcome.signed_off {
             (CONTESTED_WAIT, true)
         } else {
-            (RESTARTED_WAIT, rests_on_restarted() && in_reach.iter().any(is_missing))
+            (RESTARTED_WAIT, rests_on_restarted())
         };
+        let hopes_for_more = is_in_doubt && in_reach.iter().any(is_missing);
         let is_undecided = ctx.since(self.last_grown.1) < UNDECIDED_WAIT
             && Loser::find(&ctx.schedule, floor, seals, &outcome.parent).is_some_and(|loser| loser.can_win(is_missing));
         self.patient_since.take_if(|(of, _)| *of != slot);
@@ -201,23 +197,33 @@ impl Candidate {
         is_undecided || (hopes_for_more && self.patient_since.is_some_and(|(_, since)| ctx.since(since) < wait))
     }
 
+    /// Those that it was sent and those on the board, in order of signer. The ledger has checked that a holder's seal shows its
+    /// tail, so that one stands whatever else its signer has sent.
+    fn seals_for<'a>(&'a self, ctx: &'a Context, slot: Slot) -> impl Iterator<Item = &'a Arc<SignedSeal>> {
+        let sent = self.seals.values().map(|seal| (seal, true));
+        let is_holder = |seal: &Seal| ctx.holders.iter().any(|holder| holder.signer == seal.signer);
+        let posted = ctx.board.seals.iter().map(|seal| (seal, false));
+        let mut all = Vec::from_iter(sent.chain(posted).filter(|(seal, _)| seal.slot == slot));
+        let below = ctx.board.signed_off_below();
+        all.sort_by_key(|(seal, is_sent)| (seal.signed_off_below.min(below), *is_sent != is_holder(seal)));
+        BTreeMap::from_iter(all.into_iter().map(|(seal, _)| (seal.signer, seal))).into_values()
+    }
+
     fn take_over(
         &mut self,
         base: &mut Base,
         seen: &mut Seen,
-        voter: &Voter,
         votes: Vec<ArmVote>,
         in_reach: Vec<GatewayId>,
     ) -> Option<(Header, Opening, Event)> {
         let Base { ctx, chain, repair, .. } = base;
         let slot = self.armed;
-        let floor = voter.floor(chain).clone();
+        let floor = chain.best.clone();
         // After a sign-off, anybody's floor may be the only copy that is left.
         let counts = |seal: &&Arc<SignedSeal>| {
-            seal.slot == slot
-                && (has_a_say(ctx, seal.signer, floor.header.slot, slot) || seal.floor.position() > floor.position())
+            has_a_say(ctx, seal.signer, floor.header.slot, slot) || seal.floor.position() > floor.position()
         };
-        let mut seals: Vec<_> = self.seals.values().filter(counts).cloned().collect();
+        let mut seals: Vec<_> = self.seals_for(ctx, slot).filter(counts).cloned().collect();
         if seals.is_empty() && self.set_aside.values().all(|(of, _)| *of != slot) {
             return None;
         }
@@ -234,8 +240,8 @@ impl Candidate {
             let outcome = outcome.ok()?;
             let tip = outcome.parent;
             let reason = match seen.validate(ctx, chain, &tip.hash) {
-                Validity::Valid if ctx.passes_over_holder(chain, &tip.hash, &voter.votes.armed, slot) => {
-                    "it reports a sign-off that leaves out a witness in reach"
+                Validity::Valid if ctx.objection_below(chain, &tip.hash).is_some() => {
+                    "it reports a sign-off that leaves out a holder, or that the ledger has not shown"
                 }
                 Validity::Valid => {
                     if self.awaits_last_seals(ctx, &floor.header, &plain, &outcome, &in_reach) {
@@ -244,6 +250,10 @@ impl Candidate {
                     }
                     let opening = fitted(&ctx.schedule, slot, votes, floor, chosen, tip);
                     opening.parent(slot, &ctx.schedule).ok()?;
+                    if let Some(objection) = ctx.objection_to(slot, &opening) {
+                        self.waiting_for = Some(objection.awaited().into());
+                        return None;
+                    }
                     let Outcome { signed_off, adopted, .. } = outcome;
                     let event = Event::Opened { slot, takeover: true, signed_off, adopted };
                     return Some((*chain.connected(&tip.hash)?, opening, event));
@@ -262,15 +272,10 @@ impl Candidate {
                 }
                 Validity::Invalid(_) => "its fragments are invalid",
             };
-            // A seal counts only with the fragments that it reports. After a sign-off, so does the floor of a gateway that
-            // has not signed: it may be receipts for what nobody holds any more.
-            let given_up = |seal: &Seal| {
-                (seal.signed_off_below..voter.votes.signed_off_below).contains(&tip.position.slot)
-                    && seal.floor.header.id() == tip
-                    && !seal.floor.is_checkpoint()
-            };
+            // A seal counts only with the fragments that it reports. So does a floor that a sign-off has dropped.
+            let given_up = |seal: &Seal| seal.floor.header.id() == tip && ctx.board.drops(tip.position);
             let before = seals.len();
-            for seal in seals.extract_if(.., |seal| vouches_for(seal, &tip) || given_up(seal)) {
+            for seal in Vec::from_iter(seals.extract_if(.., |seal| vouches_for(seal, &tip) || given_up(seal))) {
                 self.set_aside(ctx, &seal, reason);
             }
             if seals.len() == before {
@@ -294,9 +299,8 @@ pub(super) fn fitted(
         Opening::new(votes.clone(), Basis::Takeover { floor: floor.clone(), seals: seals.to_vec() })
     };
     let mut excess = with(&seals).size().saturating_sub(MAX_OPENING_BYTES);
-    let size = |seal: &SignedSeal| borsh::object_length(seal).unwrap_or(0);
     let mut spare: Vec<_> =
-        seals.iter().filter(|_| excess > 0).map(|s| (s.reports.is_empty(), size(s), s.signer)).collect();
+        seals.iter().filter(|_| excess > 0).map(|s| (s.reports.is_empty(), s.size(), s.signer)).collect();
     spare.sort_unstable();
     while let Some((_, bytes, signer)) = spare.pop().filter(|_| excess > 0) {
         let rest: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).filter(|seal| seal.signer != signer).collect();

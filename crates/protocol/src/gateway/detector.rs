@@ -6,7 +6,7 @@
 
 use tidewater_rules::Slot;
 
-use super::candidate::SIGN_OFF_WAIT;
+use super::candidate::CONTESTED_WAIT;
 use crate::{Headroom, Hindrance, Moment, Span, chain::Chain, context::Context, node::Base};
 
 /// The bounds on how long a leader may be silent. Its signs of life come in a steady stream, so distance adds nothing.
@@ -227,6 +227,13 @@ impl Detector {
     }
 
     /// The slot whose takeover it has last sealed for.
+    /// The present attempt's time has yet to begin.
+    pub fn hold_attempt(&mut self, ctx: &Context) {
+        if let Some(attempt) = &mut self.attempt {
+            (attempt.since, self.passed) = (ctx.now, self.passed.min(attempt.slot - 1));
+        }
+    }
+
     pub fn attempted(&self) -> Option<Slot> {
         self.attempt.map(|attempt| attempt.slot)
     }
@@ -237,7 +244,7 @@ impl Detector {
             let is_heard = self.successor.slot >= slot && ctx.since(self.successor.at) < self.patience();
             let (first_word, stall_limit) = (FIRST_WORD_LEGS * lag + FIRST_WORD_MARGIN, self.stall_limit(ctx));
             let limit = if is_heard { stall_limit } else { first_word.clamp(self.patience(), stall_limit) };
-            if ctx.since(since) > limit + if signed_off { SIGN_OFF_WAIT } else { Span::ZERO } {
+            if ctx.since(since) > limit + if signed_off { CONTESTED_WAIT } else { Span::ZERO } {
                 self.passed = slot;
             }
         }

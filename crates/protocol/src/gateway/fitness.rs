@@ -20,16 +20,14 @@ impl Gateway {
 
     /// Why it can neither lead nor witness.
     pub fn why_unfit(&self, Base { ctx, chain, repair, .. }: &Base) -> Option<Hindrance> {
-        let voter = match self.voter() {
+        match self.voter() {
             None if ctx.me.is_none() => return Some(Hindrance::Unregistered),
             None if ctx.schedule.has_forgotten_slashed() => return Some(Hindrance::AwaitsSlashings),
             _ if !self.is_scheduled(ctx) => return Some(Hindrance::Unscheduled),
             None => return Some(Hindrance::Starting),
-            Some(voter) => voter,
-        };
-        // After a sign-off, what it lacks may be gone for good.
-        let is_caught_up =
-            (repair.lag(ctx) < BEHIND && self.chase.is_none()) || chain.running() < voter.votes.signed_off_below;
+            Some(_) => {}
+        }
+        let is_caught_up = repair.lag(ctx) < BEHIND && self.chase.is_none();
         if self.draining_since.is_some() {
             Some(Hindrance::Stopping)
         } else if ctx.disk_is_stuck() {

@@ -1,10 +1,10 @@
 //! Works out whether the chain waits for gateways that may never return, and which slot operators would sign off.
 //!
-//! It goes by the presences alone, so every gateway can say so, and not only the leader whose takeover is stuck.
+//! It goes by the presences and the ledger's board, so every gateway can say so, and not only the leader whose takeover is stuck.
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{Position, Slot, walk::Unresolved};
+use tidewater_rules::{Slot, Votes, walk::Unresolved};
 
 use super::{roster::Roster, voter::Voter};
 use crate::{
@@ -23,37 +23,53 @@ pub(super) fn is_held(Base { ctx, chain, .. }: &Base, roster: &Roster) -> bool {
     held.any(|held| held >= chain.best.position())
 }
 
-/// The end of its own log, if the saved fragments beyond that are signed off or nobody has been able to serve them.
-pub(super) fn remains(base: &Base, roster: &Roster, voter: &Voter) -> Option<Position> {
-    let Base { ctx, chain, repair, .. } = base;
-    let lost = repair.lag(ctx) >= BEHIND && !is_held(base, roster);
-    (lost || chain.running() < voter.votes.signed_off_below).then(|| chain.held.position())
+/// Whether nobody has been able to serve the last saved fragment.
+pub(super) fn is_bereft(base: &Base, roster: &Roster) -> bool {
+    base.repair.lag(&base.ctx) >= BEHIND && !is_held(base, roster)
+}
+
+/// Whether the takeover that it has sealed for needs gateways that it does not hear.
+pub(super) fn is_stuck(base: &Base, roster: &Roster, voter: &Voter) -> bool {
+    is_bereft(base, roster) || unresolved(base, roster, voter, voter.votes.sealed - 1, Slot::MAX).is_some()
+}
+
+/// Whether that takeover needs seals that may yet come by the board. They take a round trip over the ledger for each slot, so
+/// trying the next one would never let them catch up. The ledger drops those who are too slow.
+pub(super) fn awaits_board(base: &Base, roster: &Roster, voter: &Voter) -> bool {
+    let (ctx, Votes { sealed, signed_off_below, .. }) = (&base.ctx, voter.votes.clone());
+    let has_sealed = |id| ctx.board.seal(id, sealed).is_some_and(|seal| seal.signed_off_below >= signed_off_below);
+    let awaits_holder = || {
+        (base.chain.running() + 1..=sealed).contains(&signed_off_below)
+            && ctx.holders.iter().any(|holder| !has_sealed(holder.signer))
+    };
+    ctx.board.is_in_use()
+        && sealed > base.chain.running()
+        && (unresolved(base, roster, voter, sealed - 1, sealed).is_some() || awaits_holder())
 }
 
 /// What is missing, in words that end on the slot to sign off.
 pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<String> {
     let Base { ctx, chain, .. } = base;
-    let unresolved = unresolved(base, roster, voter, top);
+    let unresolved = unresolved(base, roster, voter, top, Slot(0));
     // Holders that came back on old disks look able to speak, so only time shows that they cannot serve it.
     if is_held(base, roster) || (unresolved.is_none() && ctx.since(chain.progress_at) <= 3 * BEHIND) {
         return unresolved.map(|why| why.to_string());
     }
-    // A seal with that fragment as its floor will be set aside. So those who sign off must be a quorum by themselves for
-    // every later slot, whichever they are, and may lack the witnesses of any slot that has been tried.
-    let lowest = unresolved.map_or(chain.running(), |(Unresolved::Quorum(slot) | Unresolved::Witnesses(slot))| slot);
-    let slot = last_forgotten(ctx, roster, top).fold(lowest.max(voter.bound()), Slot::max);
+    let slot = unresolved.map_or(chain.running(), |(Unresolved::Quorum(slot) | Unresolved::Witnesses(slot))| slot);
     Some(format!("a gateway that holds the last saved fragment, or a sign-off of slot {slot}"))
 }
 
-/// The highest slot up to `top` that no takeover can get past with the gateways that are up.
+/// The highest slot up to `top` that no takeover can get past with the gateways that are up, and those that have
+/// posted a seal for `posted_from` or later.
 pub(super) fn unresolved(
     Base { ctx, chain, .. }: &Base,
     roster: &Roster,
     voter: &Voter,
     top: Slot,
+    posted_from: Slot,
 ) -> Option<Unresolved> {
     let running = chain.running();
-    let lowest = running + u64::from(chain.best.header.closing);
+    let lowest = (running + u64::from(chain.best.header.closing)).max(voter.votes.signed_off_below);
     // With no record of its own, it must take the next slot for armed too.
     let forgotten = running.until(voter.votes.covers_from).take(2);
     let armed: BTreeSet<Slot> = voter.votes.armed.iter().copied().chain(forgotten).chain([running]).collect();
@@ -61,5 +77,8 @@ pub(super) fn unresolved(
     let epoch_ends = ctx.schedule.epochs().map(|epoch| epoch.end_slot - 1).filter(|last| *last <= top);
     let suspects: BTreeSet<Slot> =
         last_forgotten(ctx, roster, top).chain(epoch_ends).chain(armed.iter().copied()).collect();
-    suspects.range(lowest..).rev().find_map(|&slot| roster.lacks(ctx, slot, armed.contains(&slot), Slot::MAX))
+    let lacks = |&slot: &Slot| {
+        roster.lacks_beside(ctx, slot, armed.contains(&slot), Slot::MAX, ctx.board.speakers(slot, posted_from))
+    };
+    suspects.range(lowest..).rev().filter(|slot| **slot <= top).find_map(lacks)
 }

@@ -4,6 +4,7 @@ mod admission;
 mod ahead;
 mod allowance;
 pub mod attendance;
+mod board;
 mod candidate;
 mod carriage;
 mod clients;
@@ -40,6 +41,7 @@ mod witness;
 
 use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
 
+pub use self::seen::RecentIds;
 use self::{
     candidate::Candidate,
     detector::Health,
@@ -62,7 +64,6 @@ use self::{
     voter::Voter,
     witness::Witness,
 };
-pub use self::{rejoin::furthest_wish, seen::RecentIds};
 use crate::{
     CORE_WAIT_PERIOD, Config, Event, Input, Message, Moment, Output, Span,
     chain::{Chain, Change},
@@ -261,12 +262,11 @@ impl Gateway {
             (Input::Loss(loss), _) => base.ctx.loss = loss,
             (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
-            (Input::SignOff(slot), Standing::Voting(voter)) => voter.sign_off(&mut base.ctx, slot.saturating_add(1)),
-            (Input::SignOff(slot), Standing::Rejoining { rejoin, signed_off_below, .. }) => {
-                rejoin.sign_off(&base.ctx, &self.roster, base.chain.running());
-                *signed_off_below = slot.saturating_add(1).max(*signed_off_below);
+            (Input::Posted(fragments), _) => {
+                fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
+                self.obey_board(base);
             }
-            (Input::Message(_) | Input::Settled(_) | Input::Synced(_) | Input::Schedule(_), _) => {}
+            (Input::Message(_) | Input::Settled(_) | Input::Synced(_) | Input::Schedule(_) | Input::Board(_), _) => {}
             (Input::DiskStalled(_) | Input::Peers(_) | Input::ReadDelay(_) | Input::Assembling(_), _) => {}
         }
     }
@@ -379,8 +379,7 @@ impl Gateway {
             }
             self.standby.fetch(base, voter);
             self.inquest.poll(base, &self.roster.audience, voter, &self.witness.receipts);
-            let is_bereft = impasse::remains(base, &self.roster, voter).is_some();
-            voter.poll(base, &self.witness.receipts, is_bereft);
+            voter.poll(base, &self.witness.receipts);
             let since = self.pacemaker.fresh_since(&base.ctx);
             let in_reach = self.roster.alive(base.ctx.now).map(|(id, _)| id);
             let closing = self.rounds.get(base.chain.running()).and_then(|round| round.closing);

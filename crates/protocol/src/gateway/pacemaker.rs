@@ -144,9 +144,13 @@ impl Pacemaker {
         self.roll_call.update(ctx, roster, epoch, self.running);
         let lead_ms = if self.failed { ARMING_LEAD_MS } else { own_lead_ms(ctx) };
         let due = roster.due(ctx, self.running, lead_ms);
-        self.head_start.signed_off_below = voter.votes.signed_off_below;
+        self.head_start.signed_off_below = voter.votes.signed_off_below.max(voter.ordered_below);
         self.head_start.update(ctx, roster, epoch, self.running, due);
         let lag = self.detector.attempted().map_or(Span::ZERO, |slot| roster.lag_of_duty(ctx, slot));
+        let awaits_board = self.failed && impasse::awaits_board(base, roster, voter);
+        if awaits_board {
+            self.detector.hold_attempt(ctx);
+        }
         let succession = Succession {
             base,
             roster,
@@ -155,6 +159,7 @@ impl Pacemaker {
             age: self.detector.age(ctx),
             head_start_slots: self.head_start.slots,
             failed: self.failed,
+            awaits_board,
             is_declined: self.declined,
             attempted: self.detector.attempted(),
             passed: self.detector.passed(ctx, lag, self.running < voter.votes.signed_off_below),
@@ -219,7 +224,6 @@ impl Pacemaker {
 
     /// Gives the binding votes that a quorum's wishes allow.
     fn vote(&mut self, base: &mut Base, roster: &Roster, voter: &mut Voter, own_wish: Slot) {
-        let remains = impasse::remains(base, roster, voter);
         let Base { ctx, accuser, .. } = base;
         if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish.min(presence.give_up)) {
             voter.seal(ctx, slot);
@@ -230,7 +234,7 @@ impl Pacemaker {
         if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish)
             && !has_passed_over(slot)
             && ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
-            && roster.can_run(ctx, slot, self.fresh_since(ctx), remains)
+            && roster.can_run(ctx, slot, self.fresh_since(ctx))
         {
             voter.arm(ctx, slot);
         }

@@ -179,12 +179,6 @@ impl Gateway {
                 self.standby.hear_tail(ctx, from, tip);
                 self.stirred = true;
             }
-            Message::Holding { tip } => {
-                ctx.hear_of_holding(from, tip);
-                if self.voter().is_some_and(|voter| tip.position.slot < voter.votes.signed_off_below) {
-                    self.standby.hear_tail(ctx, from, tip);
-                }
-            }
             Message::Ping { sent_us, .. } => ctx.send([from], Delivery::Fleeting, Message::Echo { sent_us }),
             Message::Echo { sent_us } => self.strain.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {

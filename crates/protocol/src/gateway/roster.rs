@@ -1,8 +1,8 @@
 //! What a gateway knows of the others from their presence messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, Position, SLOT_MS, Slot, walk::Unresolved};
+use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved};
 
 use super::{
     clock::{Clock, Reading},
@@ -135,12 +135,6 @@ impl Roster {
         self.disk_of(ctx, gateway).is_some_and(|disk| disk.has_votes)
     }
 
-    /// The end of the longest log among those in reach that have it.
-    pub fn longest_log(&self, ctx: &Context) -> Position {
-        let disks = self.audience.iter().filter_map(|id| self.disk_of(ctx, *id));
-        disks.filter(|disk| disk.has_log).map(|disk| disk.held).max().unwrap_or_default()
-    }
-
     /// The times of the gateways in reach, latest first. Each has one, whether it votes or is starting.
     pub fn times_ms(&self, ctx: &Context) -> Vec<u64> {
         let voting = self.peers.iter().filter(|(_, peer)| !peer.restarted);
@@ -268,20 +262,14 @@ impl Roster {
     }
 
     /// Whether the slot's leader and enough of its witnesses are fit for it, and have been heard from since `since`.
-    ///
-    /// If the log is lost beyond `remains`, a gateway that holds that much can witness, though it thinks itself behind.
-    /// Until its operator signs off it cannot lead.
-    pub fn can_run(&self, ctx: &Context, slot: Slot, since: Moment, remains: Option<Position>) -> bool {
+    pub fn can_run(&self, ctx: &Context, slot: Slot, since: Moment) -> bool {
         // One that is bound to a later slot may have sealed this one.
         let free =
             |id: &GatewayId| self.peers.get(id).filter(|peer| peer.heard_since(since) && peer.presence.bound <= slot);
         let fit = |peer: &Peer| peer.presence.fit_from <= slot;
-        let level =
-            |peer: &Peer| peer.presence.arms_from <= slot && remains.is_some_and(|end| peer.presence.held >= end);
         let Some(duty) = ctx.duty(slot) else { return false };
         let witnesses = || duty.witnesses.iter().filter_map(free);
-        free(&duty.leader).is_some_and(fit)
-            && witnesses().filter(|peer| fit(peer) || level(peer)).count() >= duty.rule.receipts
+        free(&duty.leader).is_some_and(fit) && witnesses().filter(|peer| fit(peer)).count() >= duty.rule.receipts
     }
 
     /// Whether each set from `running`'s to `slot`'s has a quorum that has not passed `slot`, and does not sit it out after
@@ -297,15 +285,32 @@ impl Roster {
     /// What a takeover for `target` would lack to get past `slot`. A gateway that is bound to
     /// a slot above `target` does not seal for it.
     pub fn lacks(&self, ctx: &Context, slot: Slot, armed: bool, target: Slot) -> Option<Unresolved> {
-        let (epoch, duty) = (ctx.schedule.epoch(slot).ok()?, ctx.duty(slot)?);
-        let speaks = |(id, said): &(GatewayId, &Presence)| {
-            said.covers_from <= slot && said.bound <= target && epoch.member(*id).is_some()
-        };
-        let witnesses = || self.alive(ctx.now).filter(speaks).filter(|(id, _)| duty.witnesses.contains(id));
-        if self.alive(ctx.now).filter(speaks).count() < epoch.quorum() {
+        self.lacks_beside(ctx, slot, armed, target, BTreeSet::new())
+    }
+
+    /// The same if those that have `posted` their seals count too, unless it hears them and so knows better.
+    pub fn lacks_beside(
+        &self,
+        ctx: &Context,
+        slot: Slot,
+        armed: bool,
+        target: Slot,
+        posted: BTreeSet<GatewayId>,
+    ) -> Option<Unresolved> {
+        let (epoch, duty, mut speakers) = (ctx.schedule.epoch(slot).ok()?, ctx.duty(slot)?, posted);
+        for (id, said) in self.alive(ctx.now) {
+            if said.covers_from <= slot && said.bound <= target {
+                speakers.insert(id);
+            } else {
+                speakers.remove(&id);
+            }
+        }
+        speakers.retain(|id| epoch.member(*id).is_some());
+        let witnesses = duty.witnesses.iter().filter(|id| speakers.contains(id));
+        if speakers.len() < epoch.quorum() {
             Some(Unresolved::Quorum(slot))
         } else {
-            (armed && witnesses().count() < duty.rule.seals).then_some(Unresolved::Witnesses(slot))
+            (armed && witnesses.count() < duty.rule.seals).then_some(Unresolved::Witnesses(slot))
         }
     }
 
@@ -314,13 +319,6 @@ impl Roster {
         slot < target
             && self.lacks(ctx, slot, armed, target).is_some()
             && self.lacks(ctx, slot, armed, Slot::MAX).is_none()
-    }
-
-    /// Whether a quorum that can have signed `slot` off is free to seal for `target`. Signers sit that slot out, and are fit.
-    pub fn has_signers(&self, ctx: &Context, slot: Slot, target: Slot) -> bool {
-        let Ok(epoch) = ctx.schedule.epoch(slot) else { return false };
-        let free_from = |said: &Presence| if said.arms_from > slot { said.fit_from.max(said.bound) } else { Slot::MAX };
-        self.ranked(ctx, epoch, free_from).into_iter().filter(|from| *from <= target).count() >= epoch.quorum()
     }
 
     pub fn set_clock(&mut self, ctx: &Context, running: Slot) {

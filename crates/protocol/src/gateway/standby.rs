@@ -54,7 +54,7 @@ impl Standby {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));
-        let Some(next) = first.until(first + LOOK_AHEAD).find(|slot| roster.can_run(ctx, *slot, since, None)) else {
+        let Some(next) = first.until(first + LOOK_AHEAD).find(|slot| roster.can_run(ctx, *slot, since)) else {
             return;
         };
         if self.told.replace((next, tip)) != Some((next, tip)) {

@@ -70,17 +70,6 @@ impl Gateway {
             .then(|| format!("the clock to pass the slots that were signed off, in {} s", left_ms.div_ceil(1_000)))
     }
 
-    /// Whether every quorum that can have made a checkpoint has a member in reach that still holds it, and this gateway has
-    /// fetched as much. It may not be able to, if that member has pruned what lies between.
-    fn hears_enough_logs(&self, Base { ctx, chain, .. }: &Base) -> bool {
-        let own = match &self.standing {
-            Standing::Voting(voter) => rejoin::has_log(voter.votes.covers_from, chain.held.position()),
-            Standing::Rejoining { rejoin, votes, .. } => rejoin.has_log(ctx, &self.roster, chain, votes.as_ref()),
-        };
-        let has_log = |id| if Some(id) == ctx.me { own } else { self.roster.has_log(ctx, id) };
-        rejoin::is_remembered(ctx, chain.running(), has_log) && chain.held.position() >= self.roster.longest_log(ctx)
-    }
-
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
     fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
         match self.voter().filter(|_| self.hears_quorum) {
@@ -96,10 +85,8 @@ impl Gateway {
         let (ctx, running) = (&base.ctx, base.chain.running());
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         let forgotten = self.forgotten_up_to(base);
-        status.forgettable = self.forgettable(base).unwrap_or_default();
-        status.highest_wish =
-            self.highest_wish(ctx, status.forgettable).max(running).max(forgotten.unwrap_or_default());
-        status.hears_too_few_disks = forgotten.is_some() || !self.hears_enough_logs(base);
+        let forgettable = self.forgettable(base).unwrap_or_default();
+        status.highest_wish = self.highest_wish(ctx, forgettable).max(running).max(forgotten.unwrap_or_default());
         status.pending = self.outbox.clients.waiting();
         status.stand_in_ms = self.roster.stand_in_ms(ctx);
         status.gateways_alive =

@@ -1,6 +1,6 @@
 //! Chooses the slot that a gateway wishes to run next. It only reads, and has no timer of its own.
 
-use tidewater_rules::{MAX_EARLY_SLOTS, Position, Slot};
+use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
 
 use super::{ahead, impasse, roll_call::blocking, roster::Roster, voter::Voter};
 use crate::{Moment, Span, node::Base};
@@ -33,6 +33,8 @@ pub(super) struct Succession<'a> {
     pub head_start_slots: u64,
     /// It has given up on the running slot.
     pub failed: bool,
+    /// The takeover that it has sealed for needs more from the ledger's board.
+    pub awaits_board: bool,
     /// The running slot's leader has asked to be relieved.
     pub is_declined: bool,
     /// The slot whose takeover it has last sealed for, and the last one whose takeover has had its time.
@@ -62,15 +64,8 @@ impl Succession<'_> {
         let first = committed.max(running + 1).max(self.passed + 1);
         let last = self.last_slot().min(roster.end_slot(ctx) - 1).max(committed);
         let slots = first.max(due).through(last);
-        let remains = impasse::remains(self.base, roster, voter);
-        let needs_signers = self.is_signed_off() && roster.has_signers(ctx, running, last);
-        let is_blocked = failed && self.is_blocked(needs_signers, remains);
-        let can_follow = |slot: &Slot| {
-            // Operators who sign at nearly the same time can leave the signers bound to different slots.
-            !is_blocked
-                && self.can_follow(*slot, remains)
-                && (!needs_signers || roster.has_signers(ctx, running, *slot))
-        };
+        let is_blocked = failed && self.is_blocked();
+        let can_follow = |slot: &Slot| !is_blocked && self.can_follow(*slot);
         // An attempt gets its whole time, though the clock moves on.
         let attempted = self.attempted.filter(|slot| (first..due).contains(slot) && can_follow(slot));
         let willing = || self.willing(slots.clone(), committed).find(can_follow);
@@ -80,7 +75,7 @@ impl Succession<'_> {
             return Some(Wishes { wish, give_up: if failed { wish } else { content.give_up } });
         }
         // With no slot to turn to, the running leader carries on if it can. Otherwise the gateway seals, and waits.
-        // It follows a quorum that has signed off, since a coming set may have none without it.
+        // It follows a quorum that has moved on, since a coming set may have none without it.
         let next = committed.max(running + 1).max(if is_blocked { given_up } else { Slot(0) });
         // That slot would run, so it waits for the clock like any other.
         let is_in_time = next <= committed.max(given_up).max(due + self.head_start_slots + MAX_EARLY_SLOTS);
@@ -110,33 +105,28 @@ impl Succession<'_> {
         self.due + self.head_start_slots + early
     }
 
-    fn is_signed_off(&self) -> bool {
-        self.base.chain.running() < self.voter.votes.signed_off_below
-    }
-
     /// No leader gets past a slot with too few witnesses, or with a saved fragment that nobody holds. Trying each in turn
     /// would use up the slots that can run.
-    fn is_blocked(&self, needs_signers: bool, remains: Option<Position>) -> bool {
+    fn is_blocked(&self) -> bool {
         let Base { ctx, chain, .. } = self.base;
-        if self.is_signed_off() {
-            // Only signers' seals will count, and a blank one that rejoins after a slot was tried could not speak for it.
-            return !needs_signers && !impasse::is_held(self.base, self.roster);
-        }
-        let has_too_few = ctx.duty(chain.running()).is_none_or(|duty| {
-            let heard = self.roster.heard_since(self.dead_before_for(chain.running()));
-            heard.filter(|(id, _)| duty.witnesses.contains(id)).count() < duty.rule.seals
+        let running = chain.running();
+        let has_too_few = ctx.duty(running).is_none_or(|duty| {
+            let mut heard = ctx.board.speakers(running, running);
+            heard.extend(self.roster.heard_since(self.dead_before_for(running)).map(|(id, _)| id));
+            heard.iter().filter(|id| duty.witnesses.contains(id)).count() < duty.rule.seals
         });
-        remains.is_some() || (has_too_few && !chain.best.header.closing)
+        let needs_witnesses = !chain.best.header.closing && running >= self.voter.votes.signed_off_below;
+        self.awaits_board || impasse::is_bereft(self.base, self.roster) || (has_too_few && needs_witnesses)
     }
 
     fn dead_before_for(&self, slot: Slot) -> Moment {
         (self.dead_before)(self.roster.lag_of_duty(&self.base.ctx, slot))
     }
 
-    fn can_follow(&self, slot: Slot, remains: Option<Position>) -> bool {
+    fn can_follow(&self, slot: Slot) -> bool {
         let Base { ctx, chain, accuser, .. } = self.base;
         ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
-            && self.roster.can_run(ctx, slot, self.dead_before_for(slot), remains)
+            && self.roster.can_run(ctx, slot, self.dead_before_for(slot))
             && self.roster.can_arm(ctx, chain.running(), slot)
             && !(self.failed && self.is_overshot(slot))
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    Basis, Certificate, Fragment, Genesis, Header, Member, Opening, Refusal, Replica, Schedule, SecretKey, Signature,
-    Transaction, VoteKind,
+    Basis, Board, Certificate, Fragment, Genesis, Header, Member, Opening, Refusal, Replica, Schedule, SecretKey,
+    SignOff, Signature, Transaction, VoteKind,
 };
 
 mod abuses;
@@ -101,6 +101,19 @@ impl Rig {
         let signatures = vec![(0, Signature([0; 64]))];
         let certificate = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
         (Arc::new(fragment), Arc::new(certificate))
+    }
+
+    fn read(&mut self, board: Board) {
+        assert!(self.base.read_board(Arc::new(board)));
+        self.gateway.read_board(&mut self.base);
+    }
+
+    /// The ledger signs off the slots up to `slot`, and keeps the log as this gateway has it.
+    fn sign_off(&mut self, slot: Slot) {
+        self.read(Board {
+            sign_offs: vec![SignOff { below: slot + 1, floor: self.base.chain.held_id }],
+            ..Board::default()
+        });
     }
 
     fn hear(&mut self, from: GatewayId, message: Message) {

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    ArmVote, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Record, Report, Seal, Slot, Vote,
-    VoteKind, Votes,
+    ArmVote, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Record, Report, Seal, SignedSeal,
+    Slot, Vote, VoteKind, Votes,
 };
 
 use super::inquest::Finding;
@@ -51,6 +51,8 @@ pub(super) struct Voter {
     pub votes: Votes,
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fit_from: Slot,
+    /// Operators have ordered a sign-off of the slots below this one, so what is saved there must not grow any more.
+    pub ordered_below: Slot,
     /// The armed slots that its seals leave out.
     void: BTreeSet<Slot>,
     /// It has left out void slots below this one. Its seals mark that like a restart, so that they prove no lie.
@@ -76,6 +78,7 @@ impl Voter {
             stored: votes.clone(),
             votes,
             fit_from: horizon + 1,
+            ordered_below: Slot(0),
             void: BTreeSet::new(),
             forgot_below: Slot(0),
             arm_vote: None,
@@ -121,7 +124,7 @@ impl Voter {
     /// The first slot that it can take part in. A takeover passes a signed-off slot without hearing its witnesses, so
     /// nothing may be saved in one that has yet to run.
     pub fn first_usable(&self) -> Slot {
-        self.fit_from.max(self.votes.signed_off_below)
+        self.fit_from.max(self.votes.signed_off_below).max(self.ordered_below)
     }
 
     pub fn wish(&mut self, ctx: &mut Context, slot: Slot) {
@@ -173,8 +176,8 @@ impl Voter {
     }
 
     /// Sends its open votes to their leader, and repeats them. `receipts` is the last fragment that it has given a receipt
-    /// for in each slot. With `is_bereft`, nobody has been able to serve the last saved fragment.
-    pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>, is_bereft: bool) {
+    /// for in each slot.
+    pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>) {
         let running = chain.running();
         if ctx.disk.is_stale() {
             (ctx.disk, self.votes.covers_from) = (Disk::Blank, self.votes.covers_from.max(self.fit_from));
@@ -188,17 +191,11 @@ impl Voter {
         }
         let last_armed = self.votes.armed.last().copied();
         self.votes.armed.retain(|slot| *slot >= chain.root().position.slot || Some(*slot) == last_armed);
-        if let Some(tip) = receipts.values().next_back().filter(|_| self.votes.sealed > running) {
-            ctx.tell_of_holding(chain, *tip);
-        }
         if self.votes.sealed > running && self.repeat_seal.due(ctx.now, ctx.line.pace(REPEAT_EVERY)) {
             // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
             let lower = Some(self.agreed).filter(|agreed| (running + 1..self.votes.sealed).contains(agreed));
-            // A leader that has signed off could not use a seal with that fragment as its floor. Any other has the floor itself.
-            let floor = if is_bereft { &chain.held } else { self.floor(chain) };
             for slot in lower.into_iter().chain([self.votes.sealed]) {
-                let seal = self.make_seal(slot, floor.clone(), chain, receipts).sign(ctx.schedule.chain(), &ctx.key);
-                tell_leader(ctx, slot, Message::Seal(Arc::new(seal)));
+                tell_leader(ctx, slot, Message::Seal(self.signed_seal(ctx, chain, slot, receipts)));
             }
         }
     }
@@ -223,9 +220,16 @@ impl Voter {
         }
     }
 
-    /// The floor that it reports. After a sign-off, receipts whose fragment nobody holds must not block the chain.
-    pub fn floor<'a>(&self, chain: &'a Chain) -> &'a Arc<Certificate> {
-        if chain.running() < self.votes.signed_off_below { &chain.held } else { &chain.best }
+    /// It may leave only once the journal is on disk.
+    pub fn signed_seal(
+        &self,
+        ctx: &Context,
+        chain: &Chain,
+        slot: Slot,
+        receipts: &BTreeMap<Slot, FragmentId>,
+    ) -> Arc<SignedSeal> {
+        let floor = &chain.best;
+        Arc::new(self.make_seal(slot, floor.clone(), chain, receipts).sign(ctx.schedule.chain(), &ctx.key))
     }
 
     fn make_seal(

@@ -102,7 +102,7 @@ impl Witness {
                 first.remove();
                 continue;
             }
-            match self.judge(base, seen, voter, &id) {
+            match self.judge(base, seen, &id) {
                 Validity::Valid => {
                     if self.receipts.get(&slot).is_none_or(|last| last.position < id.position) {
                         pass_on(base, roster, &id, voter.bound());
@@ -130,7 +130,7 @@ impl Witness {
         }
     }
 
-    fn judge(&self, Base { ctx, chain, .. }: &mut Base, seen: &mut Seen, voter: &Voter, id: &FragmentId) -> Validity {
+    fn judge(&self, Base { ctx, chain, .. }: &mut Base, seen: &mut Seen, id: &FragmentId) -> Validity {
         let Position { slot, sequence } = id.position;
         let (last, root) = (self.receipts.get(&slot), chain.root().position);
         if let Some(last) = last.filter(|last| last.position >= id.position) {
@@ -158,12 +158,8 @@ impl Witness {
             Validity::Valid if last.is_none() && drops_saved(ctx, chain, id) => {
                 Validity::Invalid("its takeover passes over a saved fragment".into())
             }
-            Validity::Valid if last.is_none() && ctx.passes_over_holder(chain, &id.hash, &voter.votes.armed, slot) => {
-                Validity::Invalid("its sign-off leaves out a witness that is in reach".into())
-            }
-            Validity::Valid if last.is_none() && ctx.is_signed_off(chain, id) => {
-                Validity::Invalid("its slot is signed off".into())
-            }
+            // A holder that fails to seal is taken off the board, so this can still change.
+            Validity::Valid if last.is_none() && ctx.objection_below(chain, &id.hash).is_some() => Validity::NotYet,
             validity => validity,
         }
     }
@@ -225,9 +221,9 @@ fn drops_saved(ctx: &Context, chain: &Chain, tip: &FragmentId) -> bool {
         return false;
     };
     let seals: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
-    let signed_off = seals.iter().filter(|seal| chain.running() < seal.signed_off_below).count() * 2 > seals.len();
-    let known = if signed_off { &chain.held } else { &chain.best };
-    known.position() > floor.position()
+    let known = &chain.best;
+    !ctx.board.drops(known.position())
+        && known.position() > floor.position()
         && walk(&ctx.schedule, slot, &known.header, &seals)
             .is_ok_and(|outcome| outcome.parent.hash != first.header().parent)
 }

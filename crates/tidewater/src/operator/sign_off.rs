@@ -1,26 +1,20 @@
-//! `tidewater sign-off`: shows who is missing and what may be lost, and asks before it acts.
+//! `tidewater sign-off`: shows who is missing and what may be lost, and gives the ledger this operator's order.
 
 use std::{
     io::{IsTerminal, Write, stderr, stdin},
     net::{Ipv4Addr, Ipv6Addr},
-    time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_client::{
     Rpc, keys, read_genesis,
     wire::{PeerStatus, Status},
 };
-use tidewater_ledger_client::Client as Ledger;
-use tidewater_rules::Slot;
-use tokio::time::timeout;
+use tidewater_inbox::{Rejection, Request, StallRequest};
+use tidewater_ledger_client::{Client as Ledger, Error};
+use tidewater_rules::{Board, Slot};
 
 use super::NodeArgs;
-
-/// How long a replica may take to say whom it hears. A sign-off needs no ledger.
-const LEDGER_WAIT: Duration = Duration::from_secs(2);
-/// One that died can have reported to the ledger up to about a second after its last word to its peers.
-const OUTLIVED_MS: u64 = 2_400;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,15 +23,12 @@ pub struct Args {
     /// The slot that the chain is waiting for. Earlier slots are signed off with it.
     #[arg(long)]
     slot: Slot,
-    /// Do not ask, and sign off even if the chain is not waiting, or missing gateways are known to be running.
-    #[arg(long)]
-    yes: bool,
     /// Only show who is missing and what may be lost.
-    #[arg(long, conflicts_with = "yes")]
+    #[arg(long)]
     dry_run: bool,
 }
 
-pub async fn run(Args { node, slot, yes, dry_run }: Args) -> Result<()> {
+pub async fn run(Args { node, slot, dry_run }: Args) -> Result<()> {
     let config = node.gateway()?;
     let mut api = config.api.listen;
     if api.ip().is_unspecified() {
@@ -46,58 +37,51 @@ pub async fn run(Args { node, slot, yes, dry_run }: Args) -> Result<()> {
     let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?);
     let rpc = Rpc::new(&format!("http://{api}"))?;
     let status = rpc.status().await?;
-    eprintln!("{}\n\n{}\n", situation(&status), consequences(&status, slot));
-    let cut_off = only_cut_off(&Ledger::new(genesis.clone()), &status.peers).await.join(", ");
-    if !cut_off.is_empty() {
-        eprintln!("These are NOT gone. They are running, and the ledger hears them: {cut_off}.\n");
-    }
+    eprintln!("{}\n\n{}\n", situation(&status), consequences(slot));
     if dry_run {
         return Ok(());
     }
-    ensure!(
-        yes || cut_off.is_empty(),
-        "missing gateways are only cut off and may hold saved transactions, so nothing was signed off; mend the network, \
-         or add --yes to give up what they hold"
-    );
-    if !yes && stdin().is_terminal() {
-        ask(slot)?;
-        // Somebody may have brought the missing gateways back while the question stood.
-        ensure!(
-            stops_a_running_chain(&status, slot) || !has_resumed(&status, &rpc.status().await?),
-            "the chain has gone on meanwhile, so nothing was signed off"
-        );
-    } else if !yes {
-        ensure!(
-            !stops_a_running_chain(&status, slot),
-            "{} is not waiting, so nothing was signed off; add --yes to sign slot {slot} off all the same",
-            status.name
-        );
+    let (chain, ledger) = (genesis.chain(), Ledger::new(genesis));
+    let read_board = async || ledger.board().await.context("a sign-off needs the ledger, so nothing was ordered");
+    let mut board = read_board().await?;
+    if !is_past(&board, slot) {
+        // Once a quorum has ordered, the others may find their gateways no longer waiting.
+        let is_wanted = status.waiting_for.is_some() || board.ordered >= Some(slot) || slot < status.slot;
+        ensure!(is_wanted, "{} is not waiting, so nothing was ordered", status.name);
+        if stdin().is_terminal() {
+            ask(slot)?;
+            let now = rpc.status().await?;
+            ensure!(
+                now.waiting_for.is_some() || now.slot == status.slot,
+                "the chain has gone on, so nothing was ordered"
+            );
+        }
+        let order = StallRequest::sign_off(&chain, &key, slot, board.round);
+        let outcome = ledger.submit(&Request::Stall(order)).await;
+        board = ledger.board().await.context("the order may not have arrived, so run the command again")?;
+        if !is_past(&board, slot) && outcome != Err(Error::Rejected(Rejection::NothingNew)) {
+            outcome?;
+        }
     }
-    rpc.sign_off(&genesis.chain(), &key, slot).await?;
-    println!("{} has signed off slot {slot}. The chain goes on once a quorum of gateways have.", config.name);
+    println!("{}", progress(&board, slot));
     Ok(())
 }
 
-/// The names of the gateways that the chain waits for, and that a replica has heard well after they fell silent here.
-async fn only_cut_off<'a>(ledger: &Ledger, peers: &'a [PeerStatus]) -> Vec<&'a str> {
-    let mut silent = Vec::from_iter(peers.iter().filter(|peer| peer.missing && peer.is_silent()));
-    let mut heard = Vec::new();
-    for replica in (0..ledger.genesis().ledger.len()).filter(|_| !silent.is_empty()) {
-        if let Ok(Ok(gateways)) = timeout(LEDGER_WAIT, ledger.gateways_heard(replica)).await {
-            heard.extend(gateways);
-        }
+fn is_past(board: &Board, slot: Slot) -> bool {
+    slot < board.signed_off_below().max(board.accepted.slot)
+}
+
+fn progress(board: &Board, slot: Slot) -> String {
+    if is_past(board, slot) {
+        return format!("Slot {slot} is signed off already, or the chain has passed it.");
     }
-    silent.retain(|peer| heard.iter().any(|(id, age_ms)| *id == peer.id && age_ms + OUTLIVED_MS < peer.silent_ms));
-    silent.into_iter().map(|peer| peer.name.as_str()).collect()
-}
-
-/// The operators who come after the quorum find the chain running again, and their slot behind it.
-fn stops_a_running_chain(status: &Status, slot: Slot) -> bool {
-    status.waiting_for.is_none() && slot >= status.slot
-}
-
-fn has_resumed(before: &Status, now: &Status) -> bool {
-    now.waiting_for.is_none() && now.slot > before.slot
+    let orders = board.orders.iter().filter(|(_, ordered)| *ordered >= slot).count();
+    let next = if board.ordered >= Some(slot) {
+        "That is a quorum. The ledger signs it off once the nodes have brought what they hold."
+    } else {
+        "The ledger waits for a quorum."
+    };
+    format!("Orders to sign off slot {slot}, with this one: {orders}. {next}")
 }
 
 fn ask(slot: Slot) -> Result<()> {
@@ -105,7 +89,7 @@ fn ask(slot: Slot) -> Result<()> {
     stderr().flush()?;
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;
-    ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was signed off");
+    ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was ordered");
     Ok(())
 }
 
@@ -129,16 +113,12 @@ fn situation(status: &Status) -> String {
     lines.join("\n")
 }
 
-fn consequences(status: &Status, slot: Slot) -> String {
-    let Status { name, lengths, lag, .. } = status;
+fn consequences(slot: Slot) -> String {
     [
-        format!("A sign-off cannot be taken back. Once a quorum has signed off slot {slot}:"),
-        "  - Transactions that only the missing gateways hold are lost, though their users may have been told \"saved\".".into(),
-        format!(
-            "  - {name} holds {} entries, of which {} are final. It lacks {lag} saved ones that it has heard of, and there may be more.",
-            lengths.saved, lengths.finalized
-        ),
-        "  - The missing witnesses pay for each saved promise that is lost, out of their stakes.".into(),
+        &format!("A sign-off cannot be taken back. Once a quorum has ordered it for slot {slot}:"),
+        "  - Whatever a node that reaches the ledger holds is kept, also if its peers cannot hear it.",
+        "  - Transactions that only other nodes hold are lost, though their users may have been told \"saved\".",
+        "  - The missing witnesses pay for each saved promise that is lost, out of their stakes.",
     ]
     .join("\n")
 }

@@ -14,7 +14,7 @@ fn counts<const N: usize>(outcomes: &[Outcome], paths: [&str; N]) -> [u64; N] {
 
 /// The leader goes on saving for a while behind a partition, and the operators on the other side sign its slot off.
 fn signed_off(seed: u64, version: u32) -> Plan {
-    let plan = busy(seed, version, 32).with(3_000, Savers, Isolate, Some(5_500));
+    let plan = Plan { heal_ms: 15_000, ..busy(seed, version, 32) }.with(3_000, Savers, Isolate, Some(11_500));
     plan.with(6_000, Bystanders(32), SignOff, None)
 }
 

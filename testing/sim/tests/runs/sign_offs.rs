@@ -1,6 +1,7 @@
 //! What a sign-off must keep.
 
-use tidewater_sim::{Action::*, Plan, Target::*, run};
+use tidewater_rules::LATEST_RULES;
+use tidewater_sim::{Action::*, Lie as L, Plan, Target::*, run};
 
 use crate::{CHAINS, count, each_seed};
 
@@ -43,4 +44,106 @@ fn a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers() {
     // What had not settled is gone with the disks.
     violations.retain(|found| ["contradicted", "convicted", "resumed", "ahead of"].iter().any(|it| found.contains(it)));
     assert_eq!(violations, Vec::<String>::new());
+}
+
+/// The emptied witnesses are back, so takeovers are tried in vain until the sign-off. One holder is left, and it is so far from
+/// the next leader that its fragments come later than a leader waits for them.
+#[test]
+fn a_sign_off_after_many_failed_takeovers_keeps_what_a_distant_last_holder_has() {
+    for (version, rule) in CHAINS {
+        let outcomes = each_seed(6, |seed| {
+            let plan = Plan { version, zones: 24, delay_us: 70_000, bursts_per_s: 50, ..Plan::calm(seed, 24) };
+            let plan = Plan { heal_ms: 12_000, ..plan }.with(2_600, Savers, Isolate, Some(410));
+            let plan =
+                plan.with(3_000, Leader, Wipe, Some(500)).with(3_000, Holders(rule.receipts - 1), Wipe, Some(500));
+            plan.with(11_500, All, SignOffHighest, None)
+        });
+        assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 6), (0, true));
+    }
+}
+
+/// The partition never ends, and no operator acts.
+#[test]
+fn witnesses_that_are_cut_off_from_their_peers_end_the_wait_through_the_ledger() {
+    for version in 1..=LATEST_RULES {
+        let outcomes = each_seed(4, |seed| {
+            let plan = Plan { version, bursts_per_s: 50, heal_ms: 8_000, ..Plan::calm(seed, 32) };
+            plan.with(2_900, Savers, Partition, None)
+        });
+        assert!(outcomes.iter().all(|run| run.longest_gap_ms < 6_000 && run.grace_ms == 0), "{outcomes:?}");
+        assert!(count(&outcomes, "tail from the board") > 0 && count(&outcomes, "takeover") >= 4);
+    }
+}
+
+/// The only holder reaches the ledger and none of its peers. It may have no certificate for what was saved last.
+#[test]
+fn a_sign_off_keeps_what_a_holder_behind_a_partition_brings_to_the_ledger() {
+    for version in 1..=LATEST_RULES {
+        let outcomes = each_seed(6, |seed| {
+            let plan = Plan { version, bursts_per_s: 100, heal_ms: 12_000, ..Plan::calm(seed, 32) };
+            let plan = plan.with(2_900, Savers, Partition, None).with(3_000, Leader, Wipe, None);
+            plan.with(3_000, Holders(if version < 3 { 4 } else { 6 }), Wipe, None).with(
+                8_000,
+                All,
+                SignOffHighest,
+                None,
+            )
+        });
+        assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 6), (0, true));
+    }
+}
+
+/// It brings its tail to the ledger, and never a seal.
+#[test]
+fn a_lying_holder_delays_a_sign_off_and_no_more() {
+    for (version, rule) in CHAINS {
+        each_seed(8, |seed| {
+            let plan = Plan { version, bursts_per_s: 100, heal_ms: 14_000, ..Plan::calm(seed, 32) };
+            let plan =
+                plan.with(2_800, Witnesses(2), Lie(L::Lie), Some(30_000)).with(2_900, Savers, Isolate, Some(110));
+            let plan = plan.with(3_000, Leader, Wipe, None).with(3_000, Holders(rule.receipts), Wipe, None);
+            plan.with(8_000, All, SignOffHighest, None)
+        });
+    }
+}
+
+/// The ledger is down while the last entries become final, and then every gateway loses its disk.
+#[test]
+fn a_sign_off_keeps_the_final_entries_that_only_a_follower_holds() {
+    for version in 1..=LATEST_RULES {
+        let outcomes = each_seed(3, |seed| {
+            let plan = Plan {
+                version,
+                followers: 1,
+                heal_ms: 20_000,
+                lookahead_slots: 12,
+                epoch_slots: 4,
+                ..Plan::calm(seed, 8)
+            };
+            let plan = plan.with(2_500, All, LedgerDown, Some(5_500)).with(7_000, Gateways(8), Wipe, Some(500));
+            plan.with(12_000, Gateways(8), SignOffHighest, None)
+        });
+        assert!(count(&outcomes, "tail from the board") > 0);
+    }
+}
+
+/// One gateway keeps final entries that the ledger lacks, and is out of all reach until the ledger has signed off. It then posts
+/// them in its turns, before the chain has gone on.
+#[test]
+fn a_late_batch_does_not_overturn_a_sign_off() {
+    for seed in 0..3 {
+        let plan =
+            Plan { heal_ms: 70_000, bursts_per_s: 2, lookahead_slots: 40, epoch_slots: 4, ..Plan::calm(seed, 8) }
+                .with(2_500, All, LedgerDown, Some(5_500))
+                .with(7_000, Hosts(&[1, 2, 3, 4, 5, 6, 7]), Wipe, Some(500))
+                .with(7_000, Hosts(&[0]), LedgerCut, Some(12_000))
+                .with(7_000, Hosts(&[0]), Partition, None)
+                .with(12_000, Hosts(&[1, 2, 3, 4, 5, 6, 7]), SignOffHighest, None);
+        let outcome = run(&plan, false);
+        // The entries that only it holds are lost, and it finds that it has left the chain.
+        let mut violations = outcome.violations.clone();
+        violations.retain(|found| ["has not settled", "resumed", "contradicted"].iter().any(|it| found.contains(it)));
+        assert_eq!(violations, Vec::<String>::new());
+        assert!(count(&[outcome], "batch refused after a sign-off") > 0);
+    }
 }

@@ -4,6 +4,7 @@
 
 mod arming;
 mod branches;
+mod sign_offs;
 mod sizes;
 
 use std::sync::{Arc, LazyLock};

@@ -69,17 +69,6 @@ fn older_copies_bear_out_no_fewer_newer_ones_than_a_quorum() {
     }
 }
 
-/// Such a status makes a sign-off wait for the settled log.
-#[test]
-fn a_copy_that_is_not_believed_does_not_count_itself_as_a_disk() {
-    for (posted_slot, has_too_few) in [(None, true), (Some(Slot(5)), true), (Some(Slot(0)), false)] {
-        let (mut rig, mut status) = (on_a_copy(posted_slot, 2, 5), Status::default());
-        rig.base.ctx.check_copy(posted_slot.unwrap_or_default());
-        rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!(status.hears_too_few_disks, has_too_few, "{posted_slot:?}");
-    }
-}
-
 #[test]
 fn a_copy_that_waits_names_vouch() {
     for (mut rig, is_copy) in [(on_a_copy(Some(Slot(0)), 2, 3), true), (Rig::rejoining(), false)] {
@@ -87,24 +76,6 @@ fn a_copy_that_waits_names_vouch() {
         rig.base.ctx.now += 5_000 * MS;
         rig.gateway.describe(&rig.base, &mut status);
         assert_eq!(status.waiting_for.unwrap().contains("vouch"), is_copy);
-    }
-}
-
-/// Three peers vote again after the loss of their disks in slot 5, and it has lost its own since.
-#[test]
-fn gateways_that_vote_on_empty_disks_count_only_once_they_have_fetched_the_log() {
-    for (held, has_too_few) in [(0, true), (5, true), (6, false)] {
-        let (mut rig, mut status) = (Rig::rejoining(), Status::default());
-        let (me, mut rejoin) = (rig.me, Rejoin::new(&rig.base.ctx, 7));
-        let held = Position { slot: Slot(held), sequence: 0 };
-        hold_up_to(&mut rig, held.slot);
-        for peer in (0..8).filter(|id| *id != me).take(3) {
-            rejoin.answer(peer, 7, Slot(6), Slot(0));
-            rig.hear(peer, Message::Presence(Presence { covers_from: Slot(6), held, ..Presence::default() }));
-        }
-        rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
-        rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!(status.hears_too_few_disks, has_too_few, "{held:?}");
     }
 }
 
@@ -132,22 +103,6 @@ fn a_copy_gives_up_its_votes_if_only_sign_offs_give_it_a_horizon() {
             rig.base.ctx.now += 1_000 * MS;
         }
         assert_eq!(rig.gateway.voter().map(|voter| voter.votes.covers_from == Slot(0)), Some(keeps_votes));
-    }
-}
-
-/// Two peers were away, and the third has pruned what they lack.
-#[test]
-fn a_sign_off_needs_the_ledger_until_the_longest_log_in_reach_has_been_fetched() {
-    for (own, has_too_few) in [(1, true), (40, false)] {
-        let (mut rig, mut status) = (Rig::voting(), Status::default());
-        hold_up_to(&mut rig, Slot(own));
-        let me = rig.me;
-        for (peer, slot) in (0..8).filter(|id| *id != me).zip([1, 1, 40]) {
-            let held = Position { slot: Slot(slot), sequence: 0 };
-            rig.hear(peer, Message::Presence(Presence { held, ..Presence::default() }));
-        }
-        rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!(status.hears_too_few_disks, has_too_few);
     }
 }
 

@@ -31,14 +31,12 @@ fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stall
 fn a_gateway_that_refuses_everything_or_sits_out_a_sign_off_sends_users_elsewhere() {
     let mut rig = Rig::stopped();
     (rig.gateway.hears_quorum, rig.gateway.max_backlog_bytes) = (true, 1);
-    for (input, expected) in [
-        (Input::Backlog(0), None),
-        (Input::Backlog(2), Some(Hindrance::BacklogFull)),
-        (Input::SignOff(Slot(1)), Some(Hindrance::SitsOut)),
-    ] {
+    for (input, expected) in [(Input::Backlog(0), None), (Input::Backlog(2), Some(Hindrance::BacklogFull))] {
         rig.gateway.handle(&mut rig.base, input);
         assert_eq!(rig.gateway.why_users_should_leave(&rig.base), expected);
     }
+    rig.sign_off(Slot(1));
+    assert_eq!(rig.gateway.why_users_should_leave(&rig.base), Some(Hindrance::SitsOut));
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl Rig {
         let receipts = self.gateway.witness.receipts.clone();
         let (voter, base) = self.voter();
         base.ctx.now += 100 * MS;
-        voter.poll(base, &receipts, false);
+        voter.poll(base, &receipts);
         base.ctx.synced(u64::MAX);
         let to_itself: Vec<Message> = base.ctx.loopback.drain(..).collect();
         let seal = |sent| if let Message::Seal(seal) = sent { Some(seal) } else { None };
@@ -73,7 +73,7 @@ fn lying_leaders_in_a_row_cannot_make_a_seal_too_large_or_change_its_takeover() 
     let witnessed = Vec::from_iter(Slot(1).until(Slot(12)).filter(|slot| rig.base.ctx.witnesses(*slot)));
     rig.witness_in_vain(witnessed.iter().copied());
     let seal = rig.next_seal();
-    assert!(witnessed.len() > 6 && encode(&*seal).len() <= candidate::MAX_SEAL_BYTES);
+    assert!(witnessed.len() > 6 && encode(&*seal).len() <= tidewater_rules::MAX_SEAL_BYTES);
     assert!(!rig.is_convicted_by(&seal));
 
     // It is the only holder, and the walk needs its seal for a quorum.
@@ -94,7 +94,7 @@ fn the_largest_honest_seal_is_one_that_a_leader_takes() {
     assert!(!rig.is_convicted_by(&seal));
     assert_eq!(seal.verify(&rig.base.ctx.schedule), Ok(()));
     Arc::make_mut(&mut seal.seal.floor).signatures = vec![(0, Signature([0; 64])); tidewater_rules::MAX_GATEWAYS];
-    assert!(encode(&seal).len() <= candidate::MAX_SEAL_BYTES);
+    assert!(encode(&seal).len() <= tidewater_rules::MAX_SEAL_BYTES);
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
     let mut rig = Rig::voting();
     let slot = Slot(2).onwards().find(|slot| rig.base.ctx.leads(*slot)).unwrap();
     let (floor, signature) = (rig.base.chain.held.clone(), Signature([0; 64]));
-    let seal = Seal { armed: vec![Slot(1); candidate::MAX_SEAL_BYTES / 8], ..Seal::blank(slot, 5, floor) };
+    let seal = Seal { armed: vec![Slot(1); tidewater_rules::MAX_SEAL_BYTES / 8], ..Seal::blank(slot, 5, floor) };
     for signer in 0..8 {
         rig.hear(signer, Message::Arm(ArmVote { slot, previous: Slot(1), signer, signature }));
         rig.hear(5, Message::Seal(Arc::new(SignedSeal { seal: seal.clone(), signature })));

@@ -1,6 +1,6 @@
 //! Handoffs and takeovers that wait: for operators, for a tail, for the ledger, or for room in the opening.
 
-use tidewater_rules::{ArmVote, Epoch, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Position, Report, Seal, SignedSeal};
+use tidewater_rules::{ArmVote, Epoch, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
 
 use super::*;
 
@@ -28,10 +28,10 @@ fn a_gateway_that_hears_a_quorum_names_the_slot_to_sign_off() {
     }
 }
 
-/// The holders are back on old disks that nobody can expose, or on blank ones. Any gateway may be among those who sign off.
+/// The holders are back on old disks that nobody can expose, or on blank ones.
 #[test]
-fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_every_forgotten_slot() {
-    let (unheld, unheard) = ("a sign-off of slot 3", "seals from more witnesses of slot 1");
+fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_its_slot() {
+    let (unheld, unheard) = ("a sign-off of slot 1", "seals from more witnesses of slot 1");
     for (a_peer_holds_it, blank_witnesses, waited, named) in [
         (true, 0, 3 * BEHIND, None),
         (false, 0, BEHIND, None),
@@ -63,7 +63,7 @@ fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_every_forgotte
 #[test]
 fn a_slot_that_was_signed_off_ahead_of_time_never_runs() {
     let mut rig = Rig::voting();
-    rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(9)));
+    rig.sign_off(Slot(9));
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
     [Slot(9), Slot(10)].into_iter().for_each(|slot| voter.arm(&mut rig.base.ctx, slot));
     assert_eq!((voter.may_sign_in(Slot(9)), &voter.votes.armed[..]), (false, &[Slot(10)][..]));
@@ -250,7 +250,7 @@ fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
         let down = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[5..].to_vec();
         assert_eq!(rig.wish_after(3_000..20_000, |id| (!down.contains(&id)).then_some(Slot(0))), Slot(2));
         if signed_off {
-            rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(1)));
+            rig.sign_off(Slot(1));
         }
         let up = |id| !down.contains(&id) || (!signed_off && id == down[0]);
         let runs = |slot: &Slot| {
@@ -263,7 +263,7 @@ fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
 }
 
 #[test]
-fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum_and_names_its_slot() {
+fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum() {
     let mut rig = Rig::bereft();
     assert_eq!(rig.wish_after(3_000..20_000, |_| Some(Slot(0))), Slot(2));
     let said = Presence { serial: 20_000, wish: Slot(12), give_up: Slot(12), ..rig.gateway.pacemaker.said() };
@@ -273,32 +273,14 @@ fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum_a
     assert_eq!(rig.gateway.voter().map(|voter| voter.votes.wished), Some(Slot(12)));
     let mut status = Status::default();
     rig.gateway.describe(&rig.base, &mut status);
-    assert!(status.waiting_for.is_some_and(|why| why.ends_with("sign-off of slot 12")));
-}
-
-#[test]
-fn those_who_have_not_signed_off_can_be_a_slots_witnesses_but_not_its_leader() {
-    let remains = Position { slot: Slot(1), sequence: 5 };
-    for (leader, witnesses, sequence, runs) in
-        [(false, 4, 5, true), (false, 4, 4, false), (false, 10, 5, true), (true, 0, 5, false)]
-    {
-        let mut rig = Rig::among(24);
-        let duty = rig.base.ctx.duty(Slot(9)).unwrap();
-        for id in 0..24 {
-            let unsigned = duty.witnesses[..witnesses].contains(&id) || (leader && id == duty.leader);
-            let (fit_from, held) = (if unsigned { Slot::MAX } else { Slot(2) }, Position { sequence, ..remains });
-            rig.hear(id, Message::Presence(Presence { fit_from, held, ..Presence::default() }));
-        }
-        let can_run = |remains| rig.gateway.roster.can_run(&rig.base.ctx, Slot(9), Moment::START, remains);
-        assert_eq!([can_run(Some(remains)), can_run(None)], [runs, false]);
-    }
+    assert!(status.waiting_for.is_some_and(|why| why.ends_with("sign-off of slot 1")));
 }
 
 #[test]
 fn an_attempt_after_a_sign_off_outlasts_the_wait_for_the_last_seals() {
     let mut rig = Rig::bereft();
-    rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(1)));
-    let enough_ms = candidate::SIGN_OFF_WAIT / MS + 200;
+    rig.sign_off(Slot(1));
+    let enough_ms = candidate::CONTESTED_WAIT / MS + 200;
     assert_eq!(rig.wish_after(3_000..3_000 + enough_ms, |_| Some(Slot(2))), Slot(2));
 }
 
@@ -375,7 +357,7 @@ fn a_gateway_that_has_sealed_for_a_later_slot_seals_for_the_others_choice_too() 
     let mut rig = Rig::stopped();
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
     [Slot(7), Slot(6)].into_iter().for_each(|slot| voter.seal(&mut rig.base.ctx, slot));
-    voter.poll(&mut rig.base, &Default::default(), false);
+    voter.poll(&mut rig.base, &Default::default());
     rig.base.ctx.synced(u64::MAX);
     let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
     let slot_of = |sent| if let Message::Seal(seal) = sent { Some(seal.slot) } else { None };
@@ -409,7 +391,7 @@ fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
         let peers = Vec::from_iter((0..8).filter(|id| *id != rig.me));
         peers[..disks].iter().for_each(|peer| rejoin.answer(*peer, 7, Slot(5), Slot(0)));
         rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
-        rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(0)));
+        rig.sign_off(Slot(0));
         rig.hear(peers[6], Message::Restarted { nonce: 1 });
         let told =
             rig.sent().find_map(|sent| if let Message::Horizon { wished, .. } = sent { Some(wished) } else { None });
@@ -514,7 +496,7 @@ fn the_slot_that_was_named_stays_named_once_an_empty_peer_has_signed_it_off() {
     for (third, named) in [(45, 45), (last.0, last.0), (last.0 + 1, 5)] {
         let (rig, mut status) = (emptied(46, third), Status::default());
         rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!((status.highest_wish, status.forgettable), (Slot(named), last));
+        assert_eq!(status.highest_wish, Slot(named));
     }
 }
 
@@ -526,7 +508,7 @@ fn no_slot_is_forgettable_while_enough_gateways_have_a_record() {
         rig.hear(peer, Message::Presence(Presence { serial: 1, ..Presence::default() }));
     }
     rig.gateway.describe(&rig.base, &mut status);
-    assert_eq!((status.highest_wish, status.forgettable), (Slot(5), Slot(0)));
+    assert_eq!(status.highest_wish, Slot(5));
 }
 
 #[test]

@@ -1,0 +1,102 @@
+//! Reading the ledger's board while the chain waits, and bringing it what the node holds.
+
+use std::{sync::Arc, time::Duration};
+
+use tidewater_inbox::{Request, StallRequest};
+use tidewater_ledger_client::Error;
+use tidewater_rules::{Board, Errand, POST_BYTES, Post, Verify};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use crate::{Settler, Tasks, Update, scatter};
+
+/// A running chain makes a checkpoint every second.
+const STALLED_AFTER: Duration = Duration::from_millis(1_500);
+/// How long the node gets to answer the board, which may take a sync. A later answer goes with the next reading.
+const ANSWER_WAIT: Duration = Duration::from_millis(50);
+/// A node answers each reading with a few errands, and repeats those that are dropped.
+const MAX_ERRANDS: usize = 16;
+
+impl Settler {
+    /// Queues an errand, and returns at once.
+    pub fn run_errand(&self, errand: Errand) {
+        let mut errands = self.0.errands.lock();
+        if errands.len() < MAX_ERRANDS {
+            errands.push(errand);
+        }
+    }
+}
+
+impl Tasks<'_> {
+    pub async fn watch_board(&self) {
+        let (mut board, mut last) = (Arc::new(Board::default()), (self.log.checkpoint().position(), Instant::now()));
+        loop {
+            if self.log.checkpoint().position() != last.0 {
+                last = (self.log.checkpoint().position(), Instant::now());
+            }
+            let mut has_worked = false;
+            if board.is_in_use() || last.1.elapsed() >= STALLED_AFTER {
+                match self.visit_board(&mut board).await {
+                    Ok(worked) => has_worked = worked,
+                    Err(error) => tracing::debug!(%error, "cannot use the ledger's board"),
+                }
+            }
+            match self.shared.config.gateway {
+                _ if has_worked => {}
+                true if board.is_in_use() => scatter(100..250).await,
+                true => scatter(400..600).await,
+                false => scatter(800..1_600).await,
+            }
+        }
+    }
+
+    /// Says whether anything has moved.
+    async fn visit_board(&self, board: &mut Arc<Board>) -> Result<bool, Error> {
+        if let Some(newer) = self.shared.client.board_after(board.version, self.shared.config.gateway).await? {
+            *board = Arc::new(newer);
+        }
+        self.send(Update::Board(board.clone())).await;
+        sleep(ANSWER_WAIT).await;
+        let mut errands = std::mem::take(&mut *self.shared.errands.lock());
+        if board.ordered.is_some() && self.log.checkpoint().position() > board.finalized {
+            let (log, board) = (self.log.clone(), board.clone());
+            match spawn_blocking(move || board.final_posts(|after| log.read_after(after, POST_BYTES))).await {
+                Ok(Ok(posts)) => errands.push(Errand::Post(posts)),
+                Ok(Err(error)) => tracing::warn!(%error, "cannot read the final log for a sign-off"),
+                Err(_) => {}
+            }
+        }
+        let mut has_worked = false;
+        for errand in errands {
+            has_worked |= match errand {
+                Errand::Post(posts) => self.post_on_board(posts).await?,
+                Errand::Fetch(wanted) => {
+                    let (mut fragments, schedule) = (self.shared.client.posted(wanted).await?, self.shared.schedule());
+                    fragments.retain(|fragment| {
+                        board.fragments.binary_search(&fragment.id()).is_ok()
+                            && fragment.header().verify(&schedule).is_ok()
+                    });
+                    let has_any = !fragments.is_empty();
+                    self.send(Update::Posted(fragments)).await;
+                    has_any
+                }
+            };
+        }
+        Ok(has_worked)
+    }
+
+    /// A refusal usually means that another node is bringing the same.
+    async fn post_on_board(&self, posts: Vec<Post>) -> Result<bool, Error> {
+        let mut has_worked = false;
+        for post in posts {
+            match self.shared.client.submit(&Request::Stall(StallRequest::Post(post))).await {
+                Ok(_) => has_worked = true,
+                Err(Error::Rejected(_)) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(has_worked)
+    }
+}

@@ -1,0 +1,154 @@
+//! The ledger's board: operators' orders, the nodes' visits, and what a sign-off owes to those who came.
+
+use std::{convert::Infallible, sync::Arc};
+
+use tidewater_inbox::{Request, StallRequest};
+use tidewater_protocol::{Input, Machine, Message};
+use tidewater_rules::{Board, Errand, Position, Post, Slot};
+
+use crate::{
+    Action, Lie,
+    world::{Happening, ROUND, SECOND, World},
+};
+
+/// A node reads the board once its final log has stood still for this long.
+const STALLED_AFTER: u64 = 3 * SECOND / 2;
+/// A follower does so in one round of this many.
+const FOLLOWER_ROUNDS: u64 = 6;
+
+#[derive(Default)]
+pub struct Visits {
+    /// Operators try again until the ledger takes their orders.
+    orders: Vec<(usize, Slot)>,
+    /// Each with its host and that host's life.
+    errands: Vec<(usize, u32, Errand)>,
+    /// For each host: its checkpoint, since when it has had that, and whether it last found the board in use.
+    seen: Vec<(Position, u64, bool)>,
+    /// When the first sign-off was ordered, and the one that is pending.
+    pub first_ordered_at: Option<u64>,
+    ordered_at: Option<u64>,
+}
+
+impl World<'_> {
+    pub fn order_sign_off(&mut self, host: usize, slot: Option<Slot>) {
+        self.visits.orders.extend(slot.map(|slot| (host, slot)));
+        self.hand_in_orders();
+    }
+
+    fn board(&self) -> Board {
+        self.ledger.state.board(None).expect("no version is asked for")
+    }
+
+    fn ask(&mut self, request: StallRequest) -> bool {
+        self.ledger.request(Request::Stall(request), self.unix_ms()).is_ok()
+    }
+
+    fn hand_in_orders(&mut self) {
+        for (host, slot) in std::mem::take(&mut self.visits.orders) {
+            if self.ledger.outages > 0 {
+                self.visits.orders.push((host, slot));
+                continue;
+            }
+            self.ask(StallRequest::sign_off(
+                self.ledger.schedule.chain(),
+                &self.hosts[host].key,
+                slot,
+                self.board().round,
+            ));
+            if self.board().ordered.is_some() {
+                self.visits.ordered_at.get_or_insert(self.time);
+                self.visits.first_ordered_at.get_or_insert(self.time);
+            }
+        }
+    }
+
+    pub fn queue_errand(&mut self, index: usize, mut errand: Errand) {
+        let host = &mut self.hosts[index];
+        if let Errand::Post(posts) = &mut errand {
+            // A liar does most harm by bringing a tail, so that the others wait for its seal.
+            if host.has(Action::Lie(Lie::Lie)) || host.hides_seals() {
+                posts.retain(|post| !matches!(post, Post::Seal(_)));
+            }
+            for post in posts.iter().filter(|_| !host.lied) {
+                let Post::Seal(seal) = post else { continue };
+                if let Some(offence) = host.statements.add(&Message::Seal(seal.clone())) {
+                    self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
+                }
+            }
+        }
+        self.visits.errands.push((index, host.life, errand));
+    }
+
+    fn run_errand(&mut self, index: usize, errand: Errand) {
+        match errand {
+            Errand::Post(posts) => {
+                for post in posts {
+                    let path = if matches!(post, Post::Seal(_)) { "seal posted" } else { "tail posted" };
+                    if !self.ask(StallRequest::Post(post)) {
+                        break;
+                    }
+                    self.oracle.count(path);
+                }
+            }
+            Errand::Fetch(wanted) => {
+                self.oracle.count("tail from the board");
+                self.happen(Happening::Input(index, Input::Posted(self.ledger.state.posted(&wanted)).into()));
+            }
+        }
+    }
+
+    /// Each node that reaches the ledger runs the errands of its last visit, and reads the board again.
+    pub fn visit_board(&mut self) {
+        self.hand_in_orders();
+        for (index, life, errand) in std::mem::take(&mut self.visits.errands) {
+            if self.hosts[index].is_online() && self.hosts[index].life == life {
+                self.run_errand(index, errand);
+            }
+        }
+        let board = Arc::new(self.board());
+        self.judge_sign_off(&board);
+        self.visits.seen.resize(self.hosts.len(), Default::default());
+        for index in 0..self.hosts.len() {
+            let (host, (checkpoint, since, was_in_use)) = (&self.hosts[index], &mut self.visits.seen[index]);
+            if std::mem::replace(checkpoint, host.disk.checkpoint().position()) != *checkpoint {
+                *since = self.time;
+            }
+            let has_turn = host.gateway || (self.time / ROUND + index as u64).is_multiple_of(FOLLOWER_ROUNDS);
+            if !(host.is_online() && has_turn && (*was_in_use || self.time >= *since + STALLED_AFTER)) {
+                continue;
+            }
+            *was_in_use = board.is_in_use();
+            if board.ordered.is_some() {
+                let Ok(posts) = board.final_posts(|after| Ok::<_, Infallible>(host.disk.read_after(after, 8)));
+                self.queue_errand(index, Errand::Post(posts));
+            }
+            self.happen(Happening::Input(index, Input::Board(board.clone()).into()));
+        }
+    }
+
+    /// A new sign-off must keep the whole log of each honest node that has reached the ledger since the order.
+    fn judge_sign_off(&mut self, board: &Board) {
+        let Some(sign_off) = board.sign_offs.last().filter(|last| last.below > self.oracle.signed_off_below) else {
+            self.visits.ordered_at.take_if(|_| board.ordered.is_none());
+            return;
+        };
+        let ordered_at = self.visits.ordered_at.take().unwrap_or(self.time);
+        self.trace(format_args!(
+            "{sign_off:?}, with the holders {:?}",
+            Vec::from_iter(board.holders().map(|vote| vote.signer))
+        ));
+        self.oracle.signed_off_below = sign_off.below;
+        self.oracle.outcome.grace_ms += (self.time - ordered_at) / 1_000;
+        let kept = self.oracle.fragments.get(&sign_off.floor.hash).map_or(0, |(floor, _)| floor.header().end_index());
+        for (index, host) in self.hosts.iter().enumerate() {
+            let Some(process) = host.process.as_ref().filter(|_| host.reached_ledger_through(ordered_at..self.time))
+            else {
+                continue;
+            };
+            let is_longer = process.machine.status(host.now(self.time)).held > kept && self.justice.suspects.is_empty();
+            if !host.lied && (is_longer || host.disk.checkpoint().position() > sign_off.floor.position) {
+                self.oracle.violation(format!("the sign-off dropped the end of the log of node {index}"));
+            }
+        }
+    }
+}
