@@ -26,8 +26,8 @@ tests:
     interval: 5s
     input_series:
       - { series: 'tidewater_cut_off{instance="a"}', values: 1x90 }
-      - { series: 'tidewater_relay_parents_missing{instance="b"}', values: 2x90 }
-      - { series: 'tidewater_relay_parents_missing{instance="c"}', values: 0x20 4x5 0x60 }
+      - { series: 'tidewater_relay_missing_parents{instance="b"}', values: 2x90 }
+      - { series: 'tidewater_relay_missing_parents{instance="c"}', values: 0x20 4x5 0x60 }
       - { series: 'tidewater_net_version_mismatches_total{instance="d"}', values: 0+1x90 }
     alert_rule_test:
       - eval_time: 15s

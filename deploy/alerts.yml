@@ -20,7 +20,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hears no other node; check its firewall and NAT for UDP."
       - alert: TidewaterLacksParents
-        expr: tidewater_relay_parents_missing > 0
+        expr: tidewater_relay_missing_parents > 0
         for: 1m
         labels: { severity: warning }
         annotations:

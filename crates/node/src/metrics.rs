@@ -221,7 +221,7 @@ fn add_core(sheet: &mut Sheet, shared: &Shared) {
     if let Some(stats) = shared.relay.inspect(|relayer| relayer.stats()) {
         if !shared.gateway {
             let help = "Parents that a follower lacks to get all of the log from the relay";
-            sheet.gauge("relay_parents_missing", help, stats.parents_missing as u64);
+            sheet.gauge("relay_missing_parents", help, stats.parents_missing as u64);
         }
         add_relay(sheet, stats);
     }
