@@ -39,8 +39,9 @@ These are one gateway's parts, from 40 s at 625 tx/s each, which is the mean at 
 | --- | --: | --: |
 | Before | 1,880 to 2,190 KB | 224 to 293 KB |
 | Histograms and samples packed | 1,290 to 1,310 KB | 172 to 193 KB |
+| The marks too | 150 to 177 KB | 86 to 113 KB |
 
-A host with no gateway writes 7 KB. I had guessed that the histograms were most of it. It was the marks.
+So 64 gateways write about 10 MB, and a host with no gateway 7 KB. I had guessed that the histograms were most of it. It was the marks.
 
 ## Ports
 

@@ -102,6 +102,7 @@ impl World<'_> {
             (Lie::Oversize, _) => "oversized piece",
             (Lie::FalseAppeals, _) => "false appeal",
         });
+        self.note_obstacle(host, &deed);
         if let (Lie::EquivocateSaved, Some(Signed::Header(saved))) = (deed.lie, deed.signed.first()) {
             self.justice.baits.push((saved.id(), self.time));
         }

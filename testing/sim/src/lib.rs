@@ -21,6 +21,7 @@ mod receipts;
 mod rounds;
 mod scenes;
 mod scheme;
+mod second_chance;
 mod service;
 mod settled;
 mod spells;

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use tidewater_protocol::Message;
-use tidewater_rules::{Basis, Duty, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, SLOT_MS, Slot};
+use tidewater_rules::{Basis, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, SLOT_MS, Slot};
 
 use crate::{
     Action,
@@ -14,10 +14,6 @@ use crate::{
 
 /// How long liars keep up an impasse: long enough for any timer in a takeover to run out.
 const IMPASSE_FOR: u64 = 3 * SECOND;
-
-/// A transaction that has lost its place is ordered again once the log has grown in so many ticks, in a row or not.
-const TURN_TICKS: usize = 5;
-const TICK: u64 = SECOND / 10;
 
 /// What gateways have said about handoffs.
 #[derive(Default)]
@@ -143,43 +139,8 @@ impl World<'_> {
     }
 
     /// The fragment with which the log left `slot` behind.
-    fn opening_after(&self, slot: Slot) -> Option<&Fragment> {
+    pub fn opening_after(&self, slot: Slot) -> Option<&Fragment> {
         self.ledger.log.iter().find(|next| next.header().slot > slot).map(|next| &**next)
-    }
-
-    /// Whether the host could have had a transaction ordered after slot `lost_in`, and no later than `expiry`.
-    pub fn had_a_turn(&self, host: usize, lost_in: Slot, expiry: Slot) -> bool {
-        self.healthy_ticks(host, lost_in, expiry) >= TURN_TICKS || self.had_a_whole_slot(host, lost_in, expiry)
-    }
-
-    /// The ticks in which a fragment of those slots was saved, while neither the host nor its leader was under a fault.
-    fn healthy_ticks(&self, host: usize, lost_in: Slot, expiry: Slot) -> usize {
-        let tick_of = |id: FragmentId| {
-            let tick = self.oracle.receipts.saved_at(&id)? / TICK;
-            let leader = self.host_of(self.ledger.schedule.duty(id.position.slot).ok()?.leader);
-            let is_well = |host: usize| self.hosts[host].troubles_in(tick * TICK..(tick + 1) * TICK).next().is_none();
-            (is_well(host) && is_well(leader)).then_some(tick)
-        };
-        let ids = self.ledger.log.iter().map(|fragment| fragment.id());
-        BTreeSet::from_iter(ids.filter(|id| (lost_in + 1..=expiry).contains(&id.position.slot)).filter_map(tick_of))
-            .len()
-    }
-
-    /// Whether the host, the leader and enough witnesses were under no fault through one of those slots, however short.
-    fn had_a_whole_slot(&self, host: usize, lost_in: Slot, expiry: Slot) -> bool {
-        let stored_at = |opening: &Fragment| self.oracle.fragments.get(&opening.id().hash).map_or(0, |(_, at)| *at);
-        let openings = self.ledger.log.iter().filter(|fragment| fragment.opening().is_some());
-        openings.filter(|opening| (lost_in + 1..=expiry).contains(&opening.header().slot)).any(|opening| {
-            let ended_at = self.opening_after(opening.header().slot).map_or(self.time, stored_at);
-            // One that opens only after a long fault is over at once.
-            let due_at = stored_at(opening).min(opening.header().slot.0 * SLOT_MS * 1_000);
-            let is_well = |host: usize| self.hosts[host].troubles_in(due_at..ended_at).next().is_none();
-            let can_save = |duty: &Duty| {
-                let well = duty.witnesses.iter().filter(|id| is_well(self.host_of(**id)));
-                is_well(self.host_of(duty.leader)) && well.count() >= duty.rule.receipts
-            };
-            is_well(host) && self.ledger.schedule.duty(opening.header().slot).is_ok_and(can_save)
-        })
     }
 
     /// Whether each holder of a fragment has since lied or lost its disk, or had a fault and is not in the takeover.
@@ -238,23 +199,5 @@ impl World<'_> {
             ]);
         }
         paths.into_iter().filter(|(ran, _)| *ran).for_each(|(_, path)| self.oracle.count(path));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Plan, Target};
-
-    #[test]
-    fn a_short_fault_in_every_slot_excuses_no_lost_transaction() {
-        for (pause_ms, had_a_turn) in [(20, true), (2_000, false)] {
-            let pause =
-                |plan: Plan, slot| plan.with(slot * SLOT_MS - 10, Target::Hosts(&[0]), Action::Pause, Some(pause_ms));
-            let plan = (1..8).fold(Plan::calm(0, 8), pause);
-            let mut world = World::new(&plan, false);
-            world.play_faults();
-            assert_eq!(world.had_a_turn(0, Slot(1), Slot(5)), had_a_turn);
-        }
     }
 }

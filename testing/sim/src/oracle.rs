@@ -10,6 +10,7 @@ use crate::{
     Action, Lie, Outcome,
     limits::Handoffs,
     receipts::Receipts,
+    second_chance::Obstacles,
     world::{RESUME_WITHIN, World},
 };
 
@@ -49,6 +50,7 @@ pub struct Oracle {
     /// When the gateways under no fault were last too few to go on.
     pub excused_at: u64,
     pub handoffs: Handoffs,
+    pub obstacles: Obstacles,
     /// The highest saved fragment.
     pub highest_saved: Position,
     /// Slots whose saved fragments the operators have given up.

@@ -39,7 +39,7 @@ impl Plan {
     }
 
     /// The longest time from one node's sending a message to another's acting on it.
-    fn leg(&self) -> u64 {
+    pub(crate) fn leg(&self) -> u64 {
         self.delay_us.max(50) + self.jitter_us / 2 + self.turn_us
     }
 }

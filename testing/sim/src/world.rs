@@ -7,7 +7,7 @@ use fastrand::Rng;
 use foldhash::HashMap;
 use tidewater_inbox::Request;
 use tidewater_protocol::{Delivery, Event, Input, Loss, Machine, Message, Output, deal};
-use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Record, Replica, SecretKey, Transaction, encode};
+use tidewater_rules::{Genesis, Hash, Member, PublicKey, Record, Replica, SecretKey, Transaction, encode};
 
 use crate::{
     Action, Fault, Outcome, Plan,
@@ -237,19 +237,7 @@ impl<'a> World<'a> {
         let unsettled = self.ledger.state.block().is_none_or(|block| block.tip.position < due);
         let unsettled = unsettled.then(|| format!("{due:?} has not settled"));
         let behind = behind.map(|host| format!("node {host} has not caught up"));
-        let dropped = self.claims.lost.iter().find(|(ticket, lost_in)| {
-            let submission = &self.oracle.submissions[*ticket as usize];
-            let holds = |fragment: &Arc<Fragment>| fragment.entries().ids().contains(&submission.transaction.id());
-            submission.lasting
-                && is_open(submission)
-                && !self.ledger.log.iter().any(holds)
-                && self.had_a_turn(submission.connection.0, *lost_in, submission.transaction.fields().expiry())
-        });
-        let dropped = dropped.map(|(ticket, lost_in)| {
-            let Submission { connection: (host, _), transaction, .. } = &self.oracle.submissions[*ticket as usize];
-            let expiry = transaction.fields().expiry();
-            format!("submission {ticket} to node {host} lost in slot {lost_in}, and was not ordered again by {expiry}")
-        });
+        let dropped = self.not_ordered_again(is_open);
         let unanswered = unanswered.map(|ticket| format!("submission {ticket} has no answer"));
         unsettled.or(behind).or(unanswered).or(dropped).or(self.owed())
     }
@@ -543,7 +531,11 @@ impl<'a> World<'a> {
                 || receiver.has(Action::Deafen)
                 || (across && !(traffic == Traffic::Direct && (sender.is_two_faced() || receiver.is_two_faced())));
             let flaky = sender.has(Action::Flaky) || receiver.has(Action::Flaky);
-            if cut || self.rng.f64() < if flaky { 0.5 } else { self.plan.loss } {
+            if cut {
+                continue;
+            }
+            if self.rng.f64() < if flaky { 0.5 } else { self.plan.loss } {
+                self.oracle.obstacles.note_loss(&self.ledger.schedule, self.time, receiver, happening(to));
                 continue;
             }
             let distance = if sender.zone == receiver.zone { 50 } else { self.plan.delay_us };
