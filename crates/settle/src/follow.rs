@@ -4,7 +4,7 @@ mod adoption;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tidewater_inbox::{Action, Query, Request, Standing};
+use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
 use tidewater_rules::{Block, Certificate, GatewayId, Position, Slot, VALIDITY_SLOTS};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -230,7 +230,8 @@ impl Tasks<'_> {
         let gateways = client.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
         if gateways.iter().any(|gateway| gateway.member.key == key.public() && gateway.standing == Standing::Absent) {
             tracing::info!("this gateway was dropped as absent, and asks to be scheduled again");
-            match client.submit(&Request::order(schedule.chain(), key, nonce, Action::Rejoin)).await {
+            let id = OrderId { since: nonce, random: rand::random() };
+            match client.submit(&Request::named_order(schedule.chain(), key, id, nonce, Action::Rejoin)).await {
                 Ok(_) | Err(Error::Rejected(_)) => {}
                 Err(error) => return Err(error),
             }

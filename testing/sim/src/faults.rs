@@ -152,8 +152,10 @@ impl World<'_> {
     fn order(&mut self, host: usize, action: tidewater_inbox::Action) {
         let key = &self.hosts[host].key;
         let nonce = self.ledger.state.account(&key.public()).map_or(0, |account| account.nonce);
-        let outcome =
-            self.ledger.request(Request::order(self.ledger.schedule.chain(), key, nonce, action), self.unix_ms());
+        let id = tidewater_inbox::OrderId { since: nonce, random: self.time };
+        let outcome = self
+            .ledger
+            .request(Request::named_order(self.ledger.schedule.chain(), key, id, nonce, action), self.unix_ms());
         self.trace(format_args!("order of {host}: {outcome:?}"));
     }
 

@@ -39,7 +39,8 @@ async fn a_balance_comes_from_the_newest_block_and_never_goes_back() {
     let [old, new] = [World::new(), World::new()];
     let before = [&old, &new].map(|world| world.settle()).map(|block| block.value.height);
     let transfer = Action::Transfer { to: gateway_key(0).public(), amount: 1_000_000_000 };
-    new.apply(Request::order(&new.chain, &user(), 0, transfer)).unwrap();
+    let id = tidewater_inbox::OrderId { since: 0, random: 0 };
+    new.apply(Request::named_order(&new.chain, &user(), id, 0, transfer)).unwrap();
     new.settle();
     let (stale, sound) = (Node::start(&old), Node::start(&new));
     let client = client(&[&stale, &sound]);

@@ -185,7 +185,9 @@ async fn unread_pages_keep_out_no_query_and_no_other_reader() {
 async fn submissions_that_fail_slow_their_own_address_down() {
     let cluster = Cluster::running(1).await;
     let (mut link, started) = (cluster.greet(0, address(1), None).await, Instant::now());
-    let order = encode(&tidewater_inbox::Request::order(&cluster.genesis.chain(), &key(0), 99, Action::Leave));
+    let id = tidewater_inbox::OrderId { since: 0, random: 0 };
+    let order =
+        encode(&tidewater_inbox::Request::named_order(&cluster.genesis.chain(), &key(0), id, 99, Action::Leave));
     let mut fail = async |body: &[u8]| loop {
         link.send(&encode(&Request::Submit), body).await.unwrap();
         match Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await.unwrap().0).unwrap() {

@@ -109,7 +109,11 @@ impl Replicas {
 
     pub fn order(&mut self, key: &SecretKey, order: Order, now: Nanos) -> Result<Outcome> {
         let nonce = self.ledger.state.account(&key.public()).map_or(0, |account| account.nonce);
-        self.submit(Request::order(self.ledger.schedule.chain(), key, nonce, order), now)
+        let id = tidewater_inbox::OrderId { since: nonce, random: unix_ms(now) };
+        match self.submit(Request::named_order(self.ledger.schedule.chain(), key, id, nonce, order), now)? {
+            Outcome::Refused(rejection) => Err(rejection.into()),
+            outcome => Ok(outcome),
+        }
     }
 
     pub fn query(&self, query: Query) -> Result<(Block, Page)> {
