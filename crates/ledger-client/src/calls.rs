@@ -137,12 +137,21 @@ impl Client {
 
     /// The proof that a gateway was slashed on, as one replica has it. The caller verifies it, and `None` may be stale.
     pub async fn proof(&self, gateway: GatewayId) -> Result<Option<Arc<Offence>>, Error> {
+        self.offence(Request::Proof(gateway)).await
+    }
+
+    /// The same for the proof that a slot was hidden.
+    pub async fn hidden_slot(&self, slot: Slot) -> Result<Option<Arc<Offence>>, Error> {
+        self.offence(Request::HiddenSlot(slot)).await
+    }
+
+    async fn offence(&self, request: Request) -> Result<Option<Arc<Offence>>, Error> {
         let accept = |response| match response {
             Response::Proof(offence) => Ok(Some(offence)),
             Response::Missing => Ok(None),
             _ => Err(unexpected()),
         };
-        self.call(Route::Any, Request::Proof(gateway), accept).await
+        self.call(Route::Any, request, accept).await
     }
 
     /// The nonce for an account's next order, counting those that no block shows yet.

@@ -101,6 +101,7 @@ pub enum Request {
     Adoption,
     /// The messages that the block at this height has queued.
     Messages(u64),
+    HiddenSlot(Slot),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

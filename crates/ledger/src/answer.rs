@@ -79,6 +79,9 @@ impl Shared {
                 self.why_stale().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;
                 Some(Response::Adoption(self.views.state.borrow().inbox.adoption().into()))
             }
+            Request::HiddenSlot(slot) => {
+                self.views.state.borrow().inbox.hidden_slot(slot).cloned().map(Response::Proof)
+            }
             Request::Latest => {
                 self.confirm().await?;
                 self.head().map(|record| Response::Block(record.head.clone()))
