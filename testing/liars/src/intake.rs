@@ -37,6 +37,7 @@ impl Intake {
             self.censored.push(input);
             return None;
         }
+        crate::misorder::forward_alone(stage, &input);
         if stage.is_on(Lie::Overtake)
             && let Input::Message(checked) = &input
             && let Message::Forward { slot, entries, copied: true, .. } = checked.message()

@@ -12,6 +12,7 @@ mod intake;
 mod junk;
 mod leader;
 mod liar;
+mod misorder;
 mod nuisance;
 mod stage;
 mod wild;
@@ -64,6 +65,8 @@ pub enum Lie {
     CensorOneGateway,
     /// As witness, forwards the last transaction of each copy as if its own user had sent it.
     Overtake,
+    /// As witness, sends the leader a successor without its predecessor. As leader, signs fragments that have one early.
+    Misorder,
 }
 
 /// Something that the honest node did not sign.

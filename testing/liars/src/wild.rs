@@ -10,6 +10,9 @@ use crate::{Lie, contraband, damage, stage::Stage};
 /// Gives the honest output back, unless the copy has taken its place.
 pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
     let Output::Send { to, message, .. } = &output else { return Some(output) };
+    if crate::misorder::put_early(stage, to, message) {
+        return None;
+    }
     // The messages of a handoff are few, and they are the ones that matter most.
     let one_in =
         if matches!(message, Message::Vote(_) | Message::Propose { .. } | Message::Headers(_)) { 10 } else { 2 };

@@ -171,7 +171,14 @@ impl World<'_> {
         let provable = as_witness
             || matches!(
                 action,
-                Action::Lie(Lie::Equivocate | Lie::EquivocateOnce | Lie::EquivocateSaved | Lie::CloseEarly | Lie::Fork)
+                Action::Lie(
+                    Lie::Equivocate
+                        | Lie::EquivocateOnce
+                        | Lie::EquivocateSaved
+                        | Lie::CloseEarly
+                        | Lie::Fork
+                        | Lie::Misorder
+                )
             );
         self.justice.suspects.extend(id.filter(|_| provable));
         self.justice.false_witnesses.extend(id.filter(|_| as_witness));

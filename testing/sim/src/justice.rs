@@ -94,6 +94,8 @@ impl World<'_> {
             (Lie::Lie, _) => "false vote",
             (Lie::Censor, _) => "censor",
             (Lie::CensorOneGateway, _) => "censor at one gateway",
+            (Lie::Misorder, None) => "successor forwarded alone",
+            (Lie::Misorder, Some(_)) => "successor put early",
             (Lie::Overtake, _) => "copy passed off as its own",
             (Lie::Junk, _) => "junk",
             (Lie::FloodProposals, _) => "flood of proposals",

@@ -26,6 +26,7 @@ mod service;
 mod settled;
 mod spells;
 mod statements;
+mod successors;
 mod tape;
 mod world;
 

@@ -40,7 +40,7 @@ pub struct Oracle {
     /// Every fragment that a node has stored, and when the first did.
     pub fragments: HashMap<Hash, (Arc<Fragment>, u64)>,
     /// The longest final log that any node has had.
-    final_log: Vec<Hash>,
+    pub final_log: Vec<Hash>,
     /// When each of its fragments became final.
     pub finalized_at: Vec<u64>,
     last_saved_at: Option<u64>,
@@ -57,12 +57,15 @@ pub struct Oracle {
     pub signed_off_below: Slot,
 }
 
-/// Whether a fragment holds a forged or an expired entry, or one twice.
+/// Whether a fragment holds a forged or an expired entry, one twice, or one ahead of its predecessor.
 pub fn has_contraband(fragment: &Fragment, chain: &ChainId) -> bool {
     let entries: Vec<Transaction> = fragment.entries().transactions().collect();
     Transaction::check_each(chain, &entries).iter().any(Result::is_err)
         || entries.iter().any(|entry| !entry.fields().is_valid_in(fragment.header().slot))
         || entries.iter().map(Transaction::id).collect::<HashSet<Hash>>().len() < entries.len()
+        || entries.iter().enumerate().any(|(place, entry)| {
+            entry.fields().after().is_some_and(|after| fragment.entries().ids()[place..].contains(&after.id))
+        })
 }
 
 impl Oracle {
@@ -190,7 +193,9 @@ impl World<'_> {
             }
         }
 
-        let mut sent = HashSet::default();
+        found.extend(crate::successors::misplaced(settled));
+
+        let (mut sent, may_have_waited) = (HashSet::default(), self.may_have_waited());
         let ids = oracle.submissions.iter().map(|submission| submission.transaction.id());
         let repeated: HashSet<Hash> = ids.filter(|id| !sent.insert(*id)).collect();
         let end = settled.last().map_or(0, |last| last.header().end_index());
@@ -218,11 +223,16 @@ impl World<'_> {
                         "submission {ticket} to node {gateway} at {at_ms} ms, in {own:?}, overtook one in {other:?}"
                     ));
                 }
-                *highest = index.max(*highest);
+                // One that waits for its predecessor holds up only those that name it.
+                if self.plan.successors_percent == 100 || !may_have_waited.contains(&transaction.id()) {
+                    *highest = index.max(*highest);
+                }
             }
         }
         self.oracle.outcome.violations.extend(found);
         self.oracle.add("transactions settled", end);
+        let entries = settled.iter().flat_map(|fragment| fragment.entries().iter());
+        self.oracle.add("successors settled", entries.filter(|(_, entry)| entry.after().is_some()).count() as u64);
     }
 }
 

@@ -161,6 +161,9 @@ pub struct Plan {
     pub claim_blocks: u64,
     /// Bursts of transactions a second. Each fault brings more.
     pub bursts_per_s: u64,
+    /// The share of new transactions that name a predecessor, where the rules let them. At 100 each connection is one chain.
+    /// Below that, some name a transaction of another connection.
+    pub successors_percent: u32,
     /// All faults that have an end are undone by this time.
     pub heal_ms: u64,
     pub faults: Vec<Fault>,
@@ -191,6 +194,7 @@ impl Plan {
             lookahead_slots: 150,
             claim_blocks: 5,
             bursts_per_s: 5,
+            successors_percent: 0,
             heal_ms: 10 * SLOT_MS,
             faults: Vec::new(),
             faults_at_resize: Vec::new(),
@@ -210,7 +214,10 @@ impl Plan {
     pub fn of(seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
         let version = if rng.u32(..4) > 0 { LATEST_RULES } else { rng.u32(2..LATEST_RULES) };
-        spells::add_partition(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix)
+        spells::add_partition(
+            crate::successors::add(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix),
+            mix,
+        )
     }
 
     /// The plan that a seed gave before version 5 of the rules. Tests and the journal name such seeds.

@@ -1,7 +1,7 @@
 //! What goes on around the cluster: the users' traffic, and the dealings with the ledger.
 
 use tidewater_protocol::{Client, Input, Machine, Message, Ticket};
-use tidewater_rules::{Hash, Slot, Transaction};
+use tidewater_rules::{Hash, Predecessor, Slot, Transaction};
 
 use crate::{
     letter::Letter,
@@ -33,7 +33,8 @@ impl World<'_> {
                 } else {
                     slot + LONG_EXPIRY
                 };
-                self.transaction(ticket, expiry)
+                let after = self.predecessor(index, &transactions);
+                self.transaction(ticket, expiry, after)
             });
             self.recent.truncate(40);
             self.recent.push_front(transaction.clone());
@@ -45,7 +46,7 @@ impl World<'_> {
     /// One transaction that has just expired goes to each of these gateways.
     pub fn send_expired(&mut self, hosts: &[usize]) {
         let expiry = self.oracle.highest_saved.slot.saturating_sub(1);
-        let transaction = self.transaction(self.oracle.submissions.len() as u64, expiry);
+        let transaction = self.transaction(self.oracle.submissions.len() as u64, expiry, None);
         for index in hosts {
             if self.hosts[*index].process.is_some() {
                 self.submit(*index, vec![transaction.clone()]);
@@ -55,15 +56,16 @@ impl World<'_> {
     }
 
     /// The slot from which users count their expiries. It can be ahead of the clock.
-    fn users_slot(&self) -> Slot {
+    pub fn users_slot(&self) -> Slot {
         self.ledger.schedule.genesis().slot_at(self.unix_ms()).max(self.oracle.highest_saved.slot)
     }
 
-    fn transaction(&self, ticket: Ticket, expiry: Slot) -> Transaction {
+    fn transaction(&self, ticket: Ticket, expiry: Slot, after: Option<Predecessor>) -> Transaction {
         // The first users are the busiest.
         let user = &self.users[(ticket % 16).min(ticket % 19) as usize];
         let payload = vec![0; (ticket as usize * 769) % (self.plan.payload_bytes + 1)];
-        Transaction::sign(self.ledger.schedule.chain(), user, ticket, expiry, &payload).expect("the payload is small")
+        Transaction::sign_after(self.ledger.schedule.chain(), user, ticket, expiry, after, &payload)
+            .expect("the payload is small")
     }
 
     fn submit(&mut self, index: usize, transactions: Vec<Transaction>) {

@@ -72,11 +72,11 @@ impl World<'_> {
     pub fn not_ordered_again(&self, is_open: impl Fn(&Submission) -> bool) -> Option<String> {
         self.claims.lost.iter().find_map(|(ticket, lost_in)| {
             let submission = &self.oracle.submissions[*ticket as usize];
-            let (id, expiry) = (submission.transaction.id(), submission.transaction.fields().expiry());
+            let (id, expiry) = (submission.transaction.id(), submission.transaction.fields().last_slot());
             let (host, slots) = (submission.connection.0, *lost_in + 1..expiry + 1);
             let holds = |fragment: &Arc<Fragment>| fragment.entries().ids().contains(&id);
             let is_owed = submission.lasting && is_open(submission) && !self.ledger.log.iter().any(holds);
-            (is_owed && self.had(&Chance { host, id, slots })).then(|| {
+            (is_owed && self.has_predecessor(&submission.transaction) && self.had(&Chance { host, id, slots })).then(|| {
                 format!(
                     "submission {ticket} to node {host} lost in slot {lost_in}, and was not ordered again by {expiry}"
                 )

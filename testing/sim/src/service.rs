@@ -85,13 +85,16 @@ impl World<'_> {
             log.flat_map(|fragment| fragment.entries().ids().iter().map(|id| (*id, fragment.id()))).collect();
         let mut sent: HashMap<Hash, usize> = HashMap::default();
         self.oracle.submissions.iter().for_each(|each| *sent.entry(each.transaction.id()).or_default() += 1);
-        let mut found = Vec::new();
+        let (mut found, may_have_waited) = (Vec::new(), self.may_have_waited());
         for (ticket, submission) in self.oracle.submissions.iter().enumerate() {
             let id = submission.transaction.id();
             let (Some(Answer::Saved(..)), Some(fragment)) = (&submission.answer, fragment_of.get(&id)) else {
                 continue;
             };
             let slots = [Slot(submission.at / MS / SLOT_MS), fragment.position.slot];
+            if may_have_waited.contains(&id) {
+                continue;
+            }
             // A repeat may be answered from the log.
             if sent[&id] > 1 || self.hosts[submission.connection.0].lied || !slots.iter().all(|s| self.is_judged(*s)) {
                 continue;

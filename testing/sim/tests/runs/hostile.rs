@@ -92,11 +92,39 @@ fn a_lying_gateway_cannot_change_the_order_of_another_ones_connection() {
     assert!(count(&outcomes, "wild") >= 100);
 }
 
-/// Expected to fail. The leader cannot tell the witness's stream from one whose user has sent that transaction alone.
+/// Every transaction names the one before it on its connection, until that is final.
+fn ordered(seed: u64) -> Plan {
+    Plan { version: tidewater_rules::LATEST_RULES, successors_percent: 100, ..short(seed, 10) }
+}
+
 #[test]
-#[should_panic = "overtook"]
 fn a_lying_witness_cannot_change_the_order_of_a_connection() {
-    each_seed(4, |seed| short(seed, 10).with(2_100, Witnesses(1), Lie(L::Overtake), Some(4_000)));
+    for (lie, deed) in [(L::Overtake, "copy passed off as its own"), (L::Misorder, "successor forwarded alone")] {
+        let outcomes = each_seed(4, |seed| ordered(seed).with(2_100, Witnesses(1), Lie(lie), Some(4_000)));
+        assert!(count(&outcomes, deed) >= 4 && count(&outcomes, "successors settled") >= 100);
+    }
+}
+
+/// The leader cannot tell the witness's stream from one whose user has sent that transaction alone.
+#[test]
+fn the_checks_catch_a_lying_witness_that_reorders_transactions_without_predecessors() {
+    let plain =
+        |seed| Plan { successors_percent: 0, ..ordered(seed) }.with(2_100, Witnesses(1), Lie(L::Overtake), Some(4_000));
+    let mut violations = (0..4).flat_map(|seed| tidewater_sim::run(&plain(seed), false).violations);
+    assert!(violations.any(|violation| violation.contains("overtook")));
+}
+
+#[test]
+fn a_lying_leader_cannot_put_a_successor_early() {
+    let plan = |seed| Plan { bursts_per_s: 50, ..ordered(seed) }.with(2_100, Leader, Lie(L::Misorder), Some(4_000));
+    let outcomes = each_seed(8, plan);
+    assert!(count(&outcomes, "successor put early") >= 8 && count(&outcomes, "fragment rejected") >= 8);
+}
+
+#[test]
+fn successors_that_expire_or_come_first_cost_no_leader_its_turn() {
+    let outcomes = each_seed(8, |seed| Plan { successors_percent: 70, bursts_per_s: 100, ..ordered(seed) });
+    assert!(count(&outcomes, "runs with nuisances alone") == 8 && count(&outcomes, "successors settled") >= 1_000);
 }
 
 /// Expected to fail. The others are no quorum without the liars, who say what gateways say after a leap on wrong clocks.
