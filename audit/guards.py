@@ -7,11 +7,9 @@ from contextlib import suppress
 from nacl.signing import SigningKey
 
 from . import formats as f
-from .borsh import STRING, U64, Json, row
+from .borsh import Json
 from .record import Tried
 from .session import NoAnswerError, Node, Session, request
-
-SIGN_OFF = row(STRING, U64, U64)
 
 
 async def try_guards(session: Session, index: int) -> None:
@@ -21,7 +19,7 @@ async def try_guards(session: Session, index: int) -> None:
 
 async def _try_node(session: Session, node: Node, index: int) -> None:
     chain, key = session.chain, SigningKey(session.random.randbytes(32))
-    slot, unix_ms = chain.clock_slot(time.time()), int(time.time() * 1000)
+    slot = chain.clock_slot(time.time())
 
     async def attempt(call: str, allowed: list[str], method: str, **params: Json) -> None:
         response = await session.post(node, request(1, method, **params), 6)
@@ -30,9 +28,6 @@ async def _try_node(session: Session, node: Node, index: int) -> None:
 
     # A node that gives no answer at all has failed its probe.
     with suppress(NoAnswerError):
-        message = chain.signed_bytes("operator", SIGN_OFF.encode(("sign_off", slot, unix_ms)))
-        order = {"slot": slot, "unix_ms": unix_ms, "signature": key.sign(message).signature.hex()}
-        await attempt("a stranger's sign-off", ["unauthorized"], "tw_signOff", **order)
         if node.role == "follower":
             data = chain.sign(key, 0, slot + 20, b"").hex()
             await attempt("a submission", ["not_a_gateway"], "tw_submit", transaction=data)

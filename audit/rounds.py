@@ -20,6 +20,8 @@ from .session import NoAnswerError, Session, wait_until
 ACTIONS = ("kill", "terminate", "hangup", "pause", "wipe", "rollback", "upgrade")
 AIM_S = 0.5
 CALM_S = 11
+# After a quorum's orders the ledger waits this long for the nodes' tails.
+SIGN_OFF_GRACE_S = 4
 
 
 @dataclass(frozen=True)
@@ -85,13 +87,14 @@ class Rounds:
             session.add(Broken(time.time(), "all", "no status names a slot to sign off", waits))
             slots = [self.observer.highest("slot")]
         signers = session.random.sample(session.gateways, quorum(len(session.gateways)))
-        # With a quorum's disks lost, a gateway asks its operator to try again after the next block.
+        # A gateway that has only just started does not know yet that the chain waits.
         give_up = time.time() + 2 * session.chain.genesis["block_ms"] / 1000
         for node in signers:
             while (
                 not await self.processes[node.name].sign_off(max(slots)) and time.time() < give_up
             ):
                 await asyncio.sleep(1)
+        await asyncio.sleep(SIGN_OFF_GRACE_S)
         session.add(SignedOff(stalled, time.time(), max(slots), [node.name for node in signers]))
         return await self._resumes()
 

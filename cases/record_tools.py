@@ -22,5 +22,5 @@ def use_zones(sizes):
 
 def sign_off(nodes, slot):
     """How many of the gateways' operators have signed the slot off."""
-    words = lambda node: [small_chain.TW, "sign-off", "--config", node.config, "--slot", str(slot), "--yes"]
+    words = lambda node: [small_chain.TW, "sign-off", "--config", node.config, "--slot", str(slot)]
     return sum(subprocess.run(words(node), capture_output=True, timeout=20).returncode == 0 for node in nodes)

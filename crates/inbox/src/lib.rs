@@ -52,5 +52,5 @@ pub use registry::{Gateway, Standing};
 pub use rejection::Rejection;
 pub use request::{Action, Order, Request, SignedOrder};
 pub use slashing::Slashing;
-pub use stall::{GRACE_MS, MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES, StallRequest, grace_blocks};
+pub use stall::{GRACE_MS, MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES, StallRequest};
 pub use state::State;

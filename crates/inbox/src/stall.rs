@@ -2,7 +2,7 @@
 //!
 //! A quorum's seals *announce* a takeover, which gateways that are cut off from their peers then join through the board. If
 //! that is not enough, a quorum of operators *order* a sign-off. Once nobody has brought more of the log for a grace
-//! period, a block *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
+//! period, the ledger *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
 
 mod request;
 mod tails;
@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Genesis, Hash, Header, Offence, POST_BYTES, Position, Post,
+    Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Hash, Header, Offence, POST_BYTES, Position, Post,
     PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind, walk::keeps_reports_without_record,
 };
 
@@ -28,10 +28,10 @@ use crate::{
 /// A node that reaches the ledger reads the board and answers within this time.
 pub const GRACE_MS: u64 = 4_000;
 
-/// The first block may come at once, so it does not count.
-pub fn grace_blocks(genesis: &Genesis) -> u64 {
-    GRACE_MS.div_ceil(genesis.block_ms) + 1
-}
+/// Grace periods are counted in ticks and not by the clock, so they run only while the ledger does.
+const TICK_MS: u64 = 1_000;
+/// The first tick may come at once, so it does not count.
+const GRACE_TICKS: u64 = GRACE_MS / TICK_MS + 1;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Order {
@@ -54,15 +54,16 @@ pub(crate) struct Stall {
     round: u64,
     seals: BTreeMap<(GatewayId, Slot), Arc<SignedSeal>>,
     announced: Option<Slot>,
-    /// Blocks since the announcement or the sign-off, whichever came last.
-    announced_blocks: u64,
+    /// Ticks since the announcement or the sign-off, whichever came last.
+    announced_ticks: u64,
     tails: Tails,
     orders: BTreeMap<GatewayId, Order>,
     ordered: Option<Slot>,
-    /// Blocks since the order, or since more of the log came.
-    quiet_blocks: u64,
+    /// Ticks since the order, or since more of the log came.
+    quiet_ticks: u64,
     /// The most certified bytes since the last batch. Fragments that only displace others are not more of the log.
     most_bytes: u64,
+    ticked_ms: u64,
     records: Vec<Record>,
 }
 
@@ -84,14 +85,24 @@ impl Stall {
         request: StallRequest,
         schedule: &Schedule,
         tip: &Header,
-        now: Slot,
+        time_ms: u64,
     ) -> Result<(), Rejection> {
         match request {
+            StallRequest::Tick => {
+                ensure(self.is_tick_due(time_ms), Rejection::NotDue)?;
+                self.tick(tip, time_ms);
+                return Ok(());
+            }
             StallRequest::Post(Post::Seal(seal)) => self.take_seal(seal, schedule, tip)?,
             StallRequest::Post(Post::Tail { anchor, fragments }) => self.take_tail(anchor, fragments, schedule, tip)?,
             StallRequest::SignOff { slot, round, signer, .. } => {
                 valid(round == self.round, "the orders of that round have lapsed")?;
-                self.take_order(signer, Order { slot, lapses_after: slot.min(now) }, schedule, tip)?;
+                self.take_order(
+                    signer,
+                    Order { slot, lapses_after: slot.min(schedule.genesis().slot_at(time_ms)) },
+                    schedule,
+                    tip,
+                )?;
             }
         }
         self.version += 1;
@@ -138,7 +149,7 @@ impl Stall {
         let highest = self.highest_seals();
         let announced = reached_by_quorum(schedule, &highest);
         if announced > self.announced {
-            (self.announced, self.announced_blocks) = (announced, 0);
+            (self.announced, self.announced_ticks) = (announced, 0);
         }
         self.seals.retain(|(signer, slot), _| Some(*slot) == self.announced || highest[signer] == *slot);
     }
@@ -172,7 +183,7 @@ impl Stall {
             && tails.fragments.keys().eq(self.tails.fragments.keys());
         ensure(!is_same, Rejection::NothingNew)?;
         if tails.certified_bytes > self.most_bytes || tails.floor(tip) > self.tails.floor(tip) {
-            self.quiet_blocks = 0;
+            self.quiet_ticks = 0;
         }
         (self.most_bytes, self.tails) = (self.most_bytes.max(tails.certified_bytes), tails);
         Ok(())
@@ -186,7 +197,7 @@ impl Stall {
         self.orders.insert(id, order);
         let ordered = reached_by_quorum(schedule, &self.orders.iter().map(|(id, order)| (*id, order.slot)).collect());
         if ordered > self.ordered {
-            (self.ordered, self.quiet_blocks) = (ordered, 0);
+            (self.ordered, self.quiet_ticks) = (ordered, 0);
         }
         Ok(())
     }
@@ -232,18 +243,22 @@ impl Stall {
         self.most_bytes = self.tails.certified_bytes;
     }
 
-    /// A block is being sealed. Nobody could post while the ledger was down, so the grace periods start anew
-    /// if many blocks were `missed`.
-    pub fn end_block(&mut self, genesis: &Genesis, tip: &Header, missed: u64) {
-        let after_outage = missed.saturating_mul(genesis.block_ms) >= GRACE_MS / 2;
+    pub fn is_tick_due(&self, time_ms: u64) -> bool {
+        let is_waiting = self.ordered.is_some() || (self.announced.is_some() && self.announced_ticks < GRACE_TICKS);
+        is_waiting && time_ms.abs_diff(self.ticked_ms) >= TICK_MS
+    }
+
+    fn tick(&mut self, tip: &Header, time_ms: u64) {
+        // Nodes need time to find the ledger again.
+        let after_outage = time_ms.abs_diff(std::mem::replace(&mut self.ticked_ms, time_ms)) > GRACE_MS;
         let waits_for_room = self.tails.certified_bytes > (MAX_CERTIFIED_BYTES / 2) as u64
             && self.tails.highest(VoteKind::Checkpoint, tip.id()) != tip.id();
-        let count = |blocks: u64, anew: bool| if anew { 1 } else { blocks + 1 };
-        self.quiet_blocks = count(self.quiet_blocks, after_outage || waits_for_room);
-        self.announced_blocks = count(self.announced_blocks, after_outage);
-        if let Some(slot) = self.ordered.take_if(|_| self.quiet_blocks >= grace_blocks(genesis)) {
+        let count = |ticks: u64, anew: bool| if anew { 1 } else { ticks + 1 };
+        self.quiet_ticks = count(self.quiet_ticks, after_outage || waits_for_room);
+        self.announced_ticks = count(self.announced_ticks, after_outage);
+        if let Some(slot) = self.ordered.take_if(|_| self.quiet_ticks >= GRACE_TICKS) {
             self.sign_off(slot + 1, tip);
-        } else if let Some(slot) = self.announced.filter(|_| self.announced_blocks >= grace_blocks(genesis)) {
+        } else if let Some(slot) = self.announced.filter(|_| self.announced_ticks >= GRACE_TICKS) {
             self.drop_silent(slot, tip);
         }
     }
@@ -260,7 +275,7 @@ impl Stall {
         self.tails.prune(tip);
         self.records.push(Record { sign_off, brought });
         self.orders.clear();
-        (self.round, self.version, self.announced_blocks) = (self.round + 1, self.version + 1, 0);
+        (self.round, self.version, self.announced_ticks) = (self.round + 1, self.version + 1, 0);
     }
 
     /// Nobody waits any longer for those that have not sealed for the announced slot.

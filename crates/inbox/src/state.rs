@@ -125,7 +125,7 @@ impl State {
                 self.incarnations.apply(&self.registry, &request).map(Outcome::Incarnation)
             }
             Command::Stall(request) => {
-                self.stall.apply(request, &self.schedule, &self.inbox.tip, self.schedule.genesis().slot_at(time_ms))?;
+                self.stall.apply(request, &self.schedule, &self.inbox.tip, time_ms)?;
                 Ok(Outcome::Done { gateway: None })
             }
             Command::Readiness(word) => {
@@ -164,7 +164,7 @@ impl State {
 
     /// Refuses a checked request to the board that would change nothing.
     pub fn screen_stall(&self, request: &StallRequest) -> Result<(), Rejection> {
-        self.stall.clone().apply(request.clone(), &self.schedule, &self.inbox.tip, Slot(0))
+        self.stall.clone().apply(request.clone(), &self.schedule, &self.inbox.tip, 0)
     }
 
     /// The answer to a verified request, unless it has to be carried out.
@@ -298,7 +298,6 @@ impl State {
         self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
         self.penalties.refund_signers(&mut self.registry);
         self.penalties.pay_from_slashings(sealing, &mut self.accounts);
-        self.stall.end_block(genesis, &tip, self.period_at(time_ms).abs_diff(self.period + 1));
         self.horizon.advance(sealing);
         self.forget_old(height);
         if sealer == Sealer::Current {
@@ -358,7 +357,12 @@ impl State {
         period > self.period || period + 1 < self.period
     }
 
-    /// Whether one is due before the genesis time, since restarts have used up much of the schedule.
+    /// Whether a [`StallRequest::Tick`] is due.
+    pub fn tick_due(&self, time_ms: u64) -> bool {
+        self.stall.is_tick_due(time_ms)
+    }
+
+    /// Whether a block is due before the genesis time, since restarts have used up much of the schedule.
     pub fn block_due_ahead(&self, time_ms: u64) -> bool {
         let genesis = self.genesis();
         time_ms < genesis.time_ms && self.inbox.tip.slot + genesis.lookahead_slots / 2 >= self.schedule.end_slot()

@@ -1,8 +1,9 @@
-//! The leader's round: seal a block when one is due, and have a majority sign it.
+//! The leader's round: seal a block when one is due, and have a majority sign it. It also times the board's grace periods.
 
 use std::{io, sync::Arc, time::Duration};
 
 use futures_util::StreamExt;
+use tidewater_inbox::StallRequest;
 use tidewater_rules::{Hash, Signature};
 use tokio::time::sleep;
 
@@ -32,14 +33,18 @@ pub async fn run(shared: Arc<Shared>) {
 async fn step(shared: &Shared) -> io::Result<bool> {
     let status = shared.status();
     let Some(time_ms) = shared.now().filter(|_| status.is_leader && status.ready) else { return Ok(false) };
-    let (unsigned, seal) = {
+    let (unsigned, due) = {
         let (state, entropy) = (shared.views.state.borrow(), Hash(rand::random()));
         let is_due = state.inbox.block_due(time_ms) || state.inbox.block_due_ahead(time_ms);
-        (state.unsigned.front().cloned(), is_due.then_some(tidewater_inbox::Command::Seal { entropy }))
+        let tick = state.inbox.tick_due(time_ms).then_some(tidewater_inbox::Command::Stall(StallRequest::Tick));
+        // On a slow ledger both are always due, and neither may starve.
+        let seal = is_due.then_some(tidewater_inbox::Command::Seal { entropy });
+        let due = if rand::random() { seal.or(tick) } else { tick.or(seal) };
+        (state.unsigned.front().cloned(), due)
     };
-    let command = match (unsigned, seal) {
+    let command = match (unsigned, due) {
         (Some(unsigned), _) => endorse(shared, &unsigned).await?,
-        (None, Some(seal)) => Command::Inbox { command: seal.into(), time_ms, pieces: Vec::new() },
+        (None, Some(due)) => Command::Inbox { command: due.into(), time_ms, pieces: Vec::new() },
         (None, None) => return Ok(false),
     };
     // On slow disks each further try would seal one more block, and all that is posted would wait behind those.

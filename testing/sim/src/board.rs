@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use tidewater_inbox::{Request, StallRequest};
+use tidewater_inbox::{Command, Request, StallRequest};
 use tidewater_protocol::{Input, Machine, Message};
 use tidewater_rules::{Board, Errand, Position, Post, Slot};
 
@@ -105,6 +105,7 @@ impl World<'_> {
                 self.run_errand(index, errand);
             }
         }
+        _ = self.ledger.state.apply(Command::Stall(StallRequest::Tick), self.unix_ms());
         let board = Arc::new(self.board());
         self.judge_sign_off(&board);
         self.visits.seen.resize(self.hosts.len(), Default::default());

@@ -19,6 +19,8 @@ pub enum StallRequest {
         signer: PublicKey,
         signature: Signature,
     },
+    /// A second of a grace period has passed. Only the ledger's leader proposes this.
+    Tick,
 }
 
 fn digest(slot: Slot, round: u64) -> Hash {
@@ -33,6 +35,7 @@ impl StallRequest {
 
     pub(crate) fn check(&self, schedule: &Schedule) -> Result<(), Rejection> {
         match self {
+            StallRequest::Tick => Err(Rejection::Invalid("only the ledger keeps its time".into())),
             StallRequest::Post(post) => Ok(post.verify(schedule)?),
             StallRequest::SignOff { slot, round, signer, signature } => {
                 let is_signed = signer.verify(Purpose::Ledger, schedule.chain(), &digest(*slot, *round).0, signature);

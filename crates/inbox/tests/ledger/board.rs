@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_inbox::{MAX_UNCERTIFIED_BYTES, Outcome, Rejection, Request, StallRequest, grace_blocks};
+use tidewater_inbox::{Command, MAX_UNCERTIFIED_BYTES, Outcome, Rejection, Request, StallRequest};
 use tidewater_rules::{
     Anchor, Board, Certificate, Fragment, GatewayId, Post, Report, Seal, SignOff, Slot, Transaction, Verify, VoteKind,
 };
@@ -67,7 +67,16 @@ impl World {
     }
 
     pub fn wait_out_grace(&mut self) {
-        self.idle(2 * grace_blocks(self.state.genesis()));
+        self.tick(5);
+    }
+
+    fn tick(&mut self, times: u64) {
+        for _ in 0..times {
+            self.idle(1);
+            let is_due = self.state.tick_due(self.time_ms());
+            assert_eq!(self.apply(Command::Stall(StallRequest::Tick)).is_ok(), is_due);
+            assert!(self.apply(Command::Stall(StallRequest::Tick)).is_err());
+        }
     }
 
     fn witness(&self, place: usize) -> GatewayId {
@@ -111,6 +120,7 @@ fn orders_lapse_when_the_chain_goes_on_and_cannot_be_sent_again() {
 fn strangers_order_nothing_and_two_operators_cannot_raise_the_slot() {
     let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 1);
     assert!(world.order_sign_off(GATEWAYS, Slot(2)).is_err());
+    assert!(Request::Stall(StallRequest::Tick).check(world.schedule()).is_err());
     assert_eq!(world.order_sign_off(0, Slot(9_999)), Err(Rejection::UnknownSlot(Slot(9_999))));
     let StallRequest::SignOff { signer, signature, .. } = StallRequest::sign_off(&world.chain, &key(0), Slot(2), 0)
     else {
@@ -168,14 +178,14 @@ fn the_grace_period_starts_anew_when_more_of_the_log_comes_or_the_ledger_was_dow
     let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 3);
     world.order_as_quorum(Slot(2));
     for length in 1..=3 {
-        world.idle(2);
+        world.tick(4);
         world.bring_certified(VoteKind::Receipt, &tail[..length]).unwrap();
     }
-    world.idle(2);
+    world.tick(4);
     world.now += 4;
-    world.idle(1);
+    world.tick(4);
     assert_eq!(world.board().sign_offs, []);
-    world.idle(2);
+    world.tick(1);
     assert_eq!(world.board().sign_offs[0].floor, tail[2].id());
 }
 
@@ -191,11 +201,11 @@ fn a_holder_is_waited_for_only_while_it_seals_in_time_and_reports_its_tail() {
     assert!(world.bring_witnessed(world.witness(3), &tail).is_err());
 
     let others = (0..GATEWAYS).filter(|id| ![honest, silent, denier].contains(id));
-    others.for_each(|id| world.seal_for(id, 8, &[]).unwrap());
-    world.seal_for(honest, 8, &tail).unwrap();
-    world.seal_for(denier, 8, &[]).unwrap();
-    // No opening of slot 8 can use this one.
-    world.seal_for(silent, 9, &tail).unwrap();
+    others.for_each(|id| world.seal_for(id, 12, &[]).unwrap());
+    world.seal_for(honest, 12, &tail).unwrap();
+    world.seal_for(denier, 12, &[]).unwrap();
+    // No opening of slot 12 can use this one.
+    world.seal_for(silent, 13, &tail).unwrap();
     assert_eq!(holders(&world).len(), 2);
     world.wait_out_grace();
     assert_eq!(holders(&world), [honest]);

@@ -77,12 +77,17 @@ async fn five_paused_witnesses_are_named_everywhere_and_a_sign_off_asks_first() 
     }
     assert!(metrics.contains(&format!("tidewater_stake {stake}\n")), "{metrics}");
 
+    // Neither the refusal nor the dry run has left an order.
+    let ordered = at_a_terminal(&folder, &sign_off, "yes");
+    assert!(String::from_utf8(ordered.stdout).unwrap().contains("with this one: 1. The ledger waits for a quorum"));
+
     paused.iter().chain([&bystander]).for_each(|name| bench.signal(name, Signal::CONT));
     let has_resumed = async || Some(ready(api).await).filter(|now| now.slot > running.slot && now.missing.is_empty());
     let resumed = eventually("the chain goes on", has_resumed).await;
-    fails(&folder, &format!("sign-off --config config.toml --slot {}", resumed.slot + 10), "add --yes");
+    fails(&folder, &format!("sign-off --config config.toml --slot {}", resumed.slot + 10), "is not waiting");
     assert!(!log().contains("signed a slot off"), "{}", log());
 
-    assert!(at_a_terminal(&folder, &sign_off, "yes").status.success());
-    eventually("the log has the sign-off", async || log().contains("signed a slot off").then_some(())).await;
+    let late = at_a_terminal(&folder, &sign_off, "yes");
+    let said = String::from_utf8(late.stdout).unwrap();
+    assert!(late.status.success() && (said.contains("has passed it") || said.contains("with this one: 1")), "{said}");
 }

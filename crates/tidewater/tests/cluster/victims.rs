@@ -43,10 +43,7 @@ async fn sign_off(bench: &Bench, signers: &[&String]) {
                 let output = command(bench.folder.path(), &line).output().unwrap();
                 let said = String::from_utf8_lossy(&output.stderr);
                 // One that has only just started does not know yet that the chain waits, and signs in the next round.
-                assert!(
-                    output.status.success() || said.contains("is not waiting, so nothing was signed off"),
-                    "{said}"
-                );
+                assert!(output.status.success() || said.contains("is not waiting, so nothing was ordered"), "{said}");
             }
         }
         saver.send(&key, 0, b"winner", Level::Saved).await.ok()
