@@ -109,6 +109,18 @@ tests:
           - exp_labels: { severity: warning, peer: oslo, peer_id: 3 }
             exp_annotations: { summary: A round trip to oslo takes 200 ms or more. }
 
+  - name: rules are ordered that a node lacks
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_lacks_rules{instance="a"}', values: 0x10 1x9 }
+    alert_rule_test:
+      - { eval_time: 30s, alertname: TidewaterLacksRules, exp_alerts: [] }
+      - eval_time: 90s
+        alertname: TidewaterLacksRules
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "The chain is adopting rules that a lacks; upgrade it." }
+
   - name: a gateway loses its turns, its standing and some stake
     interval: 5s
     input_series:

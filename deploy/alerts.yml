@@ -74,6 +74,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The ledger lists {{ $labels.instance }} as {{ $labels.standing }}, so it gets no new duties."
+      - alert: TidewaterLacksRules
+        expr: tidewater_lacks_rules == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The chain is adopting rules that {{ $labels.instance }} lacks; upgrade it."
       - alert: TidewaterStakeFell
         expr: tidewater_stake < max_over_time(tidewater_stake[1h])
         labels: { severity: critical }

@@ -47,6 +47,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// Where a change of the rules stands, if the node follows that.
+    fn adoption(&self) -> Option<tidewater_inbox::AdoptionStatus> {
+        None
+    }
+
     /// What is wrong with the node's links to the others, if anything.
     fn network_warning(&self) -> Option<String> {
         None

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewater_client::wire::{Cause, Conviction, KnownOffence, NextDuty, RpcError, SlotDuty, Slots, Status};
+use tidewater_client::wire::{
+    Cause, Conviction, KnownOffence, NextDuty, RpcError, RulesStatus, SlotDuty, Slots, Status,
+};
 use tidewater_protocol::Hindrance;
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
 use tokio::sync::SemaphorePermit;
@@ -57,6 +59,7 @@ impl Server {
             clock_warning: self.backend.clock_warning(),
             network_warning: self.backend.network_warning(),
             schedule_end: schedule.end_slot(),
+            rules: RulesStatus::of(&schedule, node.slot, self.backend.adoption().as_ref()),
             lengths,
             first_index: self.backend.log().first_index(),
             lag: node.known.saturating_sub(lengths.saved),

@@ -8,6 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{PeerStatus, Registration};
+use tidewater_inbox::AdoptionStatus;
 use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
 use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
@@ -131,6 +132,10 @@ impl Backend for NodeBackend {
 
     fn network_warning(&self) -> Option<String> {
         self.core.shared.network_warning()
+    }
+
+    fn adoption(&self) -> Option<AdoptionStatus> {
+        self.settler.adoption()
     }
 
     fn clock_warning(&self) -> Option<String> {

@@ -3,10 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_api::replica::Monitor;
-use tidewater_client::wire::SlotDuty;
+use tidewater_client::wire::{RulesStatus, SlotDuty};
+use tidewater_inbox::AdoptionStatus;
 use tidewater_ledger::{Replica, Status};
 use tidewater_ledger_client::Client;
 use tidewater_names::Names;
@@ -26,6 +28,8 @@ struct Service {
     names: Vec<String>,
     hosts: Names,
     replica: Replica,
+    /// As of the last block.
+    adoption: Mutex<Option<AdoptionStatus>>,
 }
 
 #[derive(Serialize)]
@@ -42,6 +46,7 @@ struct Report {
     /// The Raft leader's name.
     leader_name: Option<String>,
     clock_warning: Option<String>,
+    rules: RulesStatus,
     #[serde(flatten)]
     status: Status,
 }
@@ -55,7 +60,8 @@ impl Service {
         let (name, witnesses, saved) = (self.name.clone(), witnesses.unwrap_or_default(), status.posted);
         let clock_warning = self.replica.clock_offsets().warning();
         let (role, version) = (Role::Ledger, env!("CARGO_PKG_VERSION"));
-        Report { name, role, version, slot, leader, witnesses, saved, leader_name, clock_warning, status }
+        let rules = RulesStatus::of(&schedule, slot, self.adoption.lock().as_ref());
+        Report { rules, name, role, version, slot, leader, witnesses, saved, leader_name, clock_warning, status }
     }
 }
 
@@ -85,7 +91,7 @@ pub async fn run(
     };
     let replica = Replica::start(replica, disk).await.context("cannot start the ledger replica")?;
     tokio::spawn(address_book.keep());
-    let service = Arc::new(Service { name: config.name, names, hosts, replica });
+    let service = Arc::new(Service { name: config.name, names, hosts, replica, adoption: Mutex::default() });
     tokio::spawn(tidewater_api::replica::serve(bind_api(config.api.listen)?, service.clone()));
     tokio::spawn(give_readiness(service.clone(), client, key));
     let watched = service.clone();
@@ -107,7 +113,7 @@ async fn give_readiness(service: Arc<Service>, client: Client, key: SecretKey) {
             && let Ok(status) = client.adoption().await
             && client.give_readiness(&status, &key).await.is_ok()
         {
-            read_at_height = height;
+            (read_at_height, *service.adoption.lock()) = (height, Some(status));
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }

@@ -201,6 +201,7 @@ impl Core {
                     core.locate_peers();
                 });
             }
+            Update::Block(block) => shared.give(Input::Block(block)),
             Update::Segment(segment) => shared.give(Input::Settled(segment)),
             Update::Board(board) => shared.give(Input::Board(board)),
             Update::Posted(fragments) => shared.give(Input::Posted(fragments)),

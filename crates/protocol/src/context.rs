@@ -5,7 +5,9 @@ pub(crate) mod memory;
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use tidewater_rules::{Board, Duty, Errand, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot, Vote};
+use tidewater_rules::{
+    Board, Duty, Errand, GatewayId, PublicKey, Record, Schedule, SecretKey, SignedBlock, Slot, Vote,
+};
 
 use self::memory::Disk;
 use crate::{Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span, line::Line};
@@ -50,6 +52,8 @@ pub(crate) struct Context {
     pub holders: Vec<Vote>,
     /// The last one, and when it came.
     pub ledger: (LedgerWord, Moment),
+    /// The ledger's latest.
+    pub block: Option<Arc<SignedBlock>>,
     /// Each with the number of the sync that releases it, and when it began to wait.
     deferred: VecDeque<(u64, Moment, Deferred)>,
     syncs: u64,
@@ -78,6 +82,7 @@ impl Context {
             board: Arc::default(),
             holders: Vec::new(),
             ledger: (LedgerWord::default(), now),
+            block: None,
             deferred,
             syncs: 0,
             random: seed,
@@ -106,6 +111,12 @@ impl Context {
     pub fn pick<T: Copy>(&mut self, among: &[T]) -> Option<T> {
         let random = self.random() as usize;
         among.get(random.checked_rem(among.len())?).copied()
+    }
+
+    /// The version of the rules that this program lacks, once the next slot to be chosen may have it.
+    pub fn needed_rules(&self, running: Slot, clock_ms: u64) -> Option<u32> {
+        let (first, version) = self.schedule.lacked_rules()?;
+        ((running + 1).max(self.schedule.genesis().slot_at(clock_ms)) >= first).then_some(version)
     }
 
     pub fn duty(&self, slot: Slot) -> Option<Duty> {

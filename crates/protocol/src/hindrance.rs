@@ -6,6 +6,7 @@ use serde::Serialize;
 #[serde(rename_all = "snake_case")]
 pub enum Hindrance {
     // These make a gateway unfit to lead or witness.
+    LacksRules,
     Unregistered,
     Unscheduled,
     AwaitsSlashings,
@@ -28,6 +29,7 @@ pub enum Hindrance {
 impl Hindrance {
     pub fn words(self) -> &'static str {
         match self {
+            Hindrance::LacksRules => "the chain has adopted rules that this program lacks; upgrade it",
             Hindrance::Unregistered => "no published epoch has this gateway's key",
             Hindrance::Unscheduled => {
                 "no running or coming epoch has this gateway; `tidewater status` gives its standing"

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewater_rules::{
     ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Offence, Position, PublicKey, Record, Refusal,
-    Schedule, SecretKey, Segment, SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
+    Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
 use crate::{Checked, Message, Moment, Span};
@@ -78,6 +78,8 @@ pub enum Input {
     DiskStalled(bool),
     /// A newer schedule. It must keep the epochs from the last final slot on.
     Schedule(Schedule),
+    /// The ledger's latest block, verified. A gateway's next opening raises the log's ledger height to it.
+    Block(Arc<SignedBlock>),
     /// Before any other input, a gateway must be given the ids of the last `VALIDITY_SLOTS + 1` slots up to its checkpoint.
     Replay(Box<crate::RecentIds>),
     /// What an earlier process of this gateway has promised, in the order of the log. It is ordered again if it loses.

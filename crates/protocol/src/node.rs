@@ -69,6 +69,9 @@ impl Node {
     fn hindrance(&self, now: Now) -> Option<Hindrance> {
         let (Base { ctx, chain, repair, .. }, gateway) = (&self.base, self.gateway.as_ref());
         let (held, clock_ms) = (chain.held.header.slot, gateway.map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx)));
+        if ctx.needed_rules(chain.running(), clock_ms).is_some() {
+            return Some(Hindrance::LacksRules);
+        }
         // A log also grows while its node catches up. So a slot that has outlasted its time must be known to be running.
         let is_running = || gateway.map_or(self.live_slot == held, |gateway| gateway.is_level(&self.base));
         let is_current =
@@ -234,6 +237,11 @@ impl Machine for Node {
         };
         if let Some(gateway) = &self.gateway {
             gateway.describe(&self.base, &mut status);
+        }
+        if let Some((slot, version)) = ctx.schedule.lacked_rules().filter(|_| hindrance == Some(Hindrance::LacksRules))
+        {
+            status.waiting_for =
+                Some(format!("a program that runs version {version} of the rules, which begins at {slot}"));
         }
         status
     }

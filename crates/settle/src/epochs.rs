@@ -29,8 +29,8 @@ pub fn path(dir: &Path) -> PathBuf {
 }
 
 /// For how many slots past epochs stay in the schedule. A proof has to be checkable for as long as its offender can still be scheduled.
-pub fn kept_slots(genesis: &Genesis) -> u64 {
-    genesis.lookahead_slots + 2 * genesis.epoch_slots + VALIDITY_SLOTS
+pub fn kept_slots(schedule: &Schedule) -> u64 {
+    schedule.newest_terms().lookahead_slots + 2 * schedule.genesis().epoch_slots + VALIDITY_SLOTS
 }
 
 /// Whether one ledger can have published both.
@@ -181,7 +181,7 @@ mod tests {
             let signatures = vec![(0, last.sign(&genesis.chain(), &replica))];
             epochs.insert(Arc::new(SignedEpoch { value: last.clone(), signatures })).unwrap();
             past.put(&epochs);
-            epochs.forget_before(first_slot.saturating_sub(kept_slots(&genesis)));
+            epochs.forget_before(first_slot.saturating_sub(kept_slots(&epochs.schedule)));
         }
         std::fs::write(path(dir), epochs.encode()).unwrap();
         tokio::select! {

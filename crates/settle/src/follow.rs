@@ -75,7 +75,9 @@ impl Tasks<'_> {
             self.shared.record(block);
             progress.recorded_ms = block.time_ms;
         }
-        if !self.shared.config.gateway {
+        if self.shared.config.gateway {
+            self.send(Update::Block(head.block.clone())).await;
+        } else {
             self.read_time().await;
         }
         let mut start = self.start(block.tip.position.slot).await?;
@@ -166,7 +168,7 @@ impl Tasks<'_> {
 
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
     pub async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
-        let (shared, kept) = (self.shared, kept_slots(self.shared.client.genesis()));
+        let (shared, kept) = (self.shared, kept_slots(&self.shared.schedule()));
         let own = self.log.settled_position().slot;
         let (mut slot, mut fetched) = (start.unwrap_or(own).saturating_sub(kept), Vec::new());
         loop {

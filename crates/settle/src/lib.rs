@@ -22,10 +22,11 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewater_inbox::AdoptionStatus;
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
 use tidewater_rules::{
     Block, Board, Certificate, Errand, Fragment, GatewayId, Genesis, Offence, Position, Schedule, SecretKey, Segment,
-    SignedEpoch, Slot,
+    SignedBlock, SignedEpoch, Slot,
 };
 use tidewater_store::{Disk, Log};
 use tokio::{
@@ -74,6 +75,8 @@ pub struct Config {
 pub enum Update {
     /// It names the slashed gateways too, and comes before anything that needs its new epochs.
     Schedule(Schedule),
+    /// The latest block, for a gateway.
+    Block(Arc<SignedBlock>),
     /// Settled fragments that continue the final log or the segment before. A batch's last segment has its checkpoint.
     Segment(Segment),
     /// The node is far behind, and should start its log anew at this checkpoint. It lies far enough below the settled
@@ -129,6 +132,7 @@ struct Shared {
     reports: Reports,
     errands: Mutex<Vec<Errand>>,
     status: Mutex<Status>,
+    adoption: Mutex<Option<AdoptionStatus>>,
     times: LedgerTimes,
     /// The last of its slots for which the gateway posts nothing.
     declined: Mutex<Option<Slot>>,
@@ -196,7 +200,7 @@ impl Tasks<'_> {
             self.shared.epochs_offered.notified().await;
             // Without the ledger it hears of nothing settled, so it would keep every epoch. The ledger gives back what it needs later.
             if !self.shared.status.lock().connected {
-                let kept = epochs::kept_slots(self.shared.client.genesis());
+                let kept = epochs::kept_slots(&self.shared.schedule());
                 let oldest = self.log.checkpoint().position().slot.saturating_sub(2 * kept);
                 self.shared.epochs.lock().forget_before(oldest);
             }
@@ -243,6 +247,7 @@ impl Settler {
             epochs_offered,
             ledger_file,
             status,
+            adoption: Mutex::default(),
             times,
             declined,
             tip,
@@ -287,6 +292,11 @@ impl Settler {
 
     pub fn status(&self) -> Status {
         self.0.status.lock().clone()
+    }
+
+    /// As a gateway last read it from the ledger.
+    pub fn adoption(&self) -> Option<AdoptionStatus> {
+        self.0.adoption.lock().clone()
     }
 
     pub fn clock_offsets(&self) -> ClockOffsets {

@@ -92,7 +92,7 @@ fn node_on(cluster: &Cluster, n: u32, disk: Arc<dyn Disk>, settler: impl FnOnce(
                     notes.lock().starts.push(checkpoint.position().slot);
                     store.start_from(checkpoint).unwrap();
                 }
-                Update::Board(_) | Update::Posted(_) => {}
+                Update::Block(_) | Update::Board(_) | Update::Posted(_) => {}
                 Update::Offence(offence) => notes.lock().offences.push(offence),
                 Update::Diverged(position) => panic!("the ledger has another fragment at {position:?}"),
             }

@@ -1,7 +1,8 @@
 //! What a node says about itself and the schedule. None of it is signed.
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{GatewayId, Hash, Lengths, PublicKey, Schedule, Slot};
+use tidewater_inbox::AdoptionStatus;
+use tidewater_rules::{GatewayId, Hash, LATEST_RULES, Lengths, PublicKey, Schedule, Slot, Terms};
 
 use super::{LostTurn, PeerStatus, Registration};
 
@@ -27,6 +28,8 @@ pub struct Status {
     pub network_warning: Option<String>,
     /// One past the last slot that the node has a schedule for.
     pub schedule_end: Slot,
+    #[serde(default)]
+    pub rules: RulesStatus,
     #[serde(flatten)]
     pub lengths: Lengths,
     /// The oldest entry on the node's own disk.
@@ -59,6 +62,39 @@ pub struct Status {
     pub offences: Vec<KnownOffence>,
     /// Oldest first. Each has `event`, `unix_ms` and fields of its own.
     pub events: Vec<serde_json::Value>,
+}
+
+/// The rules in force, and any change of them that is under way.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RulesStatus {
+    /// That of the running slot.
+    pub version: u32,
+    /// The highest version that the node runs.
+    pub program: u32,
+    /// A higher version that the ledger has published, and its first slot.
+    pub next_version: Option<u32>,
+    pub next_slot: Option<Slot>,
+    /// Terms that a quorum has ordered, and that no epoch has yet.
+    pub ordered: Option<Terms>,
+    /// The replicas and gateways that have not said that they run the ordered or the published version.
+    pub not_ready: Vec<String>,
+}
+
+impl RulesStatus {
+    pub fn of(schedule: &Schedule, running: Slot, adoption: Option<&AdoptionStatus>) -> RulesStatus {
+        let versions = schedule.epochs().map(|epoch| (epoch.rules(schedule.genesis()), epoch.first_slot));
+        let (begun, coming): (Vec<_>, Vec<_>) = versions.partition(|(_, first_slot)| *first_slot <= running);
+        let version = begun.last().or(coming.first()).map_or(0, |(version, _)| *version);
+        let (next_version, next_slot) = coming.into_iter().find(|(next, _)| *next > version).unzip();
+        RulesStatus {
+            version,
+            program: LATEST_RULES,
+            next_version,
+            next_slot,
+            ordered: adoption.and_then(|adoption| Some(adoption.ordered.as_ref()?.terms.clone())),
+            not_ready: adoption.into_iter().flat_map(AdoptionStatus::not_ready).map(String::from).collect(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

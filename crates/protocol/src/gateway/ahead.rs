@@ -58,7 +58,7 @@ pub(super) fn is_leap_to_dead_end(ctx: &Context, roster: &Roster, running: Slot,
         .ok()
         .and_then(|epoch| roster.ranked(ctx, epoch, |said| said.wish).get(MAX_LIARS).copied());
     let borne_out = (running + age.ms() / SLOT_MS).max(wished.unwrap_or(running));
-    let spare_slots = SPARE_SLOTS.min(ctx.schedule.genesis().lookahead_slots / 4);
+    let spare_slots = SPARE_SLOTS.min(ctx.schedule.newest_terms().lookahead_slots / 4);
     due.since(borne_out) > MAX_EARLY_SLOTS && due + spare_slots >= ctx.schedule.end_slot()
 }
 

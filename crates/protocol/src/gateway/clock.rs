@@ -88,7 +88,7 @@ impl Clock {
     fn stand_in(&self, ctx: &Context, wall: i64, by_the_log: i64) -> Option<i64> {
         let ((word, heard_at), genesis) = (ctx.ledger, ctx.schedule.genesis());
         let ledger = Reading::lead(ctx, word.unix_ms?.saturating_add(ctx.since(heard_at).ms()));
-        let limit = ledger.saturating_add((genesis.lookahead_slots / 2 * SLOT_MS) as i64);
+        let limit = ledger.saturating_add((ctx.schedule.newest_terms().lookahead_slots / 2 * SLOT_MS) as i64);
         let unexplained_ms = by_the_log.max(ledger).abs_diff(ledger).saturating_sub(MOST_EARLY_MS);
         let kept_ms = unexplained_ms.div_ceil(LEAD_STEP_MS).saturating_mul(LEAD_STEP_MS);
         let stand_in = ledger.saturating_add_unsigned(kept_ms).min(limit);

@@ -20,6 +20,9 @@ impl Gateway {
 
     /// Why it can neither lead nor witness.
     pub fn why_unfit(&self, Base { ctx, chain, repair, .. }: &Base) -> Option<Hindrance> {
+        if ctx.needed_rules(chain.running(), self.clock_ms(ctx)).is_some() {
+            return Some(Hindrance::LacksRules);
+        }
         match self.voter() {
             None if ctx.me.is_none() => return Some(Hindrance::Unregistered),
             None if ctx.schedule.has_forgotten_slashed() => return Some(Hindrance::AwaitsSlashings),

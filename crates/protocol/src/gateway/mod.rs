@@ -16,6 +16,7 @@ mod fitness;
 pub(crate) mod headroom;
 mod impasse;
 pub(crate) mod inquest;
+mod lagging;
 mod outbox;
 mod overdue;
 mod pacemaker;
@@ -254,6 +255,7 @@ impl Gateway {
             (Input::Replay(ids), _) => self.seen = ids.0,
             (Input::Resume(promised), _) => self.resume(base, promised),
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
+            (Input::Block(block), _) => base.ctx.block = Some(block),
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s, limit_bytes_per_s }, _) => {
                 (base.ctx.line.bytes_per_s, base.ctx.line.limit_bytes_per_s) = (bytes_per_s, limit_bytes_per_s);

@@ -17,7 +17,7 @@ use tidewater_rules::Slot;
 use super::{
     ahead::{self, HeadStart},
     detector::{Detector, Health},
-    impasse,
+    impasse, lagging,
     roll_call::{RollCall, STAGGER_MS},
     roster::{ALIVE_FOR, PRESENCE_EVERY, Roster},
     succession::{Succession, Wishes},
@@ -98,7 +98,9 @@ impl Pacemaker {
         self.declined |= roster.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best.header.closing;
         self.detect(base, roster, voter, &health);
-        let wishes = self.choose(base, roster, voter).unwrap_or_default();
+        let own = self.choose(base, roster, voter).unwrap_or_default();
+        let wishes = lagging::wishes(base, roster).filter(|_| self.failed).unwrap_or(own);
+        voter.is_left_behind = lagging::is_left_behind(base, roster);
         voter.wish(&mut base.ctx, wishes.wish);
         if wishes.wish > self.running && roster.left_ms(&base.ctx, self.running) == 0 {
             self.detector.expect_closing(&base.ctx);

@@ -53,6 +53,8 @@ pub(super) struct Voter {
     pub fit_from: Slot,
     /// Operators have ordered a sign-off of the slots below this one, so what is saved there must not grow any more.
     pub ordered_below: Slot,
+    /// The chain has gone on under rules that it lacks, so nobody needs its seal again.
+    pub is_left_behind: bool,
     /// The armed slots that its seals leave out.
     void: BTreeSet<Slot>,
     /// It has left out void slots below this one. Its seals mark that like a restart, so that they prove no lie.
@@ -79,6 +81,7 @@ impl Voter {
             votes,
             fit_from: horizon + 1,
             ordered_below: Slot(0),
+            is_left_behind: false,
             void: BTreeSet::new(),
             forgot_below: Slot(0),
             arm_vote: None,
@@ -191,7 +194,10 @@ impl Voter {
         }
         let last_armed = self.votes.armed.last().copied();
         self.votes.armed.retain(|slot| *slot >= chain.root().position.slot || Some(*slot) == last_armed);
-        if self.votes.sealed > running && self.repeat_seal.due(ctx.now, ctx.line.pace(REPEAT_EVERY)) {
+        if self.votes.sealed > running
+            && !self.is_left_behind
+            && self.repeat_seal.due(ctx.now, ctx.line.pace(REPEAT_EVERY))
+        {
             // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
             let lower = Some(self.agreed).filter(|agreed| (running + 1..self.votes.sealed).contains(agreed));
             for slot in lower.into_iter().chain([self.votes.sealed]) {
@@ -270,9 +276,11 @@ impl Voter {
     }
 }
 
-/// Sends a vote to the leader of `slot`, once the journal is on disk.
+/// Sends a vote to the leader of `slot`, once the journal is on disk. Under rules that it lacks, any member may be that.
 fn tell_leader(ctx: &mut Context, slot: Slot, vote: Message) {
-    ctx.after_sync(Deferred::Send(ctx.leader(slot).into_iter().collect(), Delivery::Urgent, vote));
+    let members = || ctx.schedule.epoch(slot).iter().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
+    let to = ctx.leader(slot).map_or_else(members, |leader| vec![leader]);
+    ctx.after_sync(Deferred::Send(to, Delivery::Urgent, vote));
 }
 
 /// The headers of `tip`'s slot from just above `floor` up to `tip`, if they are all here and are few enough.

@@ -24,6 +24,7 @@ impl Tasks<'_> {
             return;
         }
         let Ok(status) = self.shared.client.adoption().await else { return };
+        *self.shared.adoption.lock() = Some(status.clone());
         let ordered = status.ordered.as_ref().map(|ordered| &ordered.terms);
         if std::mem::replace(&mut told.ordered, ordered.cloned()).as_ref() != ordered
             && let Some(terms) = ordered

@@ -5,7 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Basis, Duty, Fragment, GatewayId, Header, MAX_REPORT_HEADERS, Opening, Position, Slot};
+use tidewater_rules::{
+    Basis, Duty, Fragment, GatewayId, Header, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Opening, Position, Slot,
+};
 
 use super::{
     collector::Routes,
@@ -65,6 +67,16 @@ fn cut_period(ctx: &Context, save_time: Span, ready_bytes: usize) -> Span {
     let (parts, least) = if ctx.has_headroom && !ctx.loss.is_heavy_in_runs() { (10, SHORT_BATCH) } else { (5, 3 * MS) };
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { least });
     (save_time / parts).max(half).clamp(Span::from_micros(400), BEAT)
+}
+
+/// Lets the opening raise the ledger height, which brings the ledger's new messages into the chain.
+fn with_block(ctx: &Context, slot: Slot, parent: &Header, mut opening: Opening) -> Opening {
+    let may_raise = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= 5);
+    opening.block = ctx.block.clone().filter(|block| may_raise && block.value.height > parent.ledger_height);
+    if opening.block.is_some() && opening.size() > MAX_OPENING_BYTES {
+        opening.block = None;
+    }
+    opening
 }
 
 struct Unsaved {
@@ -137,7 +149,7 @@ impl Leader {
             tip: parent,
             clock_ms: 0,
             declines: false,
-            opening: Some(opening),
+            opening: Some(with_block(ctx, slot, &parent, opening)),
             is_wary: is_takeover && (parent.slot > chain.running() || ctx.line.is_in_doubt),
             successor: None,
             unsaved: VecDeque::new(),
