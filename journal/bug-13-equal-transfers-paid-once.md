@@ -24,7 +24,7 @@ the nonce. So `WrongNonce` proves that this order has not run, also after a lost
 **The bound.** The ledger keeps the last 16,384 verdicts. An id holds the account's nonce at its making, from which the ledger knows whether
 that order's verdict could have been dropped. If so it says `Forgotten` and runs nothing, and the outcome stays unknown.
 
-**What stays.** An order with no id, from an older program, has its old effect, since replay needs that. Two equal ones still look like one.
+**What stays.** A stored order with no id has its old effect, since replay needs that. From 0.4.0 on, replicas refuse a new one before Raft.
 
 **Cost.** New variants, all appended: `Request::NamedOrder`, `Command::NamedOrder`, `Outcome::Refused` and `Rejection::Forgotten`. The
 ledger's snapshot has a new version, up to about 2 MB larger; older ones still open. Blocks are unchanged. The leader confirms its majority once

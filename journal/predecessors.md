@@ -52,6 +52,12 @@ That gives 32 transactions a trip. A faster sender signs its own chain and uses 
 A sender does not track finality. It names a predecessor that has 20 s left, final or not, which is harmless. For an older one it asks for the outcome, which is
 known by then, and names none. Before version 5 of the rules it has one transaction on its way, since concurrent plain ones have no order at all.
 
+## In the simulator
+
+Two in three campaign plans on version 5 send successors: half of all transactions, some across connections, or all. The check of the settled log excuses no misplaced one.
+The liar `misorder` forwards a successor alone as a witness, and signs one early as a leader. 64 fresh seeds of each mix settled 20,170 successors, none misplaced.
+The old lie still reorders transactions that name no predecessor, and a test shows that the checks see it.
+
 ## What stays
 
 - If a saved predecessor loses and its gateway is gone too, nobody sends it again. Its successors then fail, in order.

@@ -137,7 +137,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// Signs an action with no id. Sent twice in a row it is carried out once, and so are two equal orders.
+    /// Signs an action with no id, as earlier releases have stored them. Replicas replay those, and take no new one.
     pub fn order(chain: &ChainId, key: &SecretKey, nonce: u64, action: Action) -> Request {
         let order = Order { signer: key.public(), nonce, action };
         Request::Order(SignedOrder { signature: key.sign(Purpose::Ledger, chain, &order.hash().0), order })

@@ -52,7 +52,13 @@ impl Shared {
                 // The check goes on if the client hangs up, so it is the check that holds the turn.
                 let _turn = turn;
                 let malformed = |error| Rejection::Invalid(format!("the request is malformed: {error}"));
-                Request::try_from_slice(&body).map_err(malformed)?.check(&known)
+                match Request::try_from_slice(&body).map_err(malformed)? {
+                    // Of two equal ones, both would succeed and one be carried out.
+                    Request::Order(_) => {
+                        Err(Rejection::Invalid("the order has no id; upgrade the program that sent it".into()))
+                    }
+                    request => request.check(&known),
+                }
             };
             let verdict = blocking(check).await;
             let unknown = unknown_slots(&verdict);

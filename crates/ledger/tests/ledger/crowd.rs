@@ -206,3 +206,12 @@ async fn submissions_that_fail_slow_their_own_address_down() {
     }
     assert!(started.elapsed() >= Duration::from_millis(500));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_without_an_id_is_refused() {
+    let cluster = Cluster::running(1).await;
+    let order = tidewater_inbox::Request::order(&cluster.genesis.chain(), &key(0), 0, Action::Leave);
+    let refusal = cluster.client.submit(&order).await.unwrap_err();
+    assert!(refusal.to_string().contains("has no id"), "{refusal}");
+    assert_eq!(cluster.client.nonce(key(0).public()).await.unwrap(), 0);
+}
