@@ -183,8 +183,9 @@ class LedgerChain(Chain):
         return {"header": header, "signature": signature.hex()}
 
     def transfer_order(self, key, nonce, to, amount):
-        order = key.public + struct.pack("<QB", nonce, 5) + to.public + struct.pack("<Q", amount)
-        return b"\0" + order + key.sign(self, "ledger", tagged("order", order))
+        order_id = struct.pack("<Q", nonce) + os.urandom(8)
+        order = order_id + key.public + struct.pack("<QB", nonce, 5) + to.public + struct.pack("<Q", amount)
+        return b"\3" + order + key.sign(self, "ledger", tagged("named order", order))
 
 
 REJECTIONS = (
@@ -232,6 +233,8 @@ class Wire:
 
     def submit(self, request):
         head, _ = self.ask(b"\x0b", request)
+        if head[:2] == b"\7\6":  # The verdict on a named order is a refusal.
+            return REJECTIONS[head[2]]
         return "done" if head[0] == 7 else REJECTIONS[head[1]] if head[0] == 11 else "unavailable"
 
 
