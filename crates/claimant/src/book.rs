@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{ArmVote, FragmentId, Header, Position, Slot, Transaction, VALIDITY_SLOTS, encode};
+use tidewater_rules::{ArmVote, FragmentId, GatewayId, Header, Position, Slot, Transaction, VALIDITY_SLOTS, Vote};
 
 use crate::{
     Given,
     file::{self, Stored},
     given::Key,
+    usage::Usage,
 };
 
 struct Held {
@@ -26,7 +27,9 @@ pub struct Book {
     signed: BTreeMap<Key, Held>,
     /// The votes that armed each slot that has records or may get some. A seal that hides the slot denies one of them.
     arms: BTreeMap<Slot, Vec<ArmVote>>,
-    bytes: usize,
+    /// For each fragment that may have been saved, what its witnesses say are their receipts.
+    receipts: BTreeMap<FragmentId, BTreeMap<GatewayId, Vote>>,
+    usage: Usage,
     max_bytes: usize,
     evicted: Vec<Arc<Given>>,
     /// The slot in which the ledger's settled log ends.
@@ -35,28 +38,36 @@ pub struct Book {
 
 impl Book {
     pub fn new(max_bytes: usize) -> Book {
-        let (saved, signed, arms) = Default::default();
-        Book { saved, signed, arms, bytes: 0, max_bytes, evicted: Vec::new(), settled_slot: Slot(0) }
+        let (saved, signed, arms, receipts, usage) = Default::default();
+        Book { saved, signed, arms, receipts, usage, max_bytes, evicted: Vec::new(), settled_slot: Slot(0) }
     }
 
     fn shelf(&mut self, given: &Given) -> &mut BTreeMap<Key, Held> {
-        if given.is_saved() { &mut self.saved } else { &mut self.signed }
+        if given.is_signed() { &mut self.signed } else { &mut self.saved }
+    }
+
+    /// Whether the gateway may give these signed promises out. They must be new, and it must be able to claim for them all.
+    pub fn admits_signed(&self, given: &Given) -> bool {
+        !self.signed.contains_key(&given.key()) && self.usage.admits(given, self.max_bytes)
     }
 
     /// Returns whether the record is new.
     pub fn hold(&mut self, given: Arc<Given>) -> bool {
-        let (key, bytes, is_saved) = (given.key(), given.size(), given.is_saved());
+        let (key, bytes, is_saved) = (given.key(), given.size(), !given.is_signed());
         if self.shelf(&given).contains_key(&key) {
             return false;
         }
-        self.bytes += bytes;
+        self.usage.add(&given, bytes);
+        if let Some(own) = given.receipt() {
+            self.receipts.entry(own.fragment).or_default().insert(own.signer, own);
+        }
         self.shelf(&given).insert(key, Held { given: given.clone(), bytes, passed_over: false, is_finished: false });
-        let is_full = self.bytes > self.max_bytes;
+        let is_full = self.usage.bytes > self.max_bytes;
         while is_full
-            && self.bytes > self.max_bytes / 8 * 7
+            && self.usage.bytes > self.max_bytes / 8 * 7
             && let Some((_, oldest)) = self.signed.pop_first().or_else(|| is_saved.then(|| self.saved.pop_first())?)
         {
-            self.bytes -= oldest.bytes;
+            self.usage.remove(&oldest.given, oldest.bytes);
             self.evicted.push(oldest.given);
         }
         true
@@ -64,19 +75,19 @@ impl Book {
 
     /// Whether evicted records of this kind can come back.
     pub fn has_room(&self, for_saved: bool) -> bool {
-        let used = if for_saved { self.saved.values().map(|held| held.bytes).sum() } else { self.bytes };
+        let used = if for_saved { self.saved.values().map(|held| held.bytes).sum() } else { self.usage.bytes };
         used <= self.max_bytes / 2
     }
 
-    /// Each promised transaction with its fragment and index, in the order of the log.
+    /// Each transaction that the gateway has promised, with its fragment and index, in the order of the log.
     pub fn transactions(&self) -> Vec<(FragmentId, u64, Transaction)> {
-        let held = self.saved.values().chain(self.signed.values());
+        let held = self.saved.values().chain(self.signed.values()).filter(|held| !held.given.is_held());
         let mut all: Vec<_> = held.flat_map(|held| held.given.transactions()).collect();
         all.sort_by_key(|(fragment, index, _)| (*fragment, *index));
         all
     }
 
-    /// Takes the votes of a saved opening.
+    /// Takes the votes of an opening that is saved, or has lost.
     pub fn hold_arms(&mut self, votes: Vec<ArmVote>) {
         if let Some(first) = votes.first() {
             self.arms.entry(first.slot).or_insert(votes);
@@ -87,6 +98,18 @@ impl Book {
         self.arms.get(&slot).map(Vec::as_slice)
     }
 
+    /// Takes one gateway's own receipts, as far as they are for fragments that are in doubt here.
+    pub fn hold_receipts(&mut self, receipts: &[Vote]) {
+        for receipt in receipts {
+            self.receipts.entry(receipt.fragment).and_modify(|pool| _ = pool.insert(receipt.signer, *receipt));
+        }
+    }
+
+    /// Unchecked, and in order of signer.
+    pub fn receipts(&self, fragment: &FragmentId) -> Vec<Vote> {
+        self.receipts.get(fragment).into_iter().flat_map(BTreeMap::values).copied().collect()
+    }
+
     /// The record of a slot's arming votes, to be appended to its file.
     pub fn stored_arms(&self, slot: Slot) -> Option<Vec<u8>> {
         self.arms(slot).map(file::encode_arms)
@@ -94,7 +117,7 @@ impl Book {
 
     /// The whole file of a slot.
     pub fn stored(&self, slot: Slot) -> Vec<u8> {
-        let records = self.in_slot(slot).map(|held| encode(&held.given));
+        let records = self.in_slot(slot).map(|held| held.given.stored());
         self.stored_arms(slot).into_iter().chain(records).flatten().collect()
     }
 
@@ -120,12 +143,12 @@ impl Book {
         for shelf in [&mut self.saved, &mut self.signed] {
             shelf.retain(|key, held| {
                 if held.is_finished && held.given.slot().saturating_add(VALIDITY_SLOTS) < tip.slot {
-                    self.bytes -= held.bytes;
+                    self.usage.remove(&held.given, held.bytes);
                     return false;
                 }
                 if !held.passed_over && key.fragment.position <= tip {
                     if is_final(&held.given.header) {
-                        self.bytes -= held.bytes;
+                        self.usage.remove(&held.given, held.bytes);
                         return false;
                     }
                     held.passed_over = true;
@@ -136,6 +159,9 @@ impl Book {
         let mut arms = std::mem::take(&mut self.arms);
         arms.retain(|slot, _| *slot > tip.slot || self.in_slot(*slot).next().is_some());
         self.arms = arms;
+        let mut receipts = std::mem::take(&mut self.receipts);
+        receipts.retain(|fragment, _| self.in_slot(fragment.position.slot).next().is_some());
+        self.receipts = receipts;
     }
 
     /// Makes suspects of the records below `slot`, which the settled log has reached. A claim window runs by that log, so
@@ -161,7 +187,7 @@ impl Book {
 
     pub fn release(&mut self, given: &Given) {
         if let Some(held) = self.shelf(given).remove(&given.key()) {
-            self.bytes -= held.bytes;
+            self.usage.remove(&held.given, held.bytes);
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewater_claimant::{Claimant, Given, Ledger, Unavailable};
-use tidewater_inbox::{Claim, DAY_MS, Outcome, Page, Rejection, Request};
+use tidewater_claimant::{Book, Claimant, Given, Ledger, Role, Unavailable};
+use tidewater_inbox::{DAY_MS, GATEWAY_PLACES, Outcome, Page, Query, Rejection, Request};
 use tidewater_rules::*;
 
 fn key(n: u32) -> SecretKey {
@@ -17,8 +17,6 @@ struct Idle {
     slot: Slot,
     /// The fragments that follow this slot cannot be read.
     unreadable: Option<Slot>,
-    /// The slot of each claim that was passed on, and to whom.
-    passed_on: Vec<(Slot, Vec<String>)>,
 }
 
 impl Idle {
@@ -34,7 +32,7 @@ impl Idle {
         };
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
         let schedule = Schedule::new(Genesis::new("test", 0, ledger, (0..8).map(member).collect()));
-        Idle { schedule, height: 1, slot: Slot(9), unreadable: None, passed_on: Vec::new() }
+        Idle { schedule, height: 1, slot: Slot(9), unreadable: None }
     }
 
     fn opening(&self, slot: Slot, transactions: &[Transaction]) -> Fragment {
@@ -51,7 +49,7 @@ impl Idle {
 }
 
 impl Ledger for Idle {
-    fn penalties(&mut self) -> Result<(Arc<SignedBlock>, Page), Unavailable> {
+    fn query(&mut self, _: Query) -> Result<(Arc<SignedBlock>, Page), Unavailable> {
         let (height, tip, zero) = (self.height, self.opening(self.slot, &[]).id(), Hash::ZERO);
         let value = Block {
             height,
@@ -90,8 +88,14 @@ impl Ledger for Idle {
         panic!("nobody is to blame, yet it submits {request:?}")
     }
 
-    fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
-        self.passed_on.push((claim.promise.fragment.slot, apis));
+    fn hidden_slot(&mut self, slot: Slot) -> Result<Option<Arc<Offence>>, Unavailable> {
+        panic!("nobody is charged for slot {slot}")
+    }
+
+    fn share_receipts(&mut self, _: Vec<PublicKey>, _: Vec<Vote>) {}
+
+    fn receipts(&mut self, _: &FragmentId) -> Vec<Vote> {
+        Vec::new()
     }
 }
 
@@ -99,7 +103,7 @@ impl Ledger for Idle {
 fn a_promise_is_kept_for_a_day_of_blocks_however_many_slots_pass_and_holds_up_no_other() {
     let mut ledger = Idle::new();
     let suspects = [Slot(1), Slot(3)].map(|slot| ledger.promise_in(slot));
-    let mut claimant = Claimant::new(ledger.schedule.clone(), key(0).public());
+    let mut claimant = Claimant::new(ledger.schedule.clone(), key(0));
     let mut released = |ledger: &mut Idle| {
         let mut slots = Vec::new();
         (claimant.round(ledger, &suspects, |given| slots.push(given.slot())).is_ok(), slots)
@@ -112,17 +116,40 @@ fn a_promise_is_kept_for_a_day_of_blocks_however_many_slots_pass_and_holds_up_no
     assert_eq!(released(&mut ledger), (false, vec![Slot(3)]));
 }
 
+/// The ledger can take a proof that charges it for two days and an hour.
 #[test]
-fn a_saved_promise_for_which_the_gateway_finds_no_culprit_goes_to_its_signers_in_each_round() {
+fn a_witness_keeps_what_it_has_dropped_for_as_long_as_it_can_be_charged() {
     let mut ledger = Idle::new();
-    let mut saved = Arc::unwrap_or_clone(ledger.promise_in(Slot(3)));
-    let signatures = [1, 2, 4, 5, 7].map(|id| (id, Signature([0; 64]))).to_vec();
-    let certificate = Arc::new(Certificate { kind: VoteKind::Receipt, header: saved.header, signatures });
-    saved.backing = Backing::Certificate { links: Vec::new(), certificate };
-    let suspects = [Arc::new(saved), ledger.promise_in(Slot(1))];
-    let mut claimant = Claimant::new(ledger.schedule.clone(), key(0).public());
-    for left in [&suspects[..], &suspects[..], &suspects[1..]] {
-        claimant.round(&mut ledger, left, |_| panic!("nobody has paid")).unwrap();
+    let transaction = Transaction::sign(ledger.schedule.chain(), &key(50), 0, Slot(3), &[]).unwrap();
+    let fragment = ledger.opening(Slot(3), &[transaction]);
+    let receipt = Vote::sign(ledger.schedule.chain(), &key(0), 0, VoteKind::Receipt, fragment.id());
+    let suspects = [Arc::new(Given::held(&fragment, Backing::None, Some(receipt)).unwrap())];
+    let (mut claimant, day) =
+        (Claimant::new(ledger.schedule.clone(), key(0)), DAY_MS / ledger.schedule.genesis().block_ms);
+    for (height, is_due) in [(1, false), (1 + 2 * day + day / 2, false), (2 + 3 * day, true)] {
+        let mut is_released = false;
+        ledger.height = height;
+        claimant.round(&mut ledger, &suspects, |_| is_released = true).unwrap();
+        assert_eq!(is_released, is_due);
     }
-    assert_eq!(ledger.passed_on, vec![(Slot(3), ["1", "2", "4", "5", "7"].map(String::from).to_vec()); 2]);
+}
+
+#[test]
+fn a_gateway_gives_out_no_more_of_one_leaders_signed_promises_than_it_has_places_for() {
+    let ledger = Idle::new();
+    let signed = |slot, leader| {
+        let mut given = Arc::unwrap_or_clone(ledger.promise_in(Slot(slot)));
+        given.role = Role::GaveSigned(leader);
+        Arc::new(given)
+    };
+    let (mut book, first) = (Book::new(usize::MAX), signed(1, 0));
+    for sequence in 1..GATEWAY_PLACES as u32 {
+        let mut next = Given::clone(&first);
+        next.header.header.sequence = sequence;
+        book.hold(Arc::new(next));
+    }
+    assert!(book.admits_signed(&first) && book.hold(first.clone()));
+    assert_eq!([0, 1].map(|leader| book.admits_signed(&signed(2, leader))), [false, true]);
+    book.release(&first);
+    assert!(book.admits_signed(&signed(2, 0)));
 }

@@ -2,6 +2,9 @@
 //!
 //! The protocol's thread only queues. Another writes all that has come meanwhile as one batch, whose answers leave once it
 //! and all before it are synced. A slow sync is not waited for: halfway through, one more batch starts beside it.
+//!
+//! If the disk fails or hangs, a saved promise leaves all the same, since the holders of its fragment claim for it too. Nobody
+//! else knows of a signed one, so that is withheld, and its client gets the saved answer.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -10,9 +13,9 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidewater_claimant::{Book, Given};
-use tidewater_protocol::{Output, Promised};
-use tidewater_rules::{ArmVote, Level, Slot};
+use tidewater_claimant::{Book, Given, Role};
+use tidewater_protocol::{Dropped, Output, Promised};
+use tidewater_rules::{ArmVote, Backing, Level, SignedHeader, Slot, Vote};
 use tidewater_store::Log;
 
 use crate::{
@@ -21,7 +24,8 @@ use crate::{
 };
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A disk that takes longer counts as broken. Withholding the promises would protect nobody, since they hold all the same.
+const MAX_QUEUED_RECEIPTS: usize = 65_536;
+/// A disk that takes longer counts as broken.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 /// A batch has the disk to itself for at least this long.
 const OVERLAP_AFTER: Duration = Duration::from_millis(20);
@@ -32,6 +36,7 @@ const MAX_BATCHES: usize = 2;
 pub struct AnswerQueue {
     state: Mutex<State>,
     has_work: Condvar,
+    has_synced: Condvar,
     /// Locked before `state`, so that answers leave in order.
     deliver: Mutex<Box<dyn Fn(Output) + Send>>,
     pub slowness: Mutex<Slowness>,
@@ -54,9 +59,12 @@ pub struct Job {
 #[derive(Default)]
 struct State {
     records: Records,
+    /// The record of the signed answer that comes next. The two are queued together.
+    signed: Option<Promised>,
     /// Each with its number, and the time at which it came.
     answers: VecDeque<(u64, Instant, Output)>,
     last_number: u64,
+    last_synced: u64,
     /// The last answer whose records have been taken for writing.
     last_taken: u64,
     batches: VecDeque<Batch>,
@@ -72,6 +80,10 @@ struct State {
 }
 
 impl State {
+    fn withhold_signed(&mut self, is_unrecorded: impl Fn(&SignedHeader) -> bool) {
+        self.answers.retain(|(.., answer)| !matches!(answer, Output::Signed { header, .. } if is_unrecorded(header)));
+    }
+
     /// When the next batch starts, unless it has to wait for one to end.
     fn turn(&self, now: Instant, idle_until: Instant) -> Option<Instant> {
         let turn = match self.batches.back() {
@@ -89,6 +101,8 @@ struct Records {
     /// The indexes at which repeated submissions were found. Those get the promises that the log has there.
     found: BTreeSet<u64>,
     arms: Vec<Vec<ArmVote>>,
+    lost: Vec<Dropped>,
+    receipts: Vec<Vote>,
     bytes: usize,
     dropped: u64,
 }
@@ -101,38 +115,66 @@ impl Records {
         has_room
     }
 
-    /// Puts the arming votes in the book, and gives the rest in its form.
+    /// Returns whether there was room.
+    fn add(&mut self, promised: Promised) -> bool {
+        let bytes: usize = promised.transactions.iter().map(|(_, sent)| sent.bytes().len()).sum();
+        let has_room = self.admit(bytes + size_of::<Promised>());
+        self.promised.extend(has_room.then_some(promised));
+        has_room
+    }
+
+    /// Puts the arming votes and receipts in the book, and gives the rest in its form.
     fn into_given(self, book: &Mutex<Book>, from_log: impl FnOnce(BTreeSet<u64>) -> Vec<Given>) -> Vec<Given> {
         self.arms.into_iter().for_each(|votes| book.lock().hold_arms(votes));
+        book.lock().hold_receipts(&self.receipts);
         let given = self.promised.into_iter().filter_map(|promised| {
-            Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)
+            let mut given = Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)?;
+            given.role = promised.leader.filter(|_| !given.is_saved()).map_or(Role::Gave, Role::GaveSigned);
+            Some(given)
         });
-        given.chain(from_log(self.found)).collect()
+        let held = self.lost.into_iter().filter_map(|lost| Given::held(&lost.fragment, lost.backing, lost.receipt));
+        given.chain(held).chain(from_log(self.found)).collect()
     }
 }
 
 impl AnswerQueue {
     pub fn new(deliver: impl Fn(Output) + Send + 'static) -> AnswerQueue {
-        let (state, has_work, slowness) = Default::default();
-        AnswerQueue { state, has_work, deliver: Mutex::new(Box::new(deliver)), slowness }
+        let (state, has_work, has_synced, slowness) = Default::default();
+        AnswerQueue { state, has_work, has_synced, deliver: Mutex::new(Box::new(deliver)), slowness }
     }
 
-    /// Takes `Promised`, `Arms`, and the answers that hold a promise.
+    /// Takes what goes into the book, and the answers that hold a promise. Only [`Output::Dropped`] makes it wait for the disk,
+    /// which takes a lie or a sign-off.
     pub fn push(&self, output: Output) {
         let mut state = self.state.lock();
         match output {
-            Output::Promised(promised) => {
-                let bytes: usize = promised.transactions.iter().map(|(_, sent)| sent.bytes().len()).sum();
-                if state.records.admit(bytes + size_of::<Promised>()) {
-                    state.records.promised.push(promised);
-                }
+            Output::Promised(promised) if promised.backing == Backing::None => state.signed = Some(promised),
+            Output::Promised(promised) => _ = state.records.add(promised),
+            Output::Dropped(lost) => {
+                state.records.lost.extend(lost);
+                state.last_number += 1;
+                let number = state.last_number;
+                self.has_work.notify_one();
+                let is_unstored = |state: &mut State| state.last_synced < number && !state.disk_hangs;
+                self.has_synced.wait_while_for(&mut state, is_unstored, DISK_PATIENCE);
             }
+            // They come again, so they may take only room that is to spare.
+            Output::Receipts(receipts) if state.records.receipts.len() < MAX_QUEUED_RECEIPTS => {
+                state.records.receipts.extend(receipts);
+            }
+            Output::Receipts(_) => {}
             Output::Arms(votes) => {
                 if state.records.admit(size_of_val(&votes[..])) {
                     state.records.arms.push(votes);
                 }
             }
             answer => {
+                if matches!(answer, Output::Signed { .. }) {
+                    let record = state.signed.take().filter(|_| !state.disk_hangs);
+                    if !record.is_some_and(|promised| state.records.add(promised)) {
+                        return;
+                    }
+                }
                 if let Output::Found { index, .. } = answer
                     && state.records.admit(size_of_val(&index))
                 {
@@ -168,8 +210,9 @@ impl AnswerQueue {
         drop(state);
         let (dropped, mut syncs) = (records.dropped, Vec::new());
         let given = records.into_given(&promises.book.clone(), |found| from_log(log, found));
-        let written = promises.write(given, &mut syncs);
+        let (written, refused) = promises.write(given, &mut syncs);
         let mut state = self.state.lock();
+        state.withhold_signed(|header| written.is_err() || refused.contains(header));
         state.last_batch += 1;
         let number = state.last_batch;
         match state.batches.back_mut() {
@@ -201,6 +244,7 @@ impl AnswerQueue {
         if let Err(error) = synced {
             state.unstored.insert(unsynced.slot);
             state.failure = Some(error);
+            state.withhold_signed(|header| header.slot == unsynced.slot);
         }
         if let Some(held) = state.batches.iter_mut().find(|held| held.number == batch) {
             held.open_syncs -= 1;
@@ -211,11 +255,12 @@ impl AnswerQueue {
 
     fn release_synced(&self, mut state: MutexGuard<'_, State>) {
         let synced = std::iter::from_fn(|| state.batches.pop_front_if(|batch| batch.open_syncs == 0)).last();
+        let Some(Batch { last_answer, .. }) = synced else { return };
+        state.last_synced = last_answer;
         drop(state);
-        if let Some(batch) = synced {
-            self.has_work.notify_one();
-            self.release(batch.last_answer);
-        }
+        self.has_work.notify_one();
+        self.has_synced.notify_all();
+        self.release(last_answer);
     }
 
     /// Keeps the book while the thread that stores hangs, so that the gateway still claims.
@@ -244,8 +289,10 @@ impl AnswerQueue {
         let since = |came_at: Instant| state.batches.front().map_or(came_at, |batch| batch.began.max(came_at));
         if state.answers.front().is_some_and(|(_, came_at, _)| now > since(*came_at) + DISK_PATIENCE) {
             state.disk_hangs = true;
+            state.withhold_signed(|_| true);
+            let last_number = state.last_number;
             drop(state);
-            self.release(u64::MAX);
+            self.release(last_number);
         }
     }
 
@@ -284,7 +331,7 @@ mod tests {
     };
 
     use tidewater_faultdisk::FaultDisk;
-    use tidewater_rules::{Backing, ChainId, Fragment, Hash, Header, SecretKey, Transaction};
+    use tidewater_rules::{Certificate, ChainId, Fragment, Hash, Header, SecretKey, Transaction, VoteKind};
     use tidewater_store::{Options, OsDisk, Owner, Store, Writer};
 
     use super::*;
@@ -295,25 +342,104 @@ mod tests {
         (writer, log)
     }
 
-    fn promise(queue: &AnswerQueue, slot: Slot) {
+    /// The fragment after `sequence`, with one entry of this size.
+    fn fragment(slot: Slot, sequence: u32, bytes: usize) -> Arc<Fragment> {
         let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
-        let sent = Transaction::sign(&chain, &key, 0, Slot(9), b"pay").unwrap();
-        let parent = Header { slot, closing: false, ..Header::genesis(&chain) };
-        let fragment = Fragment::sign(&chain, &key, &parent, None, [&sent].into_iter().collect(), false);
-        let (header, tree, transactions) = (*fragment.header(), fragment.tree().clone(), vec![(0, sent)]);
-        queue.push(Output::Promised(Promised { header, backing: Backing::None, tree: tree.clone(), transactions }));
-        queue.push(Output::Signed { tickets: vec![(slot.0, 0)], header, tree });
+        let sent = Transaction::sign(&chain, &key, 0, Slot(9), &vec![0; bytes]).unwrap();
+        let parent = Header { slot, sequence, closing: false, ..Header::genesis(&chain) };
+        Arc::new(Fragment::sign(&chain, &key, &parent, None, [&sent].into_iter().collect(), false))
+    }
+
+    fn receipts(fragment: &Fragment) -> Backing {
+        let certificate = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures: Vec::new() };
+        Backing::Certificate { links: Vec::new(), certificate: certificate.into() }
+    }
+
+    /// The slot's number is also its leader's.
+    fn answer(queue: &AnswerQueue, fragment: &Fragment, backing: Backing) {
+        let (header, tree, tickets) = (*fragment.header(), fragment.tree().clone(), vec![(0, 0)]);
+        let (transactions, leader) =
+            ((0..).zip(fragment.entries().transactions()).collect(), Some(header.slot.0 as u32));
+        queue.push(Output::Promised(Promised {
+            header,
+            leader,
+            backing: backing.clone(),
+            tree: tree.clone(),
+            transactions,
+        }));
+        queue.push(match backing {
+            Backing::None => Output::Signed { tickets, header, tree },
+            backing => Output::Saved { tickets, header, backing, tree },
+        });
+    }
+
+    fn promise(queue: &AnswerQueue, slot: Slot) {
+        let fragment = fragment(slot, 0, 3);
+        answer(queue, &fragment, receipts(&fragment));
+    }
+
+    #[test]
+    fn a_signed_promise_leaves_only_once_its_record_is_synced() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+        let ((_writer, log), (sent, answers)) = (journal(dir.path()), mpsc::channel());
+        let mut promises = Promises::open(disk.clone(), dir.path());
+        let queue = AnswerQueue::new(move |answer| sent.send(answer).unwrap());
+        let sign = |slot| answer(&queue, &fragment(Slot(slot), 0, 3), Backing::None);
+        for (slot, is_full, syncs_fail, given) in [(1, false, false, 1), (2, true, false, 0), (3, false, true, 0)] {
+            disk.set_full(is_full);
+            disk.set_failing_syncs(syncs_fail);
+            sign(slot);
+            _ = queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job));
+            assert_eq!(answers.try_iter().count(), given, "in slot {slot}");
+        }
+        sign(4);
+        queue.release_overdue(Instant::now() + 2 * DISK_PATIENCE);
+        sign(5);
+        assert!(queue.is_empty() && answers.try_recv().is_err(), "a disk that hangs lets none out");
+    }
+
+    #[test]
+    fn a_leader_whose_signed_promises_pile_up_gets_no_more_passed_on_and_crowds_out_no_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((_writer, log), (sent, answers)) = (journal(dir.path()), mpsc::channel());
+        let mut promises = Promises::open(Arc::new(OsDisk), dir.path());
+        let queue = AnswerQueue::new(move |answer| sent.send(answer).unwrap());
+        let mut given = |slot, count| {
+            (0..count).for_each(|sequence| answer(&queue, &fragment(Slot(slot), sequence, 120_000), Backing::None));
+            queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job)).0.unwrap();
+            answers.try_iter().count()
+        };
+        let [flood, other] = [given(6, 300), given(7, 1)];
+        assert!((250..300).contains(&flood) && other == 1, "{flood} and {other}");
+        assert_eq!(Promises::open(Arc::new(OsDisk), dir.path()).book.lock().held_in(Slot(6)).len(), flood);
+    }
+
+    #[test]
+    fn a_dropped_fragment_is_on_disk_before_the_protocol_goes_on_and_is_not_ordered_again() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+        let ((_writer, log), queue) = (journal(dir.path()), AnswerQueue::new(drop));
+        disk.set_volatile(true);
+        let (mut promises, fragment) = (Promises::open(disk.clone(), dir.path()), fragment(Slot(7), 0, 3));
+        std::thread::scope(|threads| {
+            threads.spawn(|| queue.store(&log, &mut promises, Duration::from_secs(60), |job| queue.sync(job)));
+            queue.push(Output::Dropped(vec![Dropped { backing: receipts(&fragment), fragment, receipt: None }]));
+            disk.cut_power(1).unwrap();
+        });
+        let book = Promises::open(Arc::new(OsDisk), dir.path()).book;
+        assert_eq!(Vec::from_iter(book.lock().held_in(Slot(7)).iter().map(|given| given.role)), [Role::Held(None)]);
+        assert!(book.lock().transactions().is_empty());
     }
 
     #[test]
     fn a_promise_outlives_a_power_cut_at_the_moment_at_which_it_leaves() {
-        for seed in 0..8 {
+        for seed in 0..16 {
             let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
             let ((_writer, log), (sent, answers)) = (journal(dir.path()), mpsc::channel());
             disk.set_volatile(true);
             let mut promises = Promises::open(disk.clone(), dir.path());
             let queue = AnswerQueue::new(move |_| sent.send(disk.cut_power(seed)).unwrap());
-            promise(&queue, Slot(7));
+            let fragment = fragment(Slot(7), 0, 3);
+            answer(&queue, &fragment, if seed < 8 { Backing::None } else { receipts(&fragment) });
             _ = queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job));
             answers.try_recv().unwrap().unwrap();
             assert_eq!(Promises::open(Arc::new(OsDisk), dir.path()).book.lock().held_in(Slot(7)).len(), 1);

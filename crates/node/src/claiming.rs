@@ -1,8 +1,8 @@
-//! The threads with which a gateway claims for its users' lost promises. One keeps the promises, one sees that no answer
-//! waits for a disk that hangs, and one talks to the ledger.
+//! The threads with which a gateway claims for lost promises. One keeps the promises, one sees that no answer waits for a disk
+//! that hangs, and one talks to the ledger.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     io,
     sync::Arc,
     thread,
@@ -11,22 +11,18 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_claimant::{Book, Claimant, Ledger, Unavailable};
-use tidewater_client::{
-    Rpc, hand_in,
-    wire::{ClaimFor, Hex},
-};
-use tidewater_inbox::{Claim, Outcome, Query, Rejection, Request};
+use tidewater_inbox::{Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error, Page};
-use tidewater_protocol::{Input, Placed};
-use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Position, Promise, SignedBlock, Slot};
+use tidewater_protocol::{Delivery, Input, MAX_POOLED_RECEIPTS, Message, Placed};
+use tidewater_rules::{
+    ArmVote, Backing, Epoch, Fragment, FragmentId, Offence, Position, Promise, PublicKey, SecretKey, SignedBlock, Slot,
+    Vote,
+};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
-use tokio::{
-    runtime::{Handle, Runtime},
-    task::{JoinHandle, JoinSet},
-};
+use tokio::runtime::Runtime;
 
-use crate::{Core, answering::AnswerQueue, promises::Promises, shared::Shared};
+use crate::{Core, answering::AnswerQueue, promises::Promises, shared::Shared, wire};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often the claiming thread looks for a new block or a new suspect.
@@ -38,6 +34,7 @@ const CACHED_PAGES: usize = 4;
 /// What the threads need.
 pub struct Claiming {
     pub core: Core,
+    pub key: SecretKey,
     pub log: Log,
     pub settler: Settler,
     pub answered: Arc<AnswerQueue>,
@@ -48,14 +45,14 @@ pub struct Claiming {
 
 impl Claiming {
     pub fn start(self) -> io::Result<()> {
-        let Claiming { core, log, settler, answered, promises, client } = self;
+        let Claiming { core, key, log, settler, answered, promises, client } = self;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let book = promises.book.clone();
-        let (pages, errands) = (VecDeque::new(), Errands { runtime: Handle::current(), running: BTreeMap::new() });
-        let remote = Remote { shared: core.shared.clone(), book: book.clone(), runtime, client, pages, errands };
+        let shared = core.shared.clone();
+        let remote = Remote { shared: shared.clone(), book: book.clone(), runtime, client, pages: VecDeque::new() };
         let earlier = book.lock().transactions().into_iter();
         let earlier = earlier.map(|(fragment, index, transaction)| Placed { transaction, fragment, index });
-        core.shared.give(Input::Resume(earlier.collect()));
+        let resume = Input::Resume(earlier.collect());
         let (watched, watched_log, watched_book) = (answered.clone(), log.clone(), book.clone());
         thread::Builder::new().name("answers".into()).spawn(move || {
             loop {
@@ -68,7 +65,9 @@ impl Claiming {
         thread::Builder::new()
             .name("promises".into())
             .spawn(move || keep(&core.shared, &log, &answered, promises, &syncers))?;
-        thread::Builder::new().name("claims".into()).spawn(move || claim(remote, &book, &settler))?;
+        let claimant = Claimant::new(settler.schedule(), key);
+        thread::Builder::new().name("claims".into()).spawn(move || claim(claimant, remote, &book, &settler))?;
+        shared.give(resume);
         Ok(())
     }
 }
@@ -97,8 +96,7 @@ fn keep(shared: &Shared, log: &Log, answered: &Arc<AnswerQueue>, mut promises: P
     }
 }
 
-fn claim(mut ledger: Remote, book: &Mutex<Book>, settler: &Settler) {
-    let mut claimant = Claimant::new(settler.schedule(), ledger.shared.me);
+fn claim(mut claimant: Claimant, mut ledger: Remote, book: &Mutex<Book>, settler: &Settler) {
     // The block and the suspects of the last round that went through.
     let mut last_round = None;
     loop {
@@ -126,30 +124,6 @@ struct Remote {
     client: Client,
     /// Each with the cursor that it was read at, the last used first.
     pages: VecDeque<(Cursor, Page)>,
-    errands: Errands,
-}
-
-/// The calls to witnesses, for which no claim may wait: one round of them for each slot at most.
-struct Errands {
-    runtime: Handle,
-    running: BTreeMap<Slot, JoinHandle<()>>,
-}
-
-impl Errands {
-    fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
-        let asked = ClaimFor { promise: claim.promise.clone(), transaction: Hex(claim.transaction.clone().into()) };
-        let (asked, slot) = (Arc::new(asked), claim.promise.fragment.slot);
-        let round = async move {
-            let calls = apis.iter().filter_map(|api| Rpc::new(api).ok()).map(|witness| {
-                let asked = asked.clone();
-                async move { hand_in(witness, &asked).await }
-            });
-            let answers = JoinSet::from_iter(calls).join_all().await;
-            tracing::debug!(slot = slot.0, ?answers, "passed a claim on to its witnesses");
-        };
-        self.running.retain(|_, task| !task.is_finished());
-        self.running.entry(slot).or_insert_with(|| self.runtime.spawn(round));
-    }
 }
 
 /// The claimant asks only for what a block has shown to exist.
@@ -183,8 +157,8 @@ impl Remote {
 }
 
 impl Ledger for Remote {
-    fn penalties(&mut self) -> Result<(Arc<SignedBlock>, tidewater_inbox::Page), Unavailable> {
-        required(self.runtime.block_on(self.client.query(Query::PENALTIES)))
+    fn query(&mut self, query: Query) -> Result<(Arc<SignedBlock>, tidewater_inbox::Page), Unavailable> {
+        required(self.runtime.block_on(self.client.query(query)))
     }
 
     fn epoch(&mut self, slot: Slot) -> Result<Epoch, Unavailable> {
@@ -214,8 +188,19 @@ impl Ledger for Remote {
             .unwrap_or_default()
     }
 
-    fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
-        self.errands.pass_on(claim, apis);
+    fn hidden_slot(&mut self, slot: Slot) -> Result<Option<Arc<Offence>>, Unavailable> {
+        self.runtime.block_on(self.client.hidden_slot(slot)).map_err(|error| Unavailable(error.to_string()))
+    }
+
+    fn share_receipts(&mut self, witnesses: Vec<PublicKey>, receipts: Vec<Vote>) {
+        for part in receipts.chunks(MAX_POOLED_RECEIPTS) {
+            let message = wire::encode(&Message::Receipts(part.to_vec()));
+            self.shared.network().send(&witnesses, wire::class(Delivery::Bulk), message);
+        }
+    }
+
+    fn receipts(&mut self, fragment: &FragmentId) -> Vec<Vote> {
+        self.book.lock().receipts(fragment)
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
@@ -237,30 +222,9 @@ impl Ledger for Remote {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_rules::{Basis, ChainId, Entries, Hash, Header, Opening, SecretKey};
+    use tidewater_rules::{Basis, ChainId, Entries, Hash, Header, Opening};
 
     use super::*;
-
-    /// The runtime has one thread, so a call that has been made when `pass_on` returns was waited for.
-    #[tokio::test]
-    async fn a_silent_witness_holds_up_no_other_slot_and_is_not_asked_twice_at_once() {
-        let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
-        let mut errands = Errands { runtime: Handle::current(), running: BTreeMap::new() };
-        let [first, again, other] = [1, 1, 2].map(|slot| {
-            let parent = Header { slot: Slot(slot), closing: false, ..Header::genesis(&chain) };
-            let fragment = *Fragment::sign(&chain, &key, &parent, None, Entries::default(), false).header();
-            let promise = Promise { id: Hash::ZERO, index: 0, fragment, path: Vec::new(), backing: Backing::None };
-            let witness = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-            witness.set_nonblocking(true).unwrap();
-            let api = format!("http://{}", witness.local_addr().unwrap());
-            errands.pass_on(&Claim { promise, transaction: Vec::new(), winner: None }, vec![api]);
-            assert!(witness.accept().is_err(), "it has waited for the witness of slot {slot}");
-            witness
-        });
-        let called = async |witness| tokio::net::TcpListener::from_std(witness).unwrap().accept().await.unwrap();
-        let _unanswered = (called(first).await, called(other).await);
-        assert!(again.accept().is_err(), "slot 1 has two rounds at once");
-    }
 
     #[test]
     fn one_page_serves_for_every_fragment_of_a_lost_tail() {

@@ -217,7 +217,9 @@ impl Driver {
             | Output::Refused { .. }
             | Output::Promised(_)
             | Output::Errand(_)
-            | Output::Arms(_) => {
+            | Output::Arms(_)
+            | Output::Dropped(_)
+            | Output::Receipts(_) => {
                 audience.deliver(output);
             }
         }

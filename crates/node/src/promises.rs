@@ -1,4 +1,4 @@
-//! Keeps the promises that a gateway has given out, in memory and on disk, until they are final or claimed for.
+//! Keeps the promises that a gateway answers for, in memory and on disk, until they are final or claimed for.
 //!
 //! Each slot has a file in the folder `promises`, to which records are appended and synced. Those for which the book has
 //! no room are set aside in files of their own, and come back when it has.
@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_claimant::{Book, Given};
-use tidewater_rules::{Slot, encode};
+use tidewater_rules::{SignedHeader, Slot};
 use tidewater_store::{Disk, Mode};
 
 use self::aside::Aside;
@@ -71,7 +71,7 @@ impl Promises {
             self.book.lock().restore(slot, &self.disk.read(&path)?);
             self.files.insert(slot, SlotFile { is_torn: true, ..SlotFile::default() });
             self.aside.take_evicted(&self.book)
-        } else if self.aside.note(name)? {
+        } else if self.aside.note(name) {
             Ok(())
         } else {
             // A rewrite was cut short.
@@ -84,9 +84,20 @@ impl Promises {
     }
 
     /// They are on disk once `syncs` have run. The book has them even if anything fails.
-    pub fn write(&mut self, records: impl IntoIterator<Item = Given>, syncs: &mut Vec<Unsynced>) -> io::Result<()> {
-        let new = records.into_iter().map(Arc::new).filter(|given| self.book.lock().hold(given.clone())).collect();
-        self.store(new, syncs)
+    ///
+    /// Also gives the headers of the signed promises that it does not [admit](Book::admits_signed). While any of those are set
+    /// aside it admits none, so liars cannot fill the disk.
+    pub fn write(&mut self, records: Vec<Given>, syncs: &mut Vec<Unsynced>) -> (io::Result<()>, Vec<SignedHeader>) {
+        let (mut new, mut refused) = (Vec::new(), Vec::new());
+        for given in records.into_iter().map(Arc::new) {
+            let mut book = self.book.lock();
+            if given.is_signed() && (self.aside.has_signed() || !book.admits_signed(&given)) {
+                refused.push(given.header);
+            } else if book.hold(given.clone()) {
+                new.push(given);
+            }
+        }
+        (self.store(new, syncs), refused)
     }
 
     fn sync(&mut self, syncs: Vec<Unsynced>) -> io::Result<()> {
@@ -103,7 +114,7 @@ impl Promises {
     fn store(&mut self, new: Vec<Arc<Given>>, syncs: &mut Vec<Unsynced>) -> io::Result<()> {
         let mut appended: BTreeMap<Slot, Vec<u8>> = BTreeMap::new();
         for given in new {
-            appended.entry(given.slot()).or_default().extend(encode(&given));
+            appended.entry(given.slot()).or_default().extend(given.stored());
             self.files.entry(given.slot()).or_default().records += 1;
         }
         for (slot, file) in self.files.iter_mut().filter(|(_, file)| !file.has_arms && !file.is_torn) {

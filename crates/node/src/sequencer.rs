@@ -106,7 +106,7 @@ fn start(
             .with_gate(me, ledger_gate.clone())
     };
     let ledger = connect();
-    let claiming = gateway.then(|| (Promises::open(disk.clone(), &dir), connect()));
+    let claiming = gateway.then(|| (Promises::open(disk.clone(), &dir), connect(), key.clone()));
     let settings = config.settlement.clone();
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
@@ -147,9 +147,9 @@ fn start(
     tokio::spawn(settler.clone().run(log.clone(), updates));
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
-    if let Some((promises, client)) = claiming {
+    if let Some((promises, client, key)) = claiming {
         let answered = answered.clone();
-        Claiming { core: core.clone(), log: log.clone(), settler: settler.clone(), answered, promises, client }
+        Claiming { core: core.clone(), key, log: log.clone(), settler: settler.clone(), answered, promises, client }
             .start()?;
     }
     let timekeeper = settler.clone();

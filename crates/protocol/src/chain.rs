@@ -44,7 +44,14 @@ pub(crate) struct Link {
 pub(crate) enum Change {
     /// The next fragments of the log are saved, by this certificate on the last of them.
     Saved(Vec<Arc<Fragment>>, Arc<Certificate>),
-    Final(Vec<Arc<Fragment>>),
+    /// These are final, and those on other branches have lost. Both are in order of position.
+    Final(Vec<Arc<Fragment>>, Vec<Loser>),
+}
+
+/// A fragment that can no longer become final, with its own receipts.
+pub(crate) struct Loser {
+    pub fragment: Arc<Fragment>,
+    pub certificate: Option<Arc<Certificate>>,
 }
 
 /// Finds a fragment in a chain of them. Within the last slot its number says where to look.
@@ -409,6 +416,9 @@ impl Chain {
     fn finalize(&mut self, count: usize, checkpoint: Arc<Certificate>) {
         self.cover_up_to(count, checkpoint.clone());
         self.cover();
+        let beside_log = self.links.values().filter(|link| link.connected && !self.in_log(&link.fragment.id()));
+        let loser = |link: &Link| Loser { fragment: link.fragment.clone(), certificate: link.certificate.clone() };
+        let mut losers = Vec::from_iter(beside_log.map(loser));
         let fragments: Vec<_> = self.log.drain(..count).collect();
         self.covered -= count;
         self.log_bytes -= fragments.iter().map(|fragment| fragment.size()).sum::<usize>();
@@ -417,8 +427,9 @@ impl Chain {
         self.keep_dropped_arms(&fragments);
         self.rebuild(|link| link.fragment.id().position > root);
         self.waiting.retain(|(id, _), _| id.position > root);
-
-        self.changes.push(Change::Final(fragments));
+        losers.retain(|loser| self.connected(&loser.fragment.id().hash).is_none());
+        losers.sort_unstable_by_key(|loser| loser.fragment.id());
+        self.changes.push(Change::Final(fragments, losers));
     }
 
     fn keep_dropped_arms(&mut self, finalized: &[Arc<Fragment>]) {

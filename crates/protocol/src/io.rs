@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewater_rules::{
     ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Offence, Position, PublicKey, Record, Refusal,
-    Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
+    Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, Vote, merkle::Tree,
 };
 
 use crate::{Checked, Message, Moment, Span};
@@ -235,6 +235,11 @@ pub enum Output {
     Promised(Promised),
     /// The votes of an opening that is saved. A claim needs them if a takeover hides that whole slot.
     Arms(Vec<ArmVote>),
+    /// The final log has passed these over, and the gateway answers for their promises. They must be on disk before any later
+    /// [`Output::Store`] is, since no recovery gives them back after that.
+    Dropped(Vec<Dropped>),
+    /// Another gateway's own receipts for fragments that it has dropped. Their signatures have not been checked.
+    Receipts(Vec<Vote>),
     /// A proof that this node had not seen, to be handed to the ledger.
     Offence(Arc<Offence>),
     /// For the ledger's board.
@@ -246,10 +251,22 @@ pub enum Output {
 #[derive(Debug)]
 pub struct Promised {
     pub header: SignedHeader,
+    /// Who has signed it.
+    pub leader: Option<GatewayId>,
     pub backing: Backing,
     pub tree: Arc<Tree>,
     /// Each after its offset in the fragment, which `tree` proves.
     pub transactions: Vec<(u32, Transaction)>,
+}
+
+/// A fragment with entries that has lost, and that was saved or may have been.
+#[derive(Debug)]
+pub struct Dropped {
+    pub fragment: Arc<Fragment>,
+    /// [`Backing::None`] if the gateway never learnt that it was saved.
+    pub backing: Backing,
+    /// In that case its own receipt, to be pooled with the other witnesses'.
+    pub receipt: Option<Vote>,
 }
 
 /// Something worth a log line or a metric.

@@ -35,10 +35,10 @@ pub use gateway::{
 };
 pub use hindrance::Hindrance;
 pub use io::{
-    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised,
-    Status, Submission, Ticket,
+    CORE_WAIT_PERIOD, Client, Config, Delivery, Dropped, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed,
+    Promised, Status, Submission, Ticket,
 };
-pub use message::{Checked, Message, Origin, Presence, check};
+pub use message::{Checked, MAX_POOLED_RECEIPTS, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use stretch::{Stretch, Vouched};

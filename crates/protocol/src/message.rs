@@ -21,6 +21,8 @@ pub(crate) const MAX_PASSED_PIECES: usize = 256;
 const MAX_SKIPPED: usize = MAX_FRAGMENT_BYTES / 100;
 /// The most headers in one [`Message::Headers`] or [`Message::Placed`].
 pub(crate) const MAX_HEADERS: usize = 64;
+/// The most receipts in one [`Message::Receipts`].
+pub const MAX_POOLED_RECEIPTS: usize = 128;
 
 /// A gateway's state, which it tells all the others once a second and whenever it changes. The link vouches for it; it binds nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -237,6 +239,9 @@ pub enum Message {
     },
     /// Gateway to gateways, in a long stall.
     Testimony(Testimony),
+    /// Witness to witnesses: its receipts for fragments that have lost, to find out whether they were saved. Those can be older than
+    /// the receiver's schedule, so whoever uses them checks them.
+    Receipts(Vec<Vote>),
     /// The sender's schedule ends at `slot`, which is near.
     WantEpoch {
         slot: Slot,
@@ -351,6 +356,7 @@ impl Verify for Message {
             Message::Borrow { stretches, .. } => bounded(stretches.len() <= MAX_GATEWAYS),
             Message::Lend { pieces, .. } => collect_pieces(pieces.iter().map(|(_, entries)| entries), schedule, batch),
             Message::Offer { pieces, .. } => collect_pieces(pieces.iter().map(|piece| &piece.entries), schedule, batch),
+            Message::Receipts(receipts) => bounded(receipts.len() <= MAX_POOLED_RECEIPTS),
             Message::Parity { row, .. } => bounded(row.len() <= parity::MAX_ROW_BYTES),
             Message::Lacking { shares, .. } => bounded(shares.len() <= MAX_GATEWAYS),
             Message::Supply { shares, entries: supplied, .. } => {

@@ -117,6 +117,12 @@ impl Node {
             }
             Message::WantEpoch { slot } => self.epochs.serve(ctx, from, *slot),
             Message::Epoch(epoch) => Epochs::hear(ctx, epoch),
+            Message::Receipts(receipts) if self.gateway.is_some() => {
+                let sender = ctx.schedule.id_of(&from);
+                if receipts.iter().all(|receipt| Some(receipt.signer) == sender) {
+                    ctx.outputs.push(Output::Receipts(receipts.clone()));
+                }
+            }
             Message::Headers(_) => accuser.called_by(from),
             Message::Seal(seal) => chain.certify(ctx, seal.floor.clone()),
             _ => {}

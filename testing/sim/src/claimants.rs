@@ -4,8 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_claimant::{Book, Claimant, Given, Unavailable};
 use tidewater_inbox::{Outcome, Page, Query, Rejection, Request};
-use tidewater_protocol::{Machine, Promised};
-use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Position, Promise, SignedBlock, Slot};
+use tidewater_protocol::{Dropped, Machine, Message, Promised};
+use tidewater_rules::{
+    ArmVote, Backing, Epoch, Fragment, FragmentId, Offence, Position, Promise, PublicKey, SignedBlock, Slot, Vote,
+};
 
 use crate::{host::Host, ledger::Ledger, world::World};
 
@@ -25,7 +27,7 @@ pub struct Claimants(pub BTreeMap<usize, Claiming>);
 
 impl Claiming {
     fn new(host: &Host) -> Claiming {
-        let claimant = Claimant::new(host.schedule.clone(), host.key.public());
+        let claimant = Claimant::new(host.schedule.clone(), host.key.clone());
         Claiming { book: Book::new(usize::MAX), claimant, slots: Vec::new(), life: host.life, remembers_from: 0 }
     }
 
@@ -54,11 +56,12 @@ impl Claiming {
 struct Line<'a> {
     ledger: &'a mut Ledger,
     host: &'a Host,
-    /// The arming votes that its book has for the slots of its suspects.
-    arms: BTreeMap<Slot, Vec<ArmVote>>,
+    book: &'a Book,
     unix_ms: u64,
     /// The ledger's answers to what the gateway has submitted.
     outcomes: Vec<Outcome>,
+    /// The receipts that it has shared, and with whom.
+    shared: Vec<(Vec<PublicKey>, Vec<Vote>)>,
 }
 
 fn required<T>(answer: Option<T>) -> Result<T, Unavailable> {
@@ -66,10 +69,10 @@ fn required<T>(answer: Option<T>) -> Result<T, Unavailable> {
 }
 
 impl tidewater_claimant::Ledger for Line<'_> {
-    fn penalties(&mut self) -> Result<(Arc<SignedBlock>, Page), Unavailable> {
+    fn query(&mut self, query: Query) -> Result<(Arc<SignedBlock>, Page), Unavailable> {
         let block = required(self.ledger.latest())?;
-        let answer = required(self.ledger.state.answer(&Query::PENALTIES))?;
-        let page = answer.verify(&Query::PENALTIES, &block.value).expect("the inbox's answers verify");
+        let answer = required(self.ledger.state.answer(&query))?;
+        let page = answer.verify(&query, &block.value).expect("the inbox's answers verify");
         Ok((block, page))
     }
 
@@ -87,7 +90,19 @@ impl tidewater_claimant::Ledger for Line<'_> {
 
     fn dropped_arms(&mut self, slot: Slot) -> Vec<ArmVote> {
         let in_memory = || self.host.process.as_ref().map(|process| process.machine.dropped_arms(slot));
-        self.arms.get(&slot).cloned().or_else(in_memory).unwrap_or_default()
+        self.book.arms(slot).map(<[ArmVote]>::to_vec).or_else(in_memory).unwrap_or_default()
+    }
+
+    fn hidden_slot(&mut self, slot: Slot) -> Result<Option<Arc<Offence>>, Unavailable> {
+        Ok(self.ledger.state.hidden_slot(slot).cloned())
+    }
+
+    fn share_receipts(&mut self, witnesses: Vec<PublicKey>, receipts: Vec<Vote>) {
+        self.shared.push((witnesses, receipts));
+    }
+
+    fn receipts(&mut self, fragment: &FragmentId) -> Vec<Vote> {
+        self.book.receipts(fragment)
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
@@ -115,10 +130,28 @@ impl World<'_> {
         }
     }
 
+    pub fn hold_dropped(&mut self, index: usize, dropped: Vec<Dropped>) {
+        for Dropped { fragment, backing, receipt } in dropped {
+            self.oracle.count(if receipt.is_some() { "lost fragment in doubt" } else { "lost saved fragment held" });
+            let host = &mut self.hosts[index];
+            if let Some(receipt) = receipt.filter(|_| !host.lied) {
+                let is_stored = host.disk.fragment(&receipt.fragment.hash).is_some();
+                if !is_stored || host.statements.add(&Message::Vote(receipt)).is_some() {
+                    self.oracle.violation(format!("honest node {index} pooled a false receipt: {receipt:?}"));
+                }
+            }
+            Given::held(&fragment, backing, receipt).into_iter().for_each(|given| self.claiming(index).hold(given));
+        }
+    }
+
+    pub fn hold_receipts(&mut self, index: usize, receipts: Vec<Vote>) {
+        self.claiming(index).book.hold_receipts(&receipts);
+    }
+
     /// Gives each honest gateway that can reach the ledger a round of claiming.
     pub fn let_gateways_claim(&mut self) {
         let unix_ms = self.unix_ms();
-        let mut outcomes = Vec::new();
+        let (mut outcomes, mut shared) = (Vec::new(), Vec::new());
         for (index, claiming) in &mut self.claims.gateways.0 {
             let host = &self.hosts[*index];
             claiming.follow(host);
@@ -132,12 +165,16 @@ impl World<'_> {
             });
             claiming.book.note_settled(self.ledger.state.block().map_or(Slot(0), |block| block.tip.position.slot));
             let suspects = claiming.book.suspects();
-            let arms =
-                suspects.iter().filter_map(|given| Some((given.slot(), claiming.book.arms(given.slot())?.to_vec())));
-            let mut line = Line { ledger: &mut self.ledger, host, arms: arms.collect(), unix_ms, outcomes: Vec::new() };
+            let (ledger, book, mut released) = (&mut self.ledger, &claiming.book, Vec::new());
+            let mut line = Line { ledger, host, book, unix_ms, outcomes: Vec::new(), shared: Vec::new() };
             // Only a ledger with no block yet has no answer here.
-            _ = claiming.claimant.round(&mut line, &suspects, |given| claiming.book.release(given));
+            _ = claiming.claimant.round(&mut line, &suspects, |given| released.push(given.clone()));
             outcomes.extend(line.outcomes.into_iter().map(|outcome| (*index, outcome)));
+            shared.extend(line.shared.into_iter().map(|sent| (*index, sent)));
+            released.iter().for_each(|given| claiming.book.release(given));
+        }
+        for (index, (witnesses, receipts)) in shared {
+            self.send(index, &witnesses, Message::Receipts(receipts));
         }
         for (index, outcome) in outcomes {
             self.trace(format_args!("node {index} for its users: {outcome:?}"));

@@ -1,14 +1,14 @@
 //! Users who keep their promises, and judge whether those that lose are paid for.
 //!
-//! A user claims by itself only if its gateway cannot be expected to.
+//! A user claims by itself only if neither its gateway nor a holder of its fragment can be expected to.
 
 use std::collections::BTreeSet;
 
-use tidewater_inbox::{Claim, Outcome, Rejection, Request, Slashing};
+use tidewater_inbox::{Claim, ClaimRecord, Outcome, Rejection, Request, Slashing};
 use tidewater_protocol::Ticket;
 use tidewater_rules::{Backing, Hash, Level, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree};
 
-use crate::{claimants::Claimants, world::World};
+use crate::{claimants::Claimants, host::Host, world::World};
 
 /// A lie about a slot to come opens its claim window only then. A run waits this many slots beyond its faults for that.
 const WAIT_SLOTS: u64 = 8;
@@ -18,7 +18,7 @@ pub struct Claims {
     pub gateways: Claimants,
     /// Promises that have been neither kept nor claimed for.
     open: Vec<(Ticket, Promise)>,
-    /// The first of those that its gateway should have claimed for by now.
+    /// The first of those that a gateway should have claimed for by now.
     overdue: Option<Ticket>,
     /// Submissions that got a promise from a slashed leader whose first window was running or over.
     promised_late: BTreeSet<Ticket>,
@@ -61,6 +61,30 @@ impl World<'_> {
         !host.lied && remembers && !is_gone && has_time
     }
 
+    /// Whether an honest gateway that has never lost its disk has a saved promise's fragment with receipts for it, or all
+    /// its signers are such gateways. An old chain's only window may close before they see the loss, if it is not they who open it.
+    fn holders_will_claim(&self, promise: &Promise) -> bool {
+        let Backing::Certificate { certificate, .. } = &promise.backing else { return false };
+        let is_sound = |host: &Host| {
+            let is_gone = self.time > self.plan.heal_ms * 1_000 && !host.is_online();
+            !host.lied && !is_gone && !host.troubles.iter().any(|(action, _)| action.loses_record())
+        };
+        let gateways = || self.hosts[..self.plan.gateways].iter();
+        let is_known = gateways().any(|host| is_sound(host) && host.disk.has_receipts(&certificate.header));
+        let can_pool = certificate.votes().all(|vote| is_sound(&self.hosts[self.host_of(vote.signer)]));
+        let has_time = self.plan.version >= 3 || self.ledger.state.slashings().next().is_none();
+        (is_known || can_pool) && has_time
+    }
+
+    /// Whether a claim is for an entry that has lost its index, and the ledger has found it saved.
+    fn is_for_a_lost_saved_entry(&self, claim: &ClaimRecord) -> bool {
+        let mut in_slot = self.oracle.fragments.values().filter(|(fragment, _)| fragment.header().slot == claim.slot);
+        in_slot.any(|(fragment, _)| {
+            let mut entries = fragment.entries().ids().iter().zip(fragment.header().first_index..);
+            claim.saved && entries.any(|(id, index)| *id == claim.id && self.ledger.settled_id(index) != Some(*id))
+        })
+    }
+
     fn has_claim(&self, promise: &Promise) -> bool {
         let record = self.ledger.state.claims().find(|c| c.id == promise.id && c.slot == promise.fragment.slot);
         record.is_some_and(|record| record.saved || record.paid.is_some() || promise.level() < Level::Saved)
@@ -96,13 +120,14 @@ impl World<'_> {
         let slot = promise.fragment.slot;
         let leader = self.ledger.schedule.duty(slot).map(|duty| duty.leader);
         let slashing = self.ledger.state.slashings().find(|slashing| Ok(slashing.gateway) == leader);
+        let will_be_claimed = self.gateway_will_claim(ticket) || self.holders_will_claim(promise);
         // An old chain's window is short here, and a gateway that was paused can pass a promise on after it.
-        if slashing.is_some_and(|slashing| slashing.window().is_none()) && !self.gateway_will_claim(ticket) {
+        if slashing.is_some_and(|slashing| slashing.window().is_none()) && !will_be_claimed {
             return true;
         }
         // On an old chain a stake answers for the slots up to its slashing, and need not stay open for later ones.
         let is_covered = slashing.is_some_and(|slashing| slot <= slashing.slot || self.plan.version >= 3);
-        if self.gateway_will_claim(ticket) {
+        if will_be_claimed {
             // Someone answers for any saved promise, whether or not a proof against them is known.
             if is_covered || promise.level() >= Level::Saved {
                 self.claims.overdue.get_or_insert(ticket);
@@ -133,7 +158,7 @@ impl World<'_> {
         let undecided = self.claims.open.iter().find(|(_, promise)| {
             promise.fragment.slot < self.oracle.signed_off_below && promise.fragment.slot >= settled
         });
-        let overdue = self.claims.overdue.map(|ticket| format!("the gateway has not claimed for submission {ticket}"));
+        let overdue = self.claims.overdue.map(|ticket| format!("no gateway has claimed for submission {ticket}"));
         let undecided = undecided.map(|(ticket, _)| format!("the promise for submission {ticket} has not settled"));
         overdue.or(undecided).or(is_unpaid.then(|| "claims are not paid".into()))
     }
@@ -143,6 +168,7 @@ impl World<'_> {
         let state = &self.ledger.state;
         let mut found = Vec::new();
         let undue = state.claims().filter(|claim| !self.claims.payable.contains(&(claim.id, claim.slot)));
+        let undue = undue.filter(|claim| !self.is_for_a_lost_saved_entry(claim));
         found.extend(undue.map(|claim| format!("no promise has lost for {claim:?}")));
         for user in self.users.iter().map(|user| user.public()) {
             let paid: u64 = state.claims().filter(|claim| claim.sender == user).filter_map(|claim| claim.paid).sum();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidewater_rules::{Certificate, ChainId, Fragment, Hash, Position, Record, Recovered, Segment, Votes};
+use tidewater_rules::{Certificate, ChainId, Fragment, Hash, Header, Position, Record, Recovered, Segment, Votes};
 
 #[derive(Clone)]
 pub struct Disk {
@@ -70,6 +70,12 @@ impl Disk {
 
     pub fn fragment(&self, hash: &Hash) -> Option<&Arc<Fragment>> {
         self.fragments.get(hash)
+    }
+
+    /// Whether it has synced a certificate on this fragment.
+    pub fn has_receipts(&self, header: &Header) -> bool {
+        let mut synced = self.journal[..self.synced - self.forgotten].iter();
+        synced.any(|(_, record)| matches!(record, Record::Certificate(found) if found.header.header == *header))
     }
 
     pub fn checkpoint(&self) -> &Arc<Certificate> {

@@ -136,9 +136,14 @@ impl World<'_> {
         let slashed: BTreeSet<GatewayId> = self.ledger.state.slashings().map(|slashing| slashing.gateway).collect();
         let is_just = |id: GatewayId| self.ledger.state.proof(id).is_some_and(|proof| self.may_be_convicted(id, proof));
         found.extend(slashed.iter().filter(|id| !is_just(**id)).map(|id| format!("honest gateway {id} was slashed")));
-        for charge in self.ledger.state.charges() {
+        for charge in self.ledger.state.charges().filter(|charge| self.ledger.state.hidden_slot(charge.slot).is_none())
+        {
             let sound = charge.witnesses.iter().filter(|share| !self.may_have_been_absent(share.gateway, charge.slot));
             found.extend(sound.map(|share| format!("gateway {} was charged and was never away", share.gateway)));
+        }
+        let hidden = self.ledger.state.charges().filter(|charge| self.ledger.state.hidden_slot(charge.slot).is_some());
+        if hidden.count() > 0 && self.justice.false_witnesses.is_empty() && self.justice.suspects.is_empty() {
+            found.push("signers were charged for a slot that nobody hid".into());
         }
         for (offender, at) in self.exposed() {
             if !slashed.contains(&offender) {

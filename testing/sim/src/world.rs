@@ -482,6 +482,8 @@ impl<'a> World<'a> {
             }
             Output::Promised(promised) => self.hold_promises(index, promised),
             Output::Arms(votes) => self.hold_arms(index, votes),
+            Output::Dropped(dropped) => self.hold_dropped(index, dropped),
+            Output::Receipts(receipts) => self.hold_receipts(index, receipts),
             Output::Publish { .. } => {}
         }
     }
@@ -516,7 +518,7 @@ impl<'a> World<'a> {
         paths.into_iter().filter(|(ran, _)| *ran).for_each(|(_, path)| self.oracle.count(path));
     }
 
-    fn send(&mut self, from: usize, to: &[PublicKey], message: Message) {
+    pub fn send(&mut self, from: usize, to: &[PublicKey], message: Message) {
         let letter = Letter::new(message);
         self.transmit(from, to, Traffic::Direct, |to| Happening::Message(from, to, letter.clone()));
     }

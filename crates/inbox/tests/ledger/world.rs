@@ -6,9 +6,9 @@ use tidewater_inbox::{
     Action, Claim, Command, Fate, Outcome, Posting, Query, Rejection, Request, Sealed, State, check_batch,
 };
 use tidewater_rules::{
-    ArmVote, Backing, Basis, Certificate, ChainId, Fragment, GatewayId, Genesis, Hash, Header, LedgerStatement, Member,
-    Offence, Opening, Promise, PublicKey, Replica, Schedule, SecretKey, Segment, SignedBlock, Slot, Transaction, Vote,
-    VoteKind, merkle::Tree,
+    ArmVote, Backing, Basis, Block, Certificate, ChainId, Fragment, GatewayId, Genesis, Hash, Header, LedgerStatement,
+    Member, Offence, Opening, Promise, PublicKey, Replica, Schedule, SecretKey, Segment, SignedBlock, Slot,
+    Transaction, Vote, VoteKind, merkle::Tree,
 };
 
 /// A day of the blocks of a [`World`].
@@ -233,14 +233,21 @@ impl World {
         }
     }
 
+    pub fn signed(&self, block: Block) -> Arc<SignedBlock> {
+        Arc::new(SignedBlock { value: block, signatures: vec![(0, block.sign(&self.chain, &key(REPLICA)))] })
+    }
+
+    /// The evidence that a fragment has settled.
+    pub fn settled(&self, fragment: &Fragment) -> Backing {
+        let place = |sealed: &Sealed| sealed.fragments.iter().position(|hash| *hash == fragment.id().hash);
+        let (sealed, offset) = self.blocks.iter().find_map(|sealed| Some((sealed, place(sealed)?))).unwrap();
+        let path = Tree::new(&sealed.fragments).path(offset..offset + 1);
+        Backing::Block { block: self.signed(sealed.block), offset: offset as u32, path }
+    }
+
     /// Claims for every entry of a losing fragment, against the settled fragment that took its place.
     pub fn claims(&self, loser: &Fragment, backing: &Backing, winner: &Fragment) -> Vec<Claim> {
-        let place = |sealed: &Sealed| sealed.fragments.iter().position(|hash| *hash == winner.id().hash);
-        let (sealed, offset) = self.blocks.iter().find_map(|sealed| Some((sealed, place(sealed)?))).unwrap();
-        let signatures = vec![(0, sealed.block.sign(&self.chain, &key(REPLICA)))];
-        let block = Arc::new(SignedBlock { value: sealed.block, signatures });
-        let path = Tree::new(&sealed.fragments).path(offset..offset + 1);
-        let settled = Backing::Block { block, offset: offset as u32, path };
+        let settled = self.settled(winner);
         let claim = |(n, transaction): (usize, Transaction)| Claim {
             promise: promise(loser, n, backing.clone()),
             transaction: transaction.bytes().to_vec(),

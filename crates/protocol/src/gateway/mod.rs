@@ -12,6 +12,7 @@ mod clock;
 mod contest;
 mod credit;
 mod detector;
+mod dropped;
 mod fitness;
 pub(crate) mod headroom;
 mod impasse;
@@ -292,7 +293,10 @@ impl Gateway {
                     let openings = fragments.iter().filter_map(|fragment| fragment.opening());
                     ctx.outputs.extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
                 }
-                Change::Final(fragments) => {
+                Change::Final(fragments, losers) => {
+                    // Ahead of the checkpoint's record, after which no restart would find them.
+                    let kept = dropped::hand_over(ctx, &losers, &self.witness.receipts, &fragments);
+                    ctx.outputs.splice(..0, kept);
                     self.final_at = ctx.now;
                     self.seen.finalize(&fragments);
                     self.witness.finalize(&fragments);

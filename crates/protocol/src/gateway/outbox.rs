@@ -105,7 +105,8 @@ impl Answered {
         if tickets.is_empty() {
             return;
         }
-        let promised = Promised { header, backing: backing.clone(), tree: tree.clone(), transactions };
+        let leader = ctx.leader(header.slot);
+        let promised = Promised { header, leader, backing: backing.clone(), tree: tree.clone(), transactions };
         ctx.outputs.push(Output::Promised(promised));
         ctx.outputs.push(match backing {
             Backing::None => Output::Signed { tickets, header, tree },

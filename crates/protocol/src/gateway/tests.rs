@@ -16,6 +16,7 @@ mod clients;
 mod clocks;
 mod contests;
 mod dealing;
+mod dropping;
 mod epochs;
 mod fitness;
 mod links;

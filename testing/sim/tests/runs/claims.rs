@@ -76,14 +76,11 @@ fn those_who_hid_a_slot_are_slashed_after_every_gateway_that_saw_it_has_restarte
     assert!(slashed > 0 && paid > 0, "{slashed} and {paid}");
 }
 
-/// Expected to fail: no node is left that has those promises. Their holders can still claim.
 #[test]
-#[should_panic(expected = "nobody has claimed")]
 fn a_gateway_that_loses_its_disk_still_has_its_users_paid() {
-    let unclaimed = |crash| {
+    for crash in [PowerLoss, Wipe] {
         let outcomes = each_seed(1, |seed| signed_off(seed, 3).with(5_900, Leader, crash, Some(100)));
-        count(&outcomes, "lost promise without a claim")
-    };
-    assert_eq!(unclaimed(PowerLoss), 0);
-    assert_eq!(unclaimed(Wipe), 0, "nobody has claimed for some lost promises");
+        assert_eq!(count(&outcomes, "lost promise without a claim"), 0, "nobody has claimed for some lost promises");
+        assert!(count(&outcomes, "claim paid for a saved promise") > 0);
+    }
 }
