@@ -335,7 +335,8 @@ export class Client {
         if (!fate) continue;
         if (fate.fate === "settled" || fate.fate === "paid") return fate;
         if (fate.fate === "claimed") {
-          if ((fate.closesHeight ?? 0) > fate.height + this.verifier.genesis.claim_blocks) return fate;
+          const { claim_blocks } = this.verifier.epoch(promise.fragment.header.slot).terms ?? this.verifier.genesis;
+          if ((fate.closesHeight ?? 0) > fate.height + claim_blocks) return fate;
         } else if (fate.fate === "lost" && !isTried) {
           // Any node can find who is to blame, and any can hide that.
           const answers = await within(TIMEOUT_MS.call, signal, (signal) => this.#nodes.askAll(signal, handIn));

@@ -174,14 +174,15 @@ impl Client {
     pub async fn is_late(&self, closes_height: Option<u64>) -> Result<bool, Error> {
         let totals = || async { Ok(Some(self.ledger(Query { first: Key::Totals, last: Key::Totals }).await?.0)) };
         let block = poll(Instant::now() + self.timeout, POLL, "no node shows a block", totals).await?;
-        let first_window_ends_by = block.height + self.verifier().genesis().claim_blocks;
+        let first_window_ends_by = block.height + self.verifier().schedule().newest_terms().claim_blocks;
         Ok(closes_height.is_some_and(|height| height > first_window_ends_by))
     }
 
     /// Waits for an accepted claim to be paid, and gives the amount. It does not wait for [a late one](Client::is_late).
     pub async fn payment(&self, promise: &Promise) -> Result<u64, Error> {
-        let genesis = self.verifier().genesis();
-        let limit = self.timeout + Duration::from_millis(genesis.block_ms * (genesis.claim_blocks + 2));
+        let schedule = self.verifier().schedule();
+        let limit = self.timeout
+            + Duration::from_millis(schedule.genesis().block_ms * (schedule.newest_terms().claim_blocks + 2));
         let paid = || async {
             Ok(if let Fate::Paid { amount, .. } = self.fate(promise).await? { Some(amount) } else { None })
         };

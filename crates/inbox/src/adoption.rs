@@ -187,12 +187,13 @@ impl Adoption {
         let (genesis, set, current) = (schedule.genesis(), newest(schedule), schedule.newest_terms());
         self.votes.retain(|id, _| registry.gateways.get(id).is_some_and(|g| g.standing != Standing::Slashed));
         self.words.retain(|key, _| registry.by_key(key).is_some() || genesis.ledger.iter().any(|r| r.key == *key));
+        // Votes against an order outlast it, and would be a quorum of a smaller set.
+        let coming = self.ordered.as_ref().map_or(&current, |ordered| &ordered.terms);
+        self.votes.retain(|_, terms| terms.rules >= current.rules && terms != coming);
         let carried = self.tally(set).into_iter().find(|(_, voters)| voters.len() >= set.quorum());
         if let Some((terms, _)) = carried {
             self.votes.clear();
-            if self.ordered.as_ref().is_none_or(|ordered| ordered.terms != terms) {
-                self.ordered = (terms != current).then_some(Ordered { terms, height, drop_height: None });
-            }
+            self.ordered = (terms != current).then_some(Ordered { terms, height, drop_height: None });
         }
         // Only then is it sure that the version exists, and that the chain can do without the others.
         let ready = set.members.iter().filter(|member| self.is_ready(schedule, &member.key)).count();

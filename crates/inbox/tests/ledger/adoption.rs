@@ -233,6 +233,23 @@ fn a_quorum_can_take_its_order_back() {
     assert_eq!((world.newest_rules(), world.standing(7)), (4, Standing::Active));
 }
 
+/// Seven of twelve are no quorum, but seven of nine are.
+#[test]
+fn votes_against_an_order_cannot_lower_the_version_once_the_set_has_shrunk() {
+    let mut world = World::of_version(4, 12);
+    let (old, new) = (world.schedule().newest_terms(), world.latest_terms());
+    world.vote_for(0..12, &new);
+    world.vote_for(7..12, &new);
+    assert_eq!(world.state.adoption().votes, [], "a vote for what is ordered has nothing to add");
+    world.vote_for(0..7, &old);
+    world.say((0..12).chain([REPLICA]), LATEST_RULES);
+    world.run(20);
+    assert_eq!(world.newest_rules(), LATEST_RULES);
+    (9..12).for_each(|leaver| _ = world.order(leaver, Action::Leave).unwrap());
+    world.run(2 * A_WHILE);
+    assert_eq!((newest_set(&world).len(), world.newest_rules()), (9, LATEST_RULES));
+}
+
 /// A replica with an older program applies the same commands, so it must come to the same state.
 #[test]
 fn a_version_that_is_yet_to_come_is_ordered_and_waited_for_like_any_other() {
