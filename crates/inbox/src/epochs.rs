@@ -18,6 +18,8 @@ use crate::{
 const EVIDENCE_SLOTS: u64 = 1_800;
 /// While nothing settles, epochs double in length after this many, so that they do not pile up.
 const BACKLOG_SHARE: u64 = 16;
+/// A longer lookahead is reached in steps of this many epochs a block, since each costs a search for its seed.
+const GROWTH_EPOCHS: u64 = 16;
 const MAX_DOUBLINGS: u64 = 32;
 /// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart with seven witnesses, and
 /// one in fifty with ten.
@@ -83,8 +85,9 @@ pub(crate) fn extend(
     let usual = schedule.genesis().epoch_slots;
     let (now, settled) = (block.now, *block.slots.end());
     let log_moves = sealer.note_block(schedule, registry, block);
+    let longest = schedule.end_slot().since(reached).max(schedule.genesis().lookahead_slots) + GROWTH_EPOCHS * usual;
     let mut published = Vec::new();
-    while schedule.end_slot() <= reached + schedule.newest_terms().lookahead_slots
+    while schedule.end_slot() <= reached + schedule.newest_terms().lookahead_slots.min(longest)
         || is_dead_end(schedule, registry, now)
     {
         let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");

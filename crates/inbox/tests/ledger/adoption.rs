@@ -284,6 +284,15 @@ fn settings_change_with_the_next_epoch_and_need_no_nodes_word() {
 }
 
 #[test]
+fn a_much_longer_lookahead_is_reached_over_several_blocks() {
+    let mut world = World::new(8);
+    world.vote_for(0..8, &Terms { lookahead_slots: 2_000, ..world.latest_terms() });
+    world.run(40);
+    assert!(world.schedule().end_slot() > world.now + 1_998);
+    assert!(world.blocks.iter().all(|sealed| sealed.epochs.len() <= 17));
+}
+
+#[test]
 fn a_pool_has_the_windows_of_its_slot() {
     let mut world = World::of_version(2, 9);
     let terms = Terms { claim_blocks: 6, ..world.latest_terms() };
