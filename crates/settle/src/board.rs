@@ -12,7 +12,7 @@ use tokio::{
 
 use crate::{Settler, Tasks, Update, scatter};
 
-/// A running chain makes a checkpoint every second.
+/// When a follower begins to read the board. A running chain makes a checkpoint every second.
 const STALLED_AFTER: Duration = Duration::from_millis(1_500);
 /// How long the node gets to answer the board, which may take a sync. A later answer goes with the next reading.
 const ANSWER_WAIT: Duration = Duration::from_millis(50);
@@ -37,7 +37,8 @@ impl Tasks<'_> {
                 last = (self.log.checkpoint().position(), Instant::now());
             }
             let mut has_worked = false;
-            if board.is_in_use() || last.1.elapsed() >= STALLED_AFTER {
+            // A chain can have gone on just as the last operator gave the order, so gateways always look.
+            if self.shared.config.gateway || board.is_in_use() || last.1.elapsed() >= STALLED_AFTER {
                 match self.visit_board(&mut board).await {
                     Ok(worked) => has_worked = worked,
                     Err(error) => tracing::debug!(%error, "cannot use the ledger's board"),

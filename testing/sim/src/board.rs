@@ -1,10 +1,10 @@
 //! The ledger's board: operators' orders, the nodes' visits, and what a sign-off owes to those who came.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use tidewater_inbox::{Command, Request, StallRequest};
 use tidewater_protocol::{Input, Machine, Message};
-use tidewater_rules::{Board, Errand, Position, Post, Slot};
+use tidewater_rules::{Board, Epoch, Errand, Position, Post, Slot};
 
 use crate::{
     Action, Lie,
@@ -20,6 +20,8 @@ const FOLLOWER_ROUNDS: u64 = 6;
 pub struct Visits {
     /// Operators try again until the ledger takes their orders.
     orders: Vec<(usize, Slot)>,
+    /// The highest slot that each host's operator has ever ordered.
+    given: BTreeMap<usize, Slot>,
     /// Each with its host and that host's life.
     errands: Vec<(usize, u32, Errand)>,
     /// For each host: its checkpoint, since when it has had that, and whether it last found the board in use.
@@ -31,7 +33,9 @@ pub struct Visits {
 
 impl World<'_> {
     pub fn order_sign_off(&mut self, host: usize, slot: Option<Slot>) {
-        self.visits.orders.extend(slot.map(|slot| (host, slot)));
+        let Some(slot) = slot else { return };
+        self.visits.orders.push((host, slot));
+        self.visits.given.entry(host).and_modify(|given| *given = slot.max(*given)).or_insert(slot);
         self.hand_in_orders();
     }
 
@@ -115,7 +119,9 @@ impl World<'_> {
                 *since = self.time;
             }
             let has_turn = host.gateway || (self.time / ROUND + index as u64).is_multiple_of(FOLLOWER_ROUNDS);
-            if !(host.is_online() && has_turn && (*was_in_use || self.time >= *since + STALLED_AFTER)) {
+            // Gateways look all the time, and an empty board tells a running one nothing.
+            let is_news = host.gateway && board.is_in_use();
+            if !(host.is_online() && has_turn && (*was_in_use || is_news || self.time >= *since + STALLED_AFTER)) {
                 continue;
             }
             *was_in_use = board.is_in_use();
@@ -138,6 +144,13 @@ impl World<'_> {
             "{sign_off:?}, with the holders {:?}",
             Vec::from_iter(board.holders().map(|vote| vote.signer))
         ));
+        let last = sign_off.below - 1;
+        let has_ordered = |id| self.visits.given.get(&self.host_of(id)).is_some_and(|given| *given >= last);
+        let is_ordered =
+            |set: &Epoch| set.members.iter().filter(|member| has_ordered(member.id)).count() >= set.quorum();
+        if !self.ledger.schedule.epoch(last).is_ok_and(is_ordered) {
+            self.oracle.violation(format!("no quorum has ordered the sign-off of slot {last}"));
+        }
         self.oracle.signed_off_below = sign_off.below;
         self.oracle.outcome.grace_ms += (self.time - ordered_at) / 1_000;
         let kept = self.oracle.fragments.get(&sign_off.floor.hash).map_or(0, |(floor, _)| floor.header().end_index());

@@ -247,7 +247,7 @@ mod tests {
             .with(3_000, Savers, Isolate, Some(11_500))
             .with(3_200, Holders(5), Wipe, Some(500))
             .with(3_200, Leader, Wipe, Some(500))
-            .with(8_000, All, SignOffHighest, None);
+            .with(8_000, Bystanders(32), SignOffHighest, None);
         let mut world = World::new(&plan, false);
         world.play_faults();
         let due = world.ledger.log[world.ledger.settled - 1].id().position;

@@ -147,3 +147,13 @@ fn a_late_batch_does_not_overturn_a_sign_off() {
         assert!(count(&[outcome], "batch refused after a sign-off") > 0);
     }
 }
+
+/// The chain has gone on just before the orders, so no node has had a reason to expect them.
+#[test]
+fn a_sign_off_of_a_running_slot_loses_nothing() {
+    for (version, _) in CHAINS {
+        let plan = |seed| Plan { version, bursts_per_s: 50, heal_ms: 12_000, ..Plan::calm(seed, 16) };
+        let outcomes = each_seed(3, |seed| plan(seed).with(3_000, All, SignOffSlot(20), None));
+        assert!(count(&outcomes, "saved fragment signed off") == 0 && outcomes.iter().all(|run| run.grace_ms > 0));
+    }
+}

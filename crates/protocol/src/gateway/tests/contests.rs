@@ -90,3 +90,40 @@ fn a_liar_cannot_prolong_the_wait_for_a_deciding_seal_with_old_receipts() {
     });
     assert_eq!(opened_after_s, Some(4));
 }
+
+/// The witnesses in reach have all sealed, three for each branch. The gateway that answered the user is no witness, and is late.
+#[test]
+fn a_successor_whose_seals_disagree_waits_for_a_gateway_that_may_have_the_receipts() {
+    let mut rig = Rig::among(10).into_voting();
+    let floor = rig.base.chain.held.clone();
+    let (short, receipts) = rig.saved(&floor.header, &rig.transactions(1, 0));
+    let fork = rig.saved(&floor.header, &[]).0;
+    let long = rig.saved(fork.header(), &[]).0;
+    let reports = [
+        Report { ancestors: Vec::new(), tip: *short.header() },
+        Report { ancestors: vec![fork.header().header], tip: *long.header() },
+    ];
+    let Rig { base, gateway: Gateway { candidate, seen, standing: Standing::Voting(voter), .. }, .. } = &mut rig else {
+        panic!("it was voting")
+    };
+    for fragment in [&short, &fork, &long] {
+        base.chain.insert(&mut base.ctx, fragment.clone(), false);
+        base.chain.mark_valid(&fragment.id().hash);
+    }
+    base.ctx.me = base.ctx.leader(Slot(2));
+    voter.seal(&mut base.ctx, Slot(2));
+    let (witnesses, signature) = (base.ctx.duty(Slot(1)).unwrap().witnesses, Signature([0; 64]));
+    let (late, in_reach) = ((0..10).find(|id| !witnesses.contains(id)), (0..10).filter(|id| *id != witnesses[6]));
+    let mut in_order = Vec::from_iter(in_reach.clone());
+    in_order.sort_by_key(|id| Some(*id) == late);
+    let mut parents = Vec::new();
+    for signer in in_order {
+        let held = witnesses.iter().position(|id| *id == signer).map(|place| reports[place / 3].clone());
+        let floor = if Some(signer) == late { receipts.clone() } else { floor.clone() };
+        let seal = Seal { armed: vec![Slot(1)], reports: Vec::from_iter(held), ..Seal::blank(Slot(2), signer, floor) };
+        candidate.vote(&base.ctx, ArmVote { slot: Slot(2), previous: Slot(1), signer, signature });
+        candidate.seal(&mut base.ctx, Arc::new(SignedSeal { seal, signature }));
+        parents.extend(candidate.poll(base, seen, voter, in_reach.clone(), None).map(|(_, parent, _)| parent.id()));
+    }
+    assert_eq!(parents, [short.id()]);
+}
