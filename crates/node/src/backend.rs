@@ -25,8 +25,10 @@ pub struct NodeBackend {
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::Client,
     pub registration: OwnRegistration,
-    /// The slots in which the inbox's log and the schedule ended when the ledger's leader first answered.
-    pub posted: OnceLock<(Slot, Slot)>,
+    /// What the ledger's leader first answered.
+    pub posted: OnceLock<LedgerWord>,
+    /// See [`LedgerWord::is_superseded`].
+    pub is_superseded: Mutex<Option<bool>>,
     /// The last one, and until when it is given out.
     pub status: Mutex<(u64, Status)>,
 }
@@ -42,31 +44,39 @@ pub async fn watch_ledger(backend: Arc<NodeBackend>) {
 /// Fills in [`NodeBackend::posted`]. The last block can be many slots older than the inbox.
 pub async fn ask_inbox(backend: Arc<NodeBackend>, ledger: tidewater_ledger_client::Client) {
     loop {
-        if let (Ok(tip), Some(published_below)) = tokio::join!(ledger.tip(), published_below(&ledger)) {
-            backend.posted.get_or_init(|| (tip.slot, published_below));
+        if let (Ok(tip), Some(word)) = tokio::join!(ledger.tip(), ask_head(&ledger)) {
+            backend.posted.get_or_init(|| LedgerWord { posted_slot: Some(tip.slot), ..word });
             return backend.tell_of_ledger();
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
 
-async fn published_below(ledger: &tidewater_ledger_client::Client) -> Option<Slot> {
-    match ledger.latest().await.ok()?.map_or(0, |head| head.epoch) {
-        0 => Some(ledger.genesis().first_epoch().end_slot),
-        newest => Some(ledger.epoch(newest).await.ok()??.value.end_slot),
-    }
+async fn ask_head(ledger: &tidewater_ledger_client::Client) -> Option<LedgerWord> {
+    let (genesis, head) = (ledger.genesis(), ledger.latest().await.ok()?);
+    let published_below = match head.as_ref().map_or(0, |head| head.epoch) {
+        0 => genesis.first_epoch().end_slot,
+        newest => ledger.epoch(newest).await.ok()??.value.end_slot,
+    };
+    let has_begun = head.is_some_and(|head| head.block.value.time_ms >= genesis.time_ms);
+    Some(LedgerWord { published_below: Some(published_below), has_begun, ..LedgerWord::default() })
 }
 
 impl NodeBackend {
+    pub fn tell_of_folder(&self, is_superseded: Option<bool>) {
+        *self.is_superseded.lock() = is_superseded;
+        self.tell_of_ledger();
+    }
+
     fn tell_of_ledger(&self) {
-        let (status, now) = (self.settler.status(), self.core.shared.clocks.now());
+        // The lock keeps an earlier verdict from overtaking a later one.
+        let (is_superseded, now) = (self.is_superseded.lock(), self.core.shared.clocks.now());
         let ahead_ms = self.settler.clock_offsets().ledger_ms;
         let word = LedgerWord {
             unix_ms: ahead_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms)),
-            settled_slot: (status.height > 0).then_some(status.settled_slot),
-            posted_slot: self.posted.get().map(|(posted, _)| *posted),
-            published_below: self.posted.get().map(|(_, published_below)| *published_below),
-            is_asking: self.posted.get().is_none(),
+            is_superseded: *is_superseded,
+            is_asking: self.posted.get().is_none() || is_superseded.is_none(),
+            ..self.posted.get().copied().unwrap_or_default()
         };
         self.core.shared.protocol.inspect(|driver| driver.machine().hear_ledger(now, word));
     }

@@ -63,17 +63,13 @@ pub fn store_options(config: &Config) -> Options {
     Options { check_replay: gateway, runs_note: gateway.then(|| first_runs_note(config)), ..config.storage.clone() }
 }
 
-/// Takes the operator's word that the copy in the data folder lacks no vote. Says whether there was such a copy.
-pub fn vouch(config: &Config) -> Result<bool> {
-    let disk: Arc<dyn Disk> = Arc::new(OsDisk);
-    let owner = owner(config)?;
-    if !has_journal(config, &disk)? {
-        return Ok(false);
-    }
-    let vouched = Store::vouch_for(&config.data_dir, &owner, &store_options(config), disk);
-    give_roots_files_to_owner(&config.data_dir)
-        .with_context(|| format!("cannot hand back {}", config.data_dir.display()))?;
-    Ok(vouched?)
+/// Marks a stopped gateway's own folder, so that it or one copy of it can keep the gateway's votes.
+pub fn mark_move(config: &Config) -> Result<()> {
+    let (disk, dir): (Arc<dyn Disk>, _) = (Arc::new(OsDisk), &config.data_dir);
+    ensure!(has_journal(config, &disk)?, "cannot mark {}: it holds no journal", dir.display());
+    let marked = Store::mark_move(dir, &owner(config)?, &store_options(config), disk);
+    give_roots_files_to_owner(dir).with_context(|| format!("cannot hand back {}", dir.display()))?;
+    marked.with_context(|| format!("cannot mark {}", dir.display()))
 }
 
 /// What root has written in the folder of the node's user would be closed to the node.

@@ -22,6 +22,7 @@ mod exit;
 mod files;
 mod first_boot;
 mod inbound;
+mod incarnation;
 mod lane;
 mod lasting;
 mod locator;
@@ -48,7 +49,7 @@ mod wire;
 mod wiring;
 
 pub use config::{Config, Role};
-pub use data_folder::{runs_note, vouch};
+pub use data_folder::mark_move;
 pub use descriptors::allow_many_files;
 pub use environment::{Environment, WrapMachine, WrapRelayed, WrapSocket};
 pub use exit::exit_status;

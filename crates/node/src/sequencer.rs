@@ -10,7 +10,7 @@ use tidewater_protocol::RecentIds;
 use tidewater_rules::{Genesis, SecretKey};
 use tidewater_runtime::Runtime;
 use tidewater_settle::{Settler, Update};
-use tidewater_store::Log;
+use tidewater_store::{Log, TenureFile};
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
@@ -25,6 +25,7 @@ use crate::{
     backend::{NodeBackend, ask_inbox, watch_ledger},
     claiming::Claiming,
     clock_watch, data_folder,
+    incarnation::Incarnations,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
     promises::Promises,
@@ -98,6 +99,9 @@ fn start(
             "the disk is empty or damaged, so the gateway recovers from its peers (a new chain needs `init`)"
         );
     }
+    let incarnations = gateway
+        .then(|| Incarnations::open(TenureFile::in_folder(&dir, disk.clone()), &recovered, key.clone()))
+        .transpose()?;
     let address_book = AddressBook::open(disk.clone(), &dir);
     let names = address_book.names.clone();
     let connect = || {
@@ -168,9 +172,11 @@ fn start(
         ledger: ledger.clone().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
         registration,
         posted: Default::default(),
+        is_superseded: Default::default(),
         status: Default::default(),
     });
-    if gateway {
+    if let Some(incarnations) = incarnations {
+        tokio::spawn(incarnations.keep(backend.clone(), ledger.clone()));
         tokio::spawn(watch_ledger(backend.clone()));
         tokio::spawn(ask_inbox(backend.clone(), ledger));
     }

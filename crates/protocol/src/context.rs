@@ -23,6 +23,8 @@ pub(crate) enum Deferred {
     Send(Vec<GatewayId>, Delivery, Message),
     /// The node may now tell its peers of wishes up to this slot.
     Wish(Slot),
+    /// The gateway's record begins at this slot.
+    Record(Slot),
     Errand(Errand),
 }
 
@@ -44,6 +46,8 @@ pub(crate) struct Context {
     pub line: Line,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
+    /// Where the record that is on disk begins, once the gateway votes.
+    pub synced_record_from: Option<Slot>,
     pub disk_has_stalled: bool,
     pub disk: Disk,
     /// The ledger's board, as last read.
@@ -77,6 +81,7 @@ impl Context {
             has_headroom: false,
             line: Line::default(),
             synced_wish: Slot(0),
+            synced_record_from: None,
             disk_has_stalled: false,
             disk: Disk::default(),
             board: Arc::default(),
@@ -208,6 +213,7 @@ impl Context {
             match deferred {
                 Deferred::Send(to, delivery, message) => self.send(to, delivery, message),
                 Deferred::Errand(errand) => self.outputs.push(Output::Errand(errand)),
+                Deferred::Record(from) => self.synced_record_from = Some(from),
                 Deferred::Wish(slot) => self.synced_wish = self.synced_wish.max(slot),
             }
         }

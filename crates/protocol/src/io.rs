@@ -119,12 +119,14 @@ pub enum Input {
 pub struct LedgerWord {
     /// The ledger's time now.
     pub unix_ms: Option<u64>,
-    /// The slot in which the settled log ends.
-    pub settled_slot: Option<Slot>,
     /// The slot in which the inbox's log ended at some time since the start.
     pub posted_slot: Option<Slot>,
     /// Where the published schedule ended at that time.
     pub published_below: Option<Slot>,
+    /// It had sealed a block after the genesis time by then, whatever any clock shows now.
+    pub has_begun: bool,
+    /// Whether the gateway has run on another folder since it last voted on this one. See [`crate::Keeper`].
+    pub is_superseded: Option<bool>,
     /// The node is asking for those.
     pub is_asking: bool,
 }
@@ -363,6 +365,8 @@ pub struct Status {
     pub slot: Slot,
     /// The slot that is being armed to run next.
     pub next_slot: Option<Slot>,
+    /// Where its record of votes begins, once it votes and that is on disk.
+    pub record_from: Option<Slot>,
     /// The last slot in which, as far as it has heard, any gateway can have signed.
     pub highest_wish: Slot,
     /// The length of the log up to the highest saved fragment heard of, which this node may not hold yet.

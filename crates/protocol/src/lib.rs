@@ -13,6 +13,7 @@ mod epochs;
 mod gateway;
 mod hindrance;
 mod io;
+mod keeper;
 mod line;
 mod message;
 mod node;
@@ -38,6 +39,7 @@ pub use io::{
     CORE_WAIT_PERIOD, Client, Config, Delivery, Dropped, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed,
     Promised, Status, Submission, Ticket,
 };
+pub use keeper::Keeper;
 pub use message::{Checked, MAX_POOLED_RECEIPTS, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};

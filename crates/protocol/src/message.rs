@@ -69,14 +69,6 @@ impl Presence {
 pub struct Start {
     /// Its wall clock.
     pub unix_ms: u64,
-    /// It has votes that nothing has refuted, and the log that goes with them, perhaps on a copy of its folder.
-    pub has_votes: bool,
-    /// It believes those, and its log has all that it may have voted to make final.
-    pub has_log: bool,
-    /// The end of its log.
-    pub held: Position,
-    /// If its folder is a copy, the last slot that the copy has voted in.
-    pub copied_in: Option<Slot>,
     /// If it has no record, the last slot that was published before its start.
     pub forgotten: Option<Slot>,
 }
@@ -260,11 +252,6 @@ pub enum Message {
     },
     /// With [`Message::Restarted`], since the sender has no presence yet.
     Starting(Start),
-    /// With [`Message::Horizon`]: the first slot of the asker's last run. The sender has heard that run, and no other start since.
-    LastRun {
-        nonce: u64,
-        run_from: Slot,
-    },
 }
 
 impl Message {
@@ -404,7 +391,6 @@ impl Verify for Message {
             | Message::Ping { .. }
             | Message::Echo { .. }
             | Message::Fetch { .. }
-            | Message::LastRun { .. }
             | Message::Restarted { .. } => Ok(()),
         }
     }

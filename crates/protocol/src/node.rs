@@ -54,7 +54,7 @@ impl Node {
         }
         ctx.outputs.clear();
         let mut votes = recovered.votes.filter(|_| config.gateway);
-        ctx.disk = Disk::recall(&mut votes, recovered.copied, &chain, &witnessed);
+        ctx.disk = Disk::recall(&mut votes, recovered.ticket.is_some(), &chain, &witnessed);
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
         accuser.follow_schedule(&ctx.schedule);
         let base = Base { ctx, chain, repair: Repair::default(), accuser };
@@ -182,8 +182,7 @@ impl Machine for Node {
     }
 
     fn hear_ledger(&mut self, now: Now, word: LedgerWord) {
-        self.base.ctx.ledger = (word, now.at);
-        self.base.ctx.check_copy(word.settled_slot.max(word.posted_slot).unwrap_or_default());
+        self.base.ctx.hear_ledger(word, now.at);
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {

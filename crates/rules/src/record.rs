@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, ChainId, Fragment, FragmentId, Slot};
+use crate::{Certificate, ChainId, Fragment, FragmentId, Hash, Slot};
 
 /// What a gateway must remember of its part in handoffs. Each record replaces the one before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,15 +51,16 @@ pub struct Recovered {
     /// In journal order: the fragments and certificates above the checkpoint, and the receipts from its slot on. Of
     /// the receipts at or below the checkpoint, the last is enough.
     pub records: Vec<Record>,
-    /// The last votes. `None` if the disk is empty, or if it may lack a synced record: through damage, or as a copy of a running node's.
+    /// The last votes. `None` if the disk is empty, or if it may lack a synced record: through damage, or as a copy without a ticket.
     pub votes: Option<Votes>,
-    /// The disk is a copy that was made while the node was stopped. It may have been moved, or be a backup of a node that ran again.
-    pub copied: bool,
+    /// The folder was marked for a move, and has had no new votes since. Those that it has count only once this is spent.
+    /// See [`crate::Tenure`].
+    pub ticket: Option<Hash>,
 }
 
 impl Recovered {
     /// The state of a node with no disk.
     pub fn empty(chain: &ChainId) -> Recovered {
-        Recovered { checkpoint: Arc::new(Certificate::genesis(chain)), records: Vec::new(), votes: None, copied: false }
+        Recovered { checkpoint: Arc::new(Certificate::genesis(chain)), records: Vec::new(), votes: None, ticket: None }
     }
 }

@@ -245,12 +245,12 @@ impl Cursor {
     }
 
     pub fn recovered(&mut self) -> Result<Recovered, Fault> {
-        let (checkpoint, votes, copied, mut addresses, witnessed) = {
+        let (checkpoint, votes, ticket, mut addresses, witnessed) = {
             let view = &self.journal.state.lock().view;
             (
                 view.checkpoint.clone(),
                 view.votes.clone(),
-                view.copied_until == Address::MAX,
+                view.ticket.filter(|_| view.ticket_until == Address::MAX),
                 view.open_records(),
                 view.witnessed.clone(),
             )
@@ -261,6 +261,6 @@ impl Cursor {
             records.push((address, self.record(address)?));
         }
         records.sort_by_key(|(address, _)| *address);
-        Ok(Recovered { checkpoint, votes, copied, records: records.into_iter().map(|(_, record)| record).collect() })
+        Ok(Recovered { checkpoint, votes, ticket, records: records.into_iter().map(|(_, record)| record).collect() })
     }
 }

@@ -10,13 +10,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tidewater_rules::Slot;
+
 use crate::{
     BLOCK_BYTES, Blocks, DiskFile, Mode, Notice,
     folder::{Name, optional},
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
-    mark::{Found, Mark, MarkFile},
-    runs::{self, Firsts, Note},
+    mark::{Mark, MarkFile},
+    runs::{self, Note},
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -94,7 +96,7 @@ pub struct Flusher {
     mark: Option<MarkFile>,
     marked: Option<Mark>,
     last_sync: Instant,
-    noted: Firsts,
+    noted: Option<Slot>,
     /// When the note last could not be written, and how long after that it is tried again.
     note_failed: Option<(Instant, Duration)>,
 }
@@ -109,7 +111,7 @@ impl Flusher {
             mark: None,
             marked: None,
             last_sync: Instant::now(),
-            noted: Firsts::default(),
+            noted: None,
             note_failed: None,
         }
     }
@@ -148,11 +150,11 @@ impl Flusher {
             let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
-            let firsts = state.run.firsts;
+            let unnoted = state.run.took_part.filter(|slot| self.noted != Some(*slot));
             drop(state);
             let failure = self.flush(end, sync).err();
-            if sync && failure.is_none() && firsts != self.noted {
-                self.note_run(firsts, closing);
+            if let Some(took_part) = unnoted.filter(|_| sync && failure.is_none()) {
+                self.note_run(took_part, closing);
             }
             stalled = failure.is_some();
             journal.flushed(failure.map(|error| error.to_string()));
@@ -165,53 +167,25 @@ impl Flusher {
             }
             is_last = closing;
             if closing && (stalled || is_confirmed) {
-                // Without it, a copy of this folder only counts for less.
-                if stalled {
-                    _ = self.drop_unsynced();
-                }
-                _ = self.mark_stop();
                 return;
             }
         }
     }
 
-    fn note_run(&mut self, firsts: Firsts, closing: bool) {
+    fn note_run(&mut self, took_part: Slot, closing: bool) {
         let journal = &self.journal;
         let is_due = closing || self.note_failed.is_none_or(|(at, pause)| at.elapsed() >= pause);
         let Some(path) = journal.options.runs_note.as_ref().filter(|_| is_due) else { return };
         let owner = journal.state.lock().view.owner;
         journal.busy_with(path.clone());
-        match ((Note { disk: &*journal.folder.disk, path, owner }).write(firsts), self.note_failed) {
-            (Ok(()), _) => (self.noted, self.note_failed) = (firsts, None),
+        match ((Note { disk: &*journal.folder.disk, path, owner }).write(took_part), self.note_failed) {
+            (Ok(()), _) => (self.noted, self.note_failed) = (Some(took_part), None),
             (Err(error), None) => {
                 runs::warn(&error);
                 self.note_failed = Some((Instant::now(), RETRY_INTERVAL));
             }
             (Err(_), Some((_, pause))) => self.note_failed = Some((Instant::now(), MAX_NOTE_PAUSE.min(2 * pause))),
         }
-    }
-
-    /// Cuts off what a failing disk has taken since the last sync. No vote rests on that.
-    fn drop_unsynced(&self) -> io::Result<()> {
-        let Some(tail) = &self.tail else { return Ok(()) };
-        tail.file.set_size(u64::from(tail.synced).next_multiple_of(BLOCK_BYTES as u64))?;
-        tail.file.sync()
-    }
-
-    /// Says on disk that nothing follows the last sync that counted. It needs no room.
-    pub fn mark_stop(&mut self) -> io::Result<()> {
-        let mark = match self.marked {
-            Some(mark) => mark,
-            // No sync has counted since the start.
-            None => match self.journal.folder.read_mark()? {
-                Some(Found::Original(mark)) if mark.synced <= self.first => Mark { synced: self.first, ..mark },
-                _ => return Ok(()),
-            },
-        };
-        let mut file = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
-        file.renew()?;
-        file.write(Mark { stopped: true, ..mark })?;
-        file.sync()
     }
 
     /// The first frame that is not written.
@@ -256,13 +230,16 @@ impl Flusher {
             return Ok(());
         }
         // The address only has to be a lower bound, so it is left to the page cache. But the file may say that records were
-        // lost, that the node has stopped or that its votes are a copy's, which has to be gone for good before any sync counts.
-        let mark = Mark { synced, stopped: false, copied: synced <= self.journal.state.lock().view.copied_until };
+        // lost, or hold a ticket, which has to be gone for good before any sync of newer votes counts.
+        let mark = {
+            let view = &self.journal.state.lock().view;
+            Mark { synced, ticket: view.ticket.filter(|_| synced <= view.ticket_until) }
+        };
         self.journal.busy_with(self.journal.folder.mark());
         let file = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
         let file = self.mark.insert(file);
         file.write(mark)?;
-        if is_renewed || self.marked.is_none_or(|before| before.copied != mark.copied) {
+        if is_renewed || self.marked.is_none_or(|before| before.ticket != mark.ticket) {
             file.sync()?;
             self.journal.folder.sync()?;
         }

@@ -16,6 +16,7 @@ mod index;
 mod journal;
 mod log;
 mod mark;
+mod moving;
 mod presence;
 mod recover;
 mod retention;
@@ -23,7 +24,6 @@ mod runs;
 mod types;
 mod upkeep;
 mod view;
-mod vouch;
 
 use std::{
     collections::BTreeSet,
@@ -39,6 +39,7 @@ pub use crate::{
     claim::claim_folder,
     disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk, is_damage},
     log::{Log, Share},
+    moving::TenureFile,
     runs::runs_note_of,
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
@@ -80,10 +81,10 @@ impl Store {
         if is_own(&recovered, &recovery.witnessed_slots()?) { sync_new_segment(journal) } else { Err(Error::Foreign) }
     }
 
-    /// Takes the operator's word that a copy in `dir` has all that the node ever wrote. Says whether that changed anything.
-    pub fn vouch_for(dir: &Path, owner: &Owner, options: &Options, disk: Arc<dyn Disk>) -> Result<bool, Error> {
+    /// Gives the node's own folder a ticket, with which it or one of its copies can keep its votes. See [`Recovered::ticket`].
+    pub fn mark_move(dir: &Path, owner: &Owner, options: &Options, disk: Arc<dyn Disk>) -> Result<(), Error> {
         let (folder, _lock) = lock(dir, disk)?;
-        Recovery { folder: &folder, owner, options, first_votes: None }.vouch()
+        Recovery { folder: &folder, owner, options, first_votes: None }.mark_move()
     }
 
     /// Recovers the journal in `dir`, which is created if need be, and locks it until the writer is dropped.
@@ -120,9 +121,7 @@ fn lock(dir: &Path, disk: Arc<dyn Disk>) -> Result<(Folder, DirLock), Error> {
 
 fn sync_new_segment(journal: Arc<Journal>) -> Result<(), Error> {
     let (end, _) = journal.state.lock().end_block();
-    let mut flusher = Flusher::new(journal);
-    flusher.flush(end, true)?;
-    Ok(flusher.mark_stop()?)
+    Ok(Flusher::new(journal).flush(end, true)?)
 }
 
 /// The appending end of a journal. Dropping it makes one last attempt to sync.

@@ -6,6 +6,7 @@
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_rules::Hash;
 
 use crate::{
     DiskFile, Identity, Mode,
@@ -17,14 +18,12 @@ use crate::{
 /// The address and its checksum. Releases up to 0.2.0 wrote no more.
 const SHORT_BYTES: usize = 12;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Mark {
     /// The journal has been synced at least this far.
     pub synced: Address,
-    /// The node wrote nothing after this, until it was started again.
-    pub stopped: bool,
-    /// See [`tidewater_rules::Recovered::copied`].
-    pub copied: bool,
+    /// See [`tidewater_rules::Recovered::ticket`].
+    pub ticket: Option<Hash>,
 }
 
 /// What the file says, and whether it is the very file that was written.
@@ -55,8 +54,10 @@ impl MarkFile {
         Ok(MarkFile { identity: file.identity()?, file })
     }
 
-    pub fn write(&self, Mark { synced, stopped, copied }: Mark) -> io::Result<()> {
-        self.file.write_at(0, &[checked(&synced), checked(&(stopped, copied, self.identity))].concat())
+    /// It always has the same length, since it is written in place.
+    pub fn write(&self, Mark { synced, ticket }: Mark) -> io::Result<()> {
+        let rest = (ticket.is_some(), ticket.unwrap_or(Hash::ZERO), self.identity);
+        self.file.write_at(0, &[checked(&synced), checked(&rest)].concat())
     }
 
     /// A defragmenter frees the reserve. Says whether it had gone, and the file has to be written and synced again.
@@ -82,9 +83,15 @@ impl Folder {
         if rest.is_empty() {
             return Ok(Some(Found::Original(Mark { synced, ..Mark::default() })));
         }
-        let Some((stopped, copied, written)) = if_whole::<(_, _, Identity)>(rest) else { return Ok(None) };
-        let is_original = written.survives_in(&self.disk.open(&self.mark(), Mode::Read)?.identity()?);
-        let mark = Mark { synced, stopped, copied };
+        let (ticket, is_own, written): (_, _, Identity) = match (if_whole(rest), if_whole::<(bool, bool, _)>(rest)) {
+            (Some((true, ticket, written)), _) => (Some(ticket), true, written),
+            (Some((false, _, written)), _) => (None, true, written),
+            // Release 0.3.0 noted whether the node had stopped, and whether it had started on a copy and not yet judged that.
+            (None, Some((_stopped, copied, written))) => (None, !copied, written),
+            (None, None) => return Ok(None),
+        };
+        let is_original = is_own && written.survives_in(&self.disk.open(&self.mark(), Mode::Read)?.identity()?);
+        let mark = Mark { synced, ticket };
         Ok(Some(if is_original { Found::Original(mark) } else { Found::Copy(mark) }))
     }
 
@@ -122,13 +129,7 @@ impl Folder {
         }
     }
 
-    /// Leaves word that records were lost, which no operator's word can undo.
-    pub fn mark_loss(&self) -> io::Result<()> {
-        self.drop_copied_votes()?;
-        self.mark_unknown_votes()
-    }
-
-    /// The lack of a mark says so too, and needs no room.
+    /// Leaves word that the journal may lack votes. The lack of a mark says so too, and needs no room.
     pub fn mark_unknown_votes(&self) -> io::Result<()> {
         if !self.reset_mark(Mark { synced: Address::MAX, ..Mark::default() })? {
             optional(self.disk.remove(&self.mark()))?;

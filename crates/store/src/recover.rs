@@ -103,22 +103,12 @@ impl Recovery<'_> {
         Some(Note { disk: &*self.folder.disk, path: self.options.runs_note.as_ref()?, owner: self.owner.hash() })
     }
 
-    /// Removes a note that speaks of a later run, and says whether there was one.
-    pub fn forget_later_run(&self) -> Result<bool, Error> {
-        let Some(note) = self.note() else { return Ok(false) };
-        match self.replay(&self.folder.segments()?) {
-            Ok((view, _)) if note.beyond(&view, true).is_some() => Ok(note.remove().map(|()| true)?),
-            Err(Setback::Failed(error)) => Err(error),
-            _ => Ok(false),
-        }
-    }
-
     fn cut(&self, segments: &BTreeMap<u32, Name>, at: Address) -> Result<(), Error> {
         let folder = self.folder;
         let file = segments.get(&at.segment).map_or(folder.dir.clone(), |name| folder.segment(*name));
         tracing::warn!(file = %file.display(), at.offset, "the journal has lost a synced record, and is cut there");
         // First, so that a crash in between cannot hide the loss.
-        folder.mark_loss()?;
+        folder.mark_unknown_votes()?;
         for (_, name) in segments.range(at.segment..).rev() {
             if name.number == at.segment && at.offset > 0 {
                 folder.remove_index(*name)?;
@@ -168,7 +158,6 @@ impl Recovery<'_> {
     fn attempt(&self, segments: &BTreeMap<u32, Name>) -> Result<(Arc<Journal>, Recovered), Setback> {
         let (mut segments, folder) = (segments.clone(), self.folder);
         let (view, end) = if segments.is_empty() {
-            folder.drop_copied_votes()?;
             folder.reset_mark(Mark::default())?;
             let genesis = Arc::new(Certificate::genesis(&self.owner.chain));
             (View::new(1, &Start::first(self.owner.hash(), 1, genesis, self.first_votes.clone())), Address::default())
@@ -177,8 +166,7 @@ impl Recovery<'_> {
             let mark = self.trusted_mark(end, &view)?;
             match mark {
                 None => view.votes = None,
-                Some(mark) if mark.copied => view.copied_until = Address::MAX,
-                Some(_) => {}
+                Some(mark) => (view.ticket, view.ticket_until) = (mark.ticket, Address::MAX),
             }
             for name in segments.split_off(&(end.segment + 1)).into_values() {
                 folder.remove_segment(name)?;
@@ -188,7 +176,7 @@ impl Recovery<'_> {
             folder.sync()?;
             if let Some(mark) = mark.filter(|mark| mark.synced < end) {
                 // The node now relies on all that it has found.
-                folder.reset_mark(Mark { synced: end, stopped: false, ..mark })?;
+                folder.reset_mark(Mark { synced: end, ..mark })?;
             }
             (view, end)
         };
@@ -210,45 +198,35 @@ impl Recovery<'_> {
     fn trusted_mark(&self, end: Address, view: &View) -> Result<Option<Mark>, Setback> {
         let (folder, votes) = (self.folder, view.votes.as_ref());
         let found = folder.read_mark()?;
-        match (&found, votes) {
-            (Some(Found::Original(mark) | Found::Copy(mark)), _) if mark.synced == Address::MAX => return Ok(None),
-            (Some(Found::Original(mark) | Found::Copy(mark)), _) if mark.synced > end => {
-                return Err(Setback::Lost(end));
-            }
-            (Some(Found::Original(mark) | Found::Copy(mark)), Some(votes)) if !mark.copied => {
-                folder.review_copied_votes(votes)?;
-            }
-            _ => {}
-        }
-        let is_copy = !matches!(found, Some(Found::Original(Mark { copied: false, .. })));
-        let later_run = || self.note()?.beyond(view, is_copy);
+        let later_run = || self.note()?.beyond(view);
         match found {
+            Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced == Address::MAX => {}
+            Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced > end => return Err(Setback::Lost(end)),
             Some(_) if votes.is_some_and(|votes| later_run() >= Some(votes.covers_from)) => {
                 tracing::warn!(
                     dir = %folder.dir.display(),
                     "the folder is out of date: the gateway has since voted on another, which it should be given if that is left"
                 );
-                folder.keep_copied_votes(votes)?;
                 folder.mark_unknown_votes()?;
             }
             Some(Found::Original(mark)) => return Ok(Some(mark)),
-            Some(Found::Copy(mark)) if mark.stopped && mark.synced == end => {
-                tracing::info!(dir = %folder.dir.display(), "the folder is a copy that was made while the node was stopped");
-                folder.keep_copied_votes(votes)?;
-                return Ok(Some(Mark { copied: true, ..mark }));
+            Some(Found::Copy(mark)) if mark.ticket.is_some() => {
+                folder.adopt_copy(mark)?;
+                return Ok(Some(mark));
             }
             Some(Found::Copy(_)) => {
-                tracing::warn!(
-                    dir = %folder.dir.display(),
-                    "the folder is a copy of a node that had not stopped, so it may lack later votes; if it is no backup, \
-                     stop the node and run `tidewater vouch`"
-                );
-                folder.keep_copied_votes(votes)?;
+                if votes.is_some() {
+                    tracing::warn!(
+                        dir = %folder.dir.display(),
+                        "the folder is a copy, so it keeps its log but not its votes; to keep those, run `tidewater move` \
+                         on the original and copy it again"
+                    );
+                }
                 folder.mark_unknown_votes()?;
             }
             None => {
                 tracing::warn!(file = %folder.mark().display(), "missing or damaged, so records may have been lost");
-                folder.mark_loss()?;
+                folder.mark_unknown_votes()?;
             }
         }
         Ok(None)

@@ -115,6 +115,12 @@ pub enum Error {
     Mixed,
     #[error("the journal has format version {0}, which this program cannot read")]
     Version(u32),
+    #[error("the folder is a copy, and only the one that the gateway last ran on can be marked")]
+    Copy,
+    #[error("the folder has no votes to keep: it is empty, damaged or out of date, and can be copied as it is")]
+    NoVotes,
+    #[error("the ledger has not yet heard of this folder; run the gateway on it until its log says so, and try again")]
+    Pending,
     #[error("the log can only start from a checkpoint above its last one")]
     NotAhead,
     #[error("too many ledger blocks are waiting for the log to catch up")]

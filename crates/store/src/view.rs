@@ -32,8 +32,9 @@ pub struct View {
     /// The oldest segment that a restart needs until the origin is on disk.
     pub needed_before_origin: u32,
     pub votes: Option<Votes>,
-    /// The votes in the frames before this address are those of a copy. It is [`Address::MAX`] until there are newer ones.
-    pub copied_until: Address,
+    /// The ticket that the mark had at the start. It holds for the frames before `ticket_until`, where newer votes begin.
+    pub ticket: Option<Hash>,
+    pub ticket_until: Address,
     pub checkpoint: Arc<Certificate>,
     /// The fragments above the checkpoint, on any branch. Here a row's `bytes` is its own size.
     pub staged: HashMap<Hash, FreshRow>,
@@ -88,7 +89,8 @@ impl View {
             origin: start.origin,
             needed_before_origin: 0,
             votes: start.votes.clone(),
-            copied_until: Address::default(),
+            ticket: None,
+            ticket_until: Address::default(),
             checkpoint: start.checkpoint.clone(),
             staged: HashMap::new(),
             witnessed: Vec::new(),
@@ -145,7 +147,7 @@ impl View {
             Item::Record(Record::Certificate(certificate)) => self.certify(address, certificate),
             Item::Record(Record::Witnessed(id)) => self.witnessed.push((address, *id)),
             Item::Record(Record::Votes(votes)) => {
-                (self.votes, self.copied_until) = (Some(votes.clone()), self.copied_until.min(address));
+                (self.votes, self.ticket_until) = (Some(votes.clone()), self.ticket_until.min(address));
             }
             Item::Block(block, tip) => {
                 if tip.header.position() > self.settled.header.position() {
@@ -171,7 +173,8 @@ impl View {
         let old = std::mem::replace(self, View::new(segment, start));
         self.needed_before_origin = old.least_to_recover();
         (self.staged, self.witnessed, self.generation) = (old.staged, old.witnessed, old.generation + 1);
-        (self.rewinds, self.rewound_to, self.copied_until) = (old.rewinds, old.rewound_to, old.copied_until);
+        (self.rewinds, self.rewound_to) = (old.rewinds, old.rewound_to);
+        (self.ticket, self.ticket_until) = (old.ticket, old.ticket_until);
         self.forget_final();
         let certified = self.staged.iter().filter_map(|(hash, fresh)| Some((fresh.row.receipts?, *hash)));
         for hash in certified.collect::<BTreeMap<_, _>>().into_values() {

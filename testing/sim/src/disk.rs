@@ -5,6 +5,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use tidewater_rules::{Certificate, ChainId, Fragment, Hash, Header, Position, Record, Recovered, Segment, Votes};
 
+use crate::folders::Folder;
+
 #[derive(Clone)]
 pub struct Disk {
     /// Each with the time at which it was written.
@@ -14,8 +16,7 @@ pub struct Disk {
     synced: usize,
     /// Its length at the last backup.
     pub backed_up: usize,
-    /// See [`Recovered::copied`].
-    pub copied: bool,
+    pub folder: Folder,
     genesis: Arc<Certificate>,
     fragments: HashMap<Hash, Arc<Fragment>>,
     /// The final log, and its checkpoints.
@@ -45,7 +46,17 @@ impl Disk {
     pub fn initialised(chain: &ChainId) -> Disk {
         let (journal, genesis) = (vec![(0, Record::Votes(Votes::default()))], Arc::new(Certificate::genesis(chain)));
         let (fragments, log, checkpoints) = Default::default();
-        Disk { journal, forgotten: 0, synced: 1, backed_up: 1, copied: false, genesis, fragments, log, checkpoints }
+        Disk {
+            journal,
+            forgotten: 0,
+            synced: 1,
+            backed_up: 1,
+            folder: Folder::default(),
+            genesis,
+            fragments,
+            log,
+            checkpoints,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -106,8 +117,7 @@ impl Disk {
                 }
             }
             Record::Witnessed(id) if !self.fragments.contains_key(&id.hash) => return Err("a receipt has no fragment"),
-            Record::Witnessed(_) => {}
-            Record::Votes(_) => self.copied = false,
+            Record::Witnessed(_) | Record::Votes(_) => {}
         }
         self.journal.push((time, record));
         Ok(())
@@ -147,10 +157,25 @@ impl Disk {
         self.fragments = in_journal.chain(self.log.last()).map(|found| (found.id().hash, found.clone())).collect();
     }
 
+    /// A ticket holds until there are newer votes.
+    pub fn ticket(&self) -> Option<Hash> {
+        let (ticket, marked) = self.folder.ticket?;
+        (!self.has_votes_from(marked)).then_some(ticket)
+    }
+
+    pub fn has_votes_from(&self, place: usize) -> bool {
+        let mut since = self.journal.iter().skip(place.saturating_sub(self.forgotten));
+        since.any(|(_, record)| matches!(record, Record::Votes(_)))
+    }
+
     pub fn recover(&self) -> Recovered {
         let root = self.checkpoint().position();
-        let mut recovered =
-            Recovered { checkpoint: self.checkpoint().clone(), records: Vec::new(), votes: None, copied: self.copied };
+        let mut recovered = Recovered {
+            checkpoint: self.checkpoint().clone(),
+            records: Vec::new(),
+            votes: None,
+            ticket: self.ticket(),
+        };
         for (_, record) in &self.journal {
             match record {
                 Record::Votes(votes) => recovered.votes = Some(votes.clone()),

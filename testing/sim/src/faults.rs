@@ -199,7 +199,7 @@ impl World<'_> {
         let host = &mut self.hosts[host];
         host.faults.push(action);
         host.troubles.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
-        if matches!(action, Action::Wipe | Action::RestoreBackup) {
+        if matches!(action, Action::Wipe | Action::RestoreBackup | Action::Copy | Action::Unmount) {
             host.forgot_below = Slot::MAX;
         }
         if action.is_old_disk() {
@@ -208,23 +208,29 @@ impl World<'_> {
         if action.is_crash() {
             host.process = None;
             host.held_up.clear();
-            let kept = match action {
-                Action::Wipe => 0,
-                Action::Rollback(most_ms) => {
-                    host.disk.len_at(self.time.saturating_sub(self.rng.u64(..most_ms * 1_000)))
+            match action {
+                Action::Unmount => host.unmounted = Some(host.disk.clone()),
+                Action::Remount => {
+                    (host.disk, host.forgot_below) = (host.unmounted.take().expect("it was unmounted"), Slot(0))
                 }
-                Action::Restore(ms) => host.disk.len_at(self.time.saturating_sub(ms * 1_000)),
-                Action::BackUp | Action::Move => host.disk.len(),
+                _ => {}
+            }
+            let as_of = self.time.saturating_sub(match action {
+                Action::Rollback(most_ms) => self.rng.u64(..most_ms * 1_000),
+                Action::Restore(ms) => ms * 1_000,
+                _ => 0,
+            });
+            let kept = match action {
+                Action::Wipe | Action::Unmount => 0,
+                Action::Rollback(_) | Action::Restore(_) => host.disk.len_at(as_of),
+                Action::BackUp | Action::Move | Action::Copy => host.disk.len(),
                 Action::RestoreBackup => host.disk.backed_up,
                 _ if self.rng.bool() => host.disk.synced(),
                 _ => self.rng.usize(host.disk.synced()..=host.disk.len()),
             };
+            let lost_votes = host.disk.has_votes_from(kept);
             host.disk.truncate(kept);
-            match action {
-                Action::BackUp => host.disk.backed_up = kept,
-                Action::RestoreBackup | Action::Move => host.disk.copied = true,
-                _ => {}
-            }
+            host.disk.change_folder(action, self.time, as_of, lost_votes);
         }
     }
 

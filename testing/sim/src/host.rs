@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use tidewater_liars::{Liar, Lie};
-use tidewater_protocol::{Config, Input, LedgerWord, Loss, Machine, Moment, Node, Now, RecentIds};
+use tidewater_protocol::{Config, Input, Keeper, LedgerWord, Loss, Machine, Moment, Node, Now, RecentIds};
 use tidewater_relay::Relay;
-use tidewater_rules::{PublicKey, Schedule, SecretKey, Slot};
+use tidewater_rules::{Hash, PublicKey, Schedule, SecretKey, Slot};
 
 use crate::{Action, disk::Disk, statements::Statements, world::Happening};
 
@@ -27,6 +27,7 @@ pub struct Process {
     pub told_slashings: usize,
     /// What the ledger has told it since its start.
     pub word: LedgerWord,
+    pub keeper: Keeper,
 }
 
 pub struct Host {
@@ -34,6 +35,7 @@ pub struct Host {
     pub gateway: bool,
     pub zone: usize,
     pub disk: Disk,
+    pub unmounted: Option<Disk>,
     pub process: Option<Box<Process>>,
     /// Counts its starts, so that nothing meant for one process reaches the next.
     pub life: u32,
@@ -72,6 +74,7 @@ impl Host {
             gateway,
             zone,
             disk,
+            unmounted: None,
             process,
             life,
             skew_ms,
@@ -133,6 +136,12 @@ impl Host {
         self.process.is_some() && !self.hides_seals() && self.forgot_below <= slot
     }
 
+    /// Whether it has been moved, and has yet to hear from the ledger.
+    pub fn awaits_ledger(&self) -> bool {
+        self.disk.ticket().is_some()
+            && self.process.as_ref().is_some_and(|process| process.word.is_superseded.is_none())
+    }
+
     /// Tells its process which lies are in force.
     pub fn switch_lies(&mut self) {
         let lies = self.faults.iter().filter_map(|fault| if let Action::Lie(lie) = fault { Some(*lie) } else { None });
@@ -161,7 +170,10 @@ impl Host {
     pub fn start(&mut self, time: u64, seed: u64) {
         let now = self.now(time);
         let config = Config { key: self.key.clone(), gateway: self.gateway, seed, max_backlog_bytes: u64::MAX };
-        let node = Node::new(config.clone(), self.schedule.clone(), self.disk.recover(), now);
+        let recovered = self.disk.recover();
+        let keeper = Keeper::new(self.disk.folder.tenure(), &recovered, Hash::tagged("folder", &seed));
+        self.disk.folder.write(time, keeper.tenure);
+        let node = Node::new(config.clone(), self.schedule.clone(), recovered, now);
         let mut machine = Liar::new(node, &config, &self.schedule);
         // In shares, as a node's threads read it.
         let shares = self.disk.log.chunks(self.disk.log.len() / 3 + 1).map(|share| share.iter().cloned().collect());
@@ -186,6 +198,7 @@ impl Host {
             told_relay_at: 0,
             told_slashings: 0,
             word: LedgerWord::default(),
+            keeper,
         }));
         self.switch_lies();
     }

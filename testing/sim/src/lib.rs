@@ -9,6 +9,7 @@ mod claimants;
 mod claims;
 mod disk;
 mod faults;
+mod folders;
 mod host;
 mod intrigue;
 mod justice;

@@ -43,6 +43,10 @@ impl World<'_> {
     /// A gateway says that it votes from slot `from` on, and with `blank` that it has no record of earlier slots.
     pub fn note_rejoin(&mut self, index: usize, from: Slot, blank: bool) {
         let host = &mut self.hosts[index];
+        if !blank && host.disk.folder.is_superseded && !host.lied {
+            self.oracle.violation(format!("node {index} believed a copy after which it had run on another folder"));
+        }
+        host.disk.folder.is_superseded = false;
         host.restarted_below = from.min(self.oracle.handoffs.highest_wish.saturating_add(1));
         if blank || host.forgot_below == Slot::MAX {
             host.forgot_below = host.restarted_below;
@@ -123,7 +127,7 @@ impl World<'_> {
     /// Whether the gateways that are under no fault can take over, and can run one of the slots that may start by now.
     fn sound_gateways_suffice(&self) -> bool {
         let schedule = &self.ledger.schedule;
-        let is_sound = |host: &Host| host.faults.is_empty() && host.process.is_some();
+        let is_sound = |host: &Host| host.faults.is_empty() && host.process.is_some() && !host.awaits_ledger();
         let can_serve = |id: &GatewayId| is_sound(&self.hosts[self.host_of(*id)]);
         let can_run = |slot: &Slot| {
             schedule.duty(*slot).is_ok_and(|duty| {

@@ -66,8 +66,14 @@ pub enum Action {
     BackUp,
     /// It comes back on that backup, which shows that it is a copy.
     RestoreBackup,
-    /// It stops cleanly, and comes back on a copy of its folder.
+    /// It stops, and comes back on a copy of its folder, which its operator has marked. The original serves as its backup.
     Move,
+    /// The same without the mark.
+    Copy,
+    /// It crashes, and comes back on an empty folder. Its own is kept.
+    Unmount,
+    /// It stops, and comes back on that one.
+    Remount,
     Pause,
     /// The isolated nodes reach only each other. A lying witness talks to both sides.
     Isolate,
@@ -115,11 +121,11 @@ impl Action {
     }
 
     pub(crate) fn loses_record(self) -> bool {
-        matches!(self, Action::Wipe | Action::RestoreBackup | Action::Move) || self.is_old_disk()
+        matches!(self, Action::Wipe | Action::RestoreBackup | Action::Copy | Action::Unmount) || self.is_old_disk()
     }
 
     pub(crate) fn is_crash(self) -> bool {
-        matches!(self, Action::PowerLoss | Action::BackUp) || self.loses_record()
+        matches!(self, Action::PowerLoss | Action::BackUp | Action::Move | Action::Remount) || self.loses_record()
     }
 }
 
@@ -215,7 +221,10 @@ impl Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
         let version = if rng.u32(..4) > 0 { LATEST_RULES } else { rng.u32(2..LATEST_RULES) };
         spells::add_partition(
-            crate::successors::add(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix),
+            crate::folders::add_moves(crate::successors::add(
+                spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix),
+                mix,
+            )),
             mix,
         )
     }

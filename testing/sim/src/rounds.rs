@@ -133,6 +133,7 @@ impl World<'_> {
             }
             self.tell_of_slashings(index);
             self.tell_of_ledger(index);
+            self.keep_folder(index);
         }
     }
 
@@ -147,10 +148,7 @@ impl World<'_> {
             word.published_below = Some(ledger.schedule.end_slot());
             self.oracle.handoffs.published_at_a_start = ledger.schedule.end_slot();
         }
-        if host.disk.copied {
-            word.posted_slot = Some(ledger.log[..ledger.settled].last().map_or(Slot(0), |last| last.header().slot));
-        }
-        word.unix_ms = (word.unix_ms.is_some() || host.disk.copied || is_far_ahead).then_some(unix_ms);
+        word.unix_ms = (word.unix_ms.is_some() || is_far_ahead).then_some(unix_ms);
         process.machine.hear_ledger(now, *word);
     }
 

@@ -1,15 +1,13 @@
 //! Looks for signs that the disk on which a gateway has started lacks some of its votes.
 //!
 //! A snapshot of a whole disk looks like the disk itself, but a certificate may have a signature that it does not show.
-//! The copy of a stopped gateway's folder is complete unless the gateway ran again. It then signed only in later slots
-//! than any that the copy has voted in, so the copy is believed while the log has not reached such a slot. After that,
-//! peers must bear out that no run has begun. Their silence would not do, since a witness gives receipts without a word to them.
+//! A folder that was marked for a move is believed only once the ledger has taken it, and the ledger can refute any other.
 
 use std::collections::BTreeMap;
 
 use tidewater_rules::{Certificate, FragmentId, Position, Record, Slot, VoteKind, Votes};
 
-use crate::{chain::Chain, context::Context};
+use crate::{LedgerWord, Moment, chain::Chain, context::Context};
 
 /// What the disk showed at the start.
 pub(crate) struct Memory {
@@ -20,15 +18,8 @@ pub(crate) struct Memory {
     root: Position,
     held: Position,
     receipts: BTreeMap<Slot, Position>,
-    /// If the disk is a copy, until the gateway votes again.
-    copy: Option<Copied>,
-}
-
-struct Copied {
-    /// The last slot that it has voted in.
-    voted_in: Slot,
-    /// The log is known to have come this far.
-    reached: Slot,
+    /// It has a ticket that the ledger is not known to have taken.
+    awaits_ledger: bool,
 }
 
 #[derive(Default)]
@@ -42,18 +33,17 @@ pub(crate) enum Disk {
 
 impl Disk {
     /// Takes away `votes` that an earlier run has found to be out of date.
-    pub fn recall(votes: &mut Option<Votes>, copied: bool, chain: &Chain, witnessed: &[FragmentId]) -> Disk {
+    pub fn recall(votes: &mut Option<Votes>, has_ticket: bool, chain: &Chain, witnessed: &[FragmentId]) -> Disk {
         votes.take_if(|votes| votes.covers_from == Slot::MAX);
         let Some(votes) = votes else { return Disk::Blank };
         let receipts = BTreeMap::from_iter(witnessed.iter().map(|id| (id.position.slot, id.position)));
-        let voted_in = votes.armed.iter().chain(receipts.keys()).copied().fold(votes.sealed, Slot::max);
         Disk::Unrefuted(Memory {
             covers_from: votes.covers_from,
             until: None,
             root: chain.root().position,
             held: chain.held.position(),
             receipts,
-            copy: copied.then_some(Copied { voted_in, reached: Slot(0) }),
+            awaits_ledger: has_ticket,
         })
     }
 
@@ -61,55 +51,31 @@ impl Disk {
         matches!(self, Disk::Stale)
     }
 
-    fn copy(&self) -> Option<&Copied> {
-        if let Disk::Unrefuted(memory) = self { memory.copy.as_ref() } else { None }
-    }
-
-    pub fn is_copy(&self) -> bool {
-        self.copy().is_some()
-    }
-
-    /// If it is a copy, the last slot that it has voted in.
-    pub fn copied_in(&self) -> Option<Slot> {
-        self.copy().map(|copy| copy.voted_in)
-    }
-
-    /// If it is a copy that the log has passed, the last slot that it has voted in.
-    pub fn doubted_above(&self) -> Option<Slot> {
-        self.copy().filter(|copy| copy.reached > copy.voted_in).map(|copy| copy.voted_in)
-    }
-
-    pub fn is_doubted(&self) -> bool {
-        self.doubted_above().is_some()
-    }
-
-    /// No run has begun since the copy was made.
-    pub fn bear_out(&mut self) {
-        if let Disk::Unrefuted(memory) = self {
-            memory.copy = None;
-        }
+    pub fn awaits_ledger(&self) -> bool {
+        matches!(self, Disk::Unrefuted(Memory { awaits_ledger: true, .. }))
     }
 
     /// The gateway votes from `slot` on.
     pub fn begin_run(&mut self, slot: Slot) {
         if let Disk::Unrefuted(memory) = self {
-            (memory.until, memory.copy) = (memory.until.or(Some(slot)), None);
+            memory.until.get_or_insert(slot);
         }
     }
 }
 
 impl Context {
-    /// The log has reached `slot`.
-    pub fn check_copy(&mut self, slot: Slot) {
-        if let Disk::Unrefuted(Memory { copy: Some(copy), .. }) = &mut self.disk {
-            copy.reached = copy.reached.max(slot);
+    pub fn hear_ledger(&mut self, word: LedgerWord, at: Moment) {
+        let (before, _) = std::mem::replace(&mut self.ledger, (word, at));
+        match (word.is_superseded, &mut self.disk) {
+            (Some(true), _) if before.is_superseded != Some(true) => self.refute_disk(),
+            (Some(false), Disk::Unrefuted(memory)) => memory.awaits_ledger = false,
+            _ => {}
         }
     }
 
     /// Each vote follows the sync of its record, so the gateway's signature on anything beyond those refutes the disk.
     pub fn check_disk(&mut self, certificate: &Certificate) {
         let at = certificate.position();
-        self.check_copy(at.slot);
         let Disk::Unrefuted(memory) = &self.disk else { return };
         let recorded = match certificate.kind {
             VoteKind::Checkpoint => memory.held,

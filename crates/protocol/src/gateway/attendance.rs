@@ -72,7 +72,9 @@ impl Gateway {
         let others = self.roster.audience.iter().copied().filter(|id| Some(*id) != ctx.me);
         let mut peers = Vec::from_iter(others.map(attendee));
         // One that is starting on a sound disk only waits for the others that are missing, if there are any.
-        let only_waits = |peer: &Attendee| self.roster.is_starting(ctx, peer.id) && self.roster.has_log(ctx, peer.id);
+        let only_waits = |peer: &Attendee| {
+            self.roster.is_starting(ctx, peer.id) && self.roster.has_record(ctx, peer.id, Slot::MAX) == Some(true)
+        };
         if peers.iter().any(|peer| peer.missing && !only_waits(peer)) {
             peers.iter_mut().for_each(|peer| peer.missing &= !only_waits(peer));
         }

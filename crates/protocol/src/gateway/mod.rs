@@ -29,7 +29,6 @@ mod rejoin;
 mod roll_call;
 mod roster;
 mod round;
-mod runs;
 mod seen;
 mod standby;
 mod status;
@@ -321,9 +320,16 @@ impl Gateway {
             return;
         };
         rejoin.weigh_disks(ctx, votes.as_ref().map(|votes| votes.wished));
-        rejoin.speak(ctx, &self.roster, chain, votes.as_ref());
+        rejoin.speak(ctx, &self.roster, votes.as_ref());
         let Some(horizon) = rejoin.poll(ctx, &self.roster, chain.running()) else { return };
         let stale = votes.as_ref().is_some_and(|votes| rejoin.exposes(ctx, votes.wished));
+        if stale {
+            ctx.refute_disk();
+        }
+        let is_signed_off = *signed_off_below > chain.running();
+        if (stale || votes.is_none()) && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon) {
+            return;
+        }
         let votes = votes.take().filter(|_| !stale);
         let blank = votes.is_none();
         let voter = Voter::new(ctx, me, votes, horizon, *signed_off_below);

@@ -197,22 +197,9 @@ impl Gateway {
             Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
             Message::Restarted { nonce } => {
                 self.roster.hear_restart(ctx, from);
-                if let Some(run_from) = self.roster.runs.hear_question(from, nonce) {
-                    ctx.send([from], Delivery::Gossip, Message::LastRun { nonce, run_from });
-                }
                 self.tell_horizon(ctx, chain, from, nonce);
             }
-            Message::Starting(start) => {
-                self.roster.hear_start(ctx, from, start);
-                if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
-                    rejoin.hear_start(from, start);
-                }
-            }
-            Message::LastRun { nonce, run_from } => {
-                if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
-                    rejoin.hear_last_run(from, nonce, run_from);
-                }
-            }
+            Message::Starting(start) => self.roster.hear_start(ctx, from, start),
             Message::Horizon { nonce, wished, seen, .. } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.answer(from, nonce, wished, seen);
@@ -240,10 +227,14 @@ impl Gateway {
         let wished = match &self.standing {
             Standing::Voting(voter) => Some(voter.votes.wished),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
-                let believed = rejoin.believed(ctx, &self.roster, chain.running(), votes.as_ref());
+                let believed = rejoin.believed(ctx, votes.as_ref());
                 let signed_off = signed_off_below.checked_sub(1);
                 believed.map_or_else(
-                    || signed_off.map(|slot| rejoin.stand_in(ctx, &self.roster, chain.running(), slot)),
+                    || {
+                        signed_off
+                            .map(|slot| rejoin.stand_in(ctx, &self.roster, chain.running(), slot))
+                            .or(rejoin.idle_horizon())
+                    },
                     |wished| Some(wished).max(signed_off),
                 )
             }

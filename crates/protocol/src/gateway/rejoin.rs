@@ -5,9 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
+use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
 
-use super::{roll_call::blocking, roster::Roster};
+use super::{
+    roll_call::blocking,
+    roster::{ALIVE_FOR, Roster},
+};
 use crate::{
     Delivery, Message, Moment, Span,
     chain::Chain,
@@ -19,10 +22,6 @@ use crate::{
 const WAIT_FOR_MORE: Span = Span::from_ms(300);
 /// How long it waits for the ledger if no peer has stayed up.
 const WAIT_FOR_LEDGER: Span = Span::from_ms(1_000);
-/// How long a copy that is doubted waits for peers to bear it out. That is enough to ask them all again.
-const WAIT_FOR_LAST_RUNS: Span = Span::from_ms(1_000);
-/// How long a copy waits for those who have answered to say that they have the log.
-const WAIT_FOR_LOGS: Span = Span::from_ms(2_000);
 /// The relay takes about this long, so a log that trails the others' by no more has caught up.
 const SHORT_LAP: Span = Span::from_ms(200);
 
@@ -48,10 +47,12 @@ pub(super) fn is_remembered(ctx: &Context, running: Slot, remembers: impl Fn(Gat
         && epochs.all(|epoch| epoch.members.iter().filter(|member| remembers(member.id)).count() >= blocking(epoch))
 }
 
-/// Whether a gateway holds all that it may have voted to make final. One that has lost its disk does so once its log has passed
-/// the slots of which it has no record.
-pub(super) fn has_log(covers_from: Slot, held: Position) -> bool {
-    covers_from <= held.slot
+/// A gateway without a record knows its horizon, and has not begun to vote.
+struct Idle {
+    horizon: Slot,
+    /// When that was first so, and the highest saved fragment then.
+    since: Moment,
+    best: Position,
 }
 
 pub(super) struct Rejoin {
@@ -63,13 +64,8 @@ pub(super) struct Rejoin {
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     /// Lower answers come from disks that are out of date.
     least_answer: Slot,
-    /// From each peer that has heard no start but this one since, the first slot of the last run.
-    last_runs: BTreeMap<GatewayId, Slot>,
-    /// What each peer has last said of itself as it started. A copy stays one here when it goes on to vote.
-    starts: BTreeMap<GatewayId, Start>,
     enough_since: Option<Moment>,
-    /// A pause after that must not cost a copy its votes.
-    was_compared: bool,
+    idle: Option<Idle>,
     ask: Every,
     ask_all: Every,
     speak: Every,
@@ -83,10 +79,8 @@ impl Rejoin {
             at_sign_off: None,
             answers: BTreeMap::new(),
             least_answer: Slot(0),
-            last_runs: BTreeMap::new(),
-            starts: BTreeMap::new(),
             enough_since: None,
-            was_compared: false,
+            idle: None,
             ask: Every::default(),
             ask_all: Every::default(),
             speak: Every::default(),
@@ -99,90 +93,44 @@ impl Rejoin {
         }
     }
 
-    pub fn hear_last_run(&mut self, from: GatewayId, nonce: u64, run_from: Slot) {
-        if nonce == self.nonce {
-            self.last_runs.insert(from, run_from);
-        }
-    }
-
-    pub fn hear_start(&mut self, from: GatewayId, start: Start) {
-        self.starts.insert(from, start);
-    }
-
-    /// Whether a run after the one that voted in `voted_in` would have been answered by an honest peer that says it was not.
-    /// If such a run signed anything, it took its horizon in an epoch from that slot up to the present `horizon`.
-    fn is_borne_out(&self, ctx: &Context, voted_in: Slot, horizon: Slot) -> bool {
-        let bears_out = |id| Some(id) == ctx.me || self.last_runs.get(&id).is_some_and(|from| *from <= voted_in);
-        let mut epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > voted_in && epoch.first_slot <= horizon);
-        voted_in <= horizon
-            && ctx.schedule.epoch(voted_in).is_ok()
-            && epochs.all(|epoch| epoch.members.iter().filter(|member| bears_out(member.id)).count() >= epoch.quorum())
-    }
-
     /// Whether its disk is [refuted](crate::context::memory), or more peers than can lie have seen a wish above `wished` from it.
     pub fn exposes(&self, ctx: &Context, wished: Slot) -> bool {
-        ctx.disk.is_doubted() || self.refutes(ctx, wished)
-    }
-
-    /// The same, but for a copy that the log has only passed. That is how one of a move looks that was stopped before the others.
-    fn refutes(&self, ctx: &Context, wished: Slot) -> bool {
         ctx.disk.is_stale() || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
-    /// Whether a later run of a copy would have shown. It has been compared with so many logs that no quorum can have run without
-    /// them, or else with the ledger while no gateway is out of reach. An empty disk shows nothing, even after a sign-off.
-    fn is_compared(&self, ctx: &Context, roster: &Roster, running: Slot) -> bool {
-        let has_votes = |id: &GatewayId| ctx.me == Some(*id) || roster.has_votes(ctx, *id);
-        is_remembered(ctx, running, |id| self.has_answer(id) && roster.has_log(ctx, id))
-            || (roster.audience.iter().all(has_votes) && self.looks_like_a_move(ctx, running))
+    /// The highest wish in `votes`, if others may rely on that.
+    pub fn believed(&self, ctx: &Context, votes: Option<&Votes>) -> Option<Slot> {
+        votes.map(|votes| votes.wished).filter(|wished| !ctx.disk.awaits_ledger() && !self.exposes(ctx, *wished))
     }
 
-    /// Whether the ledger has answered, and the copies were made as the chain stopped: all of them, or a quorum. A move of all
-    /// gateways has such a quorum, since one has voted for the last slot to run. With fewer, the older copies may be backups
-    /// that have made up a quorum with them.
-    fn looks_like_a_move(&self, ctx: &Context, running: Slot) -> bool {
-        let Some(posted) = ctx.ledger.0.posted_slot else { return false };
-        let last = self.starts.values().map(|start| start.held.slot).fold(running.max(posted), Slot::max);
-        let others = self.starts.iter().filter(|(id, _)| Some(**id) != ctx.me);
-        let copies =
-            others.filter_map(|(id, start)| Some((*id, start.copied_in?))).chain(ctx.me.zip(ctx.disk.copied_in()));
-        let (current, older): (Vec<_>, Vec<_>) = copies.partition(|(_, voted_in)| *voted_in >= last);
-        let is_quorum =
-            |epoch: &Epoch| current.iter().filter(|(id, _)| epoch.member(*id).is_some()).count() >= epoch.quorum();
-        older.is_empty() || ctx.schedule.epoch(last).is_ok_and(is_quorum)
-    }
-
-    /// The highest wish in `votes`, if others may rely on that. A copy waits for the ledger in any case.
-    pub fn believed(&self, ctx: &Context, roster: &Roster, running: Slot, votes: Option<&Votes>) -> Option<Slot> {
-        let is_sound =
-            !ctx.disk.is_copy() || (ctx.ledger.0.posted_slot.is_some() && self.is_compared(ctx, roster, running));
-        votes.map(|votes| votes.wished).filter(|wished| is_sound && !self.exposes(ctx, *wished))
-    }
-
-    /// Whether it believes its disk, and [has the log](has_log).
-    pub fn has_log(&self, ctx: &Context, roster: &Roster, chain: &Chain, votes: Option<&Votes>) -> bool {
-        self.believed(ctx, roster, chain.running(), votes).is_some()
-            && votes.is_some_and(|votes| has_log(votes.covers_from, chain.held.position()))
-    }
-
-    /// Tells the others what a copy and a sign-off need to know. Only a start that drags on can come to that.
-    pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, chain: &Chain, votes: Option<&Votes>) {
+    /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
+    pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, votes: Option<&Votes>) {
         if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, 500 * MS) {
-            let said = Message::Starting(Start {
-                unix_ms: ctx.unix_ms,
-                has_votes: votes.is_some_and(|votes| {
-                    !self.refutes(ctx, votes.wished) && has_log(votes.covers_from, chain.held.position())
-                }),
-                has_log: self.has_log(ctx, roster, chain, votes),
-                held: chain.held.position(),
-                copied_in: ctx.disk.copied_in(),
-                forgotten: self
-                    .believed(ctx, roster, chain.running(), votes)
-                    .is_none()
-                    .then(|| self.furthest(ctx, roster)),
-            });
+            let forgotten = self.believed(ctx, votes).is_none().then(|| self.furthest(ctx, roster));
+            let said = Message::Starting(Start { unix_ms: ctx.unix_ms, forgotten });
             ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);
         }
+    }
+
+    /// Whether a gateway without a record should wait before it begins one. Its first wish makes every other folder of its own
+    /// out of date, and this may be the wrong one. So it waits while its votes cannot help the chain on.
+    pub fn stays_idle(&mut self, ctx: &Context, roster: &Roster, chain: &Chain, horizon: Slot) -> bool {
+        let idle = self.idle.get_or_insert(Idle { horizon, since: ctx.now, best: chain.best.position() });
+        let unresolved = chain.running() + u64::from(chain.best.header.closing);
+        let Ok(epoch) = ctx.schedule.epoch(unresolved) else { return false };
+        let others = || epoch.members.iter().filter(|member| Some(member.id) != ctx.me);
+        let count = |said| others().filter(|member| roster.has_record(ctx, member.id, unresolved) == said).count();
+        let (with, without, unheard) = (count(Some(true)), count(Some(false)), count(None));
+        // Those that it does not hear may be cut off, and seal on the ledger once a quorum has given up. Or they are starting too.
+        let completes_a_quorum = ctx.since(idle.since) >= ALIVE_FOR
+            && with + without + 1 >= epoch.quorum()
+            && with + unheard >= epoch.quorum();
+        !(chain.best.position() > idle.best || horizon < unresolved || with >= epoch.quorum() || completes_a_quorum)
+    }
+
+    /// It bounds the wishes that an idle gateway has forgotten, so others can take their horizons from it.
+    pub fn idle_horizon(&self) -> Option<Slot> {
+        self.idle.as_ref().map(|idle| idle.horizon)
     }
 
     /// The highest wish that each peer knows of.
@@ -222,7 +170,7 @@ impl Rejoin {
 
     /// Compares the answers with the highest wish on its own disk, and with the ledger.
     pub fn weigh_disks(&mut self, ctx: &mut Context, own: Option<Slot>) {
-        // A quorum has wished for each slot that ran. If too many deny that, they are on old folders, which need not be copies.
+        // A quorum has wished for each slot that ran. If too many deny that, they are on old disks.
         let Some(posted) = ctx.ledger.0.posted_slot else { return };
         let Ok(epoch) = ctx.schedule.epoch(posted) else { return };
         let denials = self.answers.iter().filter(|(id, (wished, _))| *wished < posted && epoch.member(**id).is_some());
@@ -237,7 +185,8 @@ impl Rejoin {
 
     fn awaits_ledger(&self, ctx: &Context) -> bool {
         let has_any_stayed_up = self.answers.values().any(|(_, seen)| *seen > Slot(0));
-        ctx.ledger.0.is_asking && !has_any_stayed_up && ctx.since(self.started_at) < WAIT_FOR_LEDGER
+        ctx.disk.awaits_ledger()
+            || (ctx.ledger.0.is_asking && !has_any_stayed_up && ctx.since(self.started_at) < WAIT_FOR_LEDGER)
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.
@@ -254,19 +203,6 @@ impl Rejoin {
         }
         let (horizon, rank) = horizon.filter(|_| !self.awaits_ledger(ctx) && !ctx.schedule.has_forgotten_slashed())?;
         let enough_for = ctx.since(*self.enough_since.get_or_insert(ctx.now));
-        self.was_compared |= self.is_compared(ctx, roster, running);
-        if ctx.disk.is_copy() && !ctx.disk.is_doubted() && !self.was_compared {
-            if enough_for < WAIT_FOR_LOGS {
-                return None;
-            }
-            // The answers come from gateways without a record, so the log may have come any distance.
-            ctx.check_copy(Slot::MAX);
-        }
-        match ctx.disk.doubted_above() {
-            Some(voted_in) if self.is_borne_out(ctx, voted_in, horizon) => ctx.disk.bear_out(),
-            Some(_) if enough_for < WAIT_FOR_LAST_RUNS => return None,
-            _ => {}
-        }
         let waited = enough_for >= WAIT_FOR_MORE;
         // Each further answer can only lower the horizon.
         let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));
@@ -286,7 +222,7 @@ impl Rejoin {
             let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + MAX_LIARS)?;
             let horizon = wishes[rank.checked_sub(1)?];
             if horizon < epoch.end_slot {
-                // Its own answer does not count here, so that these and any quorum share three peers that know of this start.
+                // Its own answer does not count here, since its disk may be out of date.
                 let own = ctx.me.filter(|me| self.has_answer(*me) && epoch.member(*me).is_some());
                 return (rank > usize::from(own.is_some())).then_some((horizon.max(lowest), rank));
             }

@@ -4,11 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved};
 
-use super::{
-    clock::{Clock, Reading},
-    rejoin::has_log,
-    runs::Runs,
-};
+use super::clock::{Clock, Reading};
 use crate::{
     Moment, Presence, Span,
     context::{Context, MS},
@@ -61,7 +57,6 @@ pub(super) struct Roster {
     starting: BTreeMap<GatewayId, Moment>,
     /// What each of those has last said of itself, and when.
     starts: BTreeMap<GatewayId, (Start, Moment)>,
-    pub runs: Runs,
     clock: Clock,
 }
 
@@ -74,7 +69,6 @@ impl Roster {
         self.audience.sort_unstable();
         self.audience.dedup();
         self.peers.retain(|id, _| self.audience.binary_search(id).is_ok());
-        self.runs.keep_only(&self.audience);
         self.starting.retain(|id, _| self.audience.binary_search(id).is_ok());
         self.starts.retain(|id, _| self.audience.binary_search(id).is_ok());
     }
@@ -88,7 +82,6 @@ impl Roster {
         if overtaken || self.audience.binary_search(&from).is_err() {
             return false;
         }
-        self.runs.hear_run(from, presence.arms_from);
         self.starting.remove(&from);
         self.starts.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
@@ -114,25 +107,12 @@ impl Roster {
         }
     }
 
-    /// What a gateway in reach says of its disk, whether it votes or is starting.
-    fn disk_of(&self, ctx: &Context, gateway: GatewayId) -> Option<Start> {
+    /// Whether a gateway says that it has a record of `slot`, if it is in reach. It may be voting or starting.
+    pub fn has_record(&self, ctx: &Context, gateway: GatewayId, slot: Slot) -> Option<bool> {
         let since = ctx.now.saturating_sub(ALIVE_FOR);
-        let voting = self.peers.get(&gateway).filter(|peer| peer.heard_since(since)).map(|peer| {
-            let Presence { unix_ms, covers_from, held, .. } = peer.presence;
-            let has_log = has_log(covers_from, held);
-            Start { unix_ms, has_votes: has_log, has_log, held, ..Start::default() }
-        });
-        voting.or_else(|| self.starts.get(&gateway).filter(|(_, at)| *at >= since).map(|(start, _)| *start))
-    }
-
-    /// Whether a gateway is in reach, and says that it [has the log](has_log).
-    pub fn has_log(&self, ctx: &Context, gateway: GatewayId) -> bool {
-        self.disk_of(ctx, gateway).is_some_and(|disk| disk.has_log)
-    }
-
-    /// Whether a gateway is in reach, and has not lost its record.
-    pub fn has_votes(&self, ctx: &Context, gateway: GatewayId) -> bool {
-        self.disk_of(ctx, gateway).is_some_and(|disk| disk.has_votes)
+        let voting = self.peers.get(&gateway).filter(|peer| peer.heard_since(since));
+        let starting = || self.starts.get(&gateway).filter(|(_, at)| *at >= since);
+        voting.map(|peer| peer.presence.covers_from <= slot).or_else(|| Some(starting()?.0.forgotten.is_none()))
     }
 
     /// The times of the gateways in reach, latest first. Each has one, whether it votes or is starting.
@@ -168,12 +148,16 @@ impl Roster {
         usable_end(ctx, self.clock_ms(ctx), ctx.schedule.end_slot())
     }
 
-    /// The same as of `then`, for a schedule that ended at `end`. It counts back from the present time, since the clock may have
-    /// been wrong then. The clock may also be slow now, so the ledger's time counts if that is later.
+    /// The same as of `then`, for a schedule that ended at `end`. Clocks may be slow, so slots count as kept back only if
+    /// the ledger's time and its blocks agree.
     pub fn end_as_of(&self, ctx: &Context, then: Moment, end: Slot) -> Slot {
         let (word, heard_at) = ctx.ledger;
-        let now_ms = self.clock_ms(ctx).max(word.unix_ms.map_or(0, |ms| ms.saturating_add(ctx.since(heard_at) / MS)));
-        usable_end(ctx, now_ms.saturating_sub(ctx.since(then) / MS), end)
+        let Some(ledger_ms) =
+            word.unix_ms.filter(|_| !word.has_begun).map(|ms| ms.saturating_add(ctx.since(heard_at) / MS))
+        else {
+            return end;
+        };
+        usable_end(ctx, self.clock_ms(ctx).max(ledger_ms).saturating_sub(ctx.since(then) / MS), end)
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {

@@ -29,11 +29,11 @@ impl Gateway {
     fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
         let (is_remembered, own) = match &self.standing {
             Standing::Voting(_) => {
-                let is_up = |id| self.roster.alive(ctx.now).any(|(alive, _)| alive == id);
+                let is_up = |id| self.roster.has_record(ctx, id, Slot::MAX) == Some(true);
                 (self.hears_quorum || rejoin::is_remembered(ctx, chain.running(), is_up), None)
             }
             Standing::Rejoining { rejoin, votes, .. } => {
-                let has_votes = rejoin.believed(ctx, &self.roster, chain.running(), votes.as_ref()).is_some();
+                let has_votes = rejoin.believed(ctx, votes.as_ref()).is_some();
                 let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && has_votes);
                 (
                     rejoin::is_remembered(ctx, chain.running(), remembers),
@@ -41,7 +41,11 @@ impl Gateway {
                 )
             }
         };
-        let furthest = own.max(self.roster.forgotten()).filter(|_| !is_remembered)?;
+        // Behind a partition it hears too few disks, whatever the others have. Naming that slot would cost them all the wait.
+        let is_in_reach = |id| Some(id) == ctx.me || self.roster.has_record(ctx, id, Slot::MAX).is_some();
+        let epoch = ctx.schedule.epoch(chain.running()).ok()?;
+        let hears_quorum = epoch.members.iter().filter(|member| is_in_reach(member.id)).count() >= epoch.quorum();
+        let furthest = own.max(self.roster.forgotten()).filter(|_| hears_quorum && !is_remembered)?;
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
 
@@ -52,7 +56,7 @@ impl Gateway {
         let votes = match &self.standing {
             Standing::Voting(voter) => Some(&voter.votes),
             Standing::Rejoining { rejoin, votes, .. } => {
-                votes.as_ref().filter(|votes| rejoin.believed(ctx, &self.roster, running, Some(votes)).is_some())
+                votes.as_ref().filter(|votes| rejoin.believed(ctx, Some(votes)).is_some())
             }
         };
         let has_record = |id| {
@@ -74,9 +78,6 @@ impl Gateway {
     fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
         match self.voter().filter(|_| self.hears_quorum) {
             Some(voter) => impasse::find(base, &self.roster, voter, top),
-            None if base.ctx.disk.is_copy() => Some(format!(
-                "`tidewater vouch` if this folder was moved and is no backup, or a quorum of gateways with their disks, to speak for slot {top}"
-            )),
             None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
         }
     }
@@ -87,6 +88,8 @@ impl Gateway {
         let forgotten = self.forgotten_up_to(base);
         let forgettable = self.forgettable(base).unwrap_or_default();
         status.highest_wish = self.highest_wish(ctx, forgettable).max(running).max(forgotten.unwrap_or_default());
+        let record_from = self.voter().map(|voter| voter.votes.covers_from).filter(|_| !ctx.disk.is_stale());
+        status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting();
         status.stand_in_ms = self.roster.stand_in_ms(ctx);
         status.gateways_alive =
@@ -107,6 +110,9 @@ impl Gateway {
             } else {
                 "a leader and enough witnesses that are up, fit and in reach of each other".into()
             });
+        }
+        if ctx.disk.awaits_ledger() {
+            status.waiting_for = Some("the ledger, to agree to the move of this gateway's folder".into());
         }
         let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
         status.attendance = self.attendance(base, waits.then_some(status.highest_wish));

@@ -10,7 +10,6 @@ use tidewater_rules::{
 mod abuses;
 mod appeals;
 mod attendance;
-mod backups;
 mod carrying;
 mod clients;
 mod clocks;

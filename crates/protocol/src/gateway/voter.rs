@@ -94,6 +94,7 @@ impl Voter {
             ctx.disk = Disk::Blank;
         }
         voter.store(ctx);
+        ctx.after_sync(Deferred::Record(voter.votes.covers_from));
         ctx.after_sync(Deferred::Wish(voter.votes.wished));
         voter
     }
@@ -185,6 +186,7 @@ impl Voter {
         if ctx.disk.is_stale() {
             (ctx.disk, self.votes.covers_from) = (Disk::Blank, self.votes.covers_from.max(self.fit_from));
             self.store(ctx);
+            ctx.after_sync(Deferred::Record(self.votes.covers_from));
             ctx.event(Event::Rejoined { from: self.fit_from, blank: true, stale: true });
         }
         if let Some(vote) = self.arm_vote.filter(|vote| vote.slot > running)

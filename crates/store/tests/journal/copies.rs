@@ -2,6 +2,9 @@
 
 use std::process::Command;
 
+use tidewater_rules::{Hash, Tenure};
+use tidewater_store::{Error, TenureFile};
+
 use super::*;
 
 /// Each puts the folder `copy` in the place of `data`.
@@ -52,8 +55,12 @@ impl Site {
         rig
     }
 
-    fn vouch(&self) -> bool {
-        Store::vouch_for(&self.data, &owner(), &self.options, Arc::new(OsDisk)).unwrap()
+    fn mark_move(&self) -> Result<(), Error> {
+        Store::mark_move(&self.data, &owner(), &self.options, Arc::new(OsDisk))
+    }
+
+    fn tenure(&self) -> TenureFile {
+        TenureFile::in_folder(&self.data, Arc::new(OsDisk))
     }
 
     fn relocate(&self) {
@@ -64,12 +71,12 @@ impl Site {
         Rig::open(&self.data, &self.options).1.votes
     }
 
-    /// Starts the node and has it arm `slot`, as a gateway does. It gives up the votes that it finds if it `doubts` them.
-    fn arm(&self, slot: u64, doubts: bool) -> Rig {
+    /// Starts the node and has it arm `slot`, as a gateway does.
+    fn arm(&self, slot: u64) -> Rig {
         let (rig, recovered) = Rig::open(&self.data, &self.options);
         rig.disk.set_volatile(false);
         let blank = Votes { covers_from: Slot(slot), ..Votes::default() };
-        let mut votes = recovered.votes.filter(|_| !doubts).unwrap_or(blank);
+        let mut votes = recovered.votes.unwrap_or(blank);
         votes.armed.push(Slot(slot));
         rig.writer.append(Record::Votes(votes));
         rig.writer.append(receipt(slot));
@@ -78,10 +85,10 @@ impl Site {
         rig
     }
 
-    /// The slot that a start finds wished for, and whether it takes the folder for a copy.
+    /// The slot that a start finds wished for, and whether the folder has a ticket.
     fn found(&self) -> (Option<u64>, bool) {
         let (_, recovered) = Rig::open(&self.data, &self.options);
-        (recovered.votes.map(|votes| votes.wished.0), recovered.copied)
+        (recovered.votes.map(|votes| votes.wished.0), recovered.ticket.is_some())
     }
 }
 
@@ -116,10 +123,23 @@ fn a_backup_of_a_running_node_gives_no_votes_however_it_is_put_back() {
 }
 
 #[test]
-fn a_copy_of_a_stopped_node_says_so_until_it_has_new_votes() {
+fn a_copy_of_a_stopped_node_gives_no_votes_and_cannot_be_marked() {
     for way in WAYS_BACK {
         let site = Site::new();
         drop(site.run(1));
+        site.sh(&format!("cp -a data copy && {way}"));
+        assert!(matches!(site.mark_move(), Err(Error::Copy)), "{way}");
+        assert_eq!([site.found(), site.found()], [(None, false); 2], "{way}");
+        assert!(matches!(site.mark_move(), Err(Error::NoVotes)), "{way}");
+    }
+}
+
+#[test]
+fn a_marked_folder_and_its_copies_have_a_ticket_until_they_have_new_votes() {
+    for (way, stop) in WAYS_BACK.into_iter().chain(["true"]).zip([drop as fn(Rig), kill].into_iter().cycle()) {
+        let site = Site::new();
+        stop(site.run(1));
+        site.mark_move().unwrap();
         site.sh(&format!("cp -a data copy && {way}"));
         assert_eq!([site.found(), site.found()], [(Some(1), true); 2], "{way}");
         let rig = site.run(2);
@@ -130,24 +150,19 @@ fn a_copy_of_a_stopped_node_says_so_until_it_has_new_votes() {
 }
 
 #[test]
-fn a_start_or_vouch_syncs_every_file_of_a_copy_and_not_of_the_nodes_own_folder() {
+fn a_start_syncs_every_file_of_a_copy_and_not_of_the_nodes_own_folder() {
     const FILES: u64 = 20;
-    for (change, vouches, is_synced) in [
-        ("true", false, false),
-        ("cp -a data copy && rm -r data && mv copy data", false, true),
-        ("cp -a data copy && rm -r data && mv copy data", true, true),
-        ("truncate -s 12 data/synced", false, true),
-        ("rm data/synced", false, true),
+    for (change, is_synced) in [
+        ("true", false),
+        ("cp -a data copy && rm -r data && mv copy data", true),
+        ("truncate -s 12 data/synced", true),
+        ("rm data/synced", true),
     ] {
         let (site, disk) = (Site::new(), Arc::new(tidewater_faultdisk::CountingDisk::default()));
         site.sh(&format!("mkdir data/promises && for n in $(seq {FILES}); do : > data/$n; : > data/promises/$n; done"));
         site.sh(change);
-        if vouches {
-            Store::vouch_for(&site.data, &owner(), &site.options, disk.clone()).unwrap();
-        } else {
-            Store::open(&site.data, &owner(), Options::default(), disk.clone()).unwrap();
-        }
-        assert_eq!(disk.counts().syncs / FILES, 2 * u64::from(is_synced), "{change}, {vouches}");
+        Store::open(&site.data, &owner(), Options::default(), disk.clone()).unwrap();
+        assert_eq!(disk.counts().syncs / FILES, 2 * u64::from(is_synced), "{change}");
     }
 }
 
@@ -156,18 +171,20 @@ fn a_copy_opens_between_folders_that_take_no_sync() {
     for errno in [libc::EINVAL, libc::EROFS, libc::ENOTSUP] {
         let site = Site::new();
         site.sh("mkdir data/.snapshot");
+        site.mark_move().unwrap();
         site.relocate();
         let own = site.data.clone();
         let disk = tidewater_faultdisk::CountingDisk::before_dir_sync(move |dir| {
             if dir == own { Ok(()) } else { Err(std::io::Error::from_raw_os_error(errno)) }
         });
-        assert!(Store::open(&site.data, &owner(), Options::default(), Arc::new(disk)).unwrap().2.copied);
+        assert!(Store::open(&site.data, &owner(), Options::default(), Arc::new(disk)).unwrap().2.ticket.is_some());
     }
 }
 
 #[test]
 fn a_folder_that_was_only_initialised_can_be_copied_to_its_machine() {
     let site = Site::new();
+    site.mark_move().unwrap();
     site.sh("cp -r data copy && rm -r data && mv copy data");
     assert_eq!(site.found(), (Some(0), true));
 }
@@ -194,51 +211,63 @@ fn a_crashed_nodes_own_files_keep_their_votes_under_another_name_mode_or_time() 
 }
 
 #[test]
-fn an_operator_can_vouch_for_a_copy_but_not_for_lost_votes() {
+fn a_folder_in_use_or_with_lost_votes_cannot_be_marked() {
     let site = Site::new();
-    kill(site.run(1));
-    site.sh("cp -a data copy && rm -r data && cp -a copy data");
-    assert!(site.vouch() && !site.vouch());
-    assert_eq!(site.found(), (Some(1), false));
-    site.sh(WAYS_BACK[0]);
-    assert_eq!(site.found(), (None, false));
+    let rig = site.run(1);
+    assert!(matches!(site.mark_move(), Err(Error::Locked(_))));
+    kill(rig);
     site.sh("rm data/synced");
-    assert!(!site.vouch() && site.found() == (None, false));
-    assert!(!site.vouch() && site.found() == (None, false));
+    assert!(matches!(site.mark_move(), Err(Error::NoVotes)));
+    assert_eq!(site.found(), (None, false));
 }
 
 #[test]
-fn vouching_gives_back_the_votes_that_a_start_on_the_copy_has_given_up() {
-    let votes = |slot, covers_from| Votes {
-        wished: Slot(slot),
-        armed: vec![Slot(slot)],
-        covers_from: Slot(covers_from),
-        ..Votes::default()
-    };
-    for (stop, since) in [(kill as fn(Rig), None), (kill, Some(votes(9, 8))), (drop, Some(votes(9, 8)))] {
-        let site = Site::new();
-        let rig = site.run(1);
-        rig.writer.append(Record::Votes(votes(5, 2)));
-        rig.writer.sync(2);
-        assert_eq!(rig.notice(), Notice::Synced(2));
-        stop(rig);
-        site.relocate();
-        let (rig, _) = Rig::open(&site.data, &Options::default());
-        since.iter().for_each(|since| rig.writer.append(Record::Votes(since.clone())));
-        drop(rig);
-        assert!(site.vouch() && !site.vouch());
-        let expected = since.map_or(votes(5, 2), |_| Votes { armed: vec![Slot(5), Slot(9)], ..votes(9, 2) });
-        assert_eq!(Rig::open(&site.data, &Options::default()).1.votes, Some(expected));
-    }
+fn a_marked_folder_that_was_copied_in_part_gives_no_votes() {
+    let site = Site::new();
+    drop(site.run(1));
+    drop(site.run(2));
+    site.mark_move().unwrap();
+    site.relocate();
+    site.sh("rm data/0000000003-*");
+    assert_eq!(site.found(), (None, false));
 }
 
-/// Whatever a start or `vouch` had done when the power went, the next one carries on from there.
-fn cut_short(site: &Site, changes: u64, vouches: bool) {
+#[test]
+fn the_name_drawn_for_a_ticket_survives_a_restart_and_not_a_copy() {
+    let site = Site::new();
+    site.mark_move().unwrap();
+    site.relocate();
+    site.found();
+    let tried = Tenure::default().at_start(true, Some(Hash::ZERO), Hash([1; 32]));
+    site.tenure().write(&tried).unwrap();
+    assert_eq!((site.found(), site.tenure().read().unwrap()), ((Some(0), true), tried));
+    assert!(matches!(site.mark_move(), Err(Error::Pending)));
+    site.relocate();
+    assert_eq!((site.found(), site.tenure().read().unwrap()), ((Some(0), true), Tenure::default()));
+}
+
+#[test]
+fn a_second_move_has_the_name_that_the_first_has_won_as_its_ticket() {
+    let site = Site::new();
+    let (ticket, won) = (|| Rig::open(&site.data, &site.options).1.ticket, Hash([1; 32]));
+    for _ in 0..2 {
+        site.mark_move().unwrap();
+        site.relocate();
+        assert_eq!(ticket(), Some(Hash::ZERO));
+    }
+    site.tenure().write(&Tenure { folder: won, ticket: Some(Hash::ZERO), is_pending: false }).unwrap();
+    site.mark_move().unwrap();
+    site.relocate();
+    assert_eq!(ticket(), Some(won));
+}
+
+/// Whatever a start or `move` had done when the power went, the next one carries on from there.
+fn cut_short(site: &Site, changes: u64, marks: bool) {
     let disk = tidewater_faultdisk::FaultDisk::new();
     disk.set_volatile(true);
     disk.cut_power_after(changes);
-    if vouches {
-        _ = Store::vouch_for(&site.data, &owner(), &site.options, disk.clone());
+    if marks {
+        _ = Store::mark_move(&site.data, &owner(), &site.options, disk.clone());
     } else {
         _ = Store::open(&site.data, &owner(), site.options.clone(), disk.clone());
     }
@@ -246,17 +275,20 @@ fn cut_short(site: &Site, changes: u64, vouches: bool) {
 }
 
 #[test]
-fn vouching_gives_back_all_votes_after_any_moves_starts_and_power_cuts() {
+fn a_folder_keeps_all_votes_through_any_moves_starts_and_power_cuts() {
     for seed in seeds().start..seeds().end * 2 {
         let (site, mut rng, mut armed) = (Site::with_a_note(), StdRng::seed_from_u64(seed), Vec::new());
         for slot in 1..12 {
             match rng.random_range(0..7) {
-                0 | 1 => site.relocate(),
+                0 | 1 => {
+                    site.mark_move().unwrap();
+                    site.relocate();
+                    drop(site.votes());
+                }
                 2 => drop(site.votes()),
                 3 => cut_short(&site, rng.random_range(0..24), rng.random()),
                 _ => {
-                    // Only a copy is ever doubted.
-                    let rig = site.arm(slot, site.found().1 && rng.random_bool(0.7));
+                    let rig = site.arm(slot);
                     if rng.random() {
                         kill(rig)
                     } else {
@@ -266,23 +298,37 @@ fn vouching_gives_back_all_votes_after_any_moves_starts_and_power_cuts() {
                 }
             }
         }
-        cut_short(&site, seed % 24, true);
-        site.vouch();
         assert_eq!(site.votes(), Some(Votes { armed, ..Votes::default() }), "seed {seed}");
-        assert!(!site.vouch());
     }
 }
 
 #[test]
-fn vouching_gives_back_nothing_once_votes_are_given_up_for_another_reason() {
-    for doubts_the_copy in [false, true] {
+fn a_power_cut_in_the_first_start_on_a_moved_folder_costs_no_votes() {
+    for changes in 0..24 {
         let site = Site::new();
-        drop(site.arm(1, false));
+        drop(site.run(1));
+        site.mark_move().unwrap();
         site.relocate();
-        drop(site.arm(2, doubts_the_copy));
-        drop(site.arm(3, true));
-        assert!(!site.vouch());
-        assert_eq!(site.votes().unwrap().covers_from, Slot(3));
+        cut_short(&site, changes, false);
+        assert_eq!(site.found(), (Some(1), true), "{changes}");
+    }
+}
+
+/// That release wrote two flags before the file's identity.
+#[test]
+fn a_folder_of_0_3_0_keeps_its_votes_and_can_be_marked_unless_it_was_a_copy_in_doubt() {
+    for (stopped, copied) in [(0, 0), (1, 0), (1, 1)] {
+        let site = Site::new();
+        drop(site.run(1));
+        let path = site.data.join("synced");
+        let mark = fs::read(&path).unwrap();
+        let mut rest = [&[stopped, copied], &mark[12 + 33..mark.len() - 4]].concat();
+        *rest.last_mut().unwrap() = 0; // It has no reserve, which the write frees.
+        rest.extend(crc32fast::hash(&rest).to_le_bytes());
+        fs::write(&path, [&mark[..12], &rest].concat()).unwrap();
+        assert_eq!(site.mark_move().is_ok(), copied == 0);
+        site.relocate();
+        assert_eq!(site.found(), if copied == 0 { (Some(1), true) } else { (None, false) });
     }
 }
 
@@ -292,6 +338,7 @@ fn a_folder_from_an_earlier_run_gives_no_votes_though_the_node_had_stopped() {
     for (back_up, way) in WAYS_BACK.map(|way| ("cp -a data copy", way)).into_iter().chain([left_behind]) {
         let site = Site::with_a_note();
         drop(site.witness(1));
+        site.mark_move().unwrap();
         site.sh(back_up);
         kill(site.witness(2));
         // Written over the folder, a backup leaves the segment of the later run, which is then no loss.
@@ -337,22 +384,10 @@ fn only_arm(site: &Site, slot: u64) -> Rig {
 }
 
 #[test]
-fn a_backup_gives_no_votes_after_a_run_that_only_armed_and_a_move_keeps_them() {
-    let site = Site::with_a_note();
-    drop(only_arm(&site, 1));
-    site.relocate();
-    assert_eq!(site.found(), (Some(1), true));
-    site.sh("cp -a data copy");
-    kill(only_arm(&site, 2));
-    site.sh(WAYS_BACK[0]);
-    assert_eq!(site.found(), (None, false));
-    assert!(site.vouch() && site.found() == (Some(1), false));
-}
-
-#[test]
 fn a_moved_folder_keeps_its_votes_after_runs_that_only_armed_on_an_empty_one() {
     let site = Site::with_a_note();
     drop(site.witness(1));
+    site.mark_move().unwrap();
     site.sh("mv data volume");
     for slot in [3, 4] {
         let (rig, _) = Rig::open(&site.data, &site.options);
@@ -368,6 +403,7 @@ fn a_moved_folder_keeps_its_votes_after_runs_that_only_armed_on_an_empty_one() {
 fn a_run_that_only_armed_leaves_the_note_of_the_run_before() {
     let site = Site::with_a_note();
     drop(site.witness(1));
+    site.mark_move().unwrap();
     site.sh("mv data old && cp -a old data");
     drop(site.witness(2));
     drop(only_arm(&site, 3));
@@ -379,6 +415,7 @@ fn a_run_that_only_armed_leaves_the_note_of_the_run_before() {
 fn a_note_that_could_not_be_written_is_written_later() {
     let site = Site::with_a_note();
     drop(site.witness(1));
+    site.mark_move().unwrap();
     site.sh("cp -a data copy && mkdir key.runs.tmp");
     let read_note = || fs::read(site.dir.path().join("key.runs")).unwrap();
     let before = read_note();
@@ -407,24 +444,27 @@ fn a_run_on_another_chain_leaves_the_note_of_this_one() {
             run_on_the_other(1);
         }
         drop(site.witness(1));
+        site.mark_move().unwrap();
         site.sh("cp -a data copy");
         drop(site.witness(2));
         run_on_the_other(9);
         site.sh(WAYS_BACK[0]);
         assert_eq!(site.found(), (None, false), "{other_is_first}");
-        assert!(site.vouch() && site.found() == (Some(1), false));
     }
 }
 
 #[test]
-fn a_note_from_before_arming_was_noted_still_counts() {
-    let site = Site::with_a_note();
-    drop(site.witness(1));
-    let path = site.dir.path().join("key.runs");
-    let mut note = [&fs::read(&path).unwrap()[..32], &2u64.to_le_bytes()].concat();
-    note.extend(crc32fast::hash(&note).to_le_bytes());
-    fs::write(path, note).unwrap();
-    assert_eq!(site.found(), (None, false));
+fn the_notes_of_earlier_releases_still_count() {
+    let slot = 2u64.to_le_bytes();
+    for noted in [slot.to_vec(), [&[1][..], &slot, &[0]].concat(), [&[1][..], &slot, &[1], &slot, &slot].concat()] {
+        let site = Site::with_a_note();
+        drop(site.witness(1));
+        let path = site.dir.path().join("key.runs");
+        let mut note = [&fs::read(&path).unwrap()[..32], &noted].concat();
+        note.extend(crc32fast::hash(&note).to_le_bytes());
+        fs::write(path, note).unwrap();
+        assert_eq!(site.found(), (None, false));
+    }
 }
 
 #[test]
@@ -432,23 +472,9 @@ fn a_folder_that_was_begun_on_another_machine_keeps_its_votes_on_the_first() {
     let site = Site::with_a_note();
     (1..4).for_each(|slot| drop(site.witness(slot)));
     site.sh("rm -r data && mv key.runs first");
-    drop(site.arm(4, false));
+    drop(site.arm(4));
     site.sh("mv first key.runs");
     assert_eq!(site.votes().map(|votes| votes.armed), Some(vec![Slot(4)]));
-}
-
-#[test]
-fn an_operator_can_overrule_the_note_before_or_after_a_start() {
-    for starts in [false, true] {
-        let site = Site::with_a_note();
-        drop(site.witness(1));
-        site.sh("mv data old && cp -a old data");
-        drop(site.witness(2));
-        site.sh("rm -r data && mv old data");
-        assert!(!starts || site.found() == (None, false));
-        assert!(site.vouch() && !site.vouch());
-        assert_eq!(site.found(), (Some(1), false));
-    }
 }
 
 #[test]
@@ -482,13 +508,14 @@ fn a_power_cut_while_a_run_is_noted_costs_no_votes() {
 }
 
 #[test]
-fn a_copy_that_skips_ahead_still_says_that_it_is_one() {
+fn a_moved_folder_that_skips_ahead_still_has_its_ticket() {
     let site = Site::new();
     drop(site.run(1));
+    site.mark_move().unwrap();
     site.relocate();
     let (rig, _) = Rig::open(&site.data, &Options::default());
     let far = fragment(&mut StdRng::seed_from_u64(0), &Model::new().origin, Slot(1000), 1);
-    assert!(rig.writer.start_from(certificate(VoteKind::Checkpoint, &far)).unwrap().copied);
+    assert!(rig.writer.start_from(certificate(VoteKind::Checkpoint, &far)).unwrap().ticket.is_some());
     drop(rig);
     assert_eq!(site.found(), (Some(1), true));
 }
@@ -510,6 +537,10 @@ fn a_node_that_is_stopped_on_a_full_disk_can_be_moved() {
             rig.writer.append(Record::Votes(Votes { armed: (0..100_000).map(Slot).collect(), ..Votes::default() }));
             drop(rig);
         }
+        let disk = tidewater_faultdisk::FaultDisk::new();
+        disk.set_in_place(true);
+        disk.set_full(true);
+        Store::mark_move(&site.data, &owner(), &site.options, disk).unwrap();
         site.relocate();
         assert_eq!(site.found(), (Some(1), true), "{crashes_first}");
     }

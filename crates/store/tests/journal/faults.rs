@@ -120,6 +120,13 @@ fn damage_to_any_page_of_a_recent_index_is_mended_at_a_gateways_start() {
 fn an_unreadable_sector_costs_what_a_garbled_one_does() {
     let (original, rig, whole, mut rng) = filled(&small(), 400);
     close(&original, rig, &small());
+    tidewater_store::Store::mark_move(
+        original.path(),
+        &crate::owner(),
+        &small(),
+        std::sync::Arc::new(tidewater_store::OsDisk),
+    )
+    .unwrap();
     let mut cuts = 0;
     for (number, file) in data_files(original.path()).unwrap().into_iter().enumerate() {
         let size = fs::metadata(&file).unwrap().len();

@@ -24,11 +24,10 @@ pub enum Command {
     Run(NodeArgs),
     /// Mark a node's first boot on a chain. Never for a node that has lost its disk.
     Init(NodeArgs),
-    /// Give your word that a copied data folder has all that its gateway ever wrote. Never for a backup.
+    /// Mark a stopped gateway's data folder before you move or copy it, so that the gateway keeps its votes.
     ///
-    /// Stop the gateway first. It works before or after its first start on the copy. If the gateway ran on another folder after
-    /// the copy was made, it denies its own receipts, which can cost its whole stake.
-    Vouch(NodeArgs),
+    /// The first start on that folder or a copy of it keeps them, and needs the ledger. Any other copy keeps only its log.
+    Move(NodeArgs),
     /// Print or check a node's configuration.
     #[command(subcommand)]
     Config(ConfigCommand),
@@ -83,7 +82,7 @@ impl Command {
         match self {
             Command::Run(node) => tidewater_node::run(Config::load(&node.config)?, Environment::default()),
             Command::Init(node) => block_on(init(&node.config)),
-            Command::Vouch(node) => vouch(&node.gateway()?),
+            Command::Move(node) => mark_move(&node.gateway()?),
             Command::Config(ConfigCommand::Defaults) => {
                 print!("{}", tidewater_node::config::DEFAULTS);
                 Ok(())
@@ -108,20 +107,8 @@ async fn init(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn vouch(config: &Config) -> Result<()> {
-    let (dir, note) = (&config.data_dir, tidewater_node::runs_note(config)?);
-    let was_noted = note.exists();
-    if tidewater_node::vouch(config)? {
-        if was_noted && !note.exists() {
-            eprintln!(
-                "warning: {} showed a later run on another folder. If that is right, this is a backup: start on the other \
-                 folder or an empty one, or the gateway can lose its stake.",
-                note.display()
-            );
-        }
-        println!("{} will take the copy in {} for its own disk.", config.name, dir.display());
-    } else {
-        println!("Nothing was changed: {} is no copy, or is believed already, or is damaged.", dir.display());
-    }
+fn mark_move(config: &Config) -> Result<()> {
+    tidewater_node::mark_move(config)?;
+    println!("Marked {}. Move or copy it whole, and start {} on it.", config.data_dir.display(), config.name);
     Ok(())
 }

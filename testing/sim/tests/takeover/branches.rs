@@ -224,21 +224,3 @@ fn a_saved_fragment_beats_a_longer_rival_though_one_holder_never_seals() {
     assert_eq!(parent(0), saved.id());
     assert_eq!(parent(1), saved.id(), "the saved branch has lost");
 }
-
-/// Expected to fail, under any rule that bears the loss of a zone. Five witnesses store a fragment, and three of them are not heard.
-/// If the other two deny it, the seals are those of a run in which it never left the leader.
-#[test]
-#[should_panic(expected = "a fragment with five copies is lost")]
-fn a_fragment_with_five_copies_is_found_though_two_are_on_liars() {
-    let cluster = Cluster::new(3, GATEWAYS);
-    let fragment = child(&cluster.genesis().header, Slot(1), 0);
-    let parent = |liars: usize| {
-        let held = |place| if place < COPIES - liars { reports(&[fragment]) } else { Vec::new() };
-        let seals = (3..GATEWAYS)
-            .map(|place| cluster.checked(Seal { reports: held(place), ..cluster.seal(cluster.order[place]) }));
-        let votes = Vec::from_iter(cluster.order.iter().map(|id| (*id, Slot(1))));
-        cluster.open(Slot(2), &votes, cluster.takeover(seals.collect())).unwrap()
-    };
-    assert_eq!(parent(0), fragment.id());
-    assert_eq!(parent(LIARS), fragment.id(), "a fragment with five copies is lost");
-}

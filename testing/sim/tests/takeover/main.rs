@@ -3,6 +3,7 @@
 //! The numbers of witnesses, receipts and seals come from the schedule, so other numbers are checked by changing them there.
 
 mod arming;
+mod bounds;
 mod branches;
 mod sign_offs;
 mod sizes;
@@ -32,6 +33,7 @@ fn member(id: usize) -> Member {
     Member { id: id as GatewayId, name, key: KEYS[id].public(), zone, address, api }
 }
 
+#[derive(Clone)]
 struct Cluster {
     /// Its first epoch ends with slot 1, and the second has the same set.
     schedule: Schedule,

@@ -44,7 +44,7 @@ fn gateways_that_start_on_sound_disks_are_not_missing_while_they_wait_for_others
     stand_still(&mut rig, 20, |_| None);
     for (peer, has_log) in others.iter().zip([true, true, true, false]) {
         rig.hear(*peer, Message::Restarted { nonce: 1 });
-        rig.hear(*peer, Message::Starting(Start { has_log, ..Start::default() }));
+        rig.hear(*peer, Message::Starting(Start { forgotten: (!has_log).then_some(Slot(9)), ..Start::default() }));
     }
     let named = missing(&stand_still(&mut rig, 0, |_| None));
     assert_eq!(Vec::from_iter(named.into_iter().map(|(id, _)| id)), others[3..]);

@@ -1,63 +1,106 @@
-//! A folder that was copied while the chain went on, and the peers that can tell it from a backup.
+//! Folders that were marked for a move, folders that the ledger refutes, and empty ones.
 
 use super::*;
-use crate::context::memory::Disk;
+use crate::{LedgerWord, context::memory::Disk};
 
 const VOTED_IN: Slot = Slot(2);
 
-fn presence(serial: u64, arms_from: u64) -> Message {
-    Message::Presence(Presence { serial, arms_from: Slot(arms_from), ..Presence::default() })
-}
-
-/// What a peer that has heard these messages tells the start with the number 9.
-fn last_run_after(heard: Vec<Message>) -> Option<u64> {
-    let mut rig = Rig::voting();
-    heard.into_iter().for_each(|message| rig.hear(rig.leader, message));
-    rig.hear(rig.leader, Message::Restarted { nonce: 9 });
-    rig.sent().find_map(|sent| if let Message::LastRun { nonce: 9, run_from } = sent { Some(run_from.0) } else { None })
-}
-
-#[test]
-fn a_peer_names_the_last_run_only_if_it_has_heard_that_and_no_other_start() {
-    let start = |nonce| Message::Restarted { nonce };
-    assert_eq!(last_run_after(vec![start(1), presence(1, 2), start(1), start(9)]), Some(2));
-    assert_eq!(last_run_after(vec![presence(1, 2), start(1), presence(2, 5)]), Some(5));
-    assert_eq!(last_run_after(vec![]), None);
-    assert_eq!(last_run_after(vec![presence(1, 2), start(1)]), None);
-    assert_eq!(last_run_after(vec![presence(1, 2), start(1), presence(2, 2)]), None);
-}
-
-/// Whether it votes with its record, blank, or not at all, once `answers` peers have answered and some have named its last run.
-fn keeps_its_record(is_copy: bool, answers: usize, last_runs: &[u64]) -> Option<bool> {
+/// So many of its seven peers vote with their records, and have answered. The log stands still.
+fn started(has_ticket: bool, has_votes: bool, answers: usize) -> Rig {
     let mut rig = Rig::rejoining();
-    let mut votes = Some(Votes { wished: VOTED_IN, armed: vec![VOTED_IN], ..Votes::default() });
+    let mut votes = has_votes.then(|| Votes { wished: VOTED_IN, armed: vec![VOTED_IN], ..Votes::default() });
     let (ctx, me, floor) = (&mut rig.base.ctx, rig.me, rig.base.chain.best.clone());
-    ctx.disk = Disk::recall(&mut votes, is_copy, &rig.base.chain, &[]);
-    ctx.check_copy(Slot(7));
+    ctx.disk = Disk::recall(&mut votes, has_ticket, &rig.base.chain, &[]);
     rig.gateway.standing = Standing::Rejoining { rejoin: Rejoin::new(ctx, 9), votes, signed_off_below: Slot(0) };
-    let peers = (0..8).filter(|id| *id != me);
-    for (peer, run_from) in peers.clone().zip(last_runs) {
-        rig.hear(peer, Message::LastRun { nonce: 9, run_from: Slot(*run_from) });
-    }
-    for peer in peers.take(answers).chain([me]) {
+    for peer in (0..8).filter(|id| *id != me).take(answers) {
         rig.hear(peer, Message::Horizon { nonce: 9, wished: Slot(7), seen: VOTED_IN, floor: floor.clone() });
     }
-    for _ in 0..3 {
+    rig
+}
+
+/// Where its record begins if it votes after some seconds, in which the peers say so of their records.
+fn record_after(rig: &mut Rig, peers: &[Option<bool>]) -> Option<u64> {
+    for serial in 1..6 {
+        let me = rig.me;
+        for (peer, has_record) in (0..8).filter(|id| *id != me).zip(peers) {
+            match has_record {
+                Some(true) => rig.hear(peer, Message::Presence(Presence { serial, ..Presence::default() })),
+                Some(false) => rig.hear(peer, Message::Starting(Start { unix_ms: 0, forgotten: Some(Slot(99)) })),
+                None => {}
+            }
+        }
         rig.gateway.rejoin(&mut rig.base);
         rig.base.ctx.now += Span::from_ms(1_000);
     }
-    rig.gateway.voter().map(|voter| voter.votes.covers_from == Slot(0))
+    rig.gateway.voter().map(|voter| voter.votes.covers_from.0)
+}
+
+fn tell(rig: &mut Rig, is_superseded: Option<bool>) {
+    rig.base.ctx.hear_ledger(LedgerWord { is_superseded, ..LedgerWord::default() }, rig.base.ctx.now);
+}
+
+fn horizon_given(rig: &mut Rig) -> Option<Slot> {
+    rig.hear(rig.leader, Message::Restarted { nonce: 1 });
+    rig.sent().find_map(|sent| if let Message::Horizon { wished, .. } = sent { Some(wished) } else { None })
 }
 
 #[test]
-fn a_copy_is_borne_out_only_by_the_rest_of_a_quorum_that_has_heard_no_later_run() {
-    assert_eq!(keeps_its_record(true, 5, &[2; 5]), Some(true));
-    assert_eq!(keeps_its_record(true, 7, &[2; 4]), Some(false));
-    assert_eq!(keeps_its_record(true, 7, &[2, 2, 2, 2, 3, 3, 3]), Some(false));
+fn a_moved_folder_goes_by_the_ledger_alone_and_any_other_needs_no_ledger() {
+    for (has_ticket, is_superseded, record_from) in [
+        (true, None, None),
+        (true, Some(false), Some(0)),
+        (true, Some(true), Some(8)),
+        (false, None, Some(0)),
+        (false, Some(true), Some(8)),
+    ] {
+        let mut rig = started(has_ticket, true, 7);
+        tell(&mut rig, is_superseded);
+        assert_eq!(horizon_given(&mut rig).is_some(), record_from == Some(0), "{has_ticket}, {is_superseded:?}");
+        assert_eq!(record_after(&mut rig, &[Some(true); 7]), record_from, "{has_ticket}, {is_superseded:?}");
+    }
 }
 
-/// Five peers could otherwise bear a backup out though only two liars among them had answered the run after it.
+#[test]
+fn a_moved_gateway_that_waits_names_the_ledger() {
+    let (rig, mut status) = (started(true, true, 7), Status::default());
+    rig.gateway.describe(&rig.base, &mut status);
+    assert!(status.waiting_for.unwrap().contains("the ledger"));
+}
+
+#[test]
+fn a_gateway_gives_up_a_record_that_the_ledger_refutes_late_and_says_so_once_that_is_on_disk() {
+    let mut rig = started(false, true, 7);
+    record_after(&mut rig, &[Some(true); 7]);
+    let sync_and_ask = |rig: &mut Rig, syncs: bool| {
+        let mut status = Status::default();
+        rig.gateway.stirred = true;
+        rig.gateway.poll(&mut rig.base);
+        rig.base.ctx.synced(if syncs { u64::MAX } else { 0 });
+        rig.gateway.describe(&rig.base, &mut status);
+        status.record_from
+    };
+    assert_eq!(sync_and_ask(&mut rig, true), Some(Slot(0)));
+    tell(&mut rig, Some(true));
+    assert_eq!([false, true].map(|syncs| sync_and_ask(&mut rig, syncs)), [None, Some(Slot(8))]);
+}
+
+#[test]
+fn an_empty_folder_begins_a_record_only_if_its_votes_can_help() {
+    let (with, without) = (Some(true), Some(false));
+    for (peers, begins) in [
+        ([with, with, with, with, with, with, None], true),
+        ([with, with, with, with, with, None, None], true),
+        ([with, with, with, with, with, without, None], true),
+        ([with, with, with, with, with, without, without], false),
+        ([with, with, with, with, None, None, None], false),
+    ] {
+        let mut rig = started(false, false, 5);
+        assert_eq!(record_after(&mut rig, &peers).is_some(), begins, "{peers:?}");
+        assert_eq!(horizon_given(&mut rig), Some(Slot(7)));
+    }
+}
+
 #[test]
 fn no_run_begins_unless_five_of_the_other_seven_have_answered() {
-    assert_eq!([4, 5].map(|answers| keeps_its_record(false, answers, &[])), [None, Some(true)]);
+    assert_eq!([4, 5].map(|answers| record_after(&mut started(false, true, answers), &[])), [None, Some(0)]);
 }

@@ -399,33 +399,6 @@ fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
     }
 }
 
-/// A sign-off would pass over what it holds if it waited.
-#[test]
-fn a_moved_gateway_needs_no_ledger_if_enough_peers_answer() {
-    let mut rig = Rig::rejoining();
-    let ctx = &mut rig.base.ctx;
-    ctx.disk = crate::context::memory::Disk::recall(&mut Some(Default::default()), true, &rig.base.chain, &[]);
-    let mut rejoin = Rejoin::new(ctx, 7);
-    for peer in (0..8).filter(|peer| *peer != rig.me) {
-        rejoin.answer(peer, 7, Slot(0), Slot(0));
-        rig.gateway.roster.hear(ctx, peer, Presence::default());
-    }
-    assert_eq!(rejoin.poll(ctx, &rig.gateway.roster, Slot(0)), Some(Slot(0)));
-}
-
-/// It may have run again and given receipts behind a partition.
-#[test]
-fn peers_that_have_heard_no_later_wish_do_not_bear_a_copy_out() {
-    let mut rig = Rig::rejoining();
-    let (ctx, own) = (&mut rig.base.ctx, tidewater_rules::Votes { wished: Slot(2), ..Default::default() });
-    ctx.disk = crate::context::memory::Disk::recall(&mut Some(own), true, &rig.base.chain, &[]);
-    ctx.check_copy(Slot(7));
-    let mut rejoin = Rejoin::new(ctx, 7);
-    (0..8).filter(|peer| *peer != rig.me).for_each(|peer| rejoin.answer(peer, 7, Slot(7), Slot(2)));
-    rejoin.weigh_disks(ctx, Some(Slot(2)));
-    assert!(ctx.disk.is_doubted());
-}
-
 /// Two liars and two gateways that were away can deny a slot that ran. Five cannot, unless they are on old folders.
 #[test]
 fn a_disk_is_given_up_if_too_many_gateways_lack_a_wish_for_the_inboxs_slot() {
@@ -447,6 +420,11 @@ fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
     let mut rig = Rig::rejoining();
     let ctx = &mut rig.base.ctx;
     ctx.schedule = Schedule::new(Genesis { time_ms: 3_600_000, ..ctx.schedule.genesis().clone() });
+    let on_its_own_clock = Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3));
+    assert_eq!(on_its_own_clock, ctx.schedule.end_slot() - 1);
+    (ctx.ledger.0.unix_ms, ctx.ledger.0.has_begun) = (Some(1_000), true);
+    assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3)), on_its_own_clock);
+    ctx.ledger.0.has_begun = false;
     let stand_in = Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3));
     assert_eq!(stand_in, rig.gateway.roster.end_slot(ctx) - 1);
     assert!(stand_in + tidewater_rules::MAX_EARLY_SLOTS < ctx.schedule.end_slot(), "no slot is left to go on in");

@@ -1,0 +1,58 @@
+# Telling a moved folder from a backup
+
+## The problem
+
+A gateway that is moved should keep its votes: if three of eight lose theirs, the chain waits for a sign-off. A gateway on a backup must not keep them, or it denies its receipts.
+Both leave the same files. Release 0.3.0 guessed between them from its peers' memory of its runs, the inbox's last slot, a note beside the key and the operator's word (`vouch`).
+Some twenty bug entries in this journal each mended one wrong guess, and four cases still failed:
+
+| Case | Wrong how |
+| --- | --- |
+| `cold-backups-of-whole-machines-deny-their-receipts` | Backups of all passed for a move, and a promised index was given out again. |
+| `move-of-all-waits-if-one-was-vouched-for`, `moved-gateways-a-crash-and-a-restart-stop-the-chain` | A move passed for backups, and the chain waited. |
+| `own-disks-lose-their-votes-beside-peers-that-stayed-up` | A start on an empty folder made the real one look old. |
+
+No rule that reads only those files can get the first two rows right. So the operator makes them differ, and something that was not restored with them counts the uses.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| More signs from peers | They are restored too in the first case. |
+| Every start asks the ledger | Safe and needs no command, but nothing restarts while the ledger is down. |
+| The account's nonce as the one-time number | Needs no new entry, but `move` would need the ledger, and any transfer would void the move. |
+| A counter in the folder, raised on the ledger | A retry cannot be told from a rival. A folder that began empty must also learn the counter before it can be moved. |
+| A random name for each folder, replaced on the ledger under a counter (built) | |
+
+Only the last was built. The counter keeps a signed request from being used twice. The name says who won.
+
+## What was built
+
+- A copy has no record, and keeps its log and its receipts, which a sign-off keeps.
+- `tidewater move` writes the folder's name into `synced`, in place, as a ticket. It needs no room and no ledger, works after a crash, and refuses a copy.
+- A start with a ticket draws a new name, syncs it, and asks the ledger to put it in the ticket's place. It neither votes nor gives a horizon before the answer.
+- Any other start asks too, but waits at most a second, and only if no peer has stayed up. Another name refutes its folder, also after it has begun to vote.
+- A record that is begun anew gets a new name, which voids every ticket and refutes every older folder.
+
+## Traps
+
+**A retry.** The first design derived the new name from the ticket and the file's inode. An image of the whole disk keeps the inode, so one made between `move` and the first start would
+have passed for a retry for ever. The name is random instead, and a copy's start deletes it.
+
+**A plain restart raises nothing**, so an older snapshot of the volume has the right name. The note of each run stays beside the key for that. Its arming vote is gone, since it counted only against copies.
+
+**An empty folder that may be the wrong one.** Its first wish makes the real folder out of date. The plan was to have it silent until a checkpoint passes its horizon. That stops a chain of
+eight with two down and one emptied, which needs its vote for that checkpoint. It is silent only while it cannot help: the log stands still, and those with a record are no quorum. It does begin
+after 2.4 s if it completes a quorum and the silent ones could complete one with records, since they may be cut off and seal on the ledger. Meanwhile it gives its peers its horizon.
+
+**An emptied gateway does not wait for the ledger.** Waiting would close the gap below, but an outage of the ledger would then keep a sound gateway from voting.
+
+**The new name must follow the new record.** If a refuted folder took its name first and then crashed, it would be believed with its old votes. So the node asks only once the protocol says that the new record is on disk.
+
+**Earlier releases.** Every key starts with the name zero, which is that of a folder without the file. So an upgrade in place needs no step, and the new `move` works on a stopped folder of any release.
+Marks up to 0.2.0 name no file, so those folders count as originals wherever they are, as before. That is why the release archives still keep their votes. An archive of 0.3.0 or later must be marked before it is packed.
+
+## What it costs, and what is left
+
+- A move needs the ledger. One that was not announced costs its votes, and so does a defragmenter that passes while the gateway is down, even after a clean stop.
+- An old original, or an unspent ticket, is believed if the ledger is down at its start, or was down through the whole later run. The note, the peers and the certificates must also show nothing. That is a snapshot of the whole disk by another road.
