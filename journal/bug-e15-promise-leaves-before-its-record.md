@@ -31,6 +31,8 @@ The thread that gives out overdue answers does that too, and the files are writt
 
 ## No fix for a lost disk
 
+This section and the next proved too much: [holders now claim](holders-claim.md).
+
 Take a sign-off that loses a fragment, because its leader and its holders are gone, and let the gateway that answered lose its disk. Take a second run in which that fragment was never signed.
 Every node that is left has the same disk and hears the same messages in both. In the second no claim is valid, so in the first no node can make one. Only the holder has the evidence, and it has a day to claim.
 A disk that takes no write before the gateway stops is the same case. A second model checked the argument. It needs no sign-off: a promise that is only signed may be known to the liar and that gateway alone.

@@ -1,6 +1,6 @@
 # A liar can shut the holders of signed promises out, and pay itself
 
-**Found by** the design of [the compensation](compensation.md), which a model did. It is open, and no rule of the ledger can fix it.
+**Found by** the design of [the compensation](compensation.md), which a model did. No amount can be promised, as this page argues. But [gateways now have places of their own](every-lost-promise-is-paid.md), so the test below passes, and the last paragraph was wrong.
 
 **How it shows.** A liar signs 250,000 losing promises for transactions of its own, and claims them first. A real holder's claim for a signed promise is then refused, and the liar gets back up to half of its stake. Saved promises have places of their own, and are paid first.
 

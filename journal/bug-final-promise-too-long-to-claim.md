@@ -1,6 +1,6 @@
 # A final promise can be too long to claim
 
-**Found by** [reading](bug-r12-sizes-against-limits.md), which a model did. It is open for promises that a read gives.
+**Found by** [reading](bug-r12-sizes-against-limits.md), which a model did. What this page leaves open was closed later: leaders and witnesses stop 16,384 fragments past a checkpoint. Empty openings and closings are exempt, or no new checkpoint could form. A node that has missed checkpoints can still have longer evidence, so the wait below stays.
 
 **How it shows.** A final promise has a link for each fragment up to its checkpoint. After some ten minutes without one, a claim for it passes 8 MiB. Depending on the digits, that is at 25,000 to 35,000 links.
 

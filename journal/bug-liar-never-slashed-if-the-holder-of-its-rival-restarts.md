@@ -18,7 +18,7 @@ If the journal has both fragments already, as after a second crash, the first po
 
 ## What stays
 
-A holder that is away for more than `max_catch_up_slots` skips ahead. It never gets the fragment that won, so no node has both.
+A holder that is away for more than `max_catch_up_slots` skips ahead. It never got the fragment that won, so no node had both. [That is fixed too](holders-claim.md#when-the-copy-is-made).
 
 ## Cost
 

@@ -1,4 +1,4 @@
-//! A saved promise is lost to a sign-off, and its holder is paid without doing anything.
+//! A promise is lost to a sign-off, and its holder is paid.
 
 use std::{fs, time::Duration};
 
@@ -92,8 +92,7 @@ async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_t
     // The user's gateway is away, and all the other copies are destroyed.
     bench.stop(own, Signal::KILL).await;
     for name in &wiped {
-        bench.stop(name, Signal::KILL).await;
-        fs::remove_dir_all(&bench.node(name).data_dir).unwrap();
+        destroy(&mut bench, name).await;
     }
     let signers = [others, wiped].concat();
     signers.iter().for_each(|name| bench.restart(name));
@@ -124,4 +123,74 @@ async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_t
     assert!(bench.client(own).offences().await.unwrap().is_empty());
     eventually("the gateway has let go of the promise", async || (!file.exists()).then_some(())).await;
     some_try("the charged gateway led", async |_| leads_its_next_turn(&bench.node(own).api).await.then_some(())).await;
+}
+
+async fn destroy(bench: &mut Bench, name: &str) {
+    bench.stop(name, Signal::KILL).await;
+    fs::remove_dir_all(&bench.node(name).data_dir).unwrap();
+}
+
+#[tokio::test]
+async fn a_witness_that_was_away_claims_for_a_user_whose_gateway_is_gone_for_good() {
+    let user = keys::generate();
+    let (mut bench, status, promise) = some_try("a minority saved", async |_| saved_by_a_minority(&user).await).await;
+    let gateways = names(&bench, Role::Gateway);
+    let (own, mut wiped, others) = roles(&status, &gateways);
+    for name in &others {
+        bench.exit_of(name).await;
+    }
+    // It gives a receipt for each of the leader's empty fragments, so what it knows is soon synced.
+    let away = wiped.remove(0);
+    let witness = Rpc::new(&bench.node(away).api).unwrap();
+    let knows = async || witness.status().await.ok().filter(|status| status.lengths.saved > promise.index);
+    eventually("the witness knows that it is saved", knows).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    bench.stop(away, Signal::KILL).await;
+    for name in wiped.iter().chain([&own]) {
+        destroy(&mut bench, name).await;
+    }
+    let signers = [others, wiped].concat();
+    signers.iter().for_each(|name| bench.restart(name));
+    sign_off(&bench, &signers).await;
+    let reader = bench.client(signers[0]);
+    let fate = async || reader.fate(&promise).await.ok();
+    eventually("the promise has lost", async || fate().await.filter(|fate| *fate == Fate::Lost)).await;
+
+    bench.restart(away);
+    eventually("the user is paid", async || fate().await.filter(|fate| matches!(fate, Fate::Paid { .. }))).await;
+    let stake = reader.verifier().genesis().stake;
+    assert_eq!(reader.balance(user.public()).await.unwrap().1, stake / 100);
+}
+
+#[tokio::test]
+async fn a_final_promise_that_was_lost_with_every_disk_is_paid_by_its_checkpoints_signers() {
+    // The chain waits out its schedule after such a loss.
+    let mut bench = Bench::planned(8, 0, |plan| (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (4, 8));
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    let (gateways, replicas, user) = (names(&bench, Role::Gateway), names(&bench, Role::Ledger), keys::generate());
+    ready(&bench.node(&gateways[0]).api).await;
+    let client = bench.client(&gateways[0]);
+    client.send(&user, 0, b"before", Level::Settled).await.unwrap();
+    for replica in &replicas {
+        bench.stop(replica, Signal::KILL).await;
+    }
+    let transaction = client.sign(&user, 1, b"victim").await.unwrap();
+    let promise = client.submit(&transaction, Level::Final).await.unwrap();
+    assert_eq!(promise.level(), Level::Final);
+
+    for name in &gateways {
+        destroy(&mut bench, name).await;
+    }
+    replicas.iter().chain(&gateways).for_each(|name| bench.restart(name));
+    sign_off(&bench, &Vec::from_iter(&gateways)).await;
+    let client = bench.client(&gateways[0]);
+    let fate = async || client.fate(&promise).await.ok().filter(|fate| *fate == Fate::Lost);
+    eventually("the promise has lost", fate).await;
+
+    assert!(matches!(client.claim(&promise, &transaction).await.unwrap(), Fate::Claimed { .. }));
+    let stake = client.verifier().genesis().stake;
+    assert_eq!(client.payment(&promise).await.unwrap(), stake / 100);
+    let (_, state) = client.ledger(Query::OVERVIEW).await.unwrap();
+    assert_eq!((state.slashings.len(), state.charges[0].paid), (0, stake / 100));
 }
