@@ -133,6 +133,9 @@ impl World<'_> {
     pub fn hold_dropped(&mut self, index: usize, dropped: Vec<Dropped>) {
         for Dropped { fragment, backing, receipt } in dropped {
             self.oracle.count(if receipt.is_some() { "lost fragment in doubt" } else { "lost saved fragment held" });
+            if let Some(Vote { fragment, signer, .. }) = receipt {
+                self.claims.pooled.entry(fragment).or_default().push(signer);
+            }
             let host = &mut self.hosts[index];
             if let Some(receipt) = receipt.filter(|_| !host.lied) {
                 let is_stored = host.disk.fragment(&receipt.fragment.hash).is_some();

@@ -2,11 +2,17 @@
 //!
 //! A user claims by itself only if neither its gateway nor a holder of its fragment can be expected to.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+    sync::Arc,
+};
 
 use tidewater_inbox::{Claim, ClaimRecord, Outcome, Rejection, Request, Slashing};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Backing, Hash, Level, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree};
+use tidewater_rules::{
+    Backing, Fragment, FragmentId, GatewayId, Hash, Level, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree,
+};
 
 use crate::{claimants::Claimants, host::Host, world::World};
 
@@ -16,6 +22,8 @@ const WAIT_SLOTS: u64 = 8;
 #[derive(Default)]
 pub struct Claims {
     pub gateways: Claimants,
+    /// The witnesses that have pooled a receipt for each lost fragment.
+    pub pooled: BTreeMap<FragmentId, Vec<GatewayId>>,
     /// Promises that have been neither kept nor claimed for.
     open: Vec<(Ticket, Promise)>,
     /// The first of those that a gateway should have claimed for by now.
@@ -76,12 +84,24 @@ impl World<'_> {
         (is_known || can_pool) && has_time
     }
 
-    /// Whether a claim is for an entry that has lost its index, and the ledger has found it saved.
+    /// The witnesses that have sent a receipt for this very fragment, or have pooled one.
+    pub fn signers_of(&self, fragment: &FragmentId) -> BTreeSet<GatewayId> {
+        let sent = self.oracle.receipts.of(fragment).into_iter().flat_map(|holders| &holders.signers);
+        sent.chain(self.claims.pooled.get(fragment).into_iter().flatten()).copied().collect()
+    }
+
+    /// Whether a claim is for an entry that has lost its index, and enough witnesses have signed for it or a later one in its slot.
     fn is_for_a_lost_saved_entry(&self, claim: &ClaimRecord) -> bool {
-        let mut in_slot = self.oracle.fragments.values().filter(|(fragment, _)| fragment.header().slot == claim.slot);
-        in_slot.any(|(fragment, _)| {
+        let needed = self.ledger.schedule.duty(claim.slot).map_or(usize::MAX, |duty| duty.rule.receipts);
+        let stored = |hash: &Hash| self.oracle.fragments.get(hash).map(|(fragment, _)| fragment);
+        let is_in_slot = |fragment: &&Arc<Fragment>| fragment.header().slot == claim.slot;
+        let has_lost = |fragment: &Arc<Fragment>| {
             let mut entries = fragment.entries().ids().iter().zip(fragment.header().first_index..);
-            claim.saved && entries.any(|(id, index)| *id == claim.id && self.ledger.settled_id(index) != Some(*id))
+            entries.any(|(id, index)| *id == claim.id && self.ledger.settled_id(index) != Some(*id))
+        };
+        let in_slot = self.oracle.fragments.values().map(|(fragment, _)| fragment).filter(is_in_slot);
+        in_slot.filter(|fragment| self.signers_of(&fragment.id()).len() >= needed).any(|saved| {
+            successors(Some(saved), |child| stored(&child.header().parent)).take_while(is_in_slot).any(has_lost)
         })
     }
 

@@ -141,9 +141,16 @@ impl World<'_> {
             let sound = charge.witnesses.iter().filter(|share| !self.may_have_been_absent(share.gateway, charge.slot));
             found.extend(sound.map(|share| format!("gateway {} was charged and was never away", share.gateway)));
         }
-        let hidden = self.ledger.state.charges().filter(|charge| self.ledger.state.hidden_slot(charge.slot).is_some());
-        if hidden.count() > 0 && self.justice.false_witnesses.is_empty() && self.justice.suspects.is_empty() {
-            found.push("signers were charged for a slot that nobody hid".into());
+        for charge in self.ledger.state.charges().filter(|charge| self.ledger.state.hidden_slot(charge.slot).is_some())
+        {
+            let has_armed = |id: &GatewayId| self.oracle.handoffs.armed_by.contains(&(charge.slot, self.host_of(*id)));
+            if !self.justice.false_witnesses.iter().any(has_armed) {
+                found.push(format!("signers were charged for slot {}, which nobody hid", charge.slot));
+            }
+            let in_slot = self.oracle.fragments.values().filter(|(fragment, _)| fragment.header().slot == charge.slot);
+            let signers = BTreeSet::from_iter(in_slot.flat_map(|(fragment, _)| self.signers_of(&fragment.id())));
+            let others = charge.witnesses.iter().filter(|share| !signers.contains(&share.gateway));
+            found.extend(others.map(|share| format!("gateway {} was charged and gave no receipt", share.gateway)));
         }
         for (offender, at) in self.exposed() {
             if !slashed.contains(&offender) {
