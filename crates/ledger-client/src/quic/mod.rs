@@ -62,11 +62,6 @@ fn transport(receive_window: u32, streams: u32) -> Arc<TransportConfig> {
         .receive_window(receive_window.into())
         .send_window(2 * u64::from(WIDE_WINDOW))
         .datagram_receive_buffer_size(Some(PACKET_BYTES as usize));
-    match std::env::var("QUIC_VARIANT").as_deref() {
-        Ok("cubic") => _ = config.congestion_controller_factory(Arc::new(quinn::congestion::CubicConfig::default())),
-        Ok("bbr") => _ = config.congestion_controller_factory(Arc::new(quinn::congestion::BbrConfig::default())),
-        _ => {}
-    }
     Arc::new(config)
 }
 
@@ -186,9 +181,6 @@ impl Connection {
 /// Asks for acknowledgements at a steady pace while they stay out. QUIC's own timeout doubles with each try, and a burst of
 /// eight lost packets would cost seconds.
 async fn probe(quic: quinn::Connection, flow: Arc<Flow>, written: Arc<Notify>) {
-    if std::env::var("QUIC_VARIANT").is_ok() {
-        std::future::pending::<()>().await;
-    }
     loop {
         written.notified().await;
         let mut probes = 0;
