@@ -70,6 +70,8 @@ pub struct Window {
     was_full: bool,
     bases: [Duration; 2],
     bases_moved: Instant,
+    /// The window when this sample of loss began.
+    sample_bytes: u64,
     acked: u64,
     lost: u64,
     own_loss: f64,
@@ -90,6 +92,7 @@ impl Window {
             was_full: false,
             bases: [Duration::MAX; 2],
             bases_moved: now,
+            sample_bytes: FIRST_WINDOW,
             acked: 0,
             lost: 0,
             own_loss: 0.0,
@@ -110,6 +113,9 @@ impl Window {
             (self.round_began, self.round_bytes) = (now, self.bytes);
         }
         self.least = Some(self.least.map_or(trip, |least| least.min(trip)));
+        if self.acked == 0 {
+            self.sample_bytes = self.bytes;
+        }
         self.acked += bytes;
         self.was_full |= is_full;
         if is_full && self.trial.is_none() {
@@ -126,11 +132,17 @@ impl Window {
             self.bytes = self.round_bytes;
             self.cut(now, (0.8 * base.div_duration_f64(least)).max(0.5));
             (self.is_starting, self.trial) = (false, None);
-        } else if self.acked + self.lost >= SAMPLE_BYTES {
+        } else if self.acked + self.lost >= SAMPLE_BYTES
+            || self.trial.is_none() && self.lost as f64 > self.excess() * SAMPLE_BYTES as f64
+        {
             let loss = self.lost as f64 / (self.acked + self.lost) as f64;
             (self.acked, self.lost) = (0, 0);
             self.judge(now, loss);
         }
+    }
+
+    fn excess(&self) -> f64 {
+        self.own_loss + LOSS_MARGIN
     }
 
     fn judge(&mut self, now: Instant, loss: f64) {
@@ -142,8 +154,10 @@ impl Window {
             }
             self.is_starting = false;
         }
-        if loss > self.own_loss + LOSS_MARGIN {
+        if loss > self.excess() {
             self.trial = Some((loss, self.bytes));
+            // It may have grown by more than the cut since.
+            self.bytes = self.bytes.min(self.sample_bytes.midpoint(self.round_bytes));
             self.cut(now, LOSS_CUT.min((1.0 - loss) / (1.0 - self.own_loss)));
         } else if loss < self.own_loss {
             self.own_loss -= (self.own_loss - loss) / 8.0;
