@@ -30,14 +30,6 @@ ssize_t pread64(int fd, void *buffer, size_t count, off64_t offset) {
 }
 """
 
-# Linux before 6.15 does not know TCP_RTO_MIN_US.
-OLD_KERNEL = """
-int setsockopt(int fd, int level, int option, const void *value, socklen_t length) {
-    if (level == 6 && option == 45) return errno = ENOPROTOOPT, -1;
-    return syscall(SYS_setsockopt, fd, level, option, value, length);
-}
-"""
-
 
 def library(source):
     """Builds one of those, and gives its path."""

@@ -2,25 +2,19 @@
 //!
 //! An answer of `None` comes from a leader that has just confirmed its majority, so it is never merely stale.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
-use tidewater_inbox::{Outcome, Posting, Query, Rejection};
+use tidewater_inbox::{Outcome, Query, Rejection};
 use tidewater_rules::{
-    Block, Fragment, GatewayId, Header, Offence, PublicKey, Queue, QueuedMessage, Segment, SignedBlock, SignedEpoch,
-    Slot, Verify, encode,
+    Block, GatewayId, Header, Offence, PublicKey, Queue, QueuedMessage, SignedBlock, SignedEpoch, Slot, Verify, encode,
 };
 
 use crate::{
     Client, Cursor, Error, Head, Status,
-    client::{Reply, Route, exchange, unexpected},
-    link::{Link, MAX_REQUEST},
+    client::{Route, unexpected},
+    link::MAX_REQUEST,
     wire::{Request, Response},
 };
-
-/// About how large the pieces of a batch are, and so the pages of the log.
-pub const PIECE_BYTES: usize = 2 << 20;
-/// An upload can be held up by the replicas' disks.
-const UPLOAD_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Client {
     /// What the replica at this place in the genesis file says of itself. There is no retry.
@@ -176,47 +170,9 @@ impl Client {
         }
     }
 
-    /// The last fragment that the inbox has accepted, after a short wait for uploads under way.
+    /// The last fragment that the inbox has accepted, after a short wait for what has been posted.
     pub async fn tip(&self) -> Result<Header, Error> {
         let accept = |response| if let Response::Tip(tip) = response { Ok(tip) } else { Err(unexpected()) };
         self.call(Route::Leader, Request::Tip, accept).await
     }
-
-    /// Posts the fragments from the one after [`Client::tip`] up to the posting's checkpoint.
-    pub async fn post(&self, posting: &Posting, fragments: &[Arc<Fragment>]) -> Result<(), Error> {
-        let mut attempts = self.attempts(Route::Leader).await?;
-        loop {
-            let attempt = async {
-                let mut link = attempts.link().await?;
-                Ok((upload(&mut link, posting, fragments).await?, link))
-            };
-            match attempts.judge(attempt.await).await? {
-                Some((Response::Outcome(_), _)) => return Ok(()),
-                Some(_) => attempts.failed(unexpected()).await?,
-                None => {}
-            }
-        }
-    }
-}
-
-async fn upload(link: &mut Link, posting: &Posting, mut rest: &[Arc<Fragment>]) -> io::Result<Reply> {
-    match exchange(link, &Request::Post(posting.clone()), &[]).await? {
-        (Response::Ready, _) => link.patience = link.patience.max(UPLOAD_PATIENCE),
-        refusal => return Ok(refusal),
-    }
-    let mut body = Vec::new();
-    while !rest.is_empty() {
-        let (mut piece, mut bytes) = (Segment::default(), 0);
-        while bytes < PIECE_BYTES
-            && let Some(fragment) = rest.split_off_first()
-        {
-            bytes += fragment.size();
-            piece.fragments.push(fragment.clone());
-        }
-        piece.certificates.extend(rest.is_empty().then(|| posting.checkpoint.clone()));
-        body.clear();
-        borsh::to_writer(&mut body, &piece)?;
-        link.send(&encode(&Request::Piece), &body).await?;
-    }
-    exchange(link, &Request::End, &[]).await
 }

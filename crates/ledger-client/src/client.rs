@@ -35,6 +35,10 @@ pub const PATIENCE: Duration = Duration::from_millis(800);
 const BUSY_FACTOR: u32 = 6;
 /// How long a leader that could not be reached is reached through another replica, before it is tried again.
 const DETOUR_TIME: Duration = Duration::from_secs(30);
+/// Giving up on a piece loses what has been sent of it, and slow disks can keep it waiting.
+const PIECE_PATIENCE: Duration = Duration::from_secs(3);
+const PIECE_TIME: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_PER_S: u64 = 2_000;
 const MAX_IDLE_LINKS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,16 +105,24 @@ impl Path {
 
 pub(crate) type Reply = (Response, Bytes);
 
-pub(crate) async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result<Reply> {
-    let poll_time = if matches!(request, Request::BlockAbove(_)) { LONG_POLL } else { Duration::ZERO };
-    link.max_busy = link.patience * BUSY_FACTOR + poll_time;
+async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result<Reply> {
+    let is_piece = matches!(request, Request::Piece(_));
+    link.patience = link.patience.max(if is_piece { PIECE_PATIENCE } else { Duration::ZERO });
+    let work_time = match request {
+        Request::BlockAbove(_) => LONG_POLL,
+        Request::Piece(_) => PIECE_TIME + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S),
+        _ => Duration::ZERO,
+    };
+    link.max_busy = link.patience * BUSY_FACTOR + work_time;
     match link.send(&encode(request), body).await {
         // A replica that reads no further has said why.
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
         sent => sent?,
     }
     let (head, body) = link.receive(link.patience, MAX_RESPONSE).await?;
-    Ok((Response::try_from_slice(&head)?, body))
+    let response = Response::try_from_slice(&head)?;
+    link.is_spent = is_piece && !matches!(response, Response::Ready);
+    Ok((response, body))
 }
 
 pub(crate) fn unexpected() -> io::Error {
@@ -270,7 +282,7 @@ impl Attempts<'_> {
         self.client.genesis().ledger.len()
     }
 
-    pub async fn link(&self) -> io::Result<Link> {
+    async fn link(&self) -> io::Result<Link> {
         self.client.link_on(self.path, PATIENCE * (1 << (self.silences / self.replicas() as u32).min(3))).await
     }
 
@@ -288,7 +300,7 @@ impl Attempts<'_> {
     }
 
     /// Takes in how an attempt ended. `None` means that there is to be another.
-    pub async fn judge(&mut self, attempt: io::Result<(Reply, Link)>) -> Result<Option<Reply>, Error> {
+    async fn judge(&mut self, attempt: io::Result<(Reply, Link)>) -> Result<Option<Reply>, Error> {
         let (reply, link) = match attempt {
             Ok(answered) => answered,
             Err(error) => return self.failed(error).await.map(|()| None),
@@ -314,7 +326,7 @@ impl Attempts<'_> {
     }
 
     /// `None` if the replica has served the call.
-    pub fn avoid_for(&self, time: Option<Duration>) {
+    fn avoid_for(&self, time: Option<Duration>) {
         self.client.shared.lost_until[self.route as usize].lock()[self.path.replica] =
             time.map(|time| Instant::now() + time);
     }

@@ -19,12 +19,11 @@ use std::{
 };
 
 pub use board::SignedBoard;
-pub use calls::PIECE_BYTES;
 pub use client::{Client, Error, PATIENCE};
 pub use link::{Direction, Gate};
 pub use page::{Page, Pages};
 pub use time::{CLOCK_TOLERANCE_MS, ClockOffsets, ClockReport, Times};
-pub use upload::Upload;
+pub use upload::{MAX_ARRIVING_BYTES, MAX_ARRIVING_PIECES, Offer, PIECE_BYTES, Run, Span, Staged, piece_digest};
 pub use wire::{Cursor, Head, Status};
 
 /// Reads a wall clock, in Unix milliseconds.

@@ -80,6 +80,8 @@ pub struct Link {
     gate: Option<(Arc<dyn Gate>, Option<PublicKey>)>,
     /// Since when it has waited for the other end.
     waiting_since: Option<Instant>,
+    /// The other end is about to close it.
+    pub is_spent: bool,
     /// How long the other end may make no progress.
     pub patience: Duration,
     /// How long it may say that it is still working on an answer. One that hangs on its disk says so for ever.
@@ -111,7 +113,16 @@ async fn while_moving<T>(connection: &Connection, patience: Duration, work: impl
 
 impl Link {
     pub(crate) fn new(connection: Connection, (output, input): (SendStream, RecvStream), patience: Duration) -> Link {
-        Link { connection, output, input, gate: None, waiting_since: None, patience, max_busy: Duration::MAX }
+        Link {
+            connection,
+            output,
+            input,
+            gate: None,
+            waiting_since: None,
+            is_spent: false,
+            patience,
+            max_busy: Duration::MAX,
+        }
     }
 
     pub fn connection(&self) -> &Connection {
@@ -124,7 +135,7 @@ impl Link {
 
     /// Whether an idle link can be used again: the other end has neither closed it nor sent anything.
     pub fn is_reusable(&mut self) -> bool {
-        self.connection.is_usable() && self.input.read(&mut [0]).now_or_never().is_none()
+        !self.is_spent && self.connection.is_usable() && self.input.read(&mut [0]).now_or_never().is_none()
     }
 
     async fn pass(&self, direction: Direction) -> io::Result<()> {
@@ -149,9 +160,12 @@ impl Link {
         self.pass(Direction::Out).await?;
         _ = self.output.set_priority(0);
         self.write(&[&length(head)?[..], &length(body)?, head, start].concat(), false).await?;
-        if !rest.is_empty() {
-            _ = self.output.set_priority(self.connection.next_bulk_priority());
+        if rest.is_empty() {
+            return Ok(());
         }
+        let connection = self.connection.clone();
+        let _turn = connection.bulk_turn().await;
+        _ = self.output.set_priority(-1);
         self.write(rest, true).await
     }
 
@@ -159,7 +173,8 @@ impl Link {
         while !bytes.is_empty() {
             self.waiting_since = Some(Instant::now());
             let write = write_some(&self.connection, &mut self.output, &bytes[..bytes.len().min(STEP_BYTES)], is_large);
-            let written = while_moving(&self.connection, self.patience, write).await??;
+            let patience = if is_large { self.patience.max(BULK_PATIENCE / 2) } else { self.patience };
+            let written = while_moving(&self.connection, patience, write).await??;
             self.waiting_since = None;
             bytes.advance(written);
             self.carry(Direction::Out, written, is_large).await;
@@ -208,6 +223,7 @@ impl Link {
         let (mut bytes, mut told_at) = (Vec::with_capacity(length), Instant::now());
         let patience = if telling { BULK_PATIENCE } else { self.patience };
         let mut moved = (self.connection.carried().load(Relaxed), told_at);
+        let mut heard = (0, told_at);
         while bytes.len() < length {
             let end = length.min(bytes.len() + STEP_BYTES);
             self.waiting_since = Some(moved.1);
@@ -221,8 +237,13 @@ impl Link {
             let carried = self.connection.carried().load(Relaxed);
             if carried > moved.0 {
                 moved = (carried, Instant::now());
-            } else if moved.1.elapsed() >= patience {
-                return Err(io::ErrorKind::TimedOut.into());
+            } else if moved.1.elapsed() >= KEEP_ALIVE.min(patience) {
+                // Or behind a packet that has been lost again and again.
+                let packets = self.connection.packets_received();
+                heard = if packets > heard.0 { (packets, Instant::now()) } else { heard };
+                if heard.1.max(moved.1).elapsed() >= patience || moved.1.elapsed() >= patience.max(BULK_PATIENCE) {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
             }
             if telling && told_at.elapsed() >= KEEP_ALIVE {
                 self.send(&[], &[]).await?;

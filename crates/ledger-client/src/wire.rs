@@ -10,7 +10,7 @@ use tidewater_rules::{
     Slot,
 };
 
-use crate::{ClockReport, SignedBoard, Times};
+use crate::{ClockReport, Offer, SignedBoard, Staged, Times};
 
 pub const VERSION: u32 = 1;
 /// How long a replica waits for a block before it answers [`Request::BlockAbove`] with [`Response::Missing`].
@@ -77,20 +77,15 @@ pub enum Request {
     /// The frame's body is a [`tidewater_inbox::Request`].
     Submit,
     Tip,
-    /// After [`Response::Ready`] come the pieces and [`Request::End`], and only then the answer.
     Post(Posting),
-    /// The frame's body is a [`tidewater_rules::Segment`].
-    Piece,
-    End,
+    /// The frame's body is a [`tidewater_rules::Segment`]. Any answer but [`Response::Ready`] ends the link.
+    Piece(Offer),
+    /// Which gateways have lately reported their clocks to this replica.
+    Heard,
     /// After [`Response::Ready`] the link leads to the replica at this place, which must be the leader.
     Forward(u32),
     Time(Option<ClockReport>),
-    /// Like [`Request::Tip`], for a poster that can go on from where an unfinished upload stopped.
-    Starts,
-    /// A [`Request::Piece`] that is answered with [`Response::Ready`] once the next may come.
-    Step,
-    /// Which gateways have lately reported their clocks to this replica.
-    Heard,
+    Staged,
     /// The board, if its version is above `after`. With `None` the leader answers.
     Board {
         after: Option<u64>,
@@ -126,8 +121,7 @@ pub enum Response {
         why: String,
     },
     Time(Times),
-    /// The fragments that an upload can follow: the inbox's tip, and then some that may or may not be on the log.
-    Starts(Vec<Header>),
+    Staged(Staged),
     /// Each with the milliseconds since its last report.
     Heard(Vec<(GatewayId, u64)>),
     Board(Box<SignedBoard>),
@@ -191,7 +185,7 @@ mod tests {
     fn the_encoding_is_pinned() {
         let read = Request::Read(Cursor::after(Position { slot: Slot(2), sequence: 4 }));
         assert_eq!(encode(&read), [7, 1, 2, 0, 0, 0, 0, 0, 0, 0, 5, 0, 0, 0]);
-        assert_eq!((encode(&Request::End), encode(&Response::Missing)), (vec![15], vec![10]));
+        assert_eq!((encode(&Request::Heard), encode(&Response::Missing)), (vec![15], vec![10]));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What a replica answers to a client's request, apart from uploads.
+//! What a replica answers to a client's request, apart from pieces.
 
 use std::{io, time::Duration};
 
@@ -92,14 +92,15 @@ impl Shared {
             }
             Request::Tip => {
                 self.leading()?;
-                self.uploads.quiet().await;
+                self.await_posted().await;
                 self.confirm().await?;
                 Some(Response::Tip(*self.views.state.borrow().inbox.tip()))
             }
-            Request::Starts => {
+            Request::Staged => {
                 self.leading()?;
-                Some(Response::Starts(self.awaited_starts().await))
+                Some(Response::Staged(self.staged().await))
             }
+            Request::Post(ref posting) => self.admit_posting(posting).await.map(|()| Some(Response::Ready))?,
             Request::Board { after, with_seals } => self.board(after, with_seals).await?,
             Request::Posted(ref wanted) => Some(Response::Posted(self.views.state.borrow().inbox.posted(wanted))),
             Request::Query(query) => self.query(&query).await?,

@@ -8,7 +8,6 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    thread,
     time::{Duration, Instant},
 };
 
@@ -24,8 +23,6 @@ use crate::frame;
 
 /// The most that a replica has in the disk's queue, and so what another program's sync can wait behind.
 const CHUNK_BYTES: usize = 256 << 10;
-/// Leaves a shared disk to the witnesses for most of the time, and still allows twenty times the peak rate.
-const CHUNK_PAUSE: Duration = Duration::from_millis(1);
 /// A folder holds the files of this many blocks or epochs.
 const NUMBERS_PER_FOLDER: u64 = 4096;
 /// A folder holds the pieces that start in this many slots.
@@ -189,9 +186,6 @@ impl Archive {
             for (chunk, offset) in blocks.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
                 let _turn = self.writing.lock();
                 file.write_at(offset, chunk)?;
-                if chunk.len() == CHUNK_BYTES {
-                    thread::sleep(CHUNK_PAUSE);
-                }
             }
             file.sync()?;
             self.disk.rename(&temporary, &path)?;
@@ -251,7 +245,7 @@ impl Archive {
         })
     }
 
-    /// Removes what failed uploads left between the tip before a block and the block's own.
+    /// Removes the unposted pieces that begin between the tip before a block and the block's own.
     pub fn sweep(&self, before: Position, record: &Record) -> io::Result<()> {
         let tip = record.block().tip.position;
         let kept: BTreeSet<_> = record.pieces.iter().map(|piece| piece.id).collect();

@@ -52,7 +52,7 @@ use crate::{
     },
     serve::Limits,
     state::Command,
-    upload::{Uploads, restore_stage},
+    upload::{Uploads, commit_batches, restore_stage},
 };
 
 const JOURNAL: &str = "raft";
@@ -73,6 +73,8 @@ pub struct Settings {
     pub scrub_bytes_per_s: u64,
     /// How fast all followers may read the log together.
     pub follower_read_bytes_per_s: u64,
+    /// How much each gateway may have uploaded that is in no batch.
+    pub unposted_bytes: u64,
 }
 
 impl Settings {
@@ -87,6 +89,7 @@ impl Settings {
             ("snapshot_entries", self.snapshot_entries),
             ("scrub_bytes_per_s", self.scrub_bytes_per_s),
             ("follower_read_bytes_per_s", self.follower_read_bytes_per_s),
+            ("unposted_bytes", self.unposted_bytes),
         ];
         let zero = values.iter().find(|(_, value)| *value == 0);
         zero.map_or(Ok(()), |(key, _)| Err(invalid(format!("ledger.{key} is 0, but must be at least 1"))))
@@ -100,6 +103,7 @@ impl Default for Settings {
             snapshot_entries: 256,
             scrub_bytes_per_s: 32 << 20,
             follower_read_bytes_per_s: 128 << 20,
+            unposted_bytes: 512 << 20,
         }
     }
 }
@@ -199,6 +203,7 @@ impl Replica {
         shared.spawn(shared.clone().log_hangs(dir));
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
+        shared.spawn(commit_batches(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
         shared.spawn(heal::fill_pending(shared.clone()));
         shared.spawn(heal::patrol(shared.clone()));

@@ -24,7 +24,6 @@ use crate::{
     forward::forward,
     peer,
     replica::Shared,
-    upload,
 };
 
 /// Only a replica that forwards a client sends a body.
@@ -143,24 +142,29 @@ impl Shared {
                     Some((body, seat)) => link.busy(self.submit_in_turn(body, seat)).await?.map(Reply::plain),
                     None => Err(busy("submitted bytes")),
                 },
+                Request::Piece(ref offer) => match self.receive_piece(link, offer, lengths.body).await? {
+                    Ok(()) => Ok(Reply::plain(Response::Ready)),
+                    Err(failure) => {
+                        link.send(&encode(&self.refusal(failure)), &[]).await?;
+                        return Err(invalid("its piece was refused"));
+                    }
+                },
                 _ if lengths.body > 0 => return Err(invalid("the request takes no body")),
                 Request::Forward(leader) => return Ok(leader),
-                Request::Post(posting) => match link.busy(turn(&self.limits.postings, caller.source, "uploads")).await?
-                {
-                    Ok(turn) => upload::receive(self, link, posting, turn).await?.map(Reply::plain),
-                    Err(failure) => Err(failure),
-                },
-                Request::Piece | Request::End => return Err(invalid("there is no upload")),
                 request => link.busy(self.answer_in_turn(caller, &request)).await?,
             };
-            let reply = reply.unwrap_or_else(|failure| match failure {
-                Failure::Rejected(rejection) => Reply::plain(Response::Rejected(rejection)),
-                Failure::Unavailable(why) => Reply::plain(Response::Unavailable { leader: self.leader_to_try(), why }),
-            });
+            let reply = reply.unwrap_or_else(|failure| Reply::plain(self.refusal(failure)));
             *is_sending = true;
             let way = Duration::from_secs((reply.head.len() + reply.body.len()) as u64 / SLOWEST_BYTES_PER_S);
             timeout(TRANSFER_TIMEOUT + way, link.send(&reply.head, &reply.body)).await??;
             *is_sending = false;
+        }
+    }
+
+    fn refusal(&self, failure: Failure) -> Response {
+        match failure {
+            Failure::Rejected(rejection) => Response::Rejected(rejection),
+            Failure::Unavailable(why) => Response::Unavailable { leader: self.leader_to_try(), why },
         }
     }
 
@@ -202,6 +206,7 @@ impl Shared {
             | Request::Posted(_)
             | Request::Adoption
             | Request::Messages(_) => Some(turn(&self.limits.reads, source, "reads").await?),
+            Request::Post(_) | Request::Staged => Some(turn(&self.limits.postings, source, "postings").await?),
             Request::Latest
             | Request::Nonce(_)
             | Request::Board { .. }

@@ -135,6 +135,27 @@ async fn leaders_post_what_is_final_and_drain_a_backlog() {
     assert_eq!(gateways.iter().map(fetched).sum::<u64>(), 0);
 }
 
+/// Seven gateways are down, and the eighth is too weak to lead.
+#[tokio::test(flavor = "multi_thread")]
+async fn posting_goes_on_though_every_turn_is_missed_or_declined() {
+    let mut cluster = Cluster::plan(1, 1, |_| {}).started().await;
+    let gateway = node(&cluster, 0, Settings::default());
+    let (settler, chain) = (gateway.settler.clone(), Chain::new(&cluster.genesis));
+    let decline = async {
+        loop {
+            let own = |slot: &Slot| chain.schedule.duty(*slot).is_ok_and(|duty| duty.leader == 0);
+            chain.now().saturating_sub(2).through(chain.now()).filter(own).for_each(|slot| settler.leave_posting(slot));
+            pause().await;
+        }
+    };
+    append(&gateway.writer, &cluster.chain.small(Slot(1)));
+    tokio::select! {
+        biased;
+        _ = decline => {}
+        () = settles(&cluster, &gateway) => {}
+    }
+}
+
 /// One line to the ledger, which all that pass through it share.
 struct Line(tokio::sync::Mutex<()>);
 

@@ -23,7 +23,7 @@ pub use quinn::AsyncUdpSocket;
 use quinn::{AckFrequencyConfig, TransportConfig, VarInt};
 use tidewater_rules::PublicKey;
 use tokio::{
-    sync::Notify,
+    sync::{Mutex, MutexGuard, Notify},
     time::{sleep, timeout},
 };
 
@@ -37,7 +37,7 @@ const FIRST_ROUND_TRIP: Duration = Duration::from_millis(40);
 const ACK_DELAY: Duration = Duration::from_millis(2);
 /// quinn ends a connection at 1,024 gaps in a stream, which so few packets do not reach at any loss.
 const STREAM_WINDOW: u32 = 3 << 20;
-/// What a replica takes from a stranger before it has read it, and holds for one beyond what the line needs.
+/// What a replica takes from a stranger before it has read it, and what any end holds beyond what the line needs.
 const STRANGER_WINDOW: u32 = 128 << 10;
 const STRANGER_STREAMS: u32 = 128;
 /// The same between ends that know each other.
@@ -60,7 +60,6 @@ fn transport(receive_window: u32, streams: u32) -> Arc<TransportConfig> {
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(STREAM_WINDOW.into())
         .receive_window(receive_window.into())
-        .send_window(2 * u64::from(WIDE_WINDOW))
         .datagram_receive_buffer_size(Some(PACKET_BYTES as usize));
     Arc::new(config)
 }
@@ -75,7 +74,7 @@ struct Shared {
     written: Arc<Notify>,
     /// The bytes of large frames that its links have read or written.
     carried: AtomicU64,
-    bulk_frames: AtomicU64,
+    bulk: Mutex<()>,
     /// A link has waited on it in vain, so it gets no new ones.
     is_retired: AtomicBool,
     /// The other end is not trusted with this one's memory.
@@ -99,16 +98,8 @@ impl Connection {
                 () = async { while probed.read_datagram().await.is_ok() {} } => {}
             }
         });
-        let (carried, bulk_frames, is_retired) = Default::default();
-        Connection(Arc::new(Shared {
-            quic,
-            flow,
-            written,
-            carried,
-            bulk_frames,
-            is_retired,
-            is_narrow: is_narrow.into(),
-        }))
+        let (carried, bulk, is_retired) = Default::default();
+        Connection(Arc::new(Shared { quic, flow, written, carried, bulk, is_retired, is_narrow: is_narrow.into() }))
     }
 
     /// The other end learns of the link with its first frame.
@@ -134,7 +125,6 @@ impl Connection {
     pub fn widen(&self) {
         if self.0.is_narrow.swap(false, Relaxed) {
             self.0.quic.set_receive_window(WIDE_WINDOW.into());
-            self.0.quic.set_send_window(WIDE_WINDOW.into());
             self.0.quic.set_max_concurrent_bi_streams(WIDE_STREAMS.into());
         }
     }
@@ -155,17 +145,19 @@ impl Connection {
         self.0.is_retired.store(true, Relaxed);
     }
 
-    /// What a stranger has not acknowledged stays in memory, so it gets only what its line takes. Small frames pass large ones.
+    /// Only what the line takes may wait here, which bounds what a stranger can have held for it. Small frames pass large ones.
     pub(crate) fn prepare_write(&self, is_large: bool) {
-        if self.0.is_narrow.load(Relaxed) {
-            let spare = u64::from(STRANGER_WINDOW) / if is_large { 2 } else { 1 };
-            self.0.quic.set_send_window(2 * self.0.flow.window.load(Relaxed) + spare);
-        }
+        let spare = u64::from(STRANGER_WINDOW) / if is_large { 2 } else { 1 };
+        self.0.quic.set_send_window(2 * self.0.flow.window.load(Relaxed) + spare);
     }
 
-    /// Below that of every small frame and, but for a wrap, of every large one so far.
-    pub(crate) fn next_bulk_priority(&self) -> i32 {
-        -1 - (self.0.bulk_frames.fetch_add(1, Relaxed) % i32::MAX as u64) as i32
+    /// Large bodies are written one after another, so that the first is through as soon as it can be.
+    pub(crate) async fn bulk_turn(&self) -> MutexGuard<'_, ()> {
+        self.0.bulk.lock().await
+    }
+
+    pub(crate) fn packets_received(&self) -> u64 {
+        self.0.quic.stats().udp_rx.datagrams
     }
 
     pub(crate) fn note_write(&self) {

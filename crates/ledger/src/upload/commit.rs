@@ -1,187 +1,136 @@
-//! Having a majority sync each piece, and Raft commit each run of them that reaches a checkpoint.
+//! Having Raft commit the pieces that a scheduled leader has posted.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::Arc,
     time::Duration,
 };
 
-use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_inbox::{BatchCheck, Posting};
 use tidewater_ledger_client::wire::Response;
-use tidewater_rules::PublicKey;
+use tidewater_rules::{Certificate, GatewayId, Slot};
 use tokio::{
-    sync::{Mutex, Semaphore, mpsc},
-    time::timeout,
+    sync::Notify,
+    time::{sleep, timeout},
 };
 
-use super::stage::Part;
+use super::{SETTLING_TIME, stage::Part};
 use crate::{
-    answer::{Failure, unavailable},
-    archive::Key,
-    peer::Message,
+    answer::Failure,
+    archive::{Key, blocking},
     replica::Shared,
     state::Command,
 };
 
-/// The pieces on their way to one replica. One that falls further behind fetches them later.
-const WRITES_PER_REPLICA: usize = 16;
-/// On a lossy line a new connection often gets through where one has stalled.
-const WRITE_ATTEMPTS: usize = 3;
-/// While a disk is still at work, the replicas that have failed are tried again this often, since it may hang for good.
-const RETRY_FAILED: Duration = Duration::from_secs(5);
+/// More than can be in turn at once. An earlier one still counts for the pieces that were offered in its turn.
+const KEPT_POSTINGS: usize = 8;
+const RETRY: Duration = Duration::from_millis(100);
 
-pub struct Copies {
-    writes: Vec<Semaphore>,
-    /// Rises whenever a replica says that it has started, which it may have done on an empty disk.
-    starts: Vec<AtomicU64>,
-    /// Held from counting a batch's copies until Raft has it.
-    committing: Mutex<()>,
+#[derive(Default)]
+pub struct Postings {
+    /// The highest of each slot.
+    by_slot: Mutex<BTreeMap<Slot, Arc<Admitted>>>,
+    /// There may be a new batch.
+    pub changed: Notify,
 }
 
-impl Copies {
-    pub fn new(replicas: usize) -> Copies {
-        Copies {
-            writes: (0..replicas).map(|_| Semaphore::new(WRITES_PER_REPLICA)).collect(),
-            starts: (0..replicas).map(|_| AtomicU64::new(0)).collect(),
-            committing: Mutex::new(()),
+/// A posting that came in its turn.
+struct Admitted {
+    posting: Posting,
+    /// The time by which its turn is judged.
+    time_ms: u64,
+    signers: BTreeSet<GatewayId>,
+}
+
+pub async fn commit_batches(shared: Arc<Shared>) {
+    loop {
+        match shared.commit_next().await {
+            Ok(true) => {}
+            // A replica that comes to lead again gets no signal.
+            Ok(false) => _ = timeout(SETTLING_TIME, shared.uploads.postings.changed.notified()).await,
+            Err(error) => {
+                tracing::warn!(%error, "a batch is delayed");
+                sleep(RETRY).await;
+            }
         }
     }
 }
 
 impl Shared {
-    /// It rises whenever that replica may have started. One that has not told this replica so has rejoined under another leader.
-    pub(super) fn starts_of(&self, replica: usize) -> u64 {
-        let term = self.journal.image().vote.map_or(0, |vote| vote.leader_id.term);
-        self.uploads.copies.starts[replica].load(SeqCst) + term
-    }
-
-    /// The replicas that have synced a part, and cannot have started since.
-    fn holders(&self, part: &Part) -> BTreeSet<usize> {
-        let holders = part.holders.lock().clone().into_iter();
-        holders.filter(|(replica, starts)| self.starts_of(*replica) == *starts).map(|(replica, _)| replica).collect()
-    }
-
-    /// What this replica has synced so far counts no more. Once this returns, every batch that has counted it is in Raft's
-    /// log, where the replica learns that it must fetch the pieces.
-    pub async fn note_start(&self, key: &PublicKey) {
-        let copies = &self.uploads.copies;
-        if let Some(replica) = self.base.genesis().ledger.iter().position(|replica| replica.key == *key) {
-            copies.starts[replica].fetch_add(1, SeqCst);
+    pub async fn admit_posting(&self, posting: &Posting) -> Result<(), Failure> {
+        let (genesis, now_ms) = (self.base.genesis(), self.leading()?);
+        // Before the genesis time the clock stays with one leader, which may be down. So the chain's own slot counts too.
+        let is_early = now_ms < genesis.time_ms && posting.slot > Slot(1);
+        let time_ms = if is_early { genesis.slot_start_ms(posting.checkpoint.position().slot) } else { now_ms };
+        let (schedule, copy) = {
+            let state = self.views.state.borrow();
+            state.inbox.wants(posting, time_ms)?;
+            (state.inbox.schedule().clone(), posting.clone())
+        };
+        let signers = blocking(move || BatchCheck::new(&schedule, &copy)).await?.so_far().signers;
+        let (postings, end) = (&self.uploads.postings, posting.checkpoint.position());
+        let mut by_slot = postings.by_slot.lock();
+        if by_slot.get(&posting.slot).is_none_or(|earlier| earlier.posting.checkpoint.position() < end) {
+            by_slot.insert(posting.slot, Arc::new(Admitted { posting: posting.clone(), time_ms, signers }));
         }
-        drop(copies.committing.lock().await);
+        if by_slot.len() > KEPT_POSTINGS {
+            by_slot.pop_first();
+        }
+        postings.changed.notify_one();
+        Ok(())
     }
 
-    /// A part that no majority has synced leaves the stage.
-    pub(super) async fn store_part(
-        self: &Arc<Self>,
-        part: &Arc<Part>,
-        bytes: io::Result<Bytes>,
-    ) -> Result<(), Failure> {
-        let stored = async { self.replicate(part, bytes?).await }.await;
-        if stored.is_err() {
-            self.stage(|stage| stage.retain(|other| !Arc::ptr_eq(other, part)));
-        }
-        part.stored.send_replace(true);
-        Ok(stored?)
+    /// Waits a little for the inbox to accept what has been posted.
+    pub async fn await_posted(&self) {
+        let end = self.uploads.postings.by_slot.lock().values().map(|it| it.posting.checkpoint.position()).max();
+        timeout(SETTLING_TIME, self.tip_reaches(end.unwrap_or_default())).await.ok();
     }
 
-    /// Has the inbox accept the log up to `last` at least, which ends on a checkpoint.
-    pub(super) async fn commit(self: &Arc<Self>, last: &Part) -> Result<(), Failure> {
-        for part in self.stage(|stage| stage.run(last.summary.tip.hash())).unwrap_or_default() {
-            part.stored.subscribe().wait_for(|stored| *stored).await.ok();
-        }
-        let (copies, majority) = (&self.uploads.copies, self.base.genesis().ledger_majority());
-        loop {
-            let turn = copies.committing.lock().await;
-            if self.views.state.borrow().inbox.tip().position() >= last.piece.last {
-                return Ok(());
-            }
-            let run = self.stage(|stage| stage.batch()).ok_or_else(|| unavailable("an earlier piece is lost"))?;
-            let short: Vec<_> = run.iter().filter(|part| self.holders(part).len() < majority).collect();
-            if short.is_empty() {
-                if let Response::Rejected(rejection) = self.propose(&batch(&run)).await? {
-                    return Err(unavailable(&format!("another batch came between: {rejection}")));
-                }
-                continue;
-            }
+    fn next_batch(&self) -> Option<(Arc<Admitted>, Vec<Arc<Part>>)> {
+        let postings = Vec::from_iter(self.uploads.postings.by_slot.lock().values().cloned());
+        postings.into_iter().rev().find_map(|admitted| {
+            let Admitted { posting, time_ms, .. } = &*admitted;
+            // All checkpoints lie on one log, so the posting stands for those before its own.
+            let is_wanted = |checkpoint: &Arc<Certificate>| {
+                let earlier = Posting { checkpoint: checkpoint.clone(), ..posting.clone() };
+                checkpoint.position() <= posting.checkpoint.position()
+                    && self.views.state.borrow().inbox.wants(&earlier, *time_ms).is_ok()
+            };
+            let is_timely =
+                |offered_ms: u64| self.views.state.borrow().inbox.wants(posting, offered_ms.max(*time_ms)).is_ok();
+            let is_pending = self.views.state.borrow().inbox.tip().position() < posting.checkpoint.position();
+            let parts = is_pending.then(|| self.stage(|stage, tip| stage.batch(tip, is_timely, is_wanted)))??;
+            Some((admitted, parts))
+        })
+    }
+
+    /// Says whether there was anything to do.
+    async fn commit_next(self: &Arc<Self>) -> io::Result<bool> {
+        let Some((admitted, parts)) = self.leading().ok().and_then(|_| self.next_batch()) else { return Ok(false) };
+        let (turn, majority) = (self.uploads.copies.committing.lock().await, self.base.genesis().ledger_majority());
+        let short: Vec<_> = parts.iter().filter(|part| self.holders(part).len() < majority).collect();
+        if !short.is_empty() {
             drop(turn);
             for part in short {
                 self.store_part(part, self.file(Key::Piece(part.piece.id)).await).await?;
             }
+            return Ok(true);
         }
-    }
-
-    /// Sends a piece to every replica, this one included, and returns once a majority has synced it, however long the disks take.
-    async fn replicate(self: &Arc<Self>, part: &Arc<Part>, bytes: Bytes) -> io::Result<()> {
-        let genesis = self.base.genesis();
-        let (report, mut reports) = mpsc::channel(genesis.ledger.len());
-        let (mut writing, mut failure) = (BTreeSet::new(), "too many replicas are starting".to_string());
-        let send_to_the_rest = |writing: &mut BTreeSet<usize>| {
-            let holders = self.holders(part);
-            for replica in (0..genesis.ledger.len()).filter(|replica| !holders.contains(replica)) {
-                if writing.insert(replica) {
-                    self.spawn(self.clone().keep_writing(replica, part.clone(), bytes.clone(), report.clone()));
-                }
-            }
-        };
-        send_to_the_rest(&mut writing);
-        while self.holders(part).len() < genesis.ledger_majority() {
-            if writing.is_empty() {
-                return Err(io::Error::other(format!("no majority has stored a piece: {failure}")));
-            }
-            match timeout(RETRY_FAILED, reports.recv()).await.ok().flatten() {
-                Some((replica, stored)) => {
-                    writing.remove(&replica);
-                    failure = stored.err().map_or(failure, |error| error.to_string());
-                }
-                None => send_to_the_rest(&mut writing),
-            }
+        if let Response::Rejected(rejection) = self.propose(&batch(&admitted, &parts)).await? {
+            return Err(io::Error::other(format!("another batch came between: {rejection}")));
         }
-        Ok(())
-    }
-
-    async fn keep_writing(
-        self: Arc<Self>,
-        replica: usize,
-        part: Arc<Part>,
-        bytes: Bytes,
-        report: mpsc::Sender<(usize, io::Result<()>)>,
-    ) {
-        let _permit = tokio::select! {
-            biased;
-            permit = self.uploads.copies.writes[replica].acquire() => permit,
-            () = report.closed() => return,
-        };
-        let mut stored = self.write_to(replica, &part, &bytes).await;
-        for _ in 1..WRITE_ATTEMPTS {
-            if stored.is_err() && !report.is_closed() {
-                stored = self.write_to(replica, &part, &bytes).await;
-            }
-        }
-        report.send((replica, stored)).await.ok();
-    }
-
-    async fn write_to(&self, replica: usize, part: &Part, bytes: &Bytes) -> io::Result<()> {
-        let (id, starts) = (part.piece.id, self.starts_of(replica));
-        if replica == self.me {
-            self.archive.store(Key::Piece(id), bytes.clone()).await?;
-        } else {
-            // It shows that it is alive, and sending the piece again would make its disk no faster.
-            self.peers.call_within::<()>(Duration::MAX, replica, &Message::Store(id), bytes).await?;
-        }
-        part.holders.lock().insert(replica, starts);
-        Ok(())
+        self.stage(|stage, _| parts.iter().for_each(|part| stage.remove(&part.piece.id)));
+        Ok(true)
     }
 }
 
-/// The poster of the last part answers for the run: its checkpoint commits to all of it.
-fn batch(run: &[Arc<Part>]) -> Command {
-    let mut summary = run[0].summary.clone();
-    run[1..].iter().for_each(|part| summary.append(&part.summary));
-    let (time_ms, pieces) = (run[run.len() - 1].admitted_ms, run.iter().map(|part| part.piece).collect());
+fn batch(admitted: &Admitted, parts: &[Arc<Part>]) -> Command {
+    let mut summary = parts[0].summary.clone();
+    parts[1..].iter().for_each(|part| summary.append(&part.summary));
+    summary.slot = admitted.posting.slot;
+    summary.signers.extend(&admitted.signers);
+    let (time_ms, pieces) = (admitted.time_ms, parts.iter().map(|part| part.piece).collect());
     Command::Inbox { command: tidewater_inbox::Command::Batch(summary).into(), time_ms, pieces }
 }

@@ -1,9 +1,13 @@
 //! Giving a new leader the stage of those before it. Its pieces are files on the replicas, which outlast leaders and restarts.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, future::join_all, stream};
-use tidewater_inbox::BatchCheck;
 use tidewater_rules::{Position, Schedule};
 use tokio::time::{sleep, timeout};
 
@@ -17,9 +21,9 @@ use crate::{
 const POLL: Duration = Duration::from_millis(50);
 /// How long the replicas beyond a majority have to list their pieces.
 const STRAGGLER_TIME: Duration = Duration::from_millis(300);
-/// As many as the stage can hold.
+/// The quotas of 16 gateways in the smallest pieces, or 250 GiB in the largest.
 const MAX_LISTED: usize = 1 << 17;
-const PARALLEL_READS: usize = 4;
+const PARALLEL_READS: usize = 8;
 
 pub async fn restore_stage(shared: Arc<Shared>) {
     loop {
@@ -27,6 +31,7 @@ pub async fn restore_stage(shared: Arc<Shared>) {
         if status.is_leader && status.ready && *shared.uploads.restored_term.borrow() < status.term {
             shared.restore().await;
             shared.uploads.restored_term.send_replace(status.term);
+            shared.uploads.postings.changed.notify_one();
         }
         sleep(POLL).await;
     }
@@ -64,7 +69,7 @@ impl Shared {
         listed
     }
 
-    /// What cannot be read, or does not join the tip, is left to the posters.
+    /// What cannot be read is left to the posters.
     async fn restore(&self) {
         let (tip, schedule) = {
             let inbox = &self.views.state.borrow().inbox;
@@ -72,18 +77,17 @@ impl Shared {
         };
         let mut listed = self.listed(tip).await;
         // What it has counted in an earlier term counts no more.
-        for part in self.stage(|stage| Vec::from_iter(stage.parts().cloned())) {
+        for part in self.stage(|stage, tip| Vec::from_iter(stage.after(tip).cloned())) {
             part.holders.lock().extend(listed.remove(&part.piece.id).unwrap_or_default());
         }
         let wanted = Vec::from_iter(listed);
         for pieces in wanted.chunks(PARALLEL_READS) {
             let parts = join_all(pieces.iter().map(|(id, _)| self.read_part(*id, schedule.clone()))).await;
             for (part, (_, holders)) in parts.into_iter().zip(pieces) {
-                // A batch needs a poster in its turn, who sends the last piece again.
-                if let Some(part) = part.ok().filter(|part| !part.ends) {
+                if let Ok(part) = part {
                     part.holders.lock().clone_from(holders);
-                    part.stored.send_replace(true);
-                    self.stage(|stage| stage.add(part)).ok();
+                    part.is_stored.store(true, SeqCst);
+                    self.stage(|stage, _| stage.add(Arc::new(part)));
                 }
             }
         }
@@ -97,9 +101,9 @@ impl Shared {
         blocking(move || {
             let segment = decode(&bytes).map_err(io::Error::other)?;
             let last = segment.fragments.last().ok_or(io::ErrorKind::InvalidData)?.header().header;
-            // Its poster is unknown. Only a fragment's signer can have forked the log, so that one answers for it.
+            // Who uploaded it is unknown. Only a fragment's signer can have forked the log, so that one answers for it.
             let signer = schedule.duty(last.slot).map_err(io::Error::other)?.leader;
-            describe(BatchCheck::unposted(last), &schedule, &segment, signer, 0).map_err(io::Error::other)
+            describe(&schedule, &segment, signer, 0).map_err(io::Error::other)
         })
         .await
     }

@@ -1,144 +1,214 @@
 //! The pieces that have arrived and are in no batch yet.
 //!
-//! They form a tree on the inbox's tip. Only a checkpoint shows which branch is the log, so a liar's pieces lie beside the
-//! true ones, and a poster picks the branch that its own log has.
+//! They come in any order and from any gateway. Only a checkpoint shows which are the log, so a liar's pieces lie beside the
+//! true ones. Each counts against its gateway's quota until it is posted, or until the settled log has passed its start, which
+//! is when every replica removes its file.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use parking_lot::Mutex;
-use tidewater_inbox::{BatchSummary, Rejection};
-use tidewater_rules::{FragmentId, GatewayId, Hash, Header};
-use tokio::sync::watch;
+use tidewater_inbox::BatchSummary;
+use tidewater_ledger_client::{Run, Span};
+use tidewater_rules::{Certificate, GatewayId, Hash, Header, Position};
 
-use crate::archive::Piece;
+use crate::archive::{Piece, PieceId};
 
-/// The memory that the stage may take, which alone bounds a batch: four million fragments, or 250 GiB in pieces of 2 MiB.
-const MAX_WEIGHT: usize = 128 << 20;
-const PART_WEIGHT: usize = 1 << 10;
+/// The least that a piece and a fragment cost, which bounds the files and the memory that a quota can take.
+const PIECE_COST: u64 = 64 << 10;
+const FRAGMENT_COST: u64 = 1 << 10;
+/// How many of each gateway's runs are listed, from the lowest.
+const LISTED_RUNS: usize = 32;
 
 /// A checked piece.
 pub struct Part {
     pub summary: BatchSummary,
     pub piece: Piece,
-    /// Whether it ends on a checkpoint, and carries it.
-    pub ends: bool,
-    pub poster: GatewayId,
-    pub admitted_ms: u64,
+    pub span: Span,
+    /// The one that it ends on.
+    pub checkpoint: Option<Arc<Certificate>>,
+    pub gateway: GatewayId,
+    pub offered_ms: u64,
     /// The replicas that have synced it, each with the number of its starts by then.
     pub holders: Mutex<BTreeMap<usize, u64>>,
-    /// Whether its storing has ended. If that has failed, it has left the stage.
-    pub stored: watch::Sender<bool>,
+    /// Whether they have been a majority.
+    pub is_stored: AtomicBool,
+}
+
+pub fn cost(bytes: u64, fragments: u32) -> u64 {
+    bytes.max(PIECE_COST).max(u64::from(fragments) * FRAGMENT_COST)
 }
 
 impl Part {
-    fn weight(&self) -> usize {
-        PART_WEIGHT + self.summary.fragments.len() * size_of::<Hash>()
+    pub fn cost(&self) -> u64 {
+        cost(self.summary.bytes, self.piece.fragments)
     }
 }
 
 #[derive(Default)]
 pub struct Stage {
-    tip: Option<Header>,
-    /// By last fragment. Each follows the tip or another.
-    parts: BTreeMap<FragmentId, Arc<Part>>,
+    /// By first position.
+    parts: BTreeMap<PieceId, Arc<Part>>,
+    used: HashMap<GatewayId, u64>,
 }
 
 impl Stage {
-    pub fn move_to(&mut self, tip: Header) {
-        if self.tip.replace(tip) != Some(tip) {
-            self.retain(|_| true);
+    pub fn get(&self, id: &PieceId) -> Option<&Arc<Part>> {
+        self.parts.get(id)
+    }
+
+    /// False if it has the piece already.
+    pub fn add(&mut self, part: Arc<Part>) -> bool {
+        let is_new = !self.parts.contains_key(&part.piece.id);
+        if is_new {
+            *self.used.entry(part.gateway).or_default() += part.cost();
+            self.parts.insert(part.piece.id, part);
+        }
+        is_new
+    }
+
+    pub fn remove(&mut self, id: &PieceId) {
+        if let Some(part) = self.parts.remove(id) {
+            *self.used.entry(part.gateway).or_default() -= part.cost();
+            self.used.retain(|_, used| *used > 0);
         }
     }
 
-    /// Also drops whatever is no longer joined to the tip.
-    pub fn retain(&mut self, keep: impl Fn(&Arc<Part>) -> bool) {
-        let mut joined = BTreeSet::from_iter(self.tip.map(|tip| tip.hash()));
-        self.parts.retain(|id, part| keep(part) && joined.contains(&part.summary.parent) && joined.insert(id.hash));
+    pub fn expire(&mut self, settled: Position) {
+        while let Some(id) = self.parts.keys().next().copied().filter(|id| id.first <= settled) {
+            self.remove(&id);
+        }
     }
 
-    /// The parts from the tip up to the fragment with this hash. `None` if they are not here.
-    pub fn run(&self, mut hash: Hash) -> Option<Vec<Arc<Part>>> {
-        let mut run = Vec::new();
-        for (id, part) in self.parts.iter().rev() {
-            if id.hash == hash {
-                hash = part.summary.parent;
-                run.push(part.clone());
+    /// Half of a quota is kept for pieces that join the tip, so that those beyond a gap cannot keep it from being filled.
+    pub fn has_room(&self, tip: &Header, (gateway, span): (GatewayId, &Span), cost: u64, quota: u64) -> bool {
+        let used = self.used.get(&gateway).copied().unwrap_or(0);
+        let joins = || span.parent == tip.hash() || self.joined(tip, |_| true).contains_key(&span.parent);
+        used + cost <= quota / 2 || (used + cost <= quota || used == 0) && joins()
+    }
+
+    pub fn after(&self, tip: &Header) -> impl DoubleEndedIterator<Item = &Arc<Part>> {
+        let tip = tip.position();
+        self.parts.values().filter(move |part| part.span.first > tip)
+    }
+
+    /// The usable parts to which such parts lead from the tip, by their last fragments.
+    fn joined(&self, tip: &Header, is_usable: impl Fn(&Part) -> bool) -> HashMap<Hash, &Arc<Part>> {
+        let (mut joined, start) = (HashMap::new(), tip.hash());
+        for part in self.after(tip).filter(|part| is_usable(part)) {
+            if part.span.parent == start || joined.contains_key(&part.span.parent) {
+                joined.entry(part.span.last.hash).or_insert(part);
             }
         }
-        run.reverse();
-        (hash == self.tip?.hash()).then_some(run)
+        joined
     }
 
-    /// The longest run that ends on a checkpoint and is stored.
-    pub fn batch(&self) -> Option<Vec<Arc<Part>>> {
-        let runs = self.parts.iter().rev().filter(|(_, part)| part.ends).filter_map(|(id, _)| self.run(id.hash));
-        { runs }.find(|run| run.iter().all(|part| *part.stored.borrow()))
+    /// The longest way from the tip to a checkpoint that `is_wanted`, over stored pieces whose offer `is_timely`.
+    pub fn batch(
+        &self,
+        tip: &Header,
+        is_timely: impl Fn(u64) -> bool,
+        is_wanted: impl Fn(&Arc<Certificate>) -> bool,
+    ) -> Option<Vec<Arc<Part>>> {
+        let is_usable = |part: &Part| part.is_stored.load(SeqCst) && is_timely(part.offered_ms);
+        let (joined, start) = (self.joined(tip, is_usable), tip.hash());
+        let ends = self.after(tip).filter(|part| {
+            let is_joined = part.span.parent == start || joined.contains_key(&part.span.parent);
+            is_joined && is_usable(part) && part.checkpoint.as_ref().is_some_and(&is_wanted)
+        });
+        let last = ends.max_by_key(|part| part.piece.last)?;
+        let back = std::iter::successors(Some(last), |part| joined.get(&part.span.parent).copied());
+        let mut parts = Vec::from_iter(back.cloned());
+        parts.reverse();
+        Some(parts)
     }
 
-    /// The tip, and then the highest end that each gateway has brought, so that a liar's cannot hide the others'.
-    pub fn starts(&self) -> Vec<Header> {
-        let ends: BTreeMap<_, _> = self.parts.values().map(|part| (part.poster, part.summary.tip)).collect();
-        self.tip.into_iter().chain(ends.into_values()).collect()
-    }
-
-    pub fn parts(&self) -> impl Iterator<Item = &Arc<Part>> {
-        self.parts.values()
-    }
-
-    /// Gives the part that stands for it on the stage, and whether that is this one.
-    pub fn add(&mut self, part: Part) -> Result<(Arc<Part>, bool), Rejection> {
-        let (id, tip) = (part.summary.tip.id(), self.tip.expect("the stage has been given the tip").id());
-        if id.position <= tip.position {
-            return Err(Rejection::AlreadySettled);
+    /// Each gateway's own, so that a liar's cannot hide the others'.
+    pub fn runs(&self, tip: &Header) -> Vec<Run> {
+        let mut runs = BTreeMap::<GatewayId, Vec<Span>>::new();
+        for part in self.after(tip) {
+            let spans = runs.entry(part.gateway).or_default();
+            if let Some(span) = spans.iter_mut().find(|span| span.last.hash == part.span.parent && !span.ends_batch) {
+                (span.last, span.ends_batch) = (part.span.last, part.span.ends_batch);
+            } else if spans.len() < LISTED_RUNS {
+                spans.push(part.span);
+            }
         }
-        let before = self.run(part.summary.parent).ok_or(Rejection::Disconnected { tip })?;
-        if before.last().is_some_and(|last| last.piece.last >= part.piece.id.first) {
-            return Err(Rejection::Invalid("the piece does not follow the one before".into()));
-        }
-        if let Some(known) = self.parts.get(&id).filter(|known| known.ends || !part.ends) {
-            return Ok((known.clone(), false));
-        }
-        let part = Arc::new(part);
-        self.parts.insert(id, part.clone());
-        self.make_room();
-        Ok((part, true))
-    }
-
-    fn make_room(&mut self) {
-        let mut weights = BTreeMap::<GatewayId, usize>::new();
-        self.parts.values().for_each(|part| *weights.entry(part.poster).or_default() += part.weight());
-        if weights.values().sum::<usize>() > MAX_WEIGHT {
-            let heaviest = weights.into_iter().max_by_key(|(_, weight)| *weight).map(|(poster, _)| poster);
-            self.retain(|part| Some(part.poster) != heaviest);
-        }
+        runs.into_iter().flat_map(|(gateway, spans)| spans.into_iter().map(move |span| Run { gateway, span })).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use tidewater_rules::{ChainId, Slot};
 
     use super::*;
-    use crate::archive::PieceId;
+
+    fn log(length: u32) -> Vec<Header> {
+        let next =
+            |last: &Header| Some(Header { slot: Slot(1), sequence: last.sequence + 1, parent: last.hash(), ..*last });
+        std::iter::successors(Some(Header::genesis(&ChainId::new(Hash::ZERO))), next).take(length as usize).collect()
+    }
+
+    /// 2 MiB with these fragments of the log.
+    fn part(log: &[Header], gateway: GatewayId, range: Range<usize>, ends_batch: bool) -> Arc<Part> {
+        let (first, tip) = (log[range.start], log[range.end - 1]);
+        let (fragments, opened, signers) = Default::default();
+        let summary =
+            BatchSummary { slot: Slot(1), bytes: 2 << 20, parent: first.parent, fragments, tip, opened, signers };
+        let id = PieceId { first: first.position(), digest: Hash::tagged("test", &(tip.hash(), ends_batch)) };
+        Arc::new(Part {
+            summary,
+            piece: Piece { id, last: tip.position(), end_index: 0, fragments: range.len() as u32 },
+            span: Span { first: id.first, parent: first.parent, last: tip.id(), ends_batch },
+            checkpoint: ends_batch.then(|| Certificate::genesis(&ChainId::new(Hash::ZERO)).into()),
+            gateway,
+            offered_ms: 0,
+            holders: Mutex::default(),
+            is_stored: true.into(),
+        })
+    }
 
     #[test]
     fn a_stretch_of_gigabytes_becomes_a_batch() {
-        let (mut stage, mut last) = (Stage::default(), Header::genesis(&ChainId::new(Hash::ZERO)));
-        stage.move_to(last);
-        for sequence in 0..1_000 {
-            let tip = Header { slot: Slot(1), sequence, parent: last.hash(), ..last };
-            let (fragments, opened, signers) = (vec![tip.hash()], Vec::new(), BTreeSet::new());
-            let summary =
-                BatchSummary { slot: Slot(1), bytes: 2 << 20, parent: tip.parent, fragments, tip, opened, signers };
-            let id = PieceId { first: tip.position(), digest: Hash::ZERO };
-            let piece = Piece { id, last: tip.position(), end_index: 0, fragments: 1 };
-            let (ends, holders, stored) = (sequence == 999, Mutex::default(), watch::Sender::new(true));
-            stage.add(Part { summary, piece, ends, poster: 0, admitted_ms: 0, holders, stored }).unwrap();
-            last = tip;
-        }
-        assert_eq!(stage.batch().unwrap().len(), 1_000);
+        let (mut stage, log) = (Stage::default(), log(1_001));
+        (1..=1_000).rev().for_each(|n| assert!(stage.add(part(&log, n as u32 / 128, n..n + 1, n == 1_000))));
+        assert_eq!(stage.batch(&log[0], |_| true, |_| true).unwrap().len(), 1_000);
+        assert_eq!(stage.runs(&log[0]).len(), 8);
+    }
+
+    #[test]
+    fn a_batch_takes_a_way_through_pieces_that_overlap_and_only_stored_ones() {
+        let (mut stage, log) = (Stage::default(), log(10));
+        let parts = [(1..6, false), (1..3, false), (3..5, false), (5..10, true), (1..10, false)];
+        let parts = parts.map(|(range, ends_batch)| part(&log, 0, range, ends_batch));
+        parts.iter().for_each(|part| assert!(stage.add(part.clone())));
+        let sizes = || {
+            stage.batch(&log[0], |_| true, |_| true).map(|way| Vec::from_iter(way.iter().map(|p| p.piece.fragments)))
+        };
+        assert_eq!(sizes(), Some(vec![2, 2, 5]));
+        parts[2].is_stored.store(false, SeqCst);
+        assert_eq!(sizes(), None);
+    }
+
+    #[test]
+    fn pieces_beyond_a_gap_leave_room_to_fill_it_and_count_until_a_block_has_passed_them() {
+        let (mut stage, log, quota) = (Stage::default(), log(10), 8 << 20);
+        let has_room = |stage: &Stage, tip: usize, gateway, n: usize| {
+            stage.has_room(&log[tip], (gateway, &part(&log, gateway, n..n + 1, false).span), 2 << 20, quota)
+        };
+        (5..7).for_each(|n| assert!(has_room(&stage, 0, 0, n) && stage.add(part(&log, 0, n..n + 1, false))));
+        assert!(!has_room(&stage, 0, 0, 7) && has_room(&stage, 0, 1, 7));
+        (1..3).for_each(|n| assert!(has_room(&stage, 0, 0, n) && stage.add(part(&log, 0, n..n + 1, false))));
+        assert!(!has_room(&stage, 0, 0, 3) && !has_room(&stage, 7, 0, 8));
+        stage.expire(log[5].position());
+        assert!(has_room(&stage, 7, 0, 9));
     }
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use futures_util::future::try_join_all;
 use tidewater_inbox::Posting;
-use tidewater_ledger_client::{Client, Error, system_clock};
+use tidewater_ledger_client::{Client, Error, Offer, PIECE_BYTES, system_clock};
 use tidewater_rules::{
     Basis, Certificate, Entries, Fragment, Genesis, Header, Offence, Opening, Schedule, SecretKey, Segment,
     SignedHeader, Slot, Transaction, Vote, VoteKind,
@@ -69,19 +70,46 @@ impl Chain {
         Posting::sign(self.schedule.chain(), &self.leader(now), now, batch.certificates[0].clone())
     }
 
+    /// Uploads a piece as the gateway with this key.
+    pub async fn upload(&self, client: &Client, key: &SecretKey, piece: &Segment) -> Result<(), Error> {
+        client.upload(Offer::sign(self.schedule.chain(), key, piece).unwrap(), piece).await
+    }
+
+    /// Posts, uploads a batch four pieces at a time, and waits a little for the inbox to accept it.
+    pub async fn try_post(&self, client: &Client, posting: &Posting, batch: &Segment) -> Result<(), Error> {
+        client.post(posting).await?;
+        let (mut pieces, mut bytes, key) = (Vec::<Segment>::new(), PIECE_BYTES, self.leader(posting.slot));
+        for fragment in &batch.fragments {
+            if bytes >= PIECE_BYTES {
+                pieces.push(Segment::default());
+                bytes = 0;
+            }
+            bytes += fragment.size();
+            pieces.last_mut().unwrap().fragments.push(fragment.clone());
+        }
+        pieces.last_mut().unwrap().certificates.push(posting.checkpoint.clone());
+        for some in pieces.chunks(4) {
+            try_join_all(some.iter().map(|piece| self.upload(client, &key, piece))).await?;
+        }
+        let is_accepted = client.tip().await?.position() >= posting.checkpoint.position();
+        is_accepted.then_some(()).ok_or_else(|| Error::Unavailable("the inbox has not accepted it yet".into()))
+    }
+
     /// Posts a batch until the ledger has it.
     pub async fn post(&self, client: &Client, batch: &Segment) {
+        super::within(self.post_however_long(client, batch)).await
+    }
+
+    pub async fn post_however_long(&self, client: &Client, batch: &Segment) {
         use tidewater_inbox::Rejection::{AlreadySettled, OutOfTurn, TooMany};
-        super::within(async {
-            loop {
-                match client.post(&self.posting(batch), &batch.fragments).await {
-                    Ok(()) | Err(Error::Rejected(AlreadySettled)) => return,
-                    Err(Error::Unavailable(_) | Error::Rejected(OutOfTurn { .. } | TooMany(_))) => super::pause().await,
-                    Err(error) => panic!("{error}"),
-                }
+        loop {
+            match self.try_post(client, &self.posting(batch), batch).await {
+                Ok(()) | Err(Error::Rejected(AlreadySettled)) => return,
+                // Faults cost time and turns, and leave uploads hanging. Any other refusal is a bug.
+                Err(Error::Unavailable(_) | Error::Rejected(OutOfTurn { .. } | TooMany(_))) => super::pause().await,
+                Err(error) => panic!("{error}"),
             }
-        })
-        .await
+        }
     }
 
     /// Two headers for one position, by the leader of `slot`.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use tidewater_inbox::Rejection::{AlreadySettled, OutOfTurn, TooMany};
 use tidewater_ledger_client::{Client, Error, link::MAX_REQUEST, wire::Response};
 use tidewater_rules::encode;
 
@@ -16,25 +15,8 @@ use crate::{
 /// Settles a small batch, by the calls that a gateway makes.
 async fn settle(cluster: &mut Cluster) {
     let batch = cluster.chain.small(cluster.chain.tip.slot.max(cluster.chain.now()));
-    let post = async || {
-        if cluster.client.upload_starts().await?[0] != cluster.chain.tip {
-            let mut upload = cluster.client.upload(&cluster.chain.posting(&batch)).await?;
-            upload.send(&batch).await?;
-            upload.finish().await?;
-        }
-        Ok::<_, Error>(())
-    };
-    let posted = async {
-        loop {
-            match post().await {
-                Ok(()) | Err(Error::Rejected(AlreadySettled)) => return,
-                // Harms cost time and turns, and leave uploads hanging. Any other refusal is a fault.
-                Err(Error::Unavailable(_) | Error::Rejected(OutOfTurn { .. } | TooMany(_))) => pause().await,
-                Err(error) => panic!("{error}"),
-            }
-        }
-    };
-    // Each path that loses large packets takes the poster 8 s to find out. This only fails a test that hangs.
+    let posted = cluster.chain.post_however_long(&cluster.client, &batch);
+    // This only fails a test that hangs.
     tokio::time::timeout(Duration::from_secs(120), posted).await.expect("it was never posted");
     cluster.settled().await;
 }

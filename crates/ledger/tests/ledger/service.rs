@@ -7,11 +7,11 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tidewater_inbox::{Action, Outcome, Posting, Query, Rejection};
 use tidewater_ledger::Replica;
 use tidewater_ledger_client::{
-    Client, ClockReport, Cursor, Error,
+    Client, ClockReport, Cursor, Error, Offer,
     link::{MAX_REQUEST, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
-use tidewater_rules::{Level, Position, Slot, Verify, encode};
+use tidewater_rules::{Level, Position, Segment, Slot, Verify, encode};
 
 use crate::common::*;
 
@@ -100,23 +100,34 @@ async fn bad_batches_are_refused_and_leave_nothing_behind() {
     let mut cluster = Cluster::running(1).await;
     let (client, chain) = (cluster.client.clone(), &mut cluster.chain);
     let (first, second) = (chain.small(chain.tip.slot), chain.small(chain.tip.slot));
-    let refusal = async |posting: Posting, fragments: &[_]| match client.post(&posting, fragments).await {
-        Err(Error::Rejected(rejection)) => rejection,
-        other => panic!("{other:?}"),
-    };
+    let refusal =
+        |outcome| if let Err(Error::Rejected(rejection)) = outcome { rejection } else { panic!("{outcome:?}") };
     let signed = |key, slot| Posting::sign(chain.schedule.chain(), &key, slot, first.certificates[0].clone());
-    assert!(matches!(refusal(signed(key(30), chain.now()), &first.fragments).await, Rejection::Invalid(_)));
+    assert!(matches!(refusal(client.post(&signed(key(30), chain.now())).await), Rejection::Invalid(_)));
     assert!(matches!(
-        refusal(signed(chain.leader(Slot(99)), Slot(99)), &first.fragments).await,
+        refusal(client.post(&signed(chain.leader(Slot(99)), Slot(99))).await),
         Rejection::OutOfTurn { .. }
     ));
-    assert!(matches!(refusal(chain.posting(&first), &first.fragments[..2]).await, Rejection::Invalid(_)));
-    assert!(matches!(refusal(chain.posting(&first), &[]).await, Rejection::Invalid(_)));
-    assert!(matches!(refusal(chain.posting(&second), &second.fragments[1..]).await, Rejection::Disconnected { .. }));
+    let piece =
+        |fragments: &[_], of: &Segment| Segment { fragments: fragments.into(), certificates: of.certificates.clone() };
+    let offer = Offer::sign(chain.schedule.chain(), &key(0), &first).unwrap();
+    for outcome in [
+        chain.upload(&client, &key(30), &first).await,
+        client.upload(Offer { gateway: key(1).public(), ..offer.clone() }, &first).await,
+        client.upload(offer.clone(), &second).await,
+        client.upload(offer, &piece(&[], &first)).await,
+        chain.upload(&client, &key(0), &piece(&first.fragments[..2], &first)).await,
+    ] {
+        assert!(matches!(refusal(outcome), Rejection::Invalid(_)));
+    }
+    // It leaves a gap, so it makes no batch.
+    let (before, apart) = (client.tip().await.unwrap(), piece(&second.fragments[1..], &second));
+    chain.try_post(&client, &chain.posting(&second), &apart).await.unwrap_err();
+    assert_eq!(client.tip().await.unwrap(), before);
     chain.post(&client, &first).await;
-    assert_eq!(refusal(chain.posting(&first), &first.fragments).await, Rejection::AlreadySettled);
-    let overlapping = [&first.fragments[1..], &second.fragments].concat();
-    assert!(matches!(refusal(chain.posting(&second), &overlapping).await, Rejection::Disconnected { .. }));
+    assert_eq!(refusal(client.post(&chain.posting(&first)).await), Rejection::AlreadySettled);
+    let overlapping = piece(&[&first.fragments[1..], &second.fragments].concat(), &second);
+    assert_eq!(refusal(chain.upload(&client, &key(0), &overlapping).await), Rejection::AlreadySettled);
     chain.post(&client, &second).await;
     cluster.settled().await;
     cluster.check().await;

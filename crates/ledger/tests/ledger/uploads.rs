@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_inbox::Posting;
+use tidewater_inbox::{Posting, Rejection};
 use tidewater_ledger_client::{
-    Client, Upload,
-    link::MAX_RESPONSE,
+    Error, MAX_ARRIVING_PIECES, Offer,
+    link::{Link, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
-use tidewater_rules::{Entries, Fragment, Segment, Slot, encode};
+use tidewater_rules::{Fragment, Segment, Slot, encode};
 
 use crate::common::*;
 
@@ -18,62 +18,100 @@ fn piece(batch: &Segment, range: std::ops::Range<usize>) -> Segment {
     Segment { fragments: batch.fragments[range].to_vec(), certificates }
 }
 
-/// An upload by the leader of the slot that `choose` makes of the present one.
-async fn begin<'a>(client: &'a Client, chain: &Chain, batch: &Segment, choose: impl Fn(Slot) -> Slot) -> Upload<'a> {
-    within(async {
-        loop {
-            let slot = choose(chain.now());
-            let posting =
-                Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, batch.certificates[0].clone());
-            match client.upload(&posting).await {
-                Ok(upload) => return upload,
-                Err(_) => pause().await,
+impl Cluster {
+    /// Uploads a piece as this gateway, through any change of leader.
+    async fn upload(&self, gateway: u32, piece: &Segment) {
+        within(async {
+            while let Err(error) = self.chain.upload(&self.client, &key(gateway), piece).await {
+                assert!(matches!(error, Error::Unavailable(_)), "{error}");
             }
-        }
-    })
-    .await
+        })
+        .await
+    }
+
+    /// Posts a batch's checkpoint, and uploads nothing, until the inbox has it.
+    async fn post_alone(&self, batch: &Segment) {
+        within(async {
+            while self.client.post(&self.chain.posting(batch)).await != Err(Rejection::AlreadySettled.into()) {
+                pause().await;
+            }
+        })
+        .await
+    }
+
+    /// How many replicas have a piece that begins with this fragment of slot 1.
+    fn holders(&self, sequence: u32) -> usize {
+        let files = |n| std::fs::read_dir(self.data(n).join("pieces/0/0")).into_iter().flatten().flatten();
+        let holds =
+            |n: &usize| files(*n).any(|file| file.file_name().to_string_lossy().starts_with(&format!("1-{sequence}-")));
+        (0..self.nodes.len()).filter(holds).count()
+    }
+
+    /// Offers a piece as gateway 0, and sends all but its last byte.
+    async fn begin(&self, piece: &Segment) -> Link {
+        let (mut link, chain) = (self.dial(0).link(WAIT).await.unwrap(), self.chain.schedule.chain());
+        link.send(&encode(&Hello::new(chain, None)), &[]).await.unwrap();
+        let (head, body) = (encode(&Request::Piece(Offer::sign(chain, &key(0), piece).unwrap())), encode(piece));
+        let frame = [&encode(&(head.len() as u32, body.len() as u32))[..], &head, &body[..body.len() - 1]].concat();
+        link.halves().1.write_all(&frame).await.unwrap();
+        link
+    }
+
+    async fn until_arriving(&self, count: usize) {
+        within(async {
+            while self.client.staged().await.unwrap().arriving.len() != count {
+                pause().await;
+            }
+        })
+        .await
+    }
+}
+
+const WAIT: Duration = Duration::from_secs(30);
+
+async fn answer(link: &mut Link) -> Response {
+    borsh::from_slice(&link.receive(WAIT, MAX_RESPONSE).await.unwrap().0).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_next_poster_goes_on_from_an_upload_that_broke_off_whatever_a_liar_adds() {
-    let mut cluster = Cluster::running(3).await;
-    let (client, chain) = (cluster.client.clone(), &mut cluster.chain);
-    let batch = chain.small(chain.tip.slot);
-    let (first, honest) = (batch.fragments[0].header().header, chain.now() + 1);
-    begin(&client, chain, &batch, |now| now.max(honest)).await.send(&piece(&batch, 0..1)).await.unwrap();
-
-    let fork =
-        Fragment::sign(chain.schedule.chain(), &chain.leader(first.slot), &first, None, chain.entries(1, 1), false);
-    let lie = Segment { fragments: vec![Arc::new(fork)], certificates: Vec::new() };
-    let mut liar = begin(&client, chain, &batch, |now| now).await;
-    liar.send(&lie).await.unwrap();
-    assert!(client.upload_starts().await.unwrap().contains(lie.fragments[0].header()));
-
-    let mut next = begin(&client, chain, &batch, |now| now + 1).await;
-    next.send(&piece(&batch, 1..3)).await.unwrap();
-    next.finish().await.unwrap();
-    assert_eq!(client.upload_starts().await.unwrap(), [chain.tip]);
+async fn pieces_come_from_any_gateway_in_any_order_and_settle_once_posted_whatever_a_liar_adds() {
+    let mut cluster = Cluster::plan(3, 1, |_| {}).started().await;
+    let (before, batch) = (cluster.chain.tip, cluster.chain.small(Slot(1)));
+    let (chain, first) = (&cluster.chain, batch.fragments[0].header().header);
+    let fork = Fragment::sign(chain.schedule.chain(), &chain.leader(Slot(1)), &first, None, chain.entries(1, 1), false);
+    cluster.upload(3, &Segment { fragments: vec![Arc::new(fork)], certificates: Vec::new() }).await;
+    for n in (0..3).rev() {
+        cluster.upload(n as u32, &piece(&batch, n..n + 1)).await;
+    }
+    until(|| (0..3).all(|n| cluster.holders(n) == 3)).await;
+    let staged = cluster.client.staged().await.unwrap();
+    assert_eq!((cluster.client.tip().await.unwrap(), staged.arrived.len()), (before, 4));
+    cluster.post_alone(&batch).await;
     cluster.settled().await;
     cluster.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_piece_counts_though_the_turn_ends_while_it_is_sent_and_though_its_upload_goes_no_further() {
+async fn a_piece_counts_though_the_turn_ends_while_it_is_sent_but_not_one_that_begins_later() {
     let mut cluster = Cluster::plan(1, 4, |_| {}).started().await;
-    let (client, chain) = (cluster.client.clone(), &mut cluster.chain);
-    let batch = chain.small(Slot(1));
-    let mut further = Chain { schedule: chain.schedule.clone(), tip: chain.tip, headers: Vec::new() };
-    let later = further.extend(Slot(1), [Entries::default()]);
-    let mut upload = begin(&client, chain, &later, |now| now - 2).await;
-    let over_ms = cluster.genesis.slot_start_ms(chain.now() + 1);
+    let (batch, later) = (cluster.chain.small(Slot(1)), cluster.chain.small(Slot(1)));
+    let (chain, mut link) = (&cluster.chain, cluster.begin(&batch).await);
+    cluster.until_arriving(1).await;
+    let slot = chain.now() - 1;
+    let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, later.certificates[0].clone());
+    cluster.client.post(&posting).await.unwrap();
     within(async {
-        while client.latest().await.unwrap().is_none_or(|head| head.block.value.time_ms < over_ms) {
+        while cluster.client.post(&posting).await.is_ok() {
             pause().await;
         }
     })
     .await;
-    let refusal = upload.send(&batch).await.unwrap_err();
-    assert!(refusal.to_string().contains("but the ledger is in slot"), "{refusal}");
+    cluster.upload(1, &later).await;
+    link.halves().1.write_all(encode(&batch).last_chunk::<1>().unwrap()).await.unwrap();
+    assert!(matches!(answer(&mut link).await, Response::Ready));
+    until(|| cluster.status(0).posted > 0).await;
+    assert_eq!(cluster.client.tip().await.unwrap(), batch.certificates[0].header.header);
+    cluster.post_alone(&later).await;
     cluster.settled().await;
     cluster.check().await;
 }
@@ -82,107 +120,95 @@ async fn a_piece_counts_though_the_turn_ends_while_it_is_sent_and_though_its_upl
 async fn a_piece_whose_holder_was_wiped_is_stored_again_before_its_batch_is_accepted() {
     // No block comes, so no replica fetches the piece for one.
     let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 200_000).started().await;
-    let (client, ranks) = (cluster.client.clone(), cluster.by_rank().await);
-    let (holder, absent) = (ranks[1], ranks[2]);
-    let batch = cluster.chain.small(Slot(1));
-    let holds_first = |cluster: &Cluster, n| {
-        let files = std::fs::read_dir(cluster.data(n).join("pieces/0/0")).into_iter().flatten();
-        files.flatten().any(|file| file.file_name().to_string_lossy().starts_with("1-0-"))
-    };
+    let ranks = cluster.by_rank().await;
+    let (holder, absent, batch) = (ranks[1], ranks[2], cluster.chain.small(Slot(1)));
     cluster.stop(absent).await;
-    let mut upload = begin(&client, &cluster.chain, &batch, |now| now + 1).await;
-    upload.send(&piece(&batch, 0..1)).await.unwrap();
-    // It has no checkpoint, and is refused only once it is stored.
-    assert!(upload.finish().await.unwrap_err().to_string().contains("lacks the batch's checkpoint"));
+    cluster.upload(0, &piece(&batch, 0..1)).await;
+    until(|| cluster.holders(0) == 2).await;
     cluster.stop(holder).await;
     std::fs::remove_dir_all(cluster.data(holder).join("pieces")).unwrap();
     cluster.start(holder).await;
     cluster.start(absent).await;
     cluster.all_ready().await;
-
-    let rest = async |from| {
-        let mut upload = begin(&client, &cluster.chain, &batch, |now| now + 1).await;
-        upload.send(&piece(&batch, from..3)).await?;
-        upload.finish().await
-    };
-    // Another replica may lead by now, and may not have restored the stage yet.
-    if rest(1).await.is_err() {
-        cluster.chain.post(&client, &batch).await;
+    // If the holder stopped before it answered, the piece is lost.
+    if cluster.client.staged().await.unwrap().arrived.is_empty() {
+        cluster.upload(0, &piece(&batch, 0..1)).await;
     }
-    assert!((0..3).filter(|&n| holds_first(&cluster, n)).count() >= 2);
+    cluster.upload(1, &piece(&batch, 1..3)).await;
+    cluster.post_alone(&batch).await;
+    assert!(cluster.holders(0) >= 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_goes_on_from_where_it_was_though_no_leader_lasts_for_more_than_a_piece() {
-    let mut cluster = Cluster::running(3).await;
-    let client = cluster.client.clone().with_timeout(Duration::from_secs(60));
-    let batch = cluster.chain.small(cluster.chain.tip.slot);
-    for n in 0..3 {
-        let send = async || {
-            let mut upload = begin(&client, &cluster.chain, &batch, |now| now + 1).await;
-            upload.send(&piece(&batch, n..n + 1)).await?;
-            upload.finish().await
-        };
-        // A piece without the checkpoint is refused only once it is stored.
-        within(async {
-            while send()
-                .await
-                .is_err_and(|error| !["lacks the", "already"].iter().any(|end| error.to_string().contains(end)))
-            {
-                pause().await;
-            }
-        })
-        .await;
+    let mut cluster = Cluster::plan(3, 1, |_| {}).started().await;
+    let batch = cluster.chain.small(Slot(1));
+    for n in [1, 2, 0] {
+        cluster.upload(0, &piece(&batch, n..n + 1)).await;
+        until(|| cluster.holders(n as u32) >= 2).await;
         for replica in 0..3 {
             cluster.stop(replica).await;
         }
         for replica in 0..3 {
             cluster.start(replica).await;
         }
-        let end = batch.fragments[n].header();
-        within(async {
-            while !client.upload_starts().await.unwrap().contains(end) {
-                pause().await;
-            }
-        })
-        .await;
     }
+    cluster.post_alone(&batch).await;
     cluster.settled().await;
     cluster.check().await;
 }
 
-/// Each of its uploads is refused at its first piece, and never ended. They are more than the ledger checks at once.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_liar_has_one_place_however_many_uploads_it_leaves_open() {
+async fn a_liar_fills_only_its_own_places_however_many_uploads_it_leaves_open() {
     let mut cluster = Cluster::running(1).await;
-    let batch = cluster.chain.small(cluster.chain.tip.slot);
-    let (chain, wait, mut links) = (&cluster.chain, Duration::from_secs(30), Vec::new());
-    while links.len() < 40 {
-        let mut link = cluster.dial(0).link(wait).await.unwrap();
-        link.send(&encode(&Hello::new(chain.schedule.chain(), None)), &[]).await.unwrap();
-        link.send(&encode(&Request::Post(chain.posting(&batch))), &[]).await.unwrap();
-        match borsh::from_slice(&link.receive(wait, MAX_RESPONSE).await.unwrap().0).unwrap() {
-            Response::Ready => link.send(&encode(&Request::Piece), b"x").await.unwrap(),
-            // Turns have passed, and those of earlier slots are a crowd.
-            Response::Rejected(_) => continue,
-            other => panic!("after {} uploads: {other:?}", links.len()),
-        }
-        links.push(link);
+    let (batch, mut links) = (cluster.chain.small(cluster.chain.tip.slot), Vec::new());
+    for _ in 0..MAX_ARRIVING_PIECES {
+        links.push(cluster.begin(&batch).await);
     }
-    cluster.chain.post(&cluster.client, &batch).await;
+    cluster.until_arriving(MAX_ARRIVING_PIECES).await;
+    for _ in MAX_ARRIVING_PIECES..40 {
+        links.push(cluster.begin(&batch).await);
+        assert!(matches!(answer(links.last_mut().unwrap()).await, Response::Rejected(Rejection::TooMany(_))));
+    }
+    cluster.upload(1, &batch).await;
+    cluster.post_alone(&batch).await;
+    cluster.until_arriving(0).await;
     cluster.settled().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_cannot_fill_the_disks_and_its_unposted_pieces_go_when_the_log_has_passed_them() {
+    let mut cluster = Cluster::plan(3, 1, |_| {});
+    cluster.nodes.iter_mut().for_each(|node| node.config.settings.unposted_bytes = 1 << 20);
+    let mut cluster = cluster.started().await;
+    let batch = cluster.chain.extend(Slot(1), vec![cluster.chain.entries(1, 100); 12]);
+    // The smallest piece counts as 64 KiB, and those beyond a gap get half of the quota.
+    for n in 1..=8 {
+        cluster.upload(7, &piece(&batch, n..n + 1)).await;
+    }
+    let refusal = cluster.chain.upload(&cluster.client, &key(7), &piece(&batch, 9..10)).await;
+    assert!(matches!(refusal, Err(Error::Rejected(Rejection::TooMany(_)))), "{refusal:?}");
+    until(|| (1..=8).all(|n| cluster.holders(n) == 3)).await;
+    assert_eq!(cluster.holders(9), 0);
+    cluster.upload(0, &batch).await;
+    cluster.post_alone(&batch).await;
+    until(|| (1..=8).all(|n| cluster.holders(n) == 0)).await;
+    let next = cluster.chain.small(Slot(1));
+    cluster.upload(7, &piece(&next, 1..3)).await;
 }
 
 /// The followers' disks answer only after a piece's call would have been made three times.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_piece_is_kept_however_long_the_disks_take() {
+async fn a_piece_is_kept_however_long_the_disks_take_and_is_not_accepted_before() {
     let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 200_000).started().await;
-    let (client, followers) = (cluster.client.clone(), cluster.by_rank().await.split_off(1));
-    let batch = cluster.chain.small(Slot(1));
+    let (followers, batch) = (cluster.by_rank().await.split_off(1), cluster.chain.small(Slot(1)));
     followers.iter().for_each(|&n| cluster.nodes[n].disk.set_hung(true));
-    begin(&client, &cluster.chain, &batch, |now| now + 1).await.send(&batch).await.unwrap();
+    cluster.client.post(&cluster.chain.posting(&batch)).await.unwrap();
+    cluster.upload(0, &batch).await;
     tokio::time::sleep(Duration::from_secs(100)).await;
+    let posted = (0..3).map(|n| cluster.status(n).posted).max();
     followers.iter().for_each(|&n| cluster.nodes[n].disk.set_hung(false));
+    assert_eq!(posted, Some(0));
     until(|| (0..3).all(|n| cluster.status(n).posted == cluster.chain.tip.end_index())).await;
 }
 
@@ -193,10 +219,10 @@ async fn before_the_genesis_time_the_leader_of_a_checkpoints_slot_may_post_it() 
     let batch = cluster.chain.small(end - 20);
     let post = async |slot| {
         let (chain, checkpoint) = (&cluster.chain, batch.certificates[0].clone());
-        let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, checkpoint);
-        cluster.client.post(&posting, &batch.fragments).await
+        cluster.client.post(&Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, checkpoint)).await
     };
     assert!(post(end - 30).await.unwrap_err().to_string().contains("but the ledger is in slot"));
     post(end - 20).await.unwrap();
+    cluster.upload(0, &batch).await;
     assert_eq!(cluster.epoch(1).await.value.first_slot, end);
 }

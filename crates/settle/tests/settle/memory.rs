@@ -185,7 +185,7 @@ async fn post_without_the_ninth(Cluster { chain, client, .. }: &mut Cluster, bat
             let Some(slot) = (chain.now() - 1).through(chain.now() + 1).find(others) else { continue };
             let checkpoint = batch.certificates[0].clone();
             let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, checkpoint);
-            client.post(&posting, &batch.fragments).await.ok();
+            chain.try_post(client, &posting, batch).await.ok();
             if client.tip().await.unwrap() == chain.tip {
                 return;
             }
