@@ -126,16 +126,12 @@ impl Counting {
         if !has_quorum && !counted.signed_off {
             return Err(Unresolved::Quorum(slot).into());
         }
-        // One of the restarted gateways may be on an old snapshot, so any of them calls for one seal more.
-        let has_extra = self == Counting::Current && schedule.rules(slot)? >= 5;
-        let extra = |seals: &[&Seal]| usize::from(has_extra && seals.iter().any(|seal| slot < seal.restarted_below));
-        let unarmed = Vec::from_iter(counted.seals.iter().copied().filter(|seal| !seal.armed.contains(&slot)));
-        if !has_floor && counted.unarmed && unarmed.len() >= epoch.quorum() + extra(&unarmed) {
+        if !has_floor && counted.unarmed {
             return Ok(None);
         }
         let witnesses = counted.seals.iter().copied().filter(|seal| duty.witnesses.contains(&seal.signer)).collect();
         let mut heard = Heard { slot, rule: duty.rule, witnesses, passed_on: Vec::new(), signed_off: false };
-        let mut has_witnesses = heard.witnesses.len() >= duty.rule.seals + extra(&heard.witnesses);
+        let mut has_witnesses = heard.witnesses.len() >= duty.rule.seals;
         if self == Counting::WithLateSeals {
             has_witnesses |= late::widen(epoch, duty, &counted, seals, &mut heard);
         }
