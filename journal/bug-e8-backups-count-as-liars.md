@@ -1,5 +1,7 @@
 # E8: a gateway on a backup counts as a liar
 
+This describes release 0.3.0. [Tickets on the ledger](moves.md) have since replaced its rules for copies, and `vouch`.
+
 **Found by** the project's audit, which a model wrote and ran (seed 5009), and then written down as a limit. W7 and W10 are the promise and the scenario that were narrowed for it.
 
 **How it showed.** A gateway on an old copy of its folder denied receipts that it had given. Three such lost a saved promise, and their stakes. A leader and seven witnesses on backups 0.3 s old stopped the chain for good.

@@ -43,6 +43,9 @@ therefore [near the schedule's end](bug-new-disks-lost-before-the-start-time.md)
 The end at the start stays put while operators agree, so their time counts toward the wait. A gateway learns it from the ledger's leader, and tells its peers, whose statuses name the highest.
 The leap came from the head start, which took slots that gateways sit out for a lead of the chain. It now leaves out those that are signed off or have no record.
 
+Two mistakes of the first version (`fd168269`) were found by another model, and mended in `05333524`. An emptied gateway behind a partition heard too few disks and named the schedule's end, so about one run of lost disks in eight
+waited five minutes for nothing. It names that only with a quorum in reach. And gateways on slow clocks took their start to be before the genesis time, and kept back slots that had run. That now needs a ledger with no block after that time.
+
 **What is left.** Before the genesis time no clock will pass the slots, so the chain still leaps into the 18 that are kept back. Clocks that show a time after the genesis by mistake could have used two of those.
 With just enough disks left, two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 

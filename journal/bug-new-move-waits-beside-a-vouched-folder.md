@@ -1,5 +1,7 @@
 # A move of all gateways waits if one folder was vouched for (open)
 
+This describes release 0.3.0. [Tickets on the ledger](moves.md) have since replaced its rules for copies, and `vouch`.
+
 **Found by** an independent test of [the fix for older backups](bug-new-older-backups-bear-newer-ones-out.md), which a model ran. That fix caused it.
 
 **How it showed.** Two gateways of eight were stopped some slots early, and all were moved. One of the last six had been vouched for, or only renamed. The chain waited, and the others' statuses named `vouch`. Nothing was lost.

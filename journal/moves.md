@@ -56,3 +56,9 @@ Marks up to 0.2.0 name no file, so those folders count as originals wherever the
 
 - A move needs the ledger. One that was not announced costs its votes, and so does a defragmenter that passes while the gateway is down, even after a clean stop.
 - An old original, or an unspent ticket, is believed if the ledger is down at its start, or was down through the whole later run. The note, the peers and the certificates must also show nothing. That is a snapshot of the whole disk by another road.
+
+## Results
+
+With `05333524` the four cases pass. The chain goes on 0.1 to 1.5 s after the moved gateways start, on a busy machine, and waits on the backups.
+Fresh plans of the simulator turn power cuts into moves and lost disks into copies in one run of three. Its oracle no longer excuses a moved gateway that gives up its record, and fails a backup that keeps one.
+40 runs each of crashes and liars and 30 of losses, from seed 734,000,000, passed with 359 changes of incarnation. That is a small sample.

@@ -70,7 +70,7 @@ means that wait. The ledger could publish by the settled slot too, but a quorum 
 
 ## What is left
 
-A fresh snapshot of a whole disk [can go unnoticed](bug-e8-backups-count-as-liars.md), and that gateway counts as one of the two liars that a slot can bear.
+A copy of a folder [has no record unless it spends a ticket](moves.md). A fresh snapshot of a whole disk can go unnoticed, and that gateway counts as one of the two liars that a slot can bear. [One seal more](extra-seal.md) would bear another, and cost too much.
 
 ## How long a start takes
 
