@@ -49,7 +49,7 @@ compute the new slot's leader, so it wishes for whichever slot three others have
 Fixing the order of leaders for all future versions would have spared the broadcast, at the price of never weighting it by stake.
 
 For the same reason `Terms` has a fixed layout with a field of bytes for later settings. A program can then verify the ledger's signatures on an epoch that it cannot use, and tell its
-operator which version it needs. Release 0.3.0 cannot: it reports a wrong signature.
+operator which version it needs. Release 0.3.0 cannot: it only says that the evidence does not verify.
 
 A client does not end a subscription on that error. A lying node could otherwise end it a lookahead early, with a made-up header for a slot that is published and has not begun.
 

@@ -73,6 +73,11 @@ impl World<'_> {
             Action::LedgerDown => self.ledger.outages += 1,
             Action::LedgerCut => hosts.iter().for_each(|host| self.hosts[*host].is_cut_from_ledger = true),
             Action::Leave => self.order(hosts[0], tidewater_inbox::Action::Leave),
+            Action::Adopt => self.vote_for_rules(&hosts),
+            Action::OldProgram => hosts.iter().for_each(|host| {
+                self.strike(*host, action, for_ms);
+                self.change_program(*host);
+            }),
             Action::Join => {
                 self.register(self.plan.gateways + self.joined);
                 self.joined += 1;
@@ -102,9 +107,10 @@ impl World<'_> {
         }
     }
 
-    /// Schedules the plan's faults for a change in the number of witnesses at `slot`, if there is one and they fit in.
+    /// Schedules the plan's faults for a change of the rules or the number of witnesses at `slot`, if there is one and they fit in.
     pub fn meet_resize(&mut self, slot: Slot) {
-        if self.duty(slot - 1).rule == self.duty(slot).rule {
+        let rules = |slot| (self.ledger.schedule.rules(slot), self.duty(slot).rule);
+        if rules(slot - 1) == rules(slot) {
             return;
         }
         for fault in &self.plan.faults_at_resize {
@@ -149,7 +155,7 @@ impl World<'_> {
         self.order(host, tidewater_inbox::Action::Register { stake, name, zone, address, api });
     }
 
-    fn order(&mut self, host: usize, action: tidewater_inbox::Action) {
+    pub fn order(&mut self, host: usize, action: tidewater_inbox::Action) {
         let key = &self.hosts[host].key;
         let nonce = self.ledger.state.account(&key.public()).map_or(0, |account| account.nonce);
         let id = tidewater_inbox::OrderId { since: nonce, random: self.time };
@@ -257,6 +263,9 @@ impl World<'_> {
             let (held_up, twin) = (std::mem::take(&mut host.held_up), host.twin.take_if(|_| action == Action::Twin));
             twin.into_iter().for_each(|twin| self.hosts[twin].process = None);
             held_up.into_iter().for_each(|happening| self.at(self.time, happening));
+            if action == Action::OldProgram {
+                self.change_program(index);
+            }
             self.at(self.time, Happening::Wake(index));
         }
     }

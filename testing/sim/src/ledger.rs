@@ -22,7 +22,7 @@ pub struct Ledger {
     posted_checkpoint: Option<Arc<Certificate>>,
     pub outages: u32,
     /// Of the replicas.
-    keys: Vec<SecretKey>,
+    pub keys: Vec<SecretKey>,
     /// Each with the place in `log` of its first fragment, and the tree of its fragments.
     blocks: Vec<(usize, Arc<SignedBlock>, Tree)>,
 }

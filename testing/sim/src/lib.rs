@@ -3,6 +3,7 @@
 //! A seed gives a [`Plan`]: a cluster, traffic and faults. A run plays the faults, heals the cluster, demands progress,
 //! and holds everything that was signed and answered against the settled log.
 
+mod adoption;
 mod agenda;
 mod board;
 mod claimants;
@@ -49,6 +50,8 @@ const RARE_PATHS: &[&str] = &[
     "takeover from seven witnesses",
     "takeover from more witnesses",
     "takeover across a change of size",
+    "takeover across a change of rules",
+    "ledger height raised",
     "takeover on the fewest seals",
     "takeover on restarted seals",
     "takeover with an old disk's seal",

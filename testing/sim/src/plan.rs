@@ -96,6 +96,10 @@ pub enum Action {
     /// It reaches every node, but not the ledger.
     LedgerCut,
     Leave,
+    /// Their operators vote for the newest rules.
+    Adopt,
+    /// Its program runs only the rules of the genesis.
+    OldProgram,
     /// A spare gateway registers.
     Join,
     /// One that has left withdraws its stake, and registers with the same key.
@@ -173,7 +177,7 @@ pub struct Plan {
     /// All faults that have an end are undone by this time.
     pub heal_ms: u64,
     pub faults: Vec<Fault>,
-    /// These come each time that the number of witnesses is about to change. Their times count from the start of the last
+    /// These come each time that the rules or the number of witnesses are about to change. Their times count from the start of the last
     /// slot before that.
     pub faults_at_resize: Vec<Fault>,
 }
@@ -222,7 +226,7 @@ impl Plan {
         let version = if rng.u32(..4) > 0 { LATEST_RULES } else { rng.u32(2..LATEST_RULES) };
         spells::add_partition(
             crate::folders::add_moves(crate::successors::add(
-                spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix),
+                crate::adoption::add(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix),
                 mix,
             )),
             mix,

@@ -119,6 +119,7 @@ impl World<'_> {
             }
         }
         self.claim();
+        self.follow_rules();
         let published = self.ledger.schedule.end_slot();
         if let Some(changed) = self.ledger.seal(Hash::tagged("entropy", &self.rng.u64(..)), unix_ms) {
             self.oracle.add("set change", changed.into());
@@ -126,9 +127,9 @@ impl World<'_> {
         self.visit_board();
         published.until(self.ledger.schedule.end_slot()).for_each(|slot| self.meet_resize(slot));
         for index in 0..self.hosts.len() {
-            let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);
+            let (rules, host, schedule) = (self.rules_of(index), &mut self.hosts[index], &self.ledger.schedule);
             if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
-                host.schedule = schedule.clone();
+                host.schedule = schedule.clone().knowing(rules);
                 self.happen(Happening::Schedule(index));
             }
             self.tell_of_slashings(index);

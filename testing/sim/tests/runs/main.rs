@@ -1,5 +1,6 @@
 //! Particular failures, each on several seeds. A run checks every promise and demands progress afterwards.
 
+mod adoption;
 mod backups;
 mod campaigns;
 mod claims;

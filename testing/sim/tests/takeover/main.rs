@@ -50,6 +50,11 @@ impl Cluster {
 
     /// From slot 2 on, the set is the gateways with the ids `later`.
     fn changing(version: u32, gateways: usize, later: std::ops::Range<usize>) -> Cluster {
+        Cluster::adopting(version, gateways, later, None)
+    }
+
+    /// From slot 2 on, it has this version of the rules too.
+    fn adopting(version: u32, gateways: usize, later: std::ops::Range<usize>, rules: Option<u32>) -> Cluster {
         let ledger = vec![Replica { name: String::new(), key: member(0).key, address: String::new() }];
         let genesis = Genesis::new("model", 0, ledger, (0..gateways).map(member).collect());
         let genesis = Genesis { version, lookahead_slots: 1, epoch_slots: 1, ..genesis };
@@ -59,7 +64,7 @@ impl Cluster {
             end_slot: Slot(4),
             seed: Hash::ZERO,
             members: later.map(member).collect(),
-            terms: None,
+            terms: rules.map(|rules| tidewater_rules::Terms { rules, ..genesis.terms() }),
         };
         let mut schedule = Schedule::new(genesis).with_scheme(&Credulous);
         schedule.insert(second);

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use tidewater_rules::{GatewayId, MAX_GATEWAYS, MIN_GATEWAYS, Seal, SignedHeader, Slot, Verify, walk::walk};
+use tidewater_rules::{
+    GatewayId, LATEST_RULES, MAX_GATEWAYS, MIN_GATEWAYS, Seal, SignedHeader, Slot, Verify, walk::walk,
+};
 
 use crate::{COPIES, Cluster, LIARS, VERSIONS, child, reports};
 
@@ -72,7 +74,11 @@ fn in_a_set_of_any_size_a_quorum_with_enough_witnesses_finds_what_was_saved_and_
 /// Openings that earlier versions stored are judged by the rule of their day. Liars must not be able to invoke that.
 #[test]
 fn no_mark_on_the_liars_seals_gets_an_opening_accepted_that_drops_what_was_saved() {
-    for cluster in VERSIONS.into_iter().flat_map(|version| [8, 11, 22].map(|size| Cluster::new(version, size))) {
+    let cases = VERSIONS.into_iter().flat_map(|version| [8, 11, 22].map(|size| (version, size)));
+    let clusters = cases.flat_map(|(version, size)| {
+        [None, Some(LATEST_RULES)].map(|rules| Cluster::adopting(version, size, 0..size, rules))
+    });
+    for cluster in clusters {
         let (genesis, saved) = (cluster.genesis().header, child(&cluster.genesis().header, Slot(1), 0));
         for (sealers, restarted_below) in cluster.sealers_at_the_thresholds().iter().flat_map(|s| [(s, 0), (s, 2)]) {
             let mut seals = cluster.least_telling(Slot(2), sealers, saved);
@@ -114,17 +120,33 @@ fn each_set_of_sealers(cluster: &Cluster) -> Vec<Vec<GatewayId>> {
 fn across_a_change_of_size_each_slot_is_judged_by_its_own_numbers() {
     let changes = [(10, 0..11), (11, 0..10), (11, 1..11), (10, 1..12), (8, 0..20), (20, 0..10), (20, 6..26)];
     changes.into_par_iter().for_each(|(size, later)| {
-        let cluster = Cluster::changing(3, size, later.clone());
-        let first = child(&cluster.genesis().header, Slot(1), 0);
-        let second = child(&first, Slot(2), 0);
-        for sealers in each_set_of_sealers(&cluster) {
-            let case = format_args!("from {size} gateways to {later:?}, seals of {sealers:?}");
-            let [speak_for_first, speak_for_second] = [Slot(1), Slot(2)].map(|slot| cluster.speak_for(slot, &sealers));
-            let parent = |slot, saved| cluster.parent(slot, &cluster.least_telling(slot, &sealers, saved));
-            assert_eq!(parent(Slot(2), first), speak_for_first.then_some(first.id()), "at the boundary: {case}");
-            assert_eq!(parent(Slot(3), second), speak_for_second.then_some(second.id()), "after it: {case}");
-            let expected = (speak_for_first && speak_for_second).then_some(first.id());
-            assert_eq!(parent(Slot(3), first), expected, "past a slot that was armed and never ran: {case}");
-        }
+        each_slot_is_judged_by_its_own_numbers(&Cluster::changing(3, size, later.clone()), size, later);
     });
+}
+
+/// Under versions 1 and 2 a slot has seven witnesses in any set, and the next has ten.
+#[test]
+fn across_a_change_of_rules_each_slot_is_judged_by_its_own_numbers() {
+    let changes = [(8, 0..8), (11, 0..11), (12, 0..12), (20, 0..20), (20, 0..10), (16, 3..16), (10, 0..11)];
+    let cases = Vec::from_iter((1..LATEST_RULES).flat_map(|version| changes.clone().map(|change| (version, change))));
+    cases.into_par_iter().for_each(|(version, (size, later))| {
+        let cluster = Cluster::adopting(version, size, later.clone(), Some(LATEST_RULES));
+        let witnesses = [Slot(1), Slot(2)].map(|slot| cluster.schedule.duty(slot).unwrap().witnesses.len());
+        assert_eq!(witnesses, [version >= 3 && size > 10, later.len() > 10].map(|large| if large { 10 } else { 7 }));
+        each_slot_is_judged_by_its_own_numbers(&cluster, size, later);
+    });
+}
+
+fn each_slot_is_judged_by_its_own_numbers(cluster: &Cluster, size: usize, later: std::ops::Range<usize>) {
+    let first = child(&cluster.genesis().header, Slot(1), 0);
+    let second = child(&first, Slot(2), 0);
+    for sealers in each_set_of_sealers(cluster) {
+        let case = format_args!("from {size} gateways to {later:?}, seals of {sealers:?}");
+        let [speak_for_first, speak_for_second] = [Slot(1), Slot(2)].map(|slot| cluster.speak_for(slot, &sealers));
+        let parent = |slot, saved| cluster.parent(slot, &cluster.least_telling(slot, &sealers, saved));
+        assert_eq!(parent(Slot(2), first), speak_for_first.then_some(first.id()), "at the boundary: {case}");
+        assert_eq!(parent(Slot(3), second), speak_for_second.then_some(second.id()), "after it: {case}");
+        let expected = (speak_for_first && speak_for_second).then_some(first.id());
+        assert_eq!(parent(Slot(3), first), expected, "past a slot that was armed and never ran: {case}");
+    }
 }
