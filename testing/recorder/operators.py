@@ -1,0 +1,174 @@
+"""Scenarios in which operators act: they sign slots off, move gateways and change the rules."""
+
+import asyncio
+import re
+import shutil
+import subprocess
+from asyncio import sleep
+from pathlib import Path
+from time import time as now
+
+from .cluster import Names, Settings
+from .faults import SHORT_SCHEDULE, begin, hurt, rounds, scenario
+from .record import SignOff
+from .run import Run
+
+
+async def order_sign_off(run: Run, names: Names, beyond: int = 0) -> int | None:
+    """These gateways' operators sign off the highest slot that their statuses name, if any does."""
+    waits = " ".join([(await run.status(name)).get("waiting_for") or "" for name in names])
+    slot = max((int(named) + beyond for named in re.findall(r"slot (\d+)", waits)), default=None)
+    if slot is not None:
+        await asyncio.gather(*(run.command(name, "sign-off", "--slot", slot) for name in names))
+    return slot
+
+
+@scenario(Settings(gateways=20, rate=200, burst=300, uneven=False, genesis={"block_ms": 4000}))
+async def sign_off(run: Run) -> None:
+    """The leader and seven witnesses are cut off from all, and save for a moment. The others sign the slot off.
+
+    Later the cut is mended. With `destroy`, the leader and that many of those witnesses lose their disks before."""
+    leader, witnesses = run.duty(await run.at(-1500))
+    side = [leader, *witnesses[:7], *run.followers[:1]]
+    rest = [name for name in run.gateways if name not in side]
+    for name in (leader, witnesses[0], run.followers[0]):
+        run.spawn(run.subscribe("saved", [name], 1000))
+    await sleep(0.3)
+    spell = run.disconnect("isolate", side)
+    await sleep(run.options.get("after", 7))
+    for _ in range(3):
+        if (slot := await order_sign_off(run, rest)) is None:
+            await sleep(3)
+            continue
+        run.record.sign_offs.append(SignOff(slot, spell))
+        if await run.resumed("signed off", 15, via=rest):
+            break
+    await sleep(run.options.get("apart", 8))
+    if "destroy" in run.options:
+        await hurt(run, side[: 1 + run.options["destroy"]], "wipe", 0)
+    run.heal(spell)
+    await run.ready(*run.nodes)
+    await sleep(20)
+
+
+@scenario(Settings(gateways=16, rate=100, burst=300, asks=20, uneven=False, genesis=SHORT_SCHEDULE))
+async def board(run: Run) -> None:
+    """Too many witnesses die, or reach only the ledger. Operators sign off or not, amid restarts. Nothing is lost."""
+    rng, deadline = run.rng, begin(run, 200)
+    while now() < deadline:
+        leader, witnesses = run.duty(await run.at(-1500))
+        side = rng.choice([[leader, *witnesses[:5]], witnesses[:6]])
+        rest = [name for name in run.gateways if name not in side]
+        fault = rng.choice(["nopeers", "nopeers", "mute", "deaf", "kill"])
+        ledger = rng.choice(["sound", "down before", "restarts", "one pauses"])
+        run.log("ROUND", fault, "ledger", ledger)
+        if ledger == "down before":
+            run.kill(*run.replicas)
+        spell = None if fault == "kill" else run.disconnect(fault, side)
+        run.kill(*side * (fault == "kill"))
+        await sleep(4)
+        run.start(*run.replicas)
+        await run.ready(*run.replicas)
+        if fault == "kill" or rng.random() < 0.5:
+            await order_sign_off(run, rest, rng.choice([0, 0, 1, 3]))
+        await sleep(rng.uniform(0, 5))
+        if rng.random() < 0.5:
+            run.start(*side)
+        if ledger == "restarts":
+            await hurt(run, run.replicas, "kill", rng.choice([0.1, 3]))
+        if ledger == "one pauses":
+            await hurt(run, rng.sample(run.replicas, 1), "pause", 3)
+        if rng.random() < 0.4:
+            await hurt(run, rng.sample(rest, rng.choice([1, 3, len(rest)])), "kill", 0.2)
+        # The fault is still in force, so no time is promised. But it must end.
+        if not await run.resumed("apart", may_be_slow=True, via=rest):
+            run.fail("the chain still waits, though a quorum is up")
+        await sleep(rng.choice([0, 4]))
+        if spell:
+            run.heal(spell)
+        run.start(*side)
+        if not await run.resumed("together") or not await run.ready(*run.nodes):
+            return
+        await sleep(rng.choice([0, 3]))
+
+
+def copy(source: Path, target: Path) -> None:
+    shutil.rmtree(target, ignore_errors=True)
+    subprocess.run(["cp", "-a", source, target], check=True)
+
+
+async def move(run: Run, name: str, crash: bool) -> None:
+    """Moves a gateway as the manual says, but keeps the old folder and a copy of it."""
+    data = run.nodes[name].data
+    if crash:
+        run.kill(name)
+    await run.term(name)
+    if (refusal := await run.command(name, "move"))[0]:
+        run.fail(name, "cannot be moved", refusal)
+    else:
+        shutil.rmtree(old := data.with_name("data.old"), ignore_errors=True)
+        data.rename(old)
+        copy(old, data)
+        copy(old, data.with_name("data.copy"))
+    await sleep(run.rng.choice([0, 0, 1, 5]))
+    run.start(name)
+
+
+async def go_back(run: Run, name: str) -> None:
+    """Starts a gateway on a folder from before its last move, on a machine that knows nothing of later runs."""
+    node, olds = run.nodes[name], sorted(run.nodes[name].folder.glob("data.*"))
+    if olds:
+        run.wipe(name)
+        run.rng.choice(olds).rename(node.data)
+        for note in node.folder.glob("node.key.runs*"):
+            note.unlink()
+        run.start(name)
+
+
+@scenario(Settings(rate=150, burst=400, asks=30, genesis=SHORT_SCHEDULE))
+async def moves(run: Run) -> None:
+    """Any number of gateways move, in takeovers and ledger outages too, and up to two go back to old folders."""
+    rng, deadline = run.rng, begin(run, 150)
+    while now() < deadline:
+        leader, _ = run.duty(await run.at(rng.choice([-1200, -100, 0, 40])))
+        order = rng.sample(run.gateways, len(run.gateways))
+        returning = order[: rng.choice([0, 0, 1, 2])]
+        moving = order[len(returning) :][: rng.choice([1, 3, 6, len(order)])]
+        jobs = [move(run, name, rng.random() < 0.5) for name in moving] + [go_back(run, name) for name in returning]
+        if leader not in moving + returning and rng.random() < 0.5:
+            jobs.append(hurt(run, [leader], "kill", 1))
+        if rng.random() < 0.5:
+            fault, replicas = rng.choice(["kill", "pause", "isolate"]), rng.sample(run.replicas, rng.choice([1, 3]))
+            jobs.append(hurt(run, replicas, fault, rng.choice([1, 6]), delay=rng.choice([0, 0.5, 2])))
+        await asyncio.gather(*jobs)
+        if rng.random() < 0.4:
+            await hurt(run, moving, "flap", 0)
+        if not await run.resumed("moved") or not await run.ready(*run.nodes):
+            return
+        await sleep(5 if returning else rng.choice([0, 2]))
+
+
+@scenario(Settings(gateways=12, rate=100, burst=300, asks=20, genesis=SHORT_SCHEDULE))
+async def adopt(run: Run) -> None:
+    """The programs of `founder` make a chain. These take it over, and adopt version 5 amid rounds of faults."""
+
+    async def vote(name: str, delay: float) -> None:
+        await sleep(delay)
+        while (await run.command(name, "rules", "adopt", "--version", 5))[0]:
+            await sleep(2)
+
+    def has_adopted() -> bool:
+        return run.chain.version(run.chain.nearest(run.current_slot() - 10)) == 5
+
+    if has_adopted():
+        raise ValueError("`founder` must be the folder of an earlier release's programs")
+    await sleep(8)
+    run.program, deadline = run.programs / "tidewater", begin(run, 400)
+    await hurt(run, list(run.nodes), "kill", 0)
+    await run.resumed("upgraded")
+    await run.ready(*run.nodes)
+    for name in run.gateways:
+        run.spawn(vote(name, run.rng.uniform(0, 10)))
+    await rounds(run, lambda: now() < deadline and not has_adopted(), list(run.nodes))
+    if not has_adopted():
+        run.fail("version 5 was not adopted")
