@@ -49,13 +49,16 @@ after 2.4 s if it completes a quorum and the silent ones could complete one with
 
 **The new name must follow the new record.** If a refuted folder took its name first and then crashed, it would be believed with its old votes. So the node asks only once the protocol says that the new record is on disk.
 
+**A name that the ledger never heard of.** At first it could replace any other at any later start. Another model began a record in an outage of the ledger, ran the gateway on a third folder, and went back: the stale folder
+voided the right one. Such a name now replaces only the first once the gateway has restarted. So a gateway that had been moved or emptied before, is emptied in an outage and restarts in it, gives up that short record too.
+
 **Earlier releases.** Every key starts with the name zero, which is that of a folder without the file. So an upgrade in place needs no step, and the new `move` works on a stopped folder of any release.
 Marks up to 0.2.0 name no file, so those folders count as originals wherever they are, as before. That is why the release archives still keep their votes. An archive of 0.3.0 or later must be marked before it is packed.
 
 ## What it costs, and what is left
 
 - A move needs the ledger. One that was not announced costs its votes, and so does a defragmenter that passes while the gateway is down, even after a clean stop.
-- An old original, or an unspent ticket, is believed if the ledger is down at its start, or was down through the whole later run. The note, the peers and the certificates must also show nothing. That is a snapshot of the whole disk by another road.
+- An old original, or an unspent ticket, is believed if the ledger is down at its start, or was down through the whole of its own last run or the later one. The note, the peers and the certificates must also show nothing. That is a snapshot of the whole disk by another road.
 
 ## Results
 

@@ -100,8 +100,14 @@ mod tests {
     fn two_gateways() -> (tempfile::TempDir, [Config; 2]) {
         let (dir, key) = (tempfile::tempdir().unwrap(), |n: u32| SecretKey::from_seed([n as u8; 32]).public());
         let (name, address) = (|n| format!("n{n}"), |n| format!("127.0.0.1:{}", 7_000 + n));
-        let member =
-            |id| Member { id, name: name(id), key: key(id), zone: name(id), address: address(id), api: String::new() };
+        let member = |id| Member {
+            id,
+            name: name(id),
+            key: key(id),
+            zone: name(id),
+            address: address(id),
+            api: format!("http://{}", address(id)),
+        };
         let ledger = vec![tidewater_rules::Replica { name: name(99), key: key(99), address: address(99) }];
         let genesis = dir.path().join("genesis.json");
         crate::write_json(&genesis, &Genesis::new("boot", 1_790_000_000_000, ledger, (0..8).map(member).collect()))

@@ -60,6 +60,8 @@ impl Tenure {
         match ticket {
             _ if !has_record => Tenure::anew(random),
             Some(_) if ticket != self.ticket => Tenure { ticket, ..Tenure::anew(random) },
+            // Another folder may have been named since this record was begun, so it can replace only the first.
+            None if self.is_pending => Tenure { ticket: self.ticket.or(Some(Incarnation::default().folder)), ..self },
             _ => self,
         }
     }
@@ -88,6 +90,14 @@ mod tests {
         assert_eq!(winner.at_start(true, ticket, third).judge(after), Succession::Current);
         assert_eq!(rival.judge(after), Succession::Superseded);
         assert_eq!(Tenure::default().at_start(true, None, third).judge(after), Succession::Superseded);
+    }
+
+    #[test]
+    fn a_record_that_the_ledger_never_heard_of_does_not_replace_a_later_one() {
+        let restarted = Tenure::anew(Hash([1; 32])).at_start(true, None, Hash([2; 32]));
+        assert!(matches!(restarted.judge(Incarnation::default()), Succession::Raise(_)));
+        assert_eq!(restarted.judge(Incarnation { number: 1, folder: Hash([3; 32]) }), Succession::Superseded);
+        assert_eq!(restarted.judge(Incarnation { number: 2, folder: Hash([1; 32]) }), Succession::Current);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Gateways that come back on copies of their folders, or on snapshots of their disks.
 
 use tidewater_rules::LATEST_RULES;
-use tidewater_sim::{Action::*, Outcome, Plan, Target::*, run};
+use tidewater_sim::{Action::*, Campaign, Mix, Outcome, Plan, Target::*, run};
 
 use crate::{count, each_seed, short};
 
@@ -163,5 +163,14 @@ fn fresh_snapshots_of_two_holders_disks_lose_no_promise_and_those_of_three_can()
             run(&plan(seed, snapshots), false).violations.iter().any(|found| found.starts_with("saved fragment"))
         };
         assert!((0..6).any(loses), "{snapshots}");
+    }
+}
+
+/// Lower seeds have no moves.
+#[test]
+fn a_short_campaign_with_moves_and_copies_keeps_every_promise() {
+    for mix in [Mix::Crashes, Mix::Losses] {
+        let campaign = Campaign::run(734_000_000..734_000_024, |seed| Plan::of(seed, mix));
+        assert!(campaign.failures.is_empty() && campaign.to_string().contains("incarnation"), "{mix:?}: {campaign}");
     }
 }
