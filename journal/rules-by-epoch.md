@@ -60,8 +60,19 @@ not get an older chain's one short window. The ledger forgets epochs long before
 
 How long epochs are kept stays a function of the genesis, since clients compute it to know whether a promise is too old. So an order may not make ten claim windows longer than the day for which evidence is taken.
 
+## How it was checked
+
+| Check | Result |
+| --- | --- |
+| The model check, from each of versions 1 to 4 to 5, for seven changes of the set and every set of sealers | each slot is judged by its own numbers |
+| 240 simulated runs that adopt version 5 (`9cb2be85`; the first 100, 100 and 40 such seeds of `crashes`, `liars` and `losses` from 700,000,000) | 239 changes, 212 of them in a takeover, and no violation |
+| `older-chain-adopts-the-latest-rules-under-load`, on chains that 0.3.0 founded with genesis 1, 2 and 4 | 150,000 to 179,000 entries each, all as promised; 0.3.0's client verified until the change |
+
 ## What went wrong
 
 - **The version could fall.** Seven of twelve operators vote to keep the old rules, too late. Three others leave, and the seven are a quorum of nine. The ledger then published version 4 after 5.
   I had checked a vote only when it was cast. A stray line of votes in the output of `rules show` led to it. Votes are now forgotten once an order has overtaken them.
 - **A long lookahead came in one block**, with a search for each epoch's seed: 3,000 epochs for the largest. It now grows by 16 epochs a block.
+- **Two tests passed without the code that they were for.** With a lookahead of half an epoch, the settled log is always in the newest set, so waiting for the earlier sets changed nothing.
+  And three laggards among a slot's witnesses seal on the others' wishes, with no wish of their own. Their wishes matter only where an old set has no quorum without them and the
+  new one has, which takes leavers. Both tests now set those scenes.

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use tidewater_inbox::{Action, Command, Fate, Order, Readiness, Rejection, Request, Standing};
-use tidewater_rules::{Epoch, GatewayId, LATEST_RULES, Slot, Terms, WitnessRule, quorum};
+use tidewater_inbox::{Action, Command, Fate, Order, Readiness, Rejection, Request, Standing, State};
+use tidewater_rules::{Epoch, GatewayId, Genesis, LATEST_RULES, Slot, Terms, WitnessRule, quorum};
 
 use crate::{
     membership::{join, newest_set},
@@ -168,14 +168,16 @@ fn a_word_from_before_the_order_does_not_count_and_cannot_be_replayed() {
 
 #[test]
 fn those_who_lag_are_dropped_first_and_come_back_once_they_run_the_rules() {
-    let mut world = World::of_version(2, 16);
+    // Several epochs are published ahead, so the laggards' last one is unsettled for a while after they are dropped.
+    let genesis = Genesis { lookahead_slots: 40, ..World::of_version(2, 16).state.genesis().clone() };
+    let mut world = World { chain: genesis.chain(), state: State::new(genesis), ..World::new(16) };
     world.run(10);
     world.vote_for(2..16, &world.latest_terms());
     world.say((0..13).chain([REPLICA]), LATEST_RULES);
     world.run(14);
     assert_eq!((world.standing(15), world.not_ready().len()), (Standing::Active, 3), "they get their time");
     while world.newest_rules() < LATEST_RULES {
-        assert!(world.now < Slot(200));
+        assert!(world.now < Slot(300));
         world.run(1);
         world.restart();
     }

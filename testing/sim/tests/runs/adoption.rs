@@ -74,6 +74,23 @@ fn a_gateway_that_lacks_the_new_rules_still_seals_for_the_slots_that_it_knows() 
     assert_eq!(count(&outcomes, "takeover across a change of rules"), 4);
 }
 
+/// Four have left and gone back to their old program, and three others have died. The chain then waits from a slot of the
+/// sixteen until the new rules have begun, and the nine that run those are no quorum of the sixteen.
+#[test]
+fn gateways_that_lack_the_new_rules_follow_a_takeover_that_needs_them_for_a_quorum() {
+    let outcomes = each_seed(3, |seed| {
+        let plan =
+            Plan { version: 2, epoch_slots: 2, lookahead_slots: 10, heal_ms: 24 * SLOT_MS, ..Plan::calm(seed, 16) };
+        let leavers: [&[usize]; 4] = [&[0], &[1], &[2], &[3]];
+        let plan = leavers.into_iter().fold(plan, |plan, leaver| plan.with(100, Hosts(leaver), Leave, None));
+        plan.with(6 * SLOT_MS, All, Adopt, None)
+            .with(9 * SLOT_MS, Hosts(&[0, 1, 2, 3]), OldProgram, None)
+            .with(9 * SLOT_MS, Hosts(&[13, 14, 15]), PowerLoss, None)
+            .with(9 * SLOT_MS + 1_000, All, Mute, Some(14 * SLOT_MS))
+    });
+    assert_eq!(count(&outcomes, "takeover across a change of rules"), 3);
+}
+
 #[test]
 fn a_node_that_lacks_the_rules_serves_up_to_them_and_again_once_it_is_upgraded() {
     each_seed(2, |seed| {
