@@ -6,11 +6,11 @@ use std::{
 };
 
 use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Record, Recovered, Schedule, Slot, Verify};
+use tidewater_safety::Watch;
 
 use crate::{
     Delivery, Message, Moment, Output, Span,
     context::{Context, Every},
-    watch::Watch,
 };
 
 /// A follower does it less often: the relay shows it the saved branch anyway.
@@ -97,6 +97,7 @@ impl Accuser {
     }
 
     /// Holds everything that is signed in a message against what was seen before.
+    #[deny(clippy::wildcard_enum_match_arm, reason = "a new kind of message must not go unwatched")]
     pub fn observe(&mut self, ctx: &mut Context, from: &PublicKey, message: &Message) {
         let (watch, mut found) = (&mut self.watch, Vec::new());
         match message {
@@ -128,10 +129,38 @@ impl Accuser {
                 found.extend(segment.certificates.iter().flat_map(|certificate| watch.certificate(certificate)));
             }
             // The node passes itself the ledger's slashings, and under earlier releases a sign-off could be one.
-            Message::Offence(offence) if offence.convicts() || *from == ctx.key.public() => {
+            Message::Offence(offence) if offence.convicts() || *from == ctx.public_key() => {
                 return self.convict(ctx, offence.clone());
             }
-            _ => {}
+            // A floor is shown by other messages too, and pooled receipts are for fragments that the final log has passed.
+            Message::Horizon { .. } | Message::Receipts(_) | Message::Offence(_) => {}
+            // These carry no signed header and no vote.
+            Message::Forward { .. }
+            | Message::Armed { .. }
+            | Message::Fetch { .. }
+            | Message::Restarted { .. }
+            | Message::Gap { .. }
+            | Message::Lacking { .. }
+            | Message::Supply { .. }
+            | Message::Working { .. }
+            | Message::Tail { .. }
+            | Message::Ping { .. }
+            | Message::Echo { .. }
+            | Message::Behind { .. }
+            | Message::Appeal { .. }
+            | Message::Parity { .. }
+            | Message::Borrow { .. }
+            | Message::Lend { .. }
+            | Message::Offer { .. }
+            | Message::Deal { .. }
+            | Message::Pass { .. }
+            | Message::WantEpoch { .. }
+            | Message::Query { .. }
+            | Message::Taken { .. }
+            | Message::Presence(_)
+            | Message::Testimony(_)
+            | Message::Epoch(_)
+            | Message::Starting(_) => {}
         }
         self.judge(ctx, found);
     }
@@ -164,7 +193,7 @@ impl Accuser {
             let size = Size::of(&offence);
             self.convicted.insert(offender, (offence.clone(), ctx.now, size));
             self.unsent.extend((size < Size::Huge).then(|| offence.clone()));
-            ctx.outputs.push(Output::Offence(offence));
+            ctx.outputs().push(Output::Offence(offence));
         }
     }
 
@@ -211,7 +240,7 @@ impl Accuser {
             return;
         }
         let mut to = std::mem::take(&mut self.callers);
-        to.retain(|caller| *caller != peer && *caller != ctx.key.public());
+        to.retain(|caller| *caller != peer && *caller != ctx.public_key());
         to.push(peer);
         if reminder_bytes > 0 {
             let pause = Span::from_ms((reminder_bytes * to.len() / REMINDER_BYTES_PER_MS) as u64);

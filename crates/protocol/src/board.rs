@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewater_rules::{Anchor, Board, Errand, Fragment, FragmentId};
+use tidewater_rules::{Anchor, Board, Errand};
 
-use crate::{Output, chain::Chain, node::Base};
+use crate::{Output, node::Base};
 
 impl Base {
     /// Says whether the board is one to act on. A replica can be behind another, or ahead of this node's schedule.
@@ -19,7 +19,7 @@ impl Base {
         if ctx.me.is_some() {
             board.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
             let wanted = board.wanted(|id| id.position > chain.root().position && chain.link(&id.hash).is_none());
-            ctx.outputs.extend((!wanted.is_empty()).then_some(Output::Errand(Errand::Fetch(wanted))));
+            ctx.outputs().extend((!wanted.is_empty()).then_some(Output::Errand(Errand::Fetch(wanted))));
         }
         true
     }
@@ -27,18 +27,13 @@ impl Base {
     /// Posts the log above its checkpoint, and a certificate whose fragments others may have. Its driver posts the final log.
     pub(crate) fn post_log(&mut self) {
         let Base { ctx, chain, .. } = self;
-        let best = Some(&chain.best).filter(|best| best.position() > chain.held.position());
-        for certificate in [&chain.held].into_iter().chain(best) {
+        let best = Some(chain.best()).filter(|best| best.position() > chain.held().position());
+        for certificate in [chain.held()].into_iter().chain(best) {
             if certificate.position() > chain.root().position && !ctx.board.drops(certificate.position()) {
                 let posts =
-                    ctx.board.posts(Anchor::Certificate(certificate.clone()), tail(chain, &certificate.header.id()));
-                ctx.outputs.extend((!posts.is_empty()).then_some(Output::Errand(Errand::Post(posts))));
+                    ctx.board.posts(Anchor::Certificate(certificate.clone()), chain.tail(&certificate.header.hash()));
+                ctx.outputs().extend((!posts.is_empty()).then_some(Output::Errand(Errand::Post(posts))));
             }
         }
     }
-}
-
-/// The fragments from `tip` down to the checkpoint.
-pub(crate) fn tail<'a>(chain: &'a Chain, tip: &FragmentId) -> impl Iterator<Item = Arc<Fragment>> + use<'a> {
-    chain.ancestry(&tip.hash).map(|link| link.fragment.clone())
 }

@@ -1,15 +1,14 @@
 //! What every part of a node shares: identity, schedule, time, and the way out.
 
-pub(crate) mod holders;
-pub(crate) mod memory;
-
-use std::{collections::VecDeque, ops::Range, sync::Arc};
-
-use tidewater_rules::{
-    Board, Duty, Errand, GatewayId, PublicKey, Record, Schedule, SecretKey, SignedBlock, Slot, Vote,
+use std::{
+    collections::VecDeque,
+    ops::{Deref, DerefMut, Range},
+    sync::Arc,
 };
 
-use self::memory::Disk;
+use tidewater_rules::{Duty, Errand, GatewayId, PublicKey, Schedule, SecretKey, SignedBlock, Slot};
+use tidewater_safety::{Core, Effect, Statement, Unsynced};
+
 use crate::{Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span, line::Line};
 
 pub(crate) use crate::time::MS;
@@ -17,27 +16,21 @@ pub(crate) use crate::time::MS;
 /// A gateway runs many times a second, so a gap of this length is a pause.
 const PAUSE: Span = Span::from_ms(500);
 
-/// Something that may leave the node only once the journal is on disk.
-#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
-pub(crate) enum Deferred {
-    Send(Vec<GatewayId>, Delivery, Message),
-    /// The node may now tell its peers of wishes up to this slot.
-    Wish(Slot),
-    /// The gateway's record begins at this slot.
-    Record(Slot),
-    Errand(Errand),
+/// A statement that waits for the disk, where it then goes if it is for peers, and when it began to wait.
+struct Deferred {
+    statement: Unsynced,
+    to: Vec<GatewayId>,
+    delivery: Delivery,
+    began: Moment,
 }
 
 pub(crate) struct Context {
-    pub key: SecretKey,
-    /// Its latest number, if it runs as a gateway and an epoch has named it.
-    pub me: Option<GatewayId>,
-    pub schedule: Schedule,
-    pub now: Moment,
+    /// The node's identity, schedule and time are read through this.
+    pub core: Core,
     pub unix_ms: u64,
     /// When it last did not run. What it reads soon after may have waited since then.
     pub pause: Range<Moment>,
-    pub outputs: Vec<Output>,
+    outputs: Vec<Output>,
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
     pub loss: Loss,
@@ -49,19 +42,40 @@ pub(crate) struct Context {
     /// Where the record that is on disk begins, once the gateway votes.
     pub synced_record_from: Option<Slot>,
     pub disk_has_stalled: bool,
-    pub disk: Disk,
-    /// The ledger's board, as last read.
-    pub board: Arc<Board>,
-    /// Its holders, but for those whose tails have turned out to be invalid.
-    pub holders: Vec<Vote>,
     /// The last one, and when it came.
     pub ledger: (LedgerWord, Moment),
     /// The ledger's latest.
     pub block: Option<Arc<SignedBlock>>,
-    /// Each with the number of the sync that releases it, and when it began to wait.
-    deferred: VecDeque<(u64, Moment, Deferred)>,
-    syncs: u64,
+    deferred: VecDeque<Deferred>,
     random: u64,
+}
+
+impl Deref for Context {
+    type Target = Core;
+
+    fn deref(&self) -> &Core {
+        &self.core
+    }
+}
+
+impl DerefMut for Context {
+    fn deref_mut(&mut self) -> &mut Core {
+        &mut self.core
+    }
+}
+
+impl From<Effect> for Output {
+    fn from(effect: Effect) -> Output {
+        Output::Event(match effect {
+            Effect::Store(record) => return Output::Store(record),
+            Effect::Handoff { slot, leader, takeover, skipped, adopted } => {
+                Event::Handoff { slot, leader, takeover, skipped, adopted }
+            }
+            Effect::Sealed { slot } => Event::Sealed { slot },
+            Effect::Rewound { index } => Event::Rewound { index },
+            Effect::Diverged { position } => Event::Diverged { position },
+        })
+    }
 }
 
 impl Context {
@@ -69,10 +83,7 @@ impl Context {
         let (outputs, loopback, deferred) = Default::default();
         let (now, unix_ms) = (now.at, now.unix_ms);
         Context {
-            key,
-            me: None,
-            schedule,
-            now,
+            core: Core::new(key, schedule, now),
             unix_ms,
             pause: now..now,
             outputs,
@@ -83,13 +94,9 @@ impl Context {
             synced_wish: Slot(0),
             synced_record_from: None,
             disk_has_stalled: false,
-            disk: Disk::default(),
-            board: Arc::default(),
-            holders: Vec::new(),
             ledger: (LedgerWord::default(), now),
             block: None,
             deferred,
-            syncs: 0,
             random: seed,
         }
     }
@@ -124,20 +131,13 @@ impl Context {
         ((running + 1).max(self.schedule.genesis().slot_at(clock_ms)) >= first).then_some(version)
     }
 
-    pub fn duty(&self, slot: Slot) -> Option<Duty> {
-        self.schedule.duty(slot).ok().copied()
-    }
-
-    pub fn leader(&self, slot: Slot) -> Option<GatewayId> {
-        self.duty(slot).map(|duty| duty.leader)
-    }
-
-    pub fn leads(&self, slot: Slot) -> bool {
-        self.me.is_some() && self.leader(slot) == self.me
-    }
-
-    pub fn witnesses(&self, slot: Slot) -> bool {
-        self.duty(slot).zip(self.me).is_some_and(|(duty, me)| duty.witnesses.contains(&me))
+    pub fn hear_ledger(&mut self, word: LedgerWord, at: Moment) {
+        let (before, _) = std::mem::replace(&mut self.ledger, (word, at));
+        match word.is_superseded {
+            Some(true) if before.is_superseded != Some(true) => self.refute_disk(),
+            Some(false) => self.confirm_disk(),
+            _ => {}
+        }
     }
 
     /// Gateways in one zone are taken to be near each other. That only ever bears on speed.
@@ -173,49 +173,61 @@ impl Context {
 
     pub fn send_keys(&mut self, to: Vec<PublicKey>, delivery: Delivery, message: Message) {
         if !to.is_empty() {
-            self.outputs.push(Output::Send { to, delivery, message });
+            self.outputs().push(Output::Send { to, delivery, message });
         }
     }
 
-    pub fn store(&mut self, record: Record) {
-        self.outputs.push(Output::Store(record));
+    /// All that is to be done so far, in order, with the core's effects in their places.
+    pub fn outputs(&mut self) -> &mut Vec<Output> {
+        self.outputs.extend(self.core.effects().map(Output::from));
+        &mut self.outputs
     }
 
     pub fn event(&mut self, event: Event) {
-        self.outputs.push(Output::Event(event));
+        self.outputs().push(Output::Event(event));
     }
 
     pub fn stage(&mut self, stage: &'static str, began: Moment) {
         self.event(Event::Stage { stage, took: self.since(began) });
     }
 
-    /// Holds `deferred` until everything stored so far is on disk.
-    pub fn after_sync(&mut self, deferred: Deferred) {
+    pub fn send_when_synced(&mut self, to: Vec<GatewayId>, delivery: Delivery, statement: Unsynced) {
         // Votes are repeated, so a disk that is stuck for long loses nothing by dropping the oldest.
         if self.deferred.len() == 4_096 {
             self.deferred.remove(1);
         }
-        self.deferred.push_back((self.syncs + 1, self.now, deferred));
+        self.deferred.push_back(Deferred { statement, to, delivery, began: self.now });
+    }
+
+    /// For a statement that is no message to peers.
+    pub fn when_synced(&mut self, statement: Unsynced) {
+        self.send_when_synced(Vec::new(), Delivery::Urgent, statement);
     }
 
     /// Asks for one sync for all that was deferred since the last call.
     pub fn request_sync(&mut self) {
-        if self.deferred.back().is_some_and(|(sync, ..)| *sync > self.syncs) {
-            self.syncs += 1;
-            self.outputs.push(Output::Sync(self.syncs));
-        }
+        let sync = self.core.request_sync();
+        self.outputs().extend(sync.map(Output::Sync));
     }
 
     pub fn synced(&mut self, done: u64) {
+        self.core.synced(done);
         let mut oldest = None;
-        while let Some((_, began, deferred)) = self.deferred.pop_front_if(|(sync, ..)| *sync <= done) {
-            oldest.get_or_insert(began);
-            match deferred {
-                Deferred::Send(to, delivery, message) => self.send(to, delivery, message),
-                Deferred::Errand(errand) => self.outputs.push(Output::Errand(errand)),
-                Deferred::Record(from) => self.synced_record_from = Some(from),
-                Deferred::Wish(slot) => self.synced_wish = self.synced_wish.max(slot),
+        while let Some(Deferred { statement, to, delivery, began }) = self.deferred.pop_front() {
+            match self.release(statement) {
+                Ok(Statement::Vote(vote)) => self.send(to, delivery, Message::Vote(vote)),
+                Ok(Statement::Arm(vote)) => self.send(to, delivery, Message::Arm(vote)),
+                Ok(Statement::Seal(seal)) => self.send(to, delivery, Message::Seal(seal)),
+                Ok(Statement::Testimony(testimony)) => self.send(to, delivery, Message::Testimony(testimony)),
+                Ok(Statement::Posts(posts)) => self.outputs().push(Output::Errand(Errand::Post(posts))),
+                Ok(Statement::RecordFrom(from)) => self.synced_record_from = Some(from),
+                Ok(Statement::Wish(slot)) => self.synced_wish = self.synced_wish.max(slot),
+                Err(statement) => {
+                    self.deferred.push_front(Deferred { statement, to, delivery, began });
+                    break;
+                }
             }
+            oldest.get_or_insert(began);
         }
         if let Some(began) = oldest {
             self.stage("sync", began);
@@ -223,7 +235,7 @@ impl Context {
     }
 
     pub fn disk_is_stuck(&self) -> bool {
-        self.disk_has_stalled || self.deferred.front().is_some_and(|(_, began, _)| self.since(*began) > 1_000 * MS)
+        self.disk_has_stalled || self.deferred.front().is_some_and(|oldest| self.since(oldest.began) > 1_000 * MS)
     }
 }
 

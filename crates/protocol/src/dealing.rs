@@ -138,7 +138,7 @@ impl Gathering {
         let Some(at) = self.lists.iter().rposition(|list| list.hashes[place] == hash) else { return };
         if let (Some(message), Ok(from)) = (self.rebuild(duty, &self.lists[at]), ctx.schedule.key(duty.leader)) {
             self.lists.remove(at);
-            ctx.outputs.push(Output::Gathered { from, message });
+            ctx.outputs().push(Output::Gathered { from, message });
         }
     }
 

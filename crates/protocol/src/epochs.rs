@@ -41,7 +41,7 @@ impl Epochs {
             let peers = peers(ctx);
             // Nodes begin at different peers, and one that has just answered is asked again.
             self.asks += usize::from(std::mem::replace(&mut self.asked_for, slot) == slot);
-            let place = (self.asks + usize::from(ctx.key.public().0[0])).checked_rem(peers.len());
+            let place = (self.asks + usize::from(ctx.public_key().0[0])).checked_rem(peers.len());
             ctx.send_keys(Vec::from_iter(place.map(|at| peers[at])), Delivery::Gossip, Message::WantEpoch { slot });
         }
     }
@@ -52,14 +52,14 @@ impl Epochs {
         if slot < ctx.schedule.end_slot()
             && self.served.entry(ctx.schedule.id_of(&to)).or_default().due(ctx.now, SERVE_EVERY)
         {
-            ctx.outputs.push(Output::ServeEpoch { to, slot });
+            ctx.outputs().push(Output::ServeEpoch { to, slot });
         }
     }
 
     /// Takes only the very next epoch, so that no peer can leave a hole in the schedule.
     pub fn hear(ctx: &mut Context, epoch: &Arc<SignedEpoch>) {
         if epoch.value.first_slot == ctx.schedule.end_slot() {
-            ctx.outputs.push(Output::Epoch(epoch.clone()));
+            ctx.outputs().push(Output::Epoch(epoch.clone()));
         }
     }
 }

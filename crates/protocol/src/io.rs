@@ -7,6 +7,7 @@ use tidewater_rules::{
     ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Offence, Position, PublicKey, Record, Refusal,
     Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, Vote, merkle::Tree,
 };
+use tidewater_safety::Dropped;
 
 use crate::{Checked, Message, Moment, Span};
 
@@ -259,16 +260,6 @@ pub struct Promised {
     pub tree: Arc<Tree>,
     /// Each after its offset in the fragment, which `tree` proves.
     pub transactions: Vec<(u32, Transaction)>,
-}
-
-/// A fragment with entries that has lost, and that was saved or may have been.
-#[derive(Debug)]
-pub struct Dropped {
-    pub fragment: Arc<Fragment>,
-    /// [`Backing::None`] if the gateway never learnt that it was saved.
-    pub backing: Backing,
-    /// In that case its own receipt, to be pooled with the other witnesses'.
-    pub receipt: Option<Vote>,
 }
 
 /// Something worth a log line or a metric.

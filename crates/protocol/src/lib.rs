@@ -6,7 +6,6 @@
 
 mod accuser;
 mod board;
-mod chain;
 mod context;
 mod dealing;
 mod epochs;
@@ -20,28 +19,24 @@ mod node;
 mod outline;
 mod pace;
 mod parity;
-mod recent;
 mod repair;
 mod stretch;
 mod time;
-mod watch;
 
-pub use chain::MAX_UNFINAL_FRAGMENTS;
 pub use dealing::{ShardList, deal};
 pub use gateway::{
-    RecentIds,
     attendance::{Attendance, Attendee, Condition},
     headroom::Headroom,
-    inquest::Testimony,
 };
 pub use hindrance::Hindrance;
 pub use io::{
-    CORE_WAIT_PERIOD, Client, Config, Delivery, Dropped, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed,
-    Promised, Status, Submission, Ticket,
+    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised,
+    Status, Submission, Ticket,
 };
 pub use keeper::Keeper;
 pub use message::{Checked, MAX_POOLED_RECEIPTS, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use stretch::{Stretch, Vouched};
+pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, Testimony};
 pub use time::{Moment, Span};

@@ -5,15 +5,11 @@ use std::sync::Arc;
 use tidewater_rules::{
     ArmVote, Fragment, FragmentId, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Slot, Transaction,
 };
+use tidewater_safety::Chain;
 
 use crate::{
     Client, Config, Hindrance, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status, Submission,
-    accuser::Accuser,
-    chain::Chain,
-    context::{Context, memory::Disk},
-    epochs::Epochs,
-    gateway::Gateway,
-    repair::Repair,
+    accuser::Accuser, context::Context, epochs::Epochs, gateway::Gateway, repair::Repair,
 };
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
@@ -52,9 +48,9 @@ impl Node {
                 Record::Votes(_) => {}
             }
         }
-        ctx.outputs.clear();
+        ctx.outputs().clear();
         let mut votes = recovered.votes.filter(|_| config.gateway);
-        ctx.disk = Disk::recall(&mut votes, recovered.ticket.is_some(), &chain, &witnessed);
+        ctx.recall_disk(&mut votes, recovered.ticket.is_some(), &chain, &witnessed);
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
         accuser.follow_schedule(&ctx.schedule);
         let base = Base { ctx, chain, repair: Repair::default(), accuser };
@@ -68,7 +64,7 @@ impl Node {
 
     fn hindrance(&self, now: Now) -> Option<Hindrance> {
         let (Base { ctx, chain, repair, .. }, gateway) = (&self.base, self.gateway.as_ref());
-        let (held, clock_ms) = (chain.held.header.slot, gateway.map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx)));
+        let (held, clock_ms) = (chain.held().header.slot, gateway.map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx)));
         if ctx.needed_rules(chain.running(), clock_ms).is_some() {
             return Some(Hindrance::LacksRules);
         }
@@ -105,7 +101,7 @@ impl Node {
                 let news = fragments().any(|fragment| is_new(fragment.id()));
                 fragments().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
                 segment.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
-                if from != ctx.key.public() {
+                if from != ctx.public_key() {
                     repair.answered(ctx, chain, from, segment, news);
                 } else {
                     repair.relayed(ctx, chain, segment, news);
@@ -120,7 +116,7 @@ impl Node {
             Message::Receipts(receipts) if self.gateway.is_some() => {
                 let sender = ctx.schedule.id_of(&from);
                 if receipts.iter().all(|receipt| Some(receipt.signer) == sender) {
-                    ctx.outputs.push(Output::Receipts(receipts.clone()));
+                    ctx.outputs().push(Output::Receipts(receipts.clone()));
                 }
             }
             Message::Headers(_) => accuser.called_by(from),
@@ -144,7 +140,7 @@ impl Machine for Node {
                 segment.fragments.iter().for_each(|fragment| chain.insert_settled(ctx, fragment.clone()));
                 // It comes like the relay's, but is old.
                 let live_slot = self.live_slot;
-                self.receive(self.base.ctx.key.public(), Message::Log(segment));
+                self.receive(self.base.ctx.public_key(), Message::Log(segment));
                 self.live_slot = live_slot;
             }
             (Input::Synced(sync), Some(gateway)) => {
@@ -175,7 +171,7 @@ impl Machine for Node {
             (input, Some(gateway)) => gateway.handle(&mut self.base, input),
             (Input::Submit(submissions), None) => {
                 let refuse = |Submission { ticket, .. }| Output::Refused { ticket, refusal: Refusal::NotAGateway };
-                self.base.ctx.outputs.extend(submissions.into_iter().map(refuse));
+                self.base.ctx.outputs().extend(submissions.into_iter().map(refuse));
             }
             (_, None) => {}
         }
@@ -189,7 +185,7 @@ impl Machine for Node {
         self.base.ctx.set_time(now);
         loop {
             while let Some(message) = self.base.ctx.loopback.pop_front() {
-                self.receive(self.base.ctx.key.public(), message);
+                self.receive(self.base.ctx.public_key(), message);
             }
             let filled = self.gateway.as_mut().map(|gateway| gateway.fill_outlines(&mut self.base));
             filled.into_iter().flatten().for_each(|(leader, proposal)| self.receive(leader, proposal));
@@ -210,12 +206,12 @@ impl Machine for Node {
         repair.poll(ctx, chain, |ctx| or_others(ctx, gateway.map(|gateway| gateway.sources(ctx, chain))));
         self.epochs
             .poll(ctx, chain.running(), |ctx| or_others(ctx, gateway.map(|gateway| ctx.keys(gateway.alive(ctx.now)))));
-        if chain.held.header.slot + 1 >= ctx.schedule.genesis().slot_at(ctx.unix_ms) {
-            self.live_slot = self.live_slot.max(chain.held.header.slot);
+        if chain.held().header.slot + 1 >= ctx.schedule.genesis().slot_at(ctx.unix_ms) {
+            self.live_slot = self.live_slot.max(chain.held().header.slot);
         }
         accuser.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience));
         ctx.request_sync();
-        std::mem::take(&mut ctx.outputs)
+        std::mem::take(ctx.outputs())
     }
 
     fn deadline(&self) -> Moment {
@@ -233,8 +229,8 @@ impl Machine for Node {
             hindrance,
             id: ctx.me,
             slot: chain.running(),
-            known: chain.best.header.end_index(),
-            held: chain.held.header.end_index(),
+            known: chain.best().header.end_index(),
+            held: chain.held().header.end_index(),
             idle_ms: idle.ms(),
             has_headroom: ctx.has_headroom,
             safe_to_stop: true,

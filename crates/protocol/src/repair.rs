@@ -13,6 +13,7 @@ use std::{
 };
 
 use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
+use tidewater_safety::Chain;
 use tidewater_time::RateLimiter;
 
 use self::{
@@ -21,7 +22,6 @@ use self::{
 };
 use crate::{
     Delivery, Message, Moment, Output, Span,
-    chain::Chain,
     context::{Context, MS},
     node::BEHIND,
 };
@@ -87,7 +87,7 @@ fn segment_within<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fra
 
 /// Whether the log ends a whole slot or more behind the clock.
 fn is_old(ctx: &Context, chain: &Chain) -> bool {
-    ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held.position().slot + 1
+    ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held().position().slot + 1
 }
 
 /// Tells a follower that no answer will come, so that it asks elsewhere.
@@ -183,7 +183,7 @@ impl Repair {
 
     /// `sources` gives the nodes that may have more of the log.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain, sources: impl FnOnce(&Context) -> Vec<PublicKey>) {
-        let (held, best) = (chain.held.position(), chain.best.position());
+        let (held, best) = (chain.held().position(), chain.best().position());
         if held != self.held.0 && self.awaited.is_none_or(|(position, _)| position <= held) {
             self.usual_lag = (7 * self.usual_lag + self.lag(ctx).min(BEHIND)) / 8;
             self.awaited = None;
@@ -222,7 +222,7 @@ impl Repair {
                 }
             }
         }
-        let lacking = chain.best.header.end_index().saturating_sub(chain.held.header.end_index());
+        let lacking = chain.best().header.end_index().saturating_sub(chain.held().header.end_index());
         let far = ctx.me.is_none() && (is_old || lacking > FAR_ENTRIES);
         let is_open = |tip: &Option<Hash>| tip.is_none_or(|tip| chain.connected(&tip).is_none());
         self.wants.retain(|tip, want| {
@@ -256,7 +256,7 @@ impl Repair {
             let gaps = if tip.is_none() && want.tries % 3 != 0 { chain.gaps() } else { Vec::new() };
             let tip = tip
                 .or(ctx.pick(&gaps))
-                .or((best > held).then(|| chain.best.header.hash()))
+                .or((best > held).then(|| chain.best().header.hash()))
                 .and_then(|tip| chain.missing(&tip));
             let resume = self.resume.take().filter(|resume| self.seeking_fork || *resume > held);
             // A follower is often declined, and a long tail has no certificate to move the end of its log. But any
@@ -273,7 +273,7 @@ impl Repair {
             // The peer has declined, so nothing is on its way.
             if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
                 self.ask_at = ctx.now + NEXT_PEER;
-                let lacks = chain.best.position() > chain.held.position() || is_old(ctx, chain);
+                let lacks = chain.best().position() > chain.held().position() || is_old(ctx, chain);
                 if let Some(want) = self.wants.get_mut(&None).filter(|_| lacks) {
                     want.next_at = want.next_at.min(ctx.now + NEXT_PEER.doubled((want.tries / 3).min(6)));
                 }
@@ -287,7 +287,8 @@ impl Repair {
         let fits = id.position <= root || chain.connected(&id.hash).is_some();
         // An answer that does not fit is from another branch, which can part from the log anywhere above the checkpoint.
         let in_log = id.position <= root || chain.in_log(&id);
-        self.seeking_fork = !fits || (self.seeking_fork && (!in_log || (!news && id.position < chain.held.position())));
+        self.seeking_fork =
+            !fits || (self.seeking_fork && (!in_log || (!news && id.position < chain.held().position())));
         self.resume = match (fits, in_log) {
             (false, _) => Some(root),
             (true, false) => Some(id.position),
@@ -296,7 +297,7 @@ impl Repair {
         // A short answer may only show that the peer is behind too.
         self.paging = ctx.me.is_none() && if is_part { news || self.paging } else { news && is_old(ctx, chain) };
         if news {
-            self.frontier = (fits && ctx.me.is_none() && id.position < chain.best.position()).then_some(id.hash);
+            self.frontier = (fits && ctx.me.is_none() && id.position < chain.best().position()).then_some(id.hash);
             self.sources.helped(ctx, from, is_part);
         }
         if ctx.me.is_none() && self.seeking_fork && self.asked.iter().any(|(asked, _)| *asked == from) {
@@ -344,11 +345,11 @@ impl Repair {
         // What such a follower holds above its gap would not fit the asker's log either.
         let tip = tip.filter(|_| class == 1 || !behind);
         // One fragment of another branch would make the whole answer invalid.
-        let frontier = self.frontier.filter(|end| class == 0 && chain.descends(end, &chain.held_id));
+        let frontier = self.frontier.filter(|end| class == 0 && chain.descends(end, &chain.held_id()));
         let fetched = frontier.iter().flat_map(|end| chain.ancestry(end)).map(|link| &link.fragment);
-        let fetched: Vec<_> = fetched.take_while(|f| f.id().position > after.max(chain.held.position())).collect();
+        let fetched: Vec<_> = fetched.take_while(|f| f.id().position > after.max(chain.held().position())).collect();
         let lacks =
-            after >= chain.held.position() && fetched.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
+            after >= chain.held().position() && fetched.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
         let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
         let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
         if class == 0 && (spent || lacks || excused || (behind && ctx.me.is_some())) {
@@ -366,7 +367,7 @@ impl Repair {
         let Some(page) = page else { return decline(ctx, to) };
         let mut bytes = page;
         if after < chain.root().position {
-            ctx.outputs.push(Output::Serve { to, after, bytes: if class == 1 { 2 * page } else { page } });
+            ctx.outputs().push(Output::Serve { to, after, bytes: if class == 1 { 2 * page } else { page } });
         } else {
             let answer = match tip.filter(|tip| chain.link(tip).is_some()) {
                 Some(tip) => {
@@ -377,7 +378,7 @@ impl Repair {
                     branch.truncate(broken.map_or(branch.len(), |at| at + 1));
                     // An unsaved branch goes from the top down. The asker then names what is still missing, and makes
                     // progress however many requests and repeated answers cross.
-                    if branch[0].id().position > chain.held.position() {
+                    if branch[0].id().position > chain.held().position() {
                         let mut bytes = 0;
                         let fits = |fragment: &&&Arc<Fragment>| {
                             bytes += fragment.size();
@@ -392,13 +393,15 @@ impl Repair {
             // Later fragments overtake one that is being dealt, and every witness would fetch it whole.
             let (dealt, until) = ctx.line.dealt;
             let is_dealt = |fragment: &Arc<Fragment>| fragment.id().position == dealt;
-            if class == 1 && ctx.now < until && dealt > chain.held.position() && answer.fragments.iter().any(is_dealt) {
+            if class == 1 && ctx.now < until && dealt > chain.held().position() && answer.fragments.iter().any(is_dealt)
+            {
                 return;
             }
             bytes = answer.size();
             if bytes > 0 {
                 // A handoff may wait for what is not saved or has only just been. Catching up must not fill the line.
-                let is_unsaved = answer.fragments.last().is_some_and(|last| last.id().position > chain.held.position());
+                let is_unsaved =
+                    answer.fragments.last().is_some_and(|last| last.id().position > chain.held().position());
                 let delivery =
                     if class == 1 && (is_unsaved || bytes < RECENT_BYTES) { Delivery::Urgent } else { Delivery::Bulk };
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));

@@ -57,7 +57,7 @@ impl Gateway {
                     self.release_successors(base);
                 }
                 Verdict::Found(index) => self.answer_found(base, submission, index),
-                Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
+                Verdict::Refuse(refusal) => base.ctx.outputs().push(Output::Refused { ticket, refusal }),
             }
         }
     }
@@ -94,7 +94,7 @@ impl Gateway {
         };
         if self.refused.contains(&after.id) || !self.successors.has_room_for(client, &transaction) {
             self.refused.insert(base.ctx.now, &transaction.id());
-            return base.ctx.outputs.push(Output::Refused { ticket, refusal: Refusal::PredecessorMissing });
+            return base.ctx.outputs().push(Output::Refused { ticket, refusal: Refusal::PredecessorMissing });
         }
         let limit = Limit::Time(base.ctx.now + PREDECESSOR_WAIT);
         self.successors.add(after, Successor { ticket: Some(ticket), client, transaction, limit });
@@ -113,7 +113,7 @@ impl Gateway {
             let open =
                 ticket.and_then(|ticket| self.answer_if_decided(base, Submission { ticket, client, transaction }));
             let refuse = |Submission { ticket, .. }| Output::Refused { ticket, refusal: Refusal::PredecessorMissing };
-            base.ctx.outputs.extend(open.map(refuse));
+            base.ctx.outputs().extend(open.map(refuse));
         }
     }
 
@@ -156,7 +156,7 @@ impl Gateway {
         for submission in self.outbox.clients.take_held_before(began_at) {
             if let Some(Submission { ticket, transaction, .. }) = self.answer_if_decided(base, submission) {
                 self.refused.insert(base.ctx.now, &transaction.id());
-                base.ctx.outputs.push(Output::Refused { ticket, refusal: Refusal::Overloaded });
+                base.ctx.outputs().push(Output::Refused { ticket, refusal: Refusal::Overloaded });
             }
         }
     }
@@ -171,7 +171,7 @@ impl Gateway {
         match self.judge_by_log(base, &submission.transaction) {
             Verdict::Take => return Some(submission),
             Verdict::Found(index) => self.answer_found(base, submission, index),
-            Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
+            Verdict::Refuse(refusal) => base.ctx.outputs().push(Output::Refused { ticket, refusal }),
         }
         None
     }
@@ -181,7 +181,7 @@ impl Gateway {
         if let Some(holder) = base.chain.unfinal_holder(index) {
             self.outbox.keep_saved(&base.ctx, client, transaction, holder, index);
         }
-        base.ctx.outputs.push(Output::Found { ticket, index });
+        base.ctx.outputs().push(Output::Found { ticket, index });
     }
 
     /// See [`crate::Input::Resume`].

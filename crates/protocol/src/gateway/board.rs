@@ -1,12 +1,12 @@
 //! A gateway's part on the ledger's board: it seals there when its peers cannot hear it, and obeys a sign-off.
 
-use tidewater_rules::{Anchor, Errand, FragmentId, MAX_REPORT_HEADERS, Post, Slot, Vote, VoteKind};
+use tidewater_rules::Slot;
+use tidewater_safety::Agreed;
 
-use super::{Gateway, Standing, impasse, seen::Validity};
+use super::{Gateway, Standing, impasse};
 use crate::{
     Event,
-    board::tail,
-    context::{Context, Deferred},
+    context::Context,
     node::{BEHIND, Base},
 };
 
@@ -17,10 +17,12 @@ impl Gateway {
         // Its peers fetch from it what they need for an ordinary takeover.
         if board.ordered.is_some() || (board.is_open() && !self.hears_quorum) {
             base.post_log();
-            self.post_receipt(base);
+            if let Some(receipts) = self.receipts.witness.posted_receipts(&mut base.ctx, &base.chain) {
+                base.ctx.when_synced(receipts);
+            }
         }
         let Standing::Voting(voter) = &self.standing else { return };
-        let (running, sealed) = (base.chain.running(), voter.votes.sealed);
+        let (running, sealed) = (base.chain.running(), voter.votes().sealed);
         let is_stuck =
             || base.ctx.since(base.chain.progress_at) > BEHIND && impasse::is_stuck(base, &self.roster, voter);
         if sealed <= running || !(board.is_in_use() || is_stuck()) {
@@ -29,10 +31,10 @@ impl Gateway {
         let Base { ctx, chain, .. } = base;
         for slot in board.announced.filter(|slot| (running + 1..sealed).contains(slot)).into_iter().chain([sealed]) {
             let posted = ctx.me.and_then(|me| board.seal(me, slot));
-            let now = (voter.votes.signed_off_below, chain.best.position());
+            let now = (voter.votes().signed_off_below, chain.best().position());
             if posted.is_none_or(|posted| (posted.signed_off_below, posted.floor.position()) < now) {
-                let seal = voter.signed_seal(ctx, chain, slot, &self.witness.receipts);
-                ctx.after_sync(Deferred::Errand(Errand::Post(vec![Post::Seal(seal)])));
+                let seal = voter.posted_seal(ctx, chain, &self.receipts.witness, slot);
+                ctx.when_synced(seal);
             }
         }
     }
@@ -42,20 +44,16 @@ impl Gateway {
         self.follow_chain(base);
         let Base { ctx, chain, .. } = base;
         let board = ctx.board.clone();
-        // A liar can give a receipt for anything.
-        let may_be_valid = |tail: &&Vote| {
-            chain.connected(&tail.fragment.hash).is_none()
-                || matches!(self.seen.validate(ctx, chain, &tail.fragment.hash), Validity::Valid)
-        };
-        ctx.holders = board.holders().filter(may_be_valid).copied().collect();
+        ctx.weigh_holders(chain, &mut self.seen);
         if let Standing::Voting(voter) = &mut self.standing {
-            voter.ordered_below = board.ordered.map_or(board.signed_off_below(), |slot| slot + 1);
-            if let Some(slot) = board.announced.filter(|slot| *slot > voter.votes.sealed.max(chain.running())) {
-                voter.seal(ctx, slot);
+            voter.obey_orders(ctx);
+            let passed = voter.votes().sealed.max(chain.running());
+            if let Some(announced) = Agreed::on(&board).filter(|announced| announced.slot() > passed) {
+                voter.seal(ctx, announced);
             }
         }
         // Each seal that names a sign-off then has that sign-off's floor or a higher one, and so has any opening that uses it.
-        if let Some(sign_off) = board.sign_offs.last().filter(|last| chain.held.position() >= last.floor.position) {
+        if let Some(sign_off) = board.sign_offs.last().filter(|last| chain.held().position() >= last.floor.position) {
             self.sign_off(ctx, chain.running(), sign_off.below);
         }
         self.stirred |= board.is_in_use();
@@ -63,7 +61,7 @@ impl Gateway {
 
     fn sign_off(&mut self, ctx: &mut Context, running: Slot, below: Slot) {
         match &mut self.standing {
-            Standing::Voting(voter) if voter.votes.signed_off_below < below => {
+            Standing::Voting(voter) if voter.votes().signed_off_below < below => {
                 voter.sign_off(ctx, below);
                 // What it was catching up with may be gone.
                 self.chase = None;
@@ -75,22 +73,5 @@ impl Gateway {
             _ => return,
         }
         ctx.event(Event::SignedOff { slot: below - 1 });
-    }
-
-    /// Repeats its last receipt, with its fragments and those receipts that it vouches for.
-    fn post_receipt(&self, Base { ctx, chain, .. }: &mut Base) {
-        let Some(&tip) = self.witness.receipts.values().next_back() else { return };
-        let is_open = chain.connected(&tip.hash).is_some() && !ctx.board.drops(tip.position);
-        if let Some(me) = ctx.me.filter(|_| is_open && ctx.witnesses(tip.position.slot)) {
-            let below = tail(chain, &tip).skip(1).map(|fragment| fragment.id());
-            let is_unsaved =
-                |id: &FragmentId| id.position.slot == tip.position.slot && id.position > chain.held.position();
-            let ids = [tip].into_iter().chain(below.take_while(is_unsaved)).take(MAX_REPORT_HEADERS);
-            let receipts = ids.map(|id| Vote::sign(ctx.schedule.chain(), &ctx.key, me, VoteKind::Receipt, id));
-            let posts = ctx.board.posts(Anchor::Receipts(receipts.collect()), tail(chain, &tip));
-            if !posts.is_empty() {
-                ctx.after_sync(Deferred::Errand(Errand::Post(posts)));
-            }
-        }
     }
 }

@@ -7,12 +7,9 @@ use tidewater_rules::{
     Opening, Schedule, Seal, SignedSeal, Slot,
     walk::{Outcome, walk},
 };
+use tidewater_safety::{Seen, Validity, Voter};
 
-use super::{
-    contest::{self, Loser},
-    seen::{Seen, Validity},
-    voter::Voter,
-};
+use super::contest::{self, Loser};
 use crate::{
     Delivery, Event, Message, Moment, Span,
     context::{Context, Every, MS},
@@ -115,7 +112,7 @@ impl Candidate {
         closing: Option<Header>,
     ) -> Option<(Slot, Header, Opening)> {
         let (slot, running) = (self.armed, base.chain.running());
-        if voter.votes.sealed <= running || self.last_grown.0 != running {
+        if voter.votes().sealed <= running || self.last_grown.0 != running {
             self.last_grown = (running, base.chain.progress_at);
         }
         if !self.is_due(running) || !voter.may_sign_in(slot) {
@@ -144,9 +141,10 @@ impl Candidate {
         let Base { ctx, chain, repair, .. } = base;
         let slot = self.armed;
         // It need not wait for the closing's receipts, unless seals may have stopped them.
-        let unsaved = closing.filter(|_| voter.votes.sealed < slot);
-        let last =
-            unsaved.filter(|closing| closing.position() > chain.best.position()).unwrap_or(chain.best.header.header);
+        let unsaved = closing.filter(|_| voter.votes().sealed < slot);
+        let last = unsaved
+            .filter(|closing| closing.position() > chain.best().position())
+            .unwrap_or(chain.best().header.header);
         // The votes are tried on the last saved fragment as if it were the closing.
         let opening = Opening::new(votes.to_vec(), Basis::Closing(Header { closing: true, ..last }));
         if !last.closing {
@@ -201,7 +199,7 @@ impl Candidate {
     /// tail, so that one stands whatever else its signer has sent.
     fn seals_for<'a>(&'a self, ctx: &'a Context, slot: Slot) -> impl Iterator<Item = &'a Arc<SignedSeal>> {
         let sent = self.seals.values().map(|seal| (seal, true));
-        let is_holder = |seal: &Seal| ctx.holders.iter().any(|holder| holder.signer == seal.signer);
+        let is_holder = |seal: &Seal| ctx.holders().iter().any(|holder| holder.signer == seal.signer);
         let posted = ctx.board.seals.iter().map(|seal| (seal, false));
         let mut all = Vec::from_iter(sent.chain(posted).filter(|(seal, _)| seal.slot == slot));
         let below = ctx.board.signed_off_below();
@@ -218,7 +216,7 @@ impl Candidate {
     ) -> Option<(Header, Opening, Event)> {
         let Base { ctx, chain, repair, .. } = base;
         let slot = self.armed;
-        let floor = chain.best.clone();
+        let floor = chain.best().clone();
         // After a sign-off, anybody's floor may be the only copy that is left.
         let counts = |seal: &&Arc<SignedSeal>| {
             has_a_say(ctx, seal.signer, floor.header.slot, slot) || seal.floor.position() > floor.position()

@@ -5,9 +5,10 @@
 //! needs a quorum, and costs one takeover.
 
 use tidewater_rules::Slot;
+use tidewater_safety::Chain;
 
 use super::candidate::CONTESTED_WAIT;
-use crate::{Headroom, Hindrance, Moment, Span, chain::Chain, context::Context, node::Base};
+use crate::{Headroom, Hindrance, Moment, Span, context::Context, node::Base};
 
 /// The bounds on how long a leader may be silent. Its signs of life come in a steady stream, so distance adds nothing.
 const LEAST_SILENCE: Span = Span::from_ms(70);
@@ -133,7 +134,7 @@ impl Detector {
         self.crossing = ctx.line.crossing();
         self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > DOUBT_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
-        let alive_at = if chain.best.header.closing {
+        let alive_at = if chain.best().header.closing {
             chain.progress_at.max(self.successor.at)
         } else {
             chain.progress_at.saturating_sub(SAVE_TRIP).max(self.leader_heard_at)

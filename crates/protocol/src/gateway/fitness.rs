@@ -59,7 +59,7 @@ impl Gateway {
 
     /// Whether it hears a quorum, and no honest one of them has gone on to a later slot.
     pub fn is_level(&self, Base { ctx, chain, .. }: &Base) -> bool {
-        let ahead = self.roster.alive(ctx.now).filter(|(_, said)| said.held.slot > chain.held.header.slot);
+        let ahead = self.roster.alive(ctx.now).filter(|(_, said)| said.held.slot > chain.held().header.slot);
         self.hears_quorum && ahead.count() <= MAX_LIARS
     }
 }

@@ -5,8 +5,9 @@
 use std::collections::BTreeSet;
 
 use tidewater_rules::{Slot, Votes, walk::Unresolved};
+use tidewater_safety::Voter;
 
-use super::{roster::Roster, voter::Voter};
+use super::roster::Roster;
 use crate::{
     context::Context,
     node::{BEHIND, Base},
@@ -19,8 +20,8 @@ fn last_forgotten(ctx: &Context, roster: &Roster, top: Slot) -> impl Iterator<It
 
 /// Whether a gateway that is up holds the last saved fragment.
 pub(super) fn is_held(Base { ctx, chain, .. }: &Base, roster: &Roster) -> bool {
-    let mut held = roster.alive(ctx.now).map(|(_, presence)| presence.held).chain([chain.held.position()]);
-    held.any(|held| held >= chain.best.position())
+    let mut held = roster.alive(ctx.now).map(|(_, presence)| presence.held).chain([chain.held().position()]);
+    held.any(|held| held >= chain.best().position())
 }
 
 /// Whether nobody has been able to serve the last saved fragment.
@@ -30,17 +31,17 @@ pub(super) fn is_bereft(base: &Base, roster: &Roster) -> bool {
 
 /// Whether the takeover that it has sealed for needs gateways that it does not hear.
 pub(super) fn is_stuck(base: &Base, roster: &Roster, voter: &Voter) -> bool {
-    is_bereft(base, roster) || unresolved(base, roster, voter, voter.votes.sealed - 1, Slot::MAX).is_some()
+    is_bereft(base, roster) || unresolved(base, roster, voter, voter.votes().sealed - 1, Slot::MAX).is_some()
 }
 
 /// Whether that takeover needs seals that may yet come by the board. They take a round trip over the ledger for each slot, so
 /// trying the next one would never let them catch up. The ledger drops those who are too slow.
 pub(super) fn awaits_board(base: &Base, roster: &Roster, voter: &Voter) -> bool {
-    let (ctx, Votes { sealed, signed_off_below, .. }) = (&base.ctx, voter.votes.clone());
+    let (ctx, Votes { sealed, signed_off_below, .. }) = (&base.ctx, voter.votes().clone());
     let has_sealed = |id| ctx.board.seal(id, sealed).is_some_and(|seal| seal.signed_off_below >= signed_off_below);
     let awaits_holder = || {
         (base.chain.running() + 1..=sealed).contains(&signed_off_below)
-            && ctx.holders.iter().any(|holder| !has_sealed(holder.signer))
+            && ctx.holders().iter().any(|holder| !has_sealed(holder.signer))
     };
     ctx.board.is_in_use()
         && sealed > base.chain.running()
@@ -69,10 +70,10 @@ pub(super) fn unresolved(
     posted_from: Slot,
 ) -> Option<Unresolved> {
     let running = chain.running();
-    let lowest = (running + u64::from(chain.best.header.closing)).max(voter.votes.signed_off_below);
+    let lowest = (running + u64::from(chain.best().header.closing)).max(voter.votes().signed_off_below);
     // With no record of its own, it must take the next slot for armed too.
-    let forgotten = running.until(voter.votes.covers_from).take(2);
-    let armed: BTreeSet<Slot> = voter.votes.armed.iter().copied().chain(forgotten).chain([running]).collect();
+    let forgotten = running.until(voter.votes().covers_from).take(2);
+    let armed: BTreeSet<Slot> = voter.votes().armed.iter().copied().chain(forgotten).chain([running]).collect();
     // Those who remember can be a quorum of one set and not of the set before it.
     let epoch_ends = ctx.schedule.epochs().map(|epoch| epoch.end_slot - 1).filter(|last| *last <= top);
     let suspects: BTreeSet<Slot> =

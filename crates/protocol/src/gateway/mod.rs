@@ -12,11 +12,10 @@ mod clock;
 mod contest;
 mod credit;
 mod detector;
-mod dropped;
 mod fitness;
 pub(crate) mod headroom;
 mod impasse;
-pub(crate) mod inquest;
+mod inquest;
 mod lagging;
 mod outbox;
 mod overdue;
@@ -29,7 +28,6 @@ mod rejoin;
 mod roll_call;
 mod roster;
 mod round;
-mod seen;
 mod standby;
 mod status;
 mod strain;
@@ -41,8 +39,8 @@ mod voter;
 mod witness;
 
 use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
+use tidewater_safety::{Chain, Change, Losses, Seen, Voter};
 
-pub use self::seen::RecentIds;
 use self::{
     candidate::Candidate,
     detector::Health,
@@ -58,16 +56,14 @@ use self::{
         grant::{Arrears, Grant},
         leader::Leader,
     },
-    seen::Seen,
     standby::Standby,
     strain::Strain,
     successors::Successors,
-    voter::Voter,
-    witness::Witness,
+    voter::VoteSender,
+    witness::ReceiptSender,
 };
 use crate::{
     CORE_WAIT_PERIOD, Config, Event, Input, Message, Moment, Output, Span,
-    chain::{Chain, Change},
     context::{Context, MS},
     node::Base,
     pace::Fading,
@@ -89,7 +85,7 @@ enum Standing {
         votes: Option<Votes>,
         signed_off_below: Slot,
     },
-    Voting(Box<Voter>),
+    Voting(Box<VoteSender>),
 }
 
 pub(crate) struct Gateway {
@@ -102,7 +98,7 @@ pub(crate) struct Gateway {
     rounds: Rounds,
     seen: Seen,
     successors: Successors,
-    witness: Witness,
+    receipts: ReceiptSender,
     candidate: Candidate,
     inquest: Inquest,
     /// The bytes that the log has taken, under any leader.
@@ -150,7 +146,7 @@ impl Gateway {
             rounds: Rounds::default(),
             seen: Seen::default(),
             successors: Successors::default(),
-            witness: Witness::new(witnessed),
+            receipts: ReceiptSender::new(witnessed),
             candidate: Candidate::default(),
             inquest: Inquest::default(),
             logged: Fading::default(),
@@ -176,7 +172,7 @@ impl Gateway {
     }
 
     pub fn follow_schedule(&mut self, ctx: &mut Context, chain: &Chain) {
-        if let Some(id) = ctx.schedule.id_of(&ctx.key.public())
+        if let Some(id) = ctx.schedule.id_of(&ctx.public_key())
             && let Some(former) = ctx.me.replace(id).filter(|former| *former != id)
         {
             ctx.event(Event::Renumbered { former, id });
@@ -189,7 +185,7 @@ impl Gateway {
     /// and not to its number, so they stay.
     fn start_anew(&mut self, ctx: &mut Context) {
         let (votes, signed_off_below) = match &mut self.standing {
-            Standing::Voting(voter) => (Some(voter.votes.clone()), Slot(0)),
+            Standing::Voting(voter) => (Some(voter.votes().clone()), Slot(0)),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 (votes.take().filter(|votes| !rejoin.exposes(ctx, votes.wished)), *signed_off_below)
             }
@@ -200,7 +196,7 @@ impl Gateway {
 
     /// The highest slot that it expects fragments of.
     pub fn highest_slot(&self) -> Slot {
-        self.rounds.highest().max(self.voter().map_or(Slot(0), |voter| voter.votes.wished))
+        self.rounds.highest().max(self.voter().map_or(Slot(0), |voter| voter.votes().wished))
     }
 
     pub fn audience(&self) -> &[GatewayId] {
@@ -227,14 +223,14 @@ impl Gateway {
         }
         let witnesses = ctx.duty(chain.running()).map(|duty| duty.witnesses).into_iter().flatten();
         let alive = || self.roster.alive(ctx.now);
-        let ahead = alive().filter(|(_, presence)| presence.held > chain.held.position()).map(|(id, _)| id);
+        let ahead = alive().filter(|(_, presence)| presence.held > chain.held().position()).map(|(id, _)| id);
         let has_duty = ctx.me.is_some_and(|me| {
             [chain.running(), self.rounds.highest()]
                 .into_iter()
                 .filter_map(|slot| ctx.duty(slot))
                 .any(|duty| duty.involves(me))
         });
-        if !has_duty || (self.chase.is_some() && chain.held.header.slot + 1 < chain.running()) {
+        if !has_duty || (self.chase.is_some() && chain.held().header.slot + 1 < chain.running()) {
             // Many have what it lacks, and users wait for those on duty.
             let on_duty = |id: &GatewayId| ctx.duty(chain.running()).is_some_and(|duty| duty.involves(*id));
             let spare = ctx.keys(ahead.clone().filter(|id| !on_duty(id)));
@@ -252,7 +248,7 @@ impl Gateway {
     pub fn handle(&mut self, base: &mut Base, input: Input) {
         match (input, &mut self.standing) {
             (Input::Submit(submissions), _) => self.admit(base, submissions),
-            (Input::Replay(ids), _) => self.seen = ids.0,
+            (Input::Replay(ids), _) => self.seen = (*ids).into(),
             (Input::Resume(promised), _) => self.resume(base, promised),
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Block(block), _) => base.ctx.block = Some(block),
@@ -290,15 +286,15 @@ impl Gateway {
                     self.outbox.widen_ignored_streams();
                     self.rounds.saved(&fragments);
                     let openings = fragments.iter().filter_map(|fragment| fragment.opening());
-                    ctx.outputs.extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
+                    ctx.outputs().extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
                 }
                 Change::Final(fragments, losers) => {
+                    let Losses { dropped, arms } = self.receipts.witness.finalize(ctx, &fragments, &losers);
+                    let dropped = (!dropped.is_empty()).then_some(Output::Dropped(dropped));
                     // Ahead of the checkpoint's record, after which no restart would find them.
-                    let kept = dropped::hand_over(ctx, &losers, &self.witness.receipts, &fragments);
-                    ctx.outputs.splice(..0, kept);
+                    ctx.outputs().splice(..0, arms.into_iter().map(Output::Arms).chain(dropped));
                     self.final_at = ctx.now;
                     self.seen.finalize(&fragments);
-                    self.witness.finalize(&fragments);
                     self.rounds.forget_through(chain.root().position);
                     finalized = true;
                     if fragments.iter().any(|fragment| fragment.opening().is_some()) {
@@ -332,8 +328,8 @@ impl Gateway {
         }
         let votes = votes.take().filter(|_| !stale);
         let blank = votes.is_none();
-        let voter = Voter::new(ctx, me, votes, horizon, *signed_off_below);
-        ctx.event(Event::Rejoined { from: voter.fit_from, blank, stale });
+        let voter = VoteSender::new(ctx, me, votes, horizon, *signed_off_below);
+        ctx.event(Event::Rejoined { from: voter.fit_from(), blank, stale });
         (self.standing, self.chase) = (Standing::Voting(Box::new(voter)), Some(Chase::new(ctx, chain)));
     }
 
@@ -348,7 +344,7 @@ impl Gateway {
 
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
-        self.witness.time_saving(base);
+        self.receipts.time_saving(base);
         self.pacemaker.detector.observe(&base.ctx, &base.chain);
         self.release_held(base);
         let ticked = base.ctx.now >= self.next_tick(base);
@@ -386,12 +382,12 @@ impl Gateway {
             base.ctx.has_headroom = headroom::is_ample(&base.ctx, &self.roster, log_bytes_per_s);
             let base_trip = self.outbox.credit.base_trip();
             self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running(), base_trip, log_bytes_per_s);
-            if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
+            if let Some(tip) = self.receipts.witness.receipts().get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }
             self.standby.fetch(base, voter);
-            self.inquest.poll(base, &self.roster.audience, voter, &self.witness.receipts);
-            voter.poll(base, &self.witness.receipts);
+            self.inquest.poll(base, &self.roster.audience, voter, &self.receipts.witness);
+            voter.poll(base, &self.receipts.witness);
             let since = self.pacemaker.fresh_since(&base.ctx);
             let in_reach = self.roster.alive(base.ctx.now).map(|(id, _)| id);
             let closing = self.rounds.get(base.chain.running()).and_then(|round| round.closing);
@@ -399,9 +395,10 @@ impl Gateway {
                 if let Some(mut previous) = self.rounds.take_leader() {
                     previous.show(&mut base.ctx, &base.chain, &self.roster.audience, true);
                 }
-                if let Some(round) = self.rounds.begin(&base.ctx, slot) {
+                if let Some(round) = self.rounds.begin(&base.ctx, slot)
+                    && let Some(mut leader) = Leader::open(base, voter, slot, parent, opening, self.outbox.save_time)
+                {
                     round.grant = Grant::new(self.logged.within(base.ctx.now, 1_000 * MS));
-                    let mut leader = Leader::new(base, slot, round.duty, parent, opening, self.outbox.save_time);
                     leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
                     round.leader = Some(leader);
                 }
@@ -409,19 +406,19 @@ impl Gateway {
         }
         for (slot, round) in self.rounds.iter_mut() {
             voter.vote_checkpoint(base, &mut round.checkpoint_requests);
-            self.witness.poll(base, &mut self.seen, voter, &self.roster, slot, &mut round.proposals);
+            self.receipts.poll(base, &mut self.seen, voter, &self.roster, slot, &mut round.proposals);
         }
 
         let (running, clock_ms) = (base.chain.running(), self.roster.clock_ms(&base.ctx));
-        let closed = base.chain.best.header.closing || voter.votes.sealed > running;
+        let closed = base.chain.best().header.closing || voter.votes().sealed > running;
         let left_ms = self.roster.left_ms(&base.ctx, running);
         let ending = left_ms <= DOUBLE_FORWARD_MS || self.roster.leader_declines(&base.ctx, running);
         let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
         // On a line in doubt, a takeover's votes and opening must not wait behind what its leader may never order.
-        let holds_back = base.ctx.line.is_in_doubt && voter.votes.sealed > running;
+        let holds_back = base.ctx.line.is_in_doubt && voter.votes().sealed > running;
         let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
         let is_abandoned = holds_back && base.ctx.since(base.chain.progress_at) > ABANDONED_AFTER;
-        let is_open = !(base.chain.best.header.closing || is_abandoned);
+        let is_open = !(base.chain.best().header.closing || is_abandoned);
         self.outbox.forward(&mut base.ctx, is_open.then_some(running), next, leaving);
 
         for (slot, round) in self.rounds.iter_mut() {
@@ -435,7 +432,7 @@ impl Gateway {
                 // A leader that declines is at the end of its turn, and closes as soon as it has a successor.
                 let declines = self.strain.reason().is_some() && voter.bound() > slot;
                 (leader.clock_ms, leader.declines) = (clock_ms, declines);
-                leader.extend(base, &mut self.seen, &mut round.intake, &mut round.grant);
+                leader.extend(base, voter, &mut self.seen, &mut round.intake, &mut round.grant);
                 leader.resend(&mut base.ctx, &round.receipts);
             }
         }
@@ -476,9 +473,9 @@ impl Gateway {
         let running = chain.running();
         let is_ending = self.roster.left_ms(ctx, running) <= pulse::LEAD_MS
             || self.roster.leader_declines(ctx, running)
-            || chain.best.header.closing;
-        let closing_due = is_ending && self.voter().is_some_and(|voter| voter.votes.sealed <= running);
-        let unfinished = |slot: &Slot| *slot > running || !chain.best.header.closing;
+            || chain.best().header.closing;
+        let closing_due = is_ending && self.voter().is_some_and(|voter| voter.votes().sealed <= running);
+        let unfinished = |slot: &Slot| *slot > running || !chain.best().header.closing;
         self.rounds
             .leader()
             .filter(|leader| !leader.lacks_witnesses(ctx, self.roster.lag_of_duty(ctx, leader.slot)))
@@ -489,7 +486,7 @@ impl Gateway {
 
     fn next_tick(&self, base: &Base) -> Moment {
         let calm_until = self.voter().and_then(|_| self.pacemaker.calm_until(base, &self.roster));
-        let witnessing = self.witness.receipts.contains_key(&base.chain.running());
+        let witnessing = self.receipts.witness.receipts().contains_key(&base.chain.running());
         let calm_until =
             calm_until.map(|at| if witnessing { at.min(self.standby.deadline(self.ticked_at)) } else { at });
         calm_until.unwrap_or(Moment::START).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)

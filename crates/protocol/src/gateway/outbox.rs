@@ -20,6 +20,7 @@ use foldhash::HashMap;
 use tidewater_rules::{
     Backing, Certificate, Fragment, FragmentId, Hash, Position, Refusal, SignedHeader, Slot, Transaction, merkle::Tree,
 };
+use tidewater_safety::{Chain, Seen};
 
 pub(super) use self::streams::WINDOW_BYTES;
 use self::{appeals::Appeals, streams::Stream};
@@ -28,11 +29,9 @@ use super::{
     clients::{Clients, Windows},
     credit::{Credit, Terms},
     headroom::SHORT_BATCH,
-    seen::Seen,
 };
 use crate::{
     Client, Message, Moment, Output, Promised, Span, Submission, Ticket,
-    chain::Chain,
     context::{Context, MS},
 };
 
@@ -81,7 +80,7 @@ impl Item {
 }
 
 fn has_lost(id: &FragmentId, chain: &Chain, seen: &Seen) -> bool {
-    id.position <= chain.held_id.position && !seen.includes(id)
+    id.position <= chain.held_id().position && !seen.includes(id)
 }
 
 /// The submissions that one fragment answers, each with its offset there.
@@ -107,8 +106,8 @@ impl Answered {
         }
         let leader = ctx.leader(header.slot);
         let promised = Promised { header, leader, backing: backing.clone(), tree: tree.clone(), transactions };
-        ctx.outputs.push(Output::Promised(promised));
-        ctx.outputs.push(match backing {
+        ctx.outputs().push(Output::Promised(promised));
+        ctx.outputs().push(match backing {
             Backing::None => Output::Signed { tickets, header, tree },
             _ => Output::Saved { tickets, header, backing, tree },
         });
@@ -473,7 +472,7 @@ impl Outbox {
         }
         for id in expired {
             let tickets = self.resolve(&id, State::Done);
-            ctx.outputs.extend(tickets.map(|ticket| Output::Refused { ticket, refusal: Refusal::Expired }));
+            ctx.outputs().extend(tickets.map(|ticket| Output::Refused { ticket, refusal: Refusal::Expired }));
         }
     }
 

@@ -13,6 +13,7 @@
 //! | this file | that wish to the others, and when to vote |
 
 use tidewater_rules::Slot;
+use tidewater_safety::{Agreed, Voter};
 
 use super::{
     ahead::{self, HeadStart},
@@ -21,7 +22,7 @@ use super::{
     roll_call::{RollCall, STAGGER_MS},
     roster::{ALIVE_FOR, PRESENCE_EVERY, Roster},
     succession::{Succession, Wishes},
-    voter::Voter,
+    voter::VoteSender,
 };
 use crate::{
     Delivery, Event, Hindrance, Message, Moment, Presence, Span,
@@ -78,7 +79,7 @@ impl Pacemaker {
             && !self.roll_call.is_under_way()
             && self.said.wish <= self.running
             && chain.running() == self.running
-            && !chain.best.header.closing;
+            && !chain.best().header.closing;
         let until_wish_ms = roster.left_ms(ctx, self.running).saturating_sub(own_lead_ms(ctx));
         let wish_at = (is_calm && until_wish_ms > 0).then_some(ctx.now + until_wish_ms * MS)?;
         Some(wish_at.min(self.detector.deadline()).min(self.speak.next(PRESENCE_EVERY)))
@@ -89,14 +90,14 @@ impl Pacemaker {
         self.roll_call.fresh_since(ctx, self.detector.patience())
     }
 
-    pub fn poll(&mut self, base: &mut Base, roster: &mut Roster, voter: &mut Voter, health: Health) {
+    pub fn poll(&mut self, base: &mut Base, roster: &mut Roster, voter: &mut VoteSender, health: Health) {
         if base.chain.running() != self.running {
             self.report_lost_turns(base, roster, voter, &health);
             (self.running, self.roll_call) = (base.chain.running(), RollCall::default());
             self.declined = false;
         }
         self.declined |= roster.leader_declines(&base.ctx, self.running);
-        self.closed = base.chain.best.header.closing;
+        self.closed = base.chain.best().header.closing;
         self.detect(base, roster, voter, &health);
         let own = self.choose(base, roster, voter).unwrap_or_default();
         let wishes = lagging::wishes(base, roster).filter(|_| self.failed).unwrap_or(own);
@@ -114,9 +115,9 @@ impl Pacemaker {
     fn report_lost_turns(&self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
         let Base { ctx, chain, accuser, .. } = base;
         let recent = chain.running().saturating_sub(REPORTED_SLOTS);
-        for slot in self.running.max(voter.fit_from).max(recent).until(chain.running()) {
+        for slot in self.running.max(voter.fit_from()).max(recent).until(chain.running()) {
             let was_cut_short = slot > self.running || roster.left_ms(ctx, slot) > ARMING_LEAD_MS;
-            let was_taken_over = voter.votes.sealed > slot && !(slot == self.running && self.closed);
+            let was_taken_over = voter.votes().sealed > slot && !(slot == self.running && self.closed);
             let reason = match health.declines.or(health.unfit.map(Hindrance::words)) {
                 _ if !ctx.leads(slot) || !(was_cut_short || was_taken_over) => continue,
                 _ if ctx.me.is_some_and(|me| accuser.is_convicted(me)) => "it is convicted",
@@ -136,7 +137,7 @@ impl Pacemaker {
             base.ctx.event(Event::GaveUp { slot: self.running, reason });
         }
         // A seal cannot be taken back, so news of an old fragment does not count as progress after one.
-        self.failed = failure.is_some() || voter.votes.sealed > self.running;
+        self.failed = failure.is_some() || voter.votes().sealed > self.running;
     }
 
     fn choose(&mut self, base: &Base, roster: &Roster, voter: &Voter) -> Option<Wishes> {
@@ -146,7 +147,7 @@ impl Pacemaker {
         self.roll_call.update(ctx, roster, epoch, self.running);
         let lead_ms = if self.failed { ARMING_LEAD_MS } else { own_lead_ms(ctx) };
         let due = roster.due(ctx, self.running, lead_ms);
-        self.head_start.signed_off_below = voter.votes.signed_off_below.max(voter.ordered_below);
+        self.head_start.signed_off_below = voter.votes().signed_off_below.max(voter.ordered_below());
         self.head_start.update(ctx, roster, epoch, self.running, due);
         let lag = self.detector.attempted().map_or(Span::ZERO, |slot| roster.lag_of_duty(ctx, slot));
         let awaits_board = self.failed && impasse::awaits_board(base, roster, voter);
@@ -164,7 +165,7 @@ impl Pacemaker {
             awaits_board,
             is_declined: self.declined,
             attempted: self.detector.attempted(),
-            passed: self.detector.passed(ctx, lag, self.running < voter.votes.signed_off_below),
+            passed: self.detector.passed(ctx, lag, self.running < voter.votes().signed_off_below),
             is_starting: ctx.since(started_at) <= ALIVE_FOR / 2,
             dead_before: &|lag| self.roll_call.dead_before(ctx, self.detector.patience(), lag),
         };
@@ -181,11 +182,11 @@ impl Pacemaker {
             chain_ms: roster.clock_ms(ctx),
             fit_from: if health.unfit.is_none() { voter.first_usable() } else { Slot::MAX },
             arms_from: voter.first_usable(),
-            covers_from: voter.votes.covers_from,
+            covers_from: voter.votes().covers_from,
             wish: if is_synced { wishes.wish } else { self.said.wish },
             give_up: if is_synced { wishes.give_up } else { self.said.give_up },
             bound: voter.bound(),
-            held: base.chain.held.position(),
+            held: base.chain.held().position(),
             declines: health.declines.is_some(),
             lateness_us: u16::try_from(health.lateness.micros()).unwrap_or(u16::MAX),
             forwarded_bytes_per_s: health.forwarded_bytes_per_s,
@@ -211,34 +212,27 @@ impl Pacemaker {
         }
     }
 
-    /// The highest slot that a quorum of each set, from the running slot's to its own, wishes to reach.
-    fn agreed(&self, ctx: &Context, roster: &Roster, field: fn(&Presence) -> Slot) -> Option<Slot> {
-        let mut agreed = Slot::MAX;
-        let mut epoch = ctx.schedule.epoch(self.running).ok()?;
-        loop {
-            agreed = agreed.min(*roster.ranked(ctx, epoch, field).get(epoch.quorum() - 1)?);
-            if agreed < epoch.end_slot {
-                return (agreed > self.running).then_some(agreed);
-            }
-            epoch = ctx.schedule.epoch(epoch.end_slot).ok()?;
-        }
+    /// What a quorum of the live gateways says in that field.
+    fn agreed(&self, ctx: &Context, roster: &Roster, field: fn(&Presence) -> Slot) -> Option<Agreed> {
+        Agreed::among(&ctx.schedule, self.running, roster.alive(ctx.now).map(|(id, said)| (id, field(said))))
     }
 
     /// Gives the binding votes that a quorum's wishes allow.
-    fn vote(&mut self, base: &mut Base, roster: &Roster, voter: &mut Voter, own_wish: Slot) {
+    fn vote(&mut self, base: &mut Base, roster: &Roster, voter: &mut VoteSender, own_wish: Slot) {
         let Base { ctx, accuser, .. } = base;
-        if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish.min(presence.give_up)) {
-            voter.seal(ctx, slot);
-            self.detector.begin_attempt(ctx, slot);
+        if let Some(agreed) = self.agreed(ctx, roster, |presence| presence.wish.min(presence.give_up)) {
+            voter.seal(ctx, agreed);
+            self.detector.begin_attempt(ctx, agreed.slot());
         }
         // Its wish for a later slot may be part of a quorum already. To arm the declined one too could leave both without.
         let has_passed_over = |slot: Slot| own_wish > slot && roster.leader_declines(ctx, slot);
-        if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish)
+        if let Some(agreed) = self.agreed(ctx, roster, |presence| presence.wish)
+            && let slot = agreed.slot()
             && !has_passed_over(slot)
             && ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
             && roster.can_run(ctx, slot, self.fresh_since(ctx))
         {
-            voter.arm(ctx, slot);
+            voter.arm(ctx, agreed);
         }
     }
 }

@@ -5,13 +5,13 @@
 use std::sync::Arc;
 
 use tidewater_rules::{Certificate, GatewayId, PublicKey, Slot, VoteKind};
+use tidewater_safety::{Chain, Voter};
 
 use super::{
     Gateway, Standing,
     round::{intake::Piece, pieces::Voucher},
-    voter::Voter,
 };
-use crate::{Delivery, Message, Presence, Stretch, chain::Chain, context::Context, node::Base};
+use crate::{Delivery, Message, Presence, Stretch, context::Context, node::Base};
 
 impl Gateway {
     pub fn receive(&mut self, base: &mut Base, from: &PublicKey, message: Message) {
@@ -109,7 +109,8 @@ impl Gateway {
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
             Message::Query { stream, .. } => {
                 if let Some(leader) = &round.leader {
-                    let answer = Message::Taken { header: leader.tip, taken: round.intake.taken(from, stream) };
+                    let answer =
+                        Message::Taken { header: *leader.proposer.tip(), taken: round.intake.taken(from, stream) };
                     ctx.send([from], Delivery::Fleeting, answer);
                 }
             }
@@ -225,7 +226,7 @@ impl Gateway {
 
     fn tell_horizon(&self, ctx: &mut Context, chain: &Chain, to: GatewayId, nonce: u64) {
         let wished = match &self.standing {
-            Standing::Voting(voter) => Some(voter.votes.wished),
+            Standing::Voting(voter) => Some(voter.votes().wished),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 let believed = rejoin.believed(ctx, votes.as_ref());
                 let signed_off = signed_off_below.checked_sub(1);
@@ -239,12 +240,16 @@ impl Gateway {
                 )
             }
         };
-        if chain.checkpoint.votes().any(|vote| vote.signer == to) {
+        if chain.checkpoint().votes().any(|vote| vote.signer == to) {
             // It refutes an old disk even if no peer has stayed up to remember a wish.
-            ctx.send([to], Delivery::Gossip, Message::Certified { certificate: chain.checkpoint.clone(), vote: false });
+            ctx.send(
+                [to],
+                Delivery::Gossip,
+                Message::Certified { certificate: chain.checkpoint().clone(), vote: false },
+            );
         }
         if let Some(wished) = wished {
-            let (seen, floor) = (self.roster.highest_wish(to), chain.best.clone());
+            let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
             ctx.send([to], Delivery::Gossip, Message::Horizon { nonce, wished, seen, floor });
         }
         if self.voter().is_some() && Some(to) != ctx.me {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
+use tidewater_safety::{Chain, horizon};
 
 use super::{
     roll_call::blocking,
@@ -13,7 +14,6 @@ use super::{
 };
 use crate::{
     Delivery, Message, Moment, Span,
-    chain::Chain,
     context::{Context, Every, MS},
     message::Start,
 };
@@ -95,12 +95,12 @@ impl Rejoin {
 
     /// Whether its disk is [refuted](crate::context::memory), or more peers than can lie have seen a wish above `wished` from it.
     pub fn exposes(&self, ctx: &Context, wished: Slot) -> bool {
-        ctx.disk.is_stale() || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
+        ctx.disk().is_stale() || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
     /// The highest wish in `votes`, if others may rely on that.
     pub fn believed(&self, ctx: &Context, votes: Option<&Votes>) -> Option<Slot> {
-        votes.map(|votes| votes.wished).filter(|wished| !ctx.disk.awaits_ledger() && !self.exposes(ctx, *wished))
+        votes.map(|votes| votes.wished).filter(|wished| !ctx.disk().awaits_ledger() && !self.exposes(ctx, *wished))
     }
 
     /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
@@ -115,8 +115,8 @@ impl Rejoin {
     /// Whether a gateway without a record should wait before it begins one. Its first wish makes every other folder of its own
     /// out of date, and this may be the wrong one. So it waits while its votes cannot help the chain on.
     pub fn stays_idle(&mut self, ctx: &Context, roster: &Roster, chain: &Chain, horizon: Slot) -> bool {
-        let idle = self.idle.get_or_insert(Idle { horizon, since: ctx.now, best: chain.best.position() });
-        let unresolved = chain.running() + u64::from(chain.best.header.closing);
+        let idle = self.idle.get_or_insert(Idle { horizon, since: ctx.now, best: chain.best().position() });
+        let unresolved = chain.running() + u64::from(chain.best().header.closing);
         let Ok(epoch) = ctx.schedule.epoch(unresolved) else { return false };
         let others = || epoch.members.iter().filter(|member| Some(member.id) != ctx.me);
         let count = |said| others().filter(|member| roster.has_record(ctx, member.id, unresolved) == said).count();
@@ -125,7 +125,7 @@ impl Rejoin {
         let completes_a_quorum = ctx.since(idle.since) >= ALIVE_FOR
             && with + without + 1 >= epoch.quorum()
             && with + unheard >= epoch.quorum();
-        !(chain.best.position() > idle.best || horizon < unresolved || with >= epoch.quorum() || completes_a_quorum)
+        !(chain.best().position() > idle.best || horizon < unresolved || with >= epoch.quorum() || completes_a_quorum)
     }
 
     /// It bounds the wishes that an idle gateway has forgotten, so others can take their horizons from it.
@@ -185,7 +185,7 @@ impl Rejoin {
 
     fn awaits_ledger(&self, ctx: &Context) -> bool {
         let has_any_stayed_up = self.answers.values().any(|(_, seen)| *seen > Slot(0));
-        ctx.disk.awaits_ledger()
+        ctx.disk().awaits_ledger()
             || (ctx.ledger.0.is_asking && !has_any_stayed_up && ctx.since(self.started_at) < WAIT_FOR_LEDGER)
     }
 
@@ -194,7 +194,8 @@ impl Rejoin {
         let audience = &roster.audience;
         // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
         let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
-        let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= credible.max(running));
+        let wishes = self.answers.iter().map(|(id, (wished, _))| (*id, *wished)).collect();
+        let horizon = horizon(ctx, running, &wishes).filter(|(horizon, _)| *horizon <= credible.max(running));
         if self.ask.due(ctx.now, 100 * MS) {
             // An answer may be out of date, so all are asked again now and then. That also shows them that it is up.
             let again = self.ask_all.due(ctx.now, 500 * MS);
@@ -209,26 +210,6 @@ impl Rejoin {
         let is_enough = heard_all || horizon <= running + 1;
         (waited || rank > MAX_LIARS && is_enough).then_some(horizon)
     }
-
-    /// The horizon, and the rank among the answers of the one that gave it.
-    fn horizon(&self, ctx: &Context, running: Slot) -> Option<(Slot, usize)> {
-        let mut lowest = running;
-        loop {
-            let epoch = ctx.schedule.epoch(lowest).ok()?;
-            let members = self.answers.iter().filter(|(id, _)| epoch.member(**id).is_some());
-            let mut wishes: Vec<Slot> = members.map(|(_, (wished, _))| *wished).collect();
-            wishes.sort_unstable_by(|a, b| b.cmp(a));
-            // At least this many of the answers come from honest members of any quorum that has wished.
-            let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + MAX_LIARS)?;
-            let horizon = wishes[rank.checked_sub(1)?];
-            if horizon < epoch.end_slot {
-                // Its own answer does not count here, since its disk may be out of date.
-                let own = ctx.me.filter(|me| self.has_answer(*me) && epoch.member(*me).is_some());
-                return (rank > usize::from(own.is_some())).then_some((horizon.max(lowest), rank));
-            }
-            lowest = epoch.end_slot;
-        }
-    }
 }
 
 /// Catching up after a start. The others save more while a gateway fetches what it has missed, so that takes several laps.
@@ -241,17 +222,17 @@ pub(super) struct Chase {
 
 impl Chase {
     pub fn new(ctx: &Context, chain: &Chain) -> Chase {
-        Chase { goal: chain.best.position(), since: ctx.now, last_lap: Span::MAX }
+        Chase { goal: chain.best().position(), since: ctx.now, last_lap: Span::MAX }
     }
 
     /// Whether it is as near to the others as it will get.
     pub fn is_over(&mut self, ctx: &Context, chain: &Chain) -> bool {
-        if chain.held.position() < self.goal {
+        if chain.held().position() < self.goal {
             return false;
         }
         let lap = ctx.since(self.since);
         let gaining = lap < self.last_lap / 4 * 3;
         *self = Chase { last_lap: lap, ..Chase::new(ctx, chain) };
-        lap <= SHORT_LAP || !gaining || chain.held.position() >= self.goal
+        lap <= SHORT_LAP || !gaining || chain.held().position() >= self.goal
     }
 }

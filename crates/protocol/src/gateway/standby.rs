@@ -5,11 +5,9 @@
 use std::collections::BTreeMap;
 
 use tidewater_rules::{FragmentId, GatewayId, Slot};
+use tidewater_safety::Voter;
 
-use super::{
-    roster::{ALIVE_FOR, Roster},
-    voter::Voter,
-};
+use super::roster::{ALIVE_FOR, Roster};
 use crate::{Delivery, Message, Moment, Span, context::Context, node::Base};
 
 /// A witness hears from a live leader at least every 35 ms.
@@ -50,7 +48,7 @@ impl Standby {
 
     /// As a witness whose last receipt was for `tip`. `wish` is the slot that it wants next, if that is above it.
     pub fn tell(&mut self, Base { ctx, chain, .. }: &mut Base, roster: &Roster, tip: FragmentId, wish: Slot) {
-        if ctx.since(self.leader_heard_at) < SILENCE || chain.best.header.closing {
+        if ctx.since(self.leader_heard_at) < SILENCE || chain.best().header.closing {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));
@@ -67,7 +65,7 @@ impl Standby {
     pub fn fetch(&mut self, Base { ctx, chain, repair, .. }: &mut Base, voter: &Voter) {
         let is_open = |tip: &FragmentId| {
             (chain.running()..=chain.running().max(voter.bound())).contains(&tip.position.slot)
-                && tip.position > chain.held.position()
+                && tip.position > chain.held().position()
                 && chain.connected(&tip.hash).is_none()
         };
         self.tips.retain(|_, (tip, at)| is_open(tip) && ctx.since(*at) < ASK_FOR);

@@ -1,8 +1,9 @@
 //! What a gateway tells its operator.
 
 use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
+use tidewater_safety::Voter;
 
-use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
+use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR};
 use crate::{
     Status,
     context::{Context, MS},
@@ -14,7 +15,7 @@ impl Gateway {
     fn highest_wish(&self, ctx: &Context, forgettable: Slot) -> Slot {
         let (own, wishes) = match &self.standing {
             Standing::Voting(voter) => {
-                (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
+                (voter.votes().wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
             }
             Standing::Rejoining { rejoin, votes, .. } => {
                 (votes.as_ref().map_or(Slot(0), |v| v.wished), rejoin.wishes())
@@ -54,7 +55,7 @@ impl Gateway {
     fn forgettable(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
         let running = chain.running();
         let votes = match &self.standing {
-            Standing::Voting(voter) => Some(&voter.votes),
+            Standing::Voting(voter) => Some(voter.votes()),
             Standing::Rejoining { rejoin, votes, .. } => {
                 votes.as_ref().filter(|votes| rejoin.believed(ctx, Some(votes)).is_some())
             }
@@ -68,7 +69,7 @@ impl Gateway {
 
     /// What a chain waits for after the sign-off of a slot that is still far ahead.
     fn awaited_time(&self, Base { ctx, chain, .. }: &Base) -> Option<String> {
-        let first = self.voter()?.votes.signed_off_below;
+        let first = self.voter()?.votes().signed_off_below;
         let left_ms = self.roster.left_ms(ctx, first.checked_sub(MAX_EARLY_SLOTS + 1)?);
         (left_ms > 0 && chain.running() < first)
             .then(|| format!("the clock to pass the slots that were signed off, in {} s", left_ms.div_ceil(1_000)))
@@ -88,7 +89,7 @@ impl Gateway {
         let forgotten = self.forgotten_up_to(base);
         let forgettable = self.forgettable(base).unwrap_or_default();
         status.highest_wish = self.highest_wish(ctx, forgettable).max(running).max(forgotten.unwrap_or_default());
-        let record_from = self.voter().map(|voter| voter.votes.covers_from).filter(|_| !ctx.disk.is_stale());
+        let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting();
         status.stand_in_ms = self.roster.stand_in_ms(ctx);
@@ -111,7 +112,7 @@ impl Gateway {
                 "a leader and enough witnesses that are up, fit and in reach of each other".into()
             });
         }
-        if ctx.disk.awaits_ledger() {
+        if ctx.disk().awaits_ledger() {
             status.waiting_for = Some("the ledger, to agree to the move of this gateway's folder".into());
         }
         let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);

@@ -1,8 +1,9 @@
 //! Chooses the slot that a gateway wishes to run next. It only reads, and has no timer of its own.
 
 use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
+use tidewater_safety::Voter;
 
-use super::{ahead, impasse, roll_call::blocking, roster::Roster, voter::Voter};
+use super::{ahead, impasse, roll_call::blocking, roster::Roster};
 use crate::{Moment, Span, node::Base};
 
 /// A slot may start this many slots early after a clean handoff. Its leader then keeps the log for that much longer, and a
@@ -52,8 +53,8 @@ impl Succession<'_> {
         let (running, bound) = (chain.running(), voter.bound());
         let epoch = ctx.schedule.epoch(running).ok()?;
         let given_up = *roster.ranked(ctx, epoch, |presence| presence.give_up).get(epoch.quorum() - 1)?;
-        let content = Wishes { wish: bound, give_up: voter.votes.sealed };
-        let is_over = failed || due > running || chain.best.header.closing;
+        let content = Wishes { wish: bound, give_up: voter.votes().sealed };
+        let is_over = failed || due > running || chain.best().header.closing;
         let is_agreed = !failed && bound > running.max(due.saturating_sub(1));
         if is_agreed || !(is_over || self.is_declined) {
             return Some(content);
@@ -115,7 +116,7 @@ impl Succession<'_> {
             heard.extend(self.roster.heard_since(self.dead_before_for(running)).map(|(id, _)| id));
             heard.iter().filter(|id| duty.witnesses.contains(id)).count() < duty.rule.seals
         });
-        let needs_witnesses = !chain.best.header.closing && running >= self.voter.votes.signed_off_below;
+        let needs_witnesses = !chain.best().header.closing && running >= self.voter.votes().signed_off_below;
         self.awaits_board || impasse::is_bereft(self.base, self.roster) || (has_too_few && needs_witnesses)
     }
 
@@ -133,9 +134,9 @@ impl Succession<'_> {
 
     /// Whether a takeover by `target` would need seals from gateways that are bound to a later slot.
     fn is_overshot(&self, target: Slot) -> bool {
-        let (Base { ctx, chain, .. }, votes) = (self.base, &self.voter.votes);
+        let (Base { ctx, chain, .. }, votes) = (self.base, self.voter.votes());
         // The first slot that a takeover needs a quorum to speak for.
-        let unresolved = (chain.running() + u64::from(chain.best.header.closing)).max(votes.signed_off_below);
+        let unresolved = (chain.running() + u64::from(chain.best().header.closing)).max(votes.signed_off_below);
         let mut armed = votes.armed.iter().copied().chain([chain.running()]).filter(|armed| *armed >= unresolved);
         armed.any(|slot| self.roster.is_overshot(ctx, slot, true, target))
             || self.roster.is_overshot(ctx, unresolved, false, target)

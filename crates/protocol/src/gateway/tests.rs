@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    Basis, Board, Certificate, Fragment, Genesis, Header, Member, Opening, Refusal, Replica, Schedule, SecretKey,
-    SignOff, Signature, Transaction, VoteKind,
+    ArmVote, Basis, Board, Certificate, Fragment, Genesis, Header, Member, Opening, Refusal, Replica, Schedule,
+    SecretKey, SignOff, Signature, Transaction, VoteKind,
 };
+use tidewater_safety::{Agreed, Core, Witness};
 
 mod abuses;
 mod appeals;
@@ -24,6 +25,7 @@ mod probes;
 mod proofs;
 mod rounds;
 mod seals;
+mod settled;
 mod standing_in;
 mod streams;
 mod successors;
@@ -37,14 +39,20 @@ use super::{
     *,
 };
 use crate::{
-    Client, Now, Origin, Outline, Output, Presence, Share, Status, Submission, chain::Chain,
-    gateway::outbox::WINDOW_BYTES, message::Start, node::BEHIND,
+    Client, Now, Origin, Outline, Output, Presence, Share, Status, Submission, gateway::outbox::WINDOW_BYTES,
+    message::Start, node::BEHIND,
 };
 
 const CLIENT: Client = Client::Trusted(0);
 
 fn key(id: GatewayId) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
+}
+
+/// Every gateway wishes for `slot`.
+fn agreed(ctx: &Context, slot: Slot) -> Agreed {
+    let members = &ctx.schedule.epoch(slot).unwrap().members;
+    Agreed::among(&ctx.schedule, Slot(0), members.iter().map(|member| (member.id, slot))).unwrap()
 }
 
 /// A witness of slot 1 among eight gateways, one second after the genesis.
@@ -82,7 +90,7 @@ impl Rig {
     }
 
     fn into_voting(mut self) -> Rig {
-        let voter = Voter::new(&mut self.base.ctx, self.me, Some(Votes::default()), Slot(0), Slot(0));
+        let voter = VoteSender::new(&mut self.base.ctx, self.me, Some(Votes::default()), Slot(0), Slot(0));
         (self.gateway.standing, self.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
         self.gateway.rounds.begin(&self.base.ctx, Slot(1));
         self
@@ -95,12 +103,36 @@ impl Rig {
 
     /// The next fragment of slot 1, and receipts for it. A gateway takes its input as verified.
     fn saved(&self, parent: &Header, entries: &[Transaction]) -> (Arc<Fragment>, Arc<Certificate>) {
-        let opening = (parent.slot == Slot(0)).then(|| (Slot(1), Opening::new(Vec::new(), Basis::Closing(*parent))));
         let (chain, entries) = (self.base.ctx.schedule.chain(), entries.iter().collect());
+        let members = &self.base.ctx.schedule.genesis().gateways;
+        let votes = || {
+            members.iter().map(|member| ArmVote::sign(chain, &key(member.id), member.id, Slot(1), Slot(0))).collect()
+        };
+        let opening = (parent.slot == Slot(0)).then(|| (Slot(1), Opening::new(votes(), Basis::Closing(*parent))));
         let fragment = Fragment::sign(chain, &key(self.leader), parent, opening, entries, false);
         let signatures = vec![(0, Signature([0; 64]))];
         let certificate = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
         (Arc::new(fragment), Arc::new(certificate))
+    }
+
+    /// It becomes the leader of `slot`, and opens that on the end of its log.
+    fn lead(&mut self, slot: Slot) -> Leader {
+        let (ctx, parent) = (&mut self.base.ctx, self.base.chain.held().header.header);
+        let leader = ctx.leader(slot).unwrap();
+        ctx.core = Core::new(key(leader), ctx.schedule.clone(), ctx.now);
+        ctx.me = Some(leader);
+        let (voter, base) = self.voter();
+        Leader::open(base, voter, slot, parent, Opening::new(Vec::new(), Basis::Closing(parent)), 16 * MS).unwrap()
+    }
+
+    fn extend(&mut self, leader: &mut Leader, intake: &mut Intake, grant: &mut Grant) {
+        let Standing::Voting(voter) = &self.gateway.standing else { panic!("it was voting") };
+        leader.extend(&mut self.base, voter, &mut self.gateway.seen, intake, grant);
+    }
+
+    fn voter(&mut self) -> (&mut VoteSender, &mut Base) {
+        let Standing::Voting(voter) = &mut self.gateway.standing else { panic!("it was voting") };
+        (voter, &mut self.base)
     }
 
     fn read(&mut self, board: Board) {
@@ -111,7 +143,7 @@ impl Rig {
     /// The ledger signs off the slots up to `slot`, and keeps the log as this gateway has it.
     fn sign_off(&mut self, slot: Slot) {
         self.read(Board {
-            sign_offs: vec![SignOff { below: slot + 1, floor: self.base.chain.held_id }],
+            sign_offs: vec![SignOff { below: slot + 1, floor: self.base.chain.held_id() }],
             ..Board::default()
         });
     }
@@ -122,7 +154,7 @@ impl Rig {
 
     fn sent(&mut self) -> impl Iterator<Item = Message> {
         let message = |output| if let Output::Send { message, .. } = output { Some(message) } else { None };
-        self.base.ctx.outputs.drain(..).filter_map(message)
+        self.base.ctx.outputs().drain(..).filter_map(message)
     }
 }
 
@@ -132,7 +164,7 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
     for lag in [Span::ZERO, BEHIND - Span::from_micros(1), BEHIND, BEHIND + Span::from_micros(1)] {
         let mut rig = Rig::voting();
         let transactions = rig.transactions(1, 0);
-        let (first, receipts) = rig.saved(&rig.base.chain.held.header, &transactions);
+        let (first, receipts) = rig.saved(&rig.base.chain.held().header, &transactions);
         let (_, later_receipts) = rig.saved(first.header(), &[]);
         let Base { ctx, chain, repair, .. } = &mut rig.base;
         chain.insert(ctx, first, false);
@@ -142,7 +174,7 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
         ctx.now += lag;
         rig.gateway
             .admit(&mut rig.base, vec![Submission { ticket: 7, client: CLIENT, transaction: transactions[0].clone() }]);
-        let answer = rig.base.ctx.outputs.pop();
+        let answer = rig.base.ctx.outputs().pop();
         let answered = matches!(
             answer,
             Some(Output::Found { index: 0, .. } | Output::Refused { refusal: Refusal::Unavailable, .. })
@@ -154,7 +186,7 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
 #[test]
 fn a_witness_reports_how_long_a_fragment_took_to_be_saved() {
     let mut rig = Rig::voting();
-    let (first, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (first, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
     let (second, later_receipts) = rig.saved(first.header(), &[]);
     rig.base.chain.insert(&mut rig.base.ctx, first, false);
     rig.base.chain.certify(&mut rig.base.ctx, receipts);
@@ -167,7 +199,7 @@ fn a_witness_reports_how_long_a_fragment_took_to_be_saved() {
         Output::Event(Event::Stage { stage: "witness", took }) => Some(*took),
         _ => None,
     };
-    assert_eq!(Vec::from_iter(rig.base.ctx.outputs.iter().filter_map(took)), [30 * MS]);
+    assert_eq!(Vec::from_iter(rig.base.ctx.outputs().iter().filter_map(took)), [30 * MS]);
 }
 
 #[test]
@@ -181,7 +213,7 @@ fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
             rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
             rig.base.ctx.now += 1_000 * MS;
         }
-        rig.base.ctx.outputs.clear();
+        rig.base.ctx.outputs().clear();
         (0..100).for_each(|_| rig.hear(rig.leader, Message::Gap { slot: Slot(1), from: 0, to: u64::MAX }));
         let size = |message| if let Message::Forward { entries, .. } = message { entries.bytes().len() } else { 0 };
         let resent: usize = rig.sent().map(size).sum();
@@ -192,7 +224,7 @@ fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
 #[test]
 fn a_collector_names_each_entry_once_whatever_the_origins_claim() {
     let mut rig = Rig::voting();
-    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(4, 0));
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(4, 0));
     let origin = |(first, count)| Origin { gateway: rig.leader, first, count, taken: 0, collector: rig.me };
     let origins = [(0, 2), (0, 4), (1, 1), (2, 2), (u32::MAX, u32::MAX)].map(origin).to_vec();
     rig.hear(rig.leader, Message::Propose { fragment: fragment.clone(), origins });
@@ -210,7 +242,7 @@ fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
         rig.gateway.poll(&mut rig.base);
         let nonce =
             rig.sent().find_map(|sent| if let Message::Restarted { nonce } = sent { Some(nonce) } else { None });
-        let (me, floor) = (rig.me, rig.base.chain.best.clone());
+        let (me, floor) = (rig.me, rig.base.chain.best().clone());
         for (peer, wish) in (0..8).filter(|id| *id != me).zip([Slot::MAX, Slot(100), Slot(3)]) {
             rig.hear(peer, Message::Presence(Presence { serial: 1, wish, ..Presence::default() }));
             let nonce = nonce.unwrap_or(0);
@@ -226,7 +258,7 @@ fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
 #[test]
 fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
     let (mut holder, mut asker) = (Rig::voting(), Rig::voting());
-    let (entries, mut tip) = (holder.transactions(4, 100_000), holder.base.chain.held.header.header);
+    let (entries, mut tip) = (holder.transactions(4, 100_000), holder.base.chain.held().header.header);
     for _ in 0..16 {
         let (fragment, _) = holder.saved(&tip, &entries);
         tip = fragment.header().header;
@@ -240,7 +272,7 @@ fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
         let Some(missing) = chain.missing(&tip.hash()) else { return };
         repair.want(ctx, missing, [source], Span::ZERO);
         repair.poll(ctx, chain, |_| vec![bystander]);
-        for output in std::mem::take(&mut ctx.outputs) {
+        for output in std::mem::take(ctx.outputs()) {
             if let Output::Send { to, message: Message::Fetch { after, tip }, .. } = output
                 && to != [bystander]
             {
@@ -261,7 +293,7 @@ fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
 fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     let mut rig = Rig::voting();
     let (user, all) = ((0..8).find(|id| ![rig.me, rig.leader].contains(id)).unwrap(), rig.transactions(6, 0));
-    let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (opening, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let (fragment, _) = rig.saved(opening.header(), &[0, 1, 3, 4].map(|n| all[n].clone()));
     let share = |count, taken, copied, skipped| Share {
         gateway: user,
@@ -327,7 +359,7 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     let mut rig = Rig::voting();
     let schedule = rig.base.ctx.schedule.clone();
     let later = Slot(60).until(Slot(150)).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap();
-    let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (opening, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let outline = |slot, shares| {
         let leader = schedule.duty(slot).unwrap().leader;
         let header = Header { slot, sequence: 1, opening: None, ..opening.header().header };
@@ -364,7 +396,7 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
 fn the_arming_votes_of_a_saved_slot_that_the_final_log_passes_over_are_kept() {
     let mut rig = Rig::voting();
     let Base { ctx, chain, .. } = &mut rig.base;
-    let (genesis, id) = (chain.held.header.header, *ctx.schedule.chain());
+    let (genesis, id) = (chain.held().header.header, *ctx.schedule.chain());
     let arm = |slot| tidewater_rules::ArmVote::sign(&id, &key(0), 0, slot, Slot(0));
     for (slot, kind) in [(Slot(1), VoteKind::Receipt), (Slot(2), VoteKind::Checkpoint)] {
         let opening = Some((slot, Opening::new(vec![arm(slot)], Basis::Closing(genesis))));

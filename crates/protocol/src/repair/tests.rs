@@ -41,7 +41,7 @@ impl Follower {
         let Follower { ctx, chain, .. } = &mut self;
         let entries = [Transaction::sign(ctx.schedule.chain(), &key(50), 0, Slot(9), payload).unwrap()];
         for _ in 0..fragments {
-            let parent = chain.held.header.header;
+            let parent = chain.held().header.header;
             let opening = (parent.slot == Slot(0)).then(|| (Slot(1), Opening::new(Vec::new(), Basis::Closing(parent))));
             let fragment =
                 Fragment::sign(ctx.schedule.chain(), &key(0), &parent, opening, entries.iter().collect(), false);
@@ -54,7 +54,7 @@ impl Follower {
 
     fn sent(&mut self) -> Vec<(PublicKey, Message)> {
         let sent = |output| if let Output::Send { to, message, .. } = output { Some((to[0], message)) } else { None };
-        self.ctx.outputs.drain(..).filter_map(sent).collect()
+        self.ctx.outputs().drain(..).filter_map(sent).collect()
     }
 
     fn take(&mut self, from: PublicKey, answer: &Segment) {
@@ -72,8 +72,8 @@ fn a_slow_follower_is_sent_little_twice() {
     let (mut holder, mut asker) = (Follower::holding(320), Follower::new(101));
     let peers: Vec<_> = (110..122).map(|n| key(n).public()).collect();
     let (mut on_the_way, mut free_at, mut served) = (VecDeque::new(), Moment::START, 0);
-    asker.chain.certify(&mut asker.ctx, holder.chain.held.clone());
-    while asker.chain.held.position() < holder.chain.held.position() {
+    asker.chain.certify(&mut asker.ctx, holder.chain.held().clone());
+    while asker.chain.held().position() < holder.chain.held().position() {
         asker.ctx.now += 10 * MS;
         holder.ctx.now = asker.ctx.now;
         asker.repair.poll(&mut asker.ctx, &asker.chain, |_| peers.clone());
@@ -99,7 +99,7 @@ fn a_slow_follower_is_sent_little_twice() {
 #[test]
 fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
     let (mut peer, mut asker, from) = (Follower::new(100), Follower::new(101), key(100).public());
-    asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held);
+    asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held().clone());
     (asker.ctx.now, asker.repair.backoff) = (Moment::from_ms(2_000), (1_000 * MS, Moment::from_ms(2_000)));
     asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
     let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
@@ -112,7 +112,7 @@ fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
 #[test]
 fn a_follower_that_is_declined_between_pages_does_not_wait_for_the_relay() {
     let (mut holder, mut asker, from) = (Follower::holding(20), Follower::new(101), key(100).public());
-    asker.chain.certify(&mut asker.ctx, holder.chain.held.clone());
+    asker.chain.certify(&mut asker.ctx, holder.chain.held().clone());
     let mut ask_after = |asker: &mut Follower, wait: Span| {
         asker.ctx.now += wait;
         asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
@@ -175,8 +175,8 @@ fn a_follower_that_cannot_close_a_gap_keeps_a_bounded_amount_above_it() {
 
     // What does connect may be longer, as a batch from the ledger has its certificate last.
     log.iter().for_each(|fragment| starved.chain.insert(&mut starved.ctx, fragment.clone(), false));
-    starved.chain.certify(&mut starved.ctx, holder.chain.held.clone());
-    assert_eq!(starved.chain.held_id, holder.chain.held_id);
+    starved.chain.certify(&mut starved.ctx, holder.chain.held().clone());
+    assert_eq!(starved.chain.held_id(), holder.chain.held_id());
 }
 
 #[test]
@@ -214,18 +214,19 @@ fn followers_that_all_lack_one_long_tail_get_it_from_one_gateway_and_each_other(
     let source = Follower::holding(49);
     let log = Vec::from_iter(source.chain.log_after(Position::default()).cloned());
     let node = |n: usize| {
-        let mut node = Follower::new(if n == 0 { 0 } else { 40 + n as GatewayId });
-        node.ctx = Context::new(node.ctx.key.clone(), schedule(8), n as u64, Now { at: Moment::START, unix_ms: 0 });
+        let id = if n == 0 { 0 } else { 40 + n as GatewayId };
+        let mut node = Follower::new(id);
+        node.ctx = Context::new(key(id), schedule(8), n as u64, Now { at: Moment::START, unix_ms: 0 });
         node.ctx.me = (n == 0).then_some(0);
         let known = if n == 0 { &log[..] } else { &log[48..] };
         known.iter().for_each(|fragment| node.chain.insert(&mut node.ctx, fragment.clone(), false));
-        node.chain.certify(&mut node.ctx, source.chain.held.clone());
+        node.chain.certify(&mut node.ctx, source.chain.held().clone());
         node
     };
     let mut nodes = Vec::from_iter((0..=200).map(node));
-    let keys = Vec::from_iter(nodes.iter().map(|node| node.ctx.key.public()));
+    let keys = Vec::from_iter(nodes.iter().map(|node| node.ctx.public_key()));
     let (mut now, mut on_the_way) = (Moment::START, Vec::<(usize, usize, Message)>::new());
-    while nodes.iter().any(|node| node.chain.held_id != source.chain.held_id) {
+    while nodes.iter().any(|node| node.chain.held_id() != source.chain.held_id()) {
         now += 10 * MS;
         // By then the stream would have filled what a follower keeps above a gap.
         assert!(now < Moment::from_ms(15_000));
@@ -263,7 +264,7 @@ fn a_follower_passes_on_only_a_tail_that_leads_from_its_log_toward_a_saved_fragm
     for (parent, slot, passed_on) in [(2, 2, true), (1, 2, false), (2, 100, false)] {
         let mut follower = Follower::holding(3);
         let header = *stray(&follower, 2, Slot(3)).fragments[0].header();
-        let saved = Certificate { header, ..(*follower.chain.held).clone() };
+        let saved = Certificate { header, ..(**follower.chain.held()).clone() };
         follower.chain.certify(&mut follower.ctx, Arc::new(saved));
         follower.take(key(110).public(), &stray(&follower, parent, Slot(slot)));
         follower.repair.serve(&mut follower.ctx, &follower.chain, key(111).public(), Position::default(), None);
@@ -285,7 +286,7 @@ fn a_fragment_of_a_slot_to_come_misdirects_one_request_at_most() {
             follower.take(to, &Segment::default());
         }
     }
-    assert_eq!(asked[1..], [follower.chain.held.position(); 2]);
+    assert_eq!(asked[1..], [follower.chain.held().position(); 2]);
 }
 
 /// When a follower sends its first two requests, in milliseconds. `then` plays the peer that is asked.
@@ -307,7 +308,7 @@ fn a_follower_that_reads_late_fetches_and_retries_that_much_later() {
     let times = [Span::ZERO, 500 * MS].map(|read_delay| {
         let mut follower = Follower::holding(1);
         follower.repair = Repair { started: true, read_delay, ..Repair::default() };
-        follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held);
+        follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held().clone());
         first_requests(&mut follower, |_, _| {})
     });
     assert_eq!(times, [[150, 230], [650, 1_730]]);
@@ -323,7 +324,7 @@ fn a_restarted_follower_that_is_declined_does_not_wait_for_the_relay() {
 #[test]
 fn a_request_waits_for_the_bundles_under_way_but_not_for_later_ones() {
     let (mut asker, peer) = (Follower::new(101), key(100).public());
-    asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held);
+    asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held().clone());
     let mut asks_at = |ms, assembling_since_ms| {
         asker.ctx.now = Moment::from_ms(ms);
         asker.repair.assembling_since = Some(Moment::from_ms(assembling_since_ms));
@@ -342,9 +343,9 @@ fn a_follower_leaves_a_lost_branch_though_its_peers_are_on_it_too() {
         let [mut asker, mut peer] = [(); 2].map(|()| Follower::holding(common).extended(1, b"lost"));
         let mut gateway = Follower::holding(common).extended(3, b"won");
         gateway.ctx.me = Some(0);
-        asker.chain.certify(&mut asker.ctx, gateway.chain.held.clone());
+        asker.chain.certify(&mut asker.ctx, gateway.chain.held().clone());
         let sample = [key(0), key(102), key(103)].map(|key| key.public());
-        while asker.chain.held_id != gateway.chain.held_id {
+        while asker.chain.held_id() != gateway.chain.held_id() {
             asker.ctx.now += 10 * MS;
             assert!(asker.ctx.now < Moment::from_ms(10_000), "it is still on the branch, after {common} fragments");
             asker.repair.poll(&mut asker.ctx, &asker.chain, |_| sample.to_vec());

@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_rules::{Entries, GatewayId, Position, Slot, Transaction};
+use tidewater_safety::Chain;
 
 use super::{Item, Outbox, Stream};
-use crate::{Client, Delivery, Message, Moment, Span, chain::Chain, context::Context, message::APPEAL_BYTES};
+use crate::{Client, Delivery, Message, Moment, Span, context::Context, message::APPEAL_BYTES};
 
 /// Answers can overtake each other by two trips and this.
 const MARGIN: Span = Span::from_ms(30);
@@ -67,8 +68,8 @@ impl Outbox {
         let new = Suspicion {
             offset,
             since: ctx.now,
-            due_by: chain.best.position(),
-            due_length: chain.best.header.end_index(),
+            due_by: chain.best().position(),
+            due_length: chain.best().header.end_index(),
             taken_in: None,
             asked_at: ctx.now,
         };
@@ -76,7 +77,7 @@ impl Outbox {
         self.question_leader(ctx);
 
         let patience = 2 * self.credit.trip() + MARGIN;
-        let has_log_to = |(position, length)| chain.held.position() >= position && chain.saved_len() >= length;
+        let has_log_to = |(position, length)| chain.held().position() >= position && chain.saved_len() >= length;
         let is_overdue = |suspicion: &Suspicion| {
             ctx.since(suspicion.since).min(growing_for) > patience
                 && has_log_to((suspicion.due_by, suspicion.due_length))
@@ -85,7 +86,7 @@ impl Outbox {
         self.appeals.overdue_for = overdue.map_or(Span::ZERO, |overdue| ctx.since(overdue.since).min(growing_for));
         let is_shut_out = self.starved_for(ctx).min(growing_for) > patience + SHUT_OUT;
         // Without the slot's opening, it cannot tell whether an earlier transaction has lost and must go first.
-        if (overdue.is_some() || is_shut_out) && chain.held.header.slot == slot && ctx.now >= self.appeals.next_at {
+        if (overdue.is_some() || is_shut_out) && chain.held().header.slot == slot && ctx.now >= self.appeals.next_at {
             let entries = self.oldest_own(if overdue.is_some() { passed_below } else { self.end() });
             // On a narrow line a large one takes long to be saved, and longer still to go to all gateways.
             let bytes = entries.bytes().len();

@@ -3,15 +3,10 @@
 use std::collections::BTreeMap;
 
 use tidewater_rules::{Predecessor, Slot};
+use tidewater_safety::{Chain, Seen};
 
 use super::{Item, Outbox, State};
-use crate::{
-    chain::Chain,
-    gateway::{
-        seen::Seen,
-        successors::{Limit, Successor, Successors},
-    },
-};
+use crate::gateway::successors::{Limit, Successor, Successors};
 
 impl Outbox {
     /// Whether a sound leader has ordered `after` by the time that it has taken the whole queue. `seen` must include the log.

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use tidewater_rules::{Hash, Header, Position, Purpose, Slot};
+use tidewater_rules::{Hash, Header, Position, Slot};
 
 use super::{Outbox, State};
 use crate::{
@@ -213,7 +213,7 @@ impl Outbox {
             && ctx.duty(slot).is_some_and(|duty| duty.witnesses.iter().any(|id| ctx.share_a_zone(*id, duty.leader)));
         let voucher = ctx.me.filter(|_| may_be_offered).map(|gateway| {
             let signed = Stretch { gateway, from, to }.vouched_bytes(slot, stream, &entries);
-            ctx.key.sign(Purpose::Piece, ctx.schedule.chain(), &signed)
+            ctx.sign_piece(&signed)
         });
         let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied, voucher };
         let delivery = if matches!(copying, Copying::Repeat) {

@@ -10,8 +10,9 @@ use std::{
 };
 
 use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Vote, VoteKind};
+use tidewater_safety::Chain;
 
-use crate::{Delivery, Message, Moment, Origin, Span, chain::Chain, context::Context, message::MAX_HEADERS};
+use crate::{Delivery, Message, Moment, Origin, Span, context::Context, message::MAX_HEADERS};
 
 /// Where a fragment is saved this fast, a further leg costs less than the messages that it saves.
 const NEARBY: Span = Span::from_ms(4);

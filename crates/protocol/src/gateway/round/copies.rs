@@ -11,6 +11,7 @@ use std::{
 };
 
 use tidewater_rules::{Duty, Entries, GatewayId, MAX_REPORT_HEADERS, Slot};
+use tidewater_safety::Chain;
 
 use super::{
     mirror::Mirror,
@@ -19,7 +20,6 @@ use super::{
 };
 use crate::{
     Delivery, Message, Moment, Outline, Share, Span, Stretch,
-    chain::Chain,
     context::Context,
     message::{MAX_PASSED_PIECES, MAX_PIECE_BYTES},
     parity::MAX_PARITY_ROWS,
@@ -178,7 +178,7 @@ impl Copies {
             let outline = waiting.outline.clone();
             let position = outline.header.position();
             let is_due = waiting.ask_at.is_some_and(|at| ctx.now >= at);
-            if !waiting.lacking.is_empty() && !is_due && position > chain.held.position() {
+            if !waiting.lacking.is_empty() && !is_due && position > chain.held().position() {
                 return true;
             }
             let known = chain.link(&outline.header.hash()).map(|link| link.fragment.clone());
@@ -191,7 +191,7 @@ impl Copies {
                 complete.push((duty.leader, Message::Propose { fragment, origins: outline.origins() }));
                 return false;
             }
-            if position <= chain.held.position() || (waiting.lacking.is_empty() && waiting.has_failed) {
+            if position <= chain.held().position() || (waiting.lacking.is_empty() && waiting.has_failed) {
                 return false;
             }
             if waiting.lacking.is_empty() {

@@ -8,10 +8,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_rules::{Duty, GatewayId, MAX_LIARS, Position, Slot};
+use tidewater_safety::Chain;
 
 use crate::{
     Delivery, Message, Moment, Span,
-    chain::Chain,
     context::{Context, Every},
     gateway::credit::{Credit, Terms},
     node::BEHIND,
@@ -105,9 +105,9 @@ impl Arrears {
             return;
         }
         if self.owed.len() as u64 <= 2 * BEHIND / REPORT_EVERY {
-            self.owed.push_back((chain.best.position(), ctx.now));
+            self.owed.push_back((chain.best().position(), ctx.now));
         }
-        self.owed.retain(|(position, _)| *position > chain.held.position());
+        self.owed.retain(|(position, _)| *position > chain.held().position());
         if self.owed.front().is_some_and(|(_, since)| (LATE + 2 * trip..BEHIND).contains(&ctx.since(*since))) {
             let slot = chain.running();
             ctx.send(ctx.leader(slot), Delivery::Fleeting, Message::Behind { slot });

@@ -6,12 +6,10 @@ use std::{
 };
 
 use tidewater_rules::{Entries, FragmentId, GatewayId, Slot};
+use tidewater_safety::Seen;
 
 use crate::{
-    Moment, Span, Stretch, Vouched,
-    context::Context,
-    gateway::{outbox::WINDOW_BYTES, seen::Seen},
-    message::MAX_PIECE_BYTES,
+    Moment, Span, Stretch, Vouched, context::Context, gateway::outbox::WINDOW_BYTES, message::MAX_PIECE_BYTES,
 };
 
 /// Charged for each piece, so that empty ones fill a queue too.

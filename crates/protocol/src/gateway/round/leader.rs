@@ -8,6 +8,7 @@ use std::{
 use tidewater_rules::{
     Basis, Duty, Fragment, GatewayId, Header, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Opening, Position, Slot,
 };
+use tidewater_safety::{Chain, Proposer, Seen, Tally, Voter};
 
 use super::{
     collector::Routes,
@@ -15,17 +16,12 @@ use super::{
     intake::Intake,
     outliner::Outliner,
     publisher::{Haste, Publisher},
-    tally::Tally,
 };
 use crate::{
     Delivery, Message, Moment, Origin, Share, Span,
-    chain::Chain,
     context::{Context, Every, MS},
     dealing::send_to_witnesses,
-    gateway::{
-        headroom::SHORT_BATCH,
-        seen::{Draft, Seen},
-    },
+    gateway::headroom::SHORT_BATCH,
     node::Base,
     outline,
     repair::segment,
@@ -90,12 +86,10 @@ pub(in crate::gateway) struct Leader {
     duty: Duty,
     pub routes: Routes,
     pub outliner: Outliner,
-    pub tip: Header,
+    pub proposer: Proposer,
     /// The gateways' agreed time, and whether its turn is over whatever that shows.
     pub clock_ms: u64,
     pub declines: bool,
-    /// Goes into the first fragment.
-    opening: Option<Opening>,
     /// Takeovers have been failing. Each adds its fragments to the tail that the next must fetch, and they crowd out its opening
     /// on a slow line. So this one signs only an empty opening until that is saved.
     is_wary: bool,
@@ -120,8 +114,17 @@ pub(in crate::gateway) struct Leader {
 }
 
 impl Leader {
-    pub fn new(base: &mut Base, slot: Slot, duty: Duty, parent: Header, opening: Opening, save_time: Span) -> Leader {
-        let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
+    /// `None` if the voter may not open the slot.
+    pub fn open(
+        base: &mut Base,
+        voter: &mut Voter,
+        slot: Slot,
+        parent: Header,
+        opening: Opening,
+        save_time: Span,
+    ) -> Option<Leader> {
+        let (duty, is_takeover) = (base.ctx.duty(slot)?, matches!(opening.basis, Basis::Takeover { .. }));
+        let proposer = voter.open(&base.ctx, slot, parent, with_block(&base.ctx, slot, &parent, opening))?;
         let publisher = Publisher::new(base, slot, duty, &parent, is_takeover);
         let Base { ctx, chain, .. } = base;
         let mut checkpoint = Every::default();
@@ -141,15 +144,14 @@ impl Leader {
             // Only an adopted tail needs a checkpoint at once. Any other stays clear of the handoffs.
             checkpoint.due(ctx.now.saturating_sub(CHECKPOINT_EVERY * 3 / 4), Span::ZERO);
         }
-        Leader {
+        Some(Leader {
             slot,
             duty,
             routes: Routes::new(ctx, duty),
             outliner: Outliner::default(),
-            tip: parent,
+            proposer,
             clock_ms: 0,
             declines: false,
-            opening: Some(with_block(ctx, slot, &parent, opening)),
             is_wary: is_takeover && (parent.slot > chain.running() || ctx.line.is_in_doubt),
             successor: None,
             unsaved: VecDeque::new(),
@@ -164,11 +166,7 @@ impl Leader {
             beat: Every::default(),
             checkpoint,
             finalized: (chain.root().position, ctx.now),
-        }
-    }
-
-    fn is_closed(&self) -> bool {
-        self.opening.is_none() && self.tip.closing
+        })
     }
 
     fn unsaved_bytes(&self) -> usize {
@@ -200,16 +198,16 @@ impl Leader {
         }
         // The receipts for the next fragment stand in for lost ones, so one follows any transactions promptly.
         match ctx.since(self.finalized.1) {
-            waited if waited < SLOW_AFTER || self.tip.count > 0 => self.cut_at + BEAT,
+            waited if waited < SLOW_AFTER || self.proposer.tip().count > 0 => self.cut_at + BEAT,
             waited if waited < STOP_AFTER => self.cut_at + SLOW_BEAT,
             _ => Moment::NEVER,
         }
     }
 
     /// Signs the next fragment, if it is time.
-    pub fn extend(&mut self, base: &mut Base, seen: &mut Seen, intake: &mut Intake, grant: &mut Grant) {
+    pub fn extend(&mut self, base: &mut Base, voter: &Voter, seen: &mut Seen, intake: &mut Intake, grant: &mut Grant) {
         let Base { ctx, chain, .. } = base;
-        let saved = chain.held.position();
+        let saved = chain.held().position();
         let mut unsaved_bytes = self.unsaved_bytes();
         while let Some(done) = self.unsaved.pop_front_if(|first| first.fragment.id().position <= saved) {
             // An opening also waits for the handoff, which says nothing about the slot.
@@ -229,19 +227,19 @@ impl Leader {
         let room = grant.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
-        if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
+        if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {
             return;
         }
         if self.is_wary {
-            return self.cut(base, seen, None, false, self.duty.witnesses.to_vec());
+            return self.cut(base, voter, seen, None, false, self.duty.witnesses.to_vec());
         }
         let end_ms = ctx.schedule.genesis().slot_start_ms(self.slot + 1);
         let left_ms = if self.declines { 0 } else { end_ms.saturating_sub(self.clock_ms) };
         let closing =
             left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
         // An opening and a closing need no room, or no later slot could bring a checkpoint.
-        let has_room = chain.has_room_for(self.unsaved.len() + 1 + usize::from(self.opening.is_some()));
-        if !(has_room || closing || self.opening.is_some()) {
+        let has_room = chain.has_room_for(self.unsaved.len() + 1 + usize::from(self.proposer.is_opening()));
+        if !(has_room || closing || self.proposer.is_opening()) {
             return;
         }
         let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
@@ -249,7 +247,7 @@ impl Leader {
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
         let period = if full { Span::ZERO } else { cut_period(ctx, self.save_time, ready_bytes) };
         let due_at = if busy { self.cut_at + period } else { self.next_beat(ctx, chain) };
-        if !(closing || self.opening.is_some() || ctx.now >= due_at) {
+        if !(closing || self.proposer.is_opening() || ctx.now >= due_at) {
             self.next_cut = due_at;
             return;
         }
@@ -262,17 +260,17 @@ impl Leader {
         }
         let next = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| is_ending);
         to.extend(next.map(|next| next.leader).filter(|id| *id != self.duty.leader));
-        if self.opening.is_some() && has_room && intake.has_copies() {
+        if self.proposer.is_opening() && has_room && intake.has_copies() {
             // An opening goes whole, so the pieces that the witnesses have follow it in an outline.
-            self.cut(base, seen, None, false, to.clone());
+            self.cut(base, voter, seen, None, false, to.clone());
         }
         if busy || !closing {
-            self.cut(base, seen, takes_more.then_some((intake, room)), false, to.clone());
+            self.cut(base, voter, seen, takes_more.then_some((intake, room)), false, to.clone());
         }
         if closing {
             // The next witnesses get it from the leader, so it is empty. Its own witnesses pass the rest on to them.
             to.extend(next.into_iter().flat_map(|next| next.witnesses).filter(|id| *id != self.duty.leader));
-            self.cut(base, seen, None, true, to);
+            self.cut(base, voter, seen, None, true, to);
         }
         self.next_cut = self.cut_at + period;
     }
@@ -280,36 +278,36 @@ impl Leader {
     fn cut(
         &mut self,
         base: &mut Base,
+        voter: &Voter,
         seen: &mut Seen,
         intake: Option<(&mut Intake, usize)>,
         closing: bool,
         mut to: Vec<GatewayId>,
     ) {
         let Base { ctx, chain, .. } = base;
-        seen.move_to(chain, &self.tip.hash());
-        let mut draft = Draft::new(ctx, seen, self.slot);
+        let mut draft = self.proposer.draft(ctx, chain, seen);
         let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
-        for taken in intake.map(|(intake, room)| intake.take(room, seen)).unwrap_or_default() {
+        for taken in intake.map(|(intake, room)| intake.take(room, draft.seen())).unwrap_or_default() {
             // A slot's first pieces went to the leader before it too, and mostly hold nothing new.
             let first = taken.pieces.iter().position(|(_, piece)| piece.entries.transactions().any(|t| draft.fits(&t)));
             let pieces = &taken.pieces[first.unwrap_or(taken.pieces.len())..];
-            let (gateway, start, mut skipped) = (taken.origin, draft.entries.len(), Vec::new());
+            let (gateway, start, mut skipped) = (taken.origin, draft.entries().len(), Vec::new());
             for (transaction, place) in pieces.iter().flat_map(|(_, piece)| piece.entries.transactions()).zip(0..) {
                 if !draft.add(transaction) {
                     skipped.push(place);
                 }
             }
-            if draft.entries.len() == start {
+            if draft.entries().len() == start {
                 continue;
             }
             let span = pieces[0].0.start..pieces[pieces.len() - 1].0.end;
             let is_copied = pieces.iter().all(|(_, piece)| piece.copied)
-                && self.opening.is_none()
+                && !self.proposer.is_opening()
                 && self.outliner.relies_on(gateway);
             shares.push(Share {
                 gateway,
                 collector: self.routes.collector(ctx, gateway, self.save_time),
-                count: (draft.entries.len() - start) as u32,
+                count: (draft.entries().len() - start) as u32,
                 taken: span.end,
                 copied: if is_copied { span.end - span.start } else { 0 },
                 bytes: 0,
@@ -319,11 +317,7 @@ impl Leader {
             want_signed.push(taken.wants_signed);
         }
         let origins = outline::origins(&shares);
-        let opening = self.opening.take().map(|opening| (self.slot, opening));
-        let entries = draft.entries.iter().collect();
-        let time_ms = ctx.schedule.fragment_time_ms(self.slot, &self.tip, self.clock_ms);
-        let fragment =
-            Arc::new(Fragment::sign_at(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing, time_ms));
+        let Some(fragment) = self.proposer.extend(ctx, chain, voter, &draft, closing, self.clock_ms) else { return };
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         if shares.iter().any(|share| share.copied > 0) {
             self.outliner.send(ctx, &self.duty, &fragment, shares);
@@ -337,9 +331,7 @@ impl Leader {
                 ctx.send([origin.gateway], Delivery::Urgent, placed);
             }
         }
-        chain.insert(ctx, fragment.clone(), false);
-        chain.store(ctx, &fragment.id().hash);
-        (self.tip, self.cut_at) = (fragment.header().header, ctx.now);
+        self.cut_at = ctx.now;
         self.unsaved.push_back(Unsaved { fragment, origins, signed_at: ctx.now });
     }
 
@@ -363,7 +355,7 @@ impl Leader {
 
     /// Shows the gateways the last saved fragment and relays the log up to it: every beat, or now if `last_time`.
     pub fn show(&mut self, ctx: &mut Context, chain: &Chain, audience: &[GatewayId], last_time: bool) {
-        let held = &chain.held;
+        let held = chain.held();
         let is_new = held.position() > self.shown;
         if !(last_time || (is_new && (held.header.closing || self.beat.due(ctx.now, BEAT)))) {
             return;

@@ -18,14 +18,14 @@ mod mirror;
 mod outliner;
 pub(super) mod pieces;
 mod publisher;
-pub(super) mod tally;
 mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{Duty, Fragment, FragmentId, Header, Position, Slot, VoteKind};
+use tidewater_safety::Tally;
 
-use self::{collector::Collector, copies::Copies, grant::Grant, intake::Intake, leader::Leader, tally::Tally};
+use self::{collector::Collector, copies::Copies, grant::Grant, intake::Intake, leader::Leader};
 use super::{voter::CheckpointRequests, witness::Proposals};
 use crate::{Moment, context::Context, dealing::Gathering};
 

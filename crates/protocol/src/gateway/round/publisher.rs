@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use tidewater_rules::{Duty, Fragment, Header, Position, Slot};
+use tidewater_safety::Chain;
 
 use crate::{
     Output, Span,
-    chain::Chain,
     context::{Context, Every},
     node::Base,
     repair::segment,
@@ -48,7 +48,7 @@ impl Publisher {
     pub fn new(base: &Base, slot: Slot, duty: Duty, parent: &Header, is_takeover: bool) -> Publisher {
         let Base { ctx, chain, repair, .. } = base;
         // The relay passes a witness by, which can only go by what was saved.
-        let (held, was_witness) = (chain.held.position(), ctx.witnesses(parent.slot));
+        let (held, was_witness) = (chain.held().position(), ctx.witnesses(parent.slot));
         let relayed = if was_witness { held } else { held.min(repair.relayed_until) };
         let (mut unpublished, mut backlog_bytes, mut repeated_bytes) = (VecDeque::new(), 0, 0);
         for link in chain.ancestry(&parent.hash()).take_while(|_| is_takeover) {
@@ -68,7 +68,7 @@ impl Publisher {
     pub fn publish(&mut self, ctx: &mut Context, chain: &Chain, haste: Haste) {
         let slot = self.slot;
         // Until the opening is saved, the log may still end on a branch that the takeover has left.
-        if chain.held.header.slot < slot {
+        if chain.held().header.slot < slot {
             return;
         }
         for fragment in chain.log_after(self.queued).take_while(|fragment| fragment.header().slot <= slot) {
@@ -95,14 +95,14 @@ impl Publisher {
             self.unpublished.drain(..segment.fragments.len());
             // After a takeover the slot is ahead of the clock, and nodes take its fragments only with proof that it runs.
             if segment.certificates.last().is_none_or(|certificate| certificate.header.slot < last_slot) {
-                segment.certificates.push(chain.held.clone());
+                segment.certificates.push(chain.held().clone());
             }
-            if chain.checkpoint.position() > self.published_checkpoint {
-                self.published_checkpoint = chain.checkpoint.position();
-                segment.certificates.insert(0, chain.checkpoint.clone());
+            if chain.checkpoint().position() > self.published_checkpoint {
+                self.published_checkpoint = chain.checkpoint().position();
+                segment.certificates.insert(0, chain.checkpoint().clone());
             }
             let holders = self.duty.witnesses.into_iter().chain([self.duty.leader]).collect();
-            ctx.outputs.push(Output::Publish { slot, segment, holders });
+            ctx.outputs().push(Output::Publish { slot, segment, holders });
         }
         self.backlog_bytes = unpublished_bytes;
     }

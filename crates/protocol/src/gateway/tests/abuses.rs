@@ -26,7 +26,7 @@ fn a_leader_that_gets_nothing_saved_has_only_a_window_passed_on() {
         };
         assert_eq!([passed(&mut rig), passed(&mut rig)], [most, 0]);
 
-        let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(4, 120_000));
+        let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(4, 120_000));
         rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
         rig.base.chain.certify(&mut rig.base.ctx, receipts);
         assert_eq!(passed(&mut rig), 1);
@@ -88,32 +88,6 @@ fn a_leader_checks_one_gateways_vouchers_no_faster_than_an_honest_one_sends_piec
     assert_eq!(taken(&rig, STREAM + 2), 10);
 }
 
-/// How many of 300 new transactions a leader orders if repeats are known by `key_bytes` of an id, and whether a witness agrees.
-fn ordered_with_keys_of(key_bytes: usize) -> (u32, bool) {
-    seen::KEY_BYTES.set(key_bytes);
-    let mut rig = Rig::voting();
-    let (origin, transactions) = (rig.me, rig.transactions(300, 0));
-    let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
-    (base.ctx.me, base.ctx.key) = (Some(*me), key(*me));
-    let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
-    let opening = Opening::new(Vec::new(), Basis::Closing(parent));
-    let (mut leader, mut intake) = (Leader::new(base, Slot(1), duty, parent, opening, 16 * MS), Intake::default());
-    let piece = Piece { entries: transactions.iter().collect(), relies_on: Vec::new(), copied: false };
-    intake.add(origin, 0, (0, 1), piece, false);
-    leader.extend(base, seen, &mut intake, &mut Grant::new(0));
-    let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
-    (fragment.header().count, Seen::default().push(fragment).is_none())
-}
-
-#[test]
-fn a_user_whose_transactions_collide_cannot_part_a_leader_from_its_witnesses() {
-    let id = |last| tidewater_rules::Hash(std::array::from_fn(|at| if at == 31 { last } else { 7 }));
-    assert!(seen::key(&id(0)) != seen::key(&id(1)), "the key is the whole id");
-    assert_eq!(ordered_with_keys_of(32), (300, true));
-    // Among 300 ids, some begin with the same byte.
-    assert!(matches!(ordered_with_keys_of(1), (1..=256, true)));
-}
-
 /// A liar that asks for everything then draws no more than a witness that has no copies.
 #[test]
 fn a_witness_is_supplied_no_share_twice() {
@@ -121,18 +95,13 @@ fn a_witness_is_supplied_no_share_twice() {
     let (fragment, outline) = outlined(&rig, &rig.transactions(3, 10));
     let (duty, witness, position) =
         (rig.base.ctx.duty(Slot(1)).unwrap(), other_witness(&rig, 1), fragment.id().position);
-    let mut leader =
-        Leader::new(&mut rig.base, Slot(1), duty, fragment.header().header, closing_of(&fragment), 16 * MS);
+    let mut leader = rig.lead(Slot(1));
     leader.outliner.send(&mut rig.base.ctx, &duty, &fragment, outline.shares.clone());
     for places in [&[1][..], &[0, 1, 2], &[0, 1, 2]] {
         leader.outliner.lacking(&mut rig.base.ctx, &duty, witness, position, places);
     }
     let supplied = |sent| if let Message::Supply { shares, .. } = sent { Some(shares) } else { None };
     assert_eq!(Vec::from_iter(rig.sent().filter_map(supplied)), [vec![1], vec![0, 2]]);
-}
-
-fn closing_of(fragment: &Fragment) -> Opening {
-    Opening::new(Vec::new(), Basis::Closing(fragment.header().header))
 }
 
 /// The false copy passes its checksum, as one that the gateway has searched for would.

@@ -15,12 +15,12 @@ fn forwarding_for(clients: [u64; 3]) -> (Rig, Vec<Transaction>) {
         rig.gateway.outbox.push(&rig.base.ctx, Client::Trusted(client), None, transaction.clone());
     }
     rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
-    rig.base.ctx.outputs.clear();
+    rig.base.ctx.outputs().clear();
     (rig, all)
 }
 
 fn save(rig: &mut Rig, entries: &[Transaction]) {
-    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, entries);
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, entries);
     rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
     rig.base.chain.certify(&mut rig.base.ctx, receipts);
     rig.gateway.follow_chain(&mut rig.base);
@@ -41,7 +41,7 @@ fn watch(rig: &mut Rig, ms: u64) -> (bool, usize) {
 #[test]
 fn a_leader_that_passes_over_transactions_is_appealed_against_and_given_up() {
     let (mut rig, all) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held.header, 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held().header, 3);
     save(&mut rig, &all[2..]);
     assert_eq!(watch(&mut rig, 20), (false, 0));
     assert_eq!(watch(&mut rig, 100), (true, 2));
@@ -58,7 +58,7 @@ fn neither_a_user_nor_a_witness_can_make_a_slow_leader_look_like_a_censor() {
     save(&mut rig, &all[2..]);
     assert!(!watch(&mut rig, 5_000).0);
     let (mut rig, _) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held.header, 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held().header, 3);
     assert!(!watch(&mut rig, 5_000).0);
 }
 
@@ -69,7 +69,7 @@ fn a_repeat_that_is_saved_sooner_proves_nothing_until_the_log_has_what_the_leade
         let (mut rig, all) = forwarding();
         save(&mut rig, &all[2..]);
         let ordered = &all[usize::from(is_censor)..2];
-        let (signed, _) = rig.saved(&rig.base.chain.held.header, ordered);
+        let (signed, _) = rig.saved(&rig.base.chain.held().header, ordered);
         rig.gateway.outbox.taken(&rig.base.ctx, signed.header(), 3);
         assert!(!watch(&mut rig, 500).0);
         save(&mut rig, ordered);
@@ -80,9 +80,9 @@ fn a_repeat_that_is_saved_sooner_proves_nothing_until_the_log_has_what_the_leade
 #[test]
 fn a_lost_answer_is_looked_for_in_the_log_before_the_leader_is_blamed() {
     let (mut rig, all) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held.header, 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held().header, 3);
     save(&mut rig, &all[2..]);
-    let (_, unseen) = rig.saved(&rig.base.chain.held.header, &all[..2]);
+    let (_, unseen) = rig.saved(&rig.base.chain.held().header, &all[..2]);
     rig.base.chain.certify(&mut rig.base.ctx, unseen);
     assert!(!watch(&mut rig, 500).0);
 }
@@ -91,7 +91,7 @@ fn a_lost_answer_is_looked_for_in_the_log_before_the_leader_is_blamed() {
 #[test]
 fn a_transaction_in_an_adopted_tail_is_not_taken_for_left_out() {
     let (mut rig, all) = forwarding();
-    let (tail, receipts) = rig.saved(&rig.base.chain.held.header, &all[..2]);
+    let (tail, receipts) = rig.saved(&rig.base.chain.held().header, &all[..2]);
     let Base { ctx, chain, .. } = &mut rig.base;
     rig.gateway.outbox.follow_slot(Slot(2));
     ctx.now += 20 * MS;
@@ -145,7 +145,7 @@ fn an_appeal_shows_no_transaction_before_the_earlier_ones_of_its_client_are_save
 /// A witness that says that all is taken, and shows the last transaction, which a user has also sent through another gateway.
 fn misled() -> (Rig, Vec<Transaction>) {
     let (mut rig, all) = forwarding();
-    let (repeat, receipts) = rig.saved(&rig.base.chain.held.header, &all[2..]);
+    let (repeat, receipts) = rig.saved(&rig.base.chain.held().header, &all[2..]);
     let witness = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[1];
     let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: witness };
     rig.hear(witness, Message::placed(&repeat, &origin, receipts.signatures.clone(), Vec::new()).unwrap());
@@ -158,7 +158,7 @@ fn a_witness_and_a_user_together_cannot_make_a_slow_leader_look_like_a_censor() 
     for (taken, is_censor) in [(0, false), (3, true)] {
         let (mut rig, _) = misled();
         assert!(!watch(&mut rig, 400).0);
-        rig.hear(rig.leader, Message::Taken { header: rig.base.chain.held.header.header, taken });
+        rig.hear(rig.leader, Message::Taken { header: rig.base.chain.held().header.header, taken });
         assert_eq!(watch(&mut rig, 100).0, is_censor);
     }
 }
@@ -180,7 +180,7 @@ fn a_leader_that_admits_nothing_is_asked_and_counts_as_ordering_nothing() {
 fn a_witness_cannot_keep_a_lost_piece_from_being_asked_after() {
     let (mut rig, _) = forwarding();
     let witness = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[1];
-    let (other, _) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 9));
+    let (other, _) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 9));
     let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: witness };
     rig.hear(witness, Message::placed(&other, &origin, Vec::new(), Vec::new()).unwrap());
     rig.base.ctx.now += 300 * MS;

@@ -131,11 +131,11 @@ fn a_held_transaction_that_was_saved_through_another_gateway_is_answered() {
     let submit = |(ticket, transaction)| Submission { ticket, client: Client::Address(0), transaction };
     rig.gateway.admit(&mut rig.base, (0..).zip(all.clone()).map(submit).collect());
     assert!(!rig.gateway.outbox.holds(&all[2].id()));
-    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &all);
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
     rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
     rig.base.chain.certify(&mut rig.base.ctx, receipts);
     rig.gateway.admit(&mut rig.base, Vec::new());
-    assert!(matches!(rig.base.ctx.outputs.pop(), Some(Output::Found { ticket: 2, index: 2 })));
+    assert!(matches!(rig.base.ctx.outputs().pop(), Some(Output::Found { ticket: 2, index: 2 })));
     assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
 }
 
@@ -164,9 +164,10 @@ fn what_was_refused_gets_only_spare_credit() {
 
 fn grow(rig: &mut Rig, after_ms: u64, slot: u64) {
     rig.base.ctx.now += after_ms * MS;
-    let mut best = Certificate::clone(&rig.base.chain.best);
+    let mut best = Certificate::clone(rig.base.chain.best());
     best.header.header.slot = Slot(slot);
-    (rig.base.chain.best, rig.base.chain.progress_at) = (Arc::new(best), rig.base.ctx.now);
+    rig.base.chain.certify(&mut rig.base.ctx, Arc::new(best));
+    rig.base.chain.progress_at = rig.base.ctx.now;
     rig.gateway.release_held(&mut rig.base);
 }
 
@@ -186,7 +187,7 @@ fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
     grow(&mut rig, growing_ms, 1);
     grow(&mut rig, 3_000, 2);
     let is_refusal = |output: &&Output| matches!(output, Output::Refused { refusal: Refusal::Overloaded, .. });
-    (rig.base.ctx.outputs.iter().filter(is_refusal).count(), rig.gateway.outbox.clients.waiting())
+    (rig.base.ctx.outputs().iter().filter(is_refusal).count(), rig.gateway.outbox.clients.waiting())
 }
 
 #[test]
@@ -221,7 +222,7 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
         for transaction in rig.transactions(100, 1_000) {
             rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, transaction });
         }
-        let Context { now, line, .. } = &mut rig.base.ctx;
+        let Context { core: Core { now, .. }, line, .. } = &mut rig.base.ctx;
         for _sample in 0..2 {
             *now += trip_ms * MS;
             rig.gateway.outbox.credit.saved(*now, Slot(1), now.saturating_sub(trip_ms * MS), 4_000, line);
@@ -239,17 +240,17 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
 fn answers_when_closed(rig: &mut Rig, transaction: &Transaction) -> (Vec<(usize, Refusal)>, Option<Output>) {
     rig.gateway.hears_quorum = false;
     rig.gateway.follow_chain(&mut rig.base);
-    rig.base.ctx.outputs.clear();
+    rig.base.ctx.outputs().clear();
     let screened = rig.gateway.screen(&rig.base, CLIENT, std::slice::from_ref(transaction));
     rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 7, client: CLIENT, transaction: transaction.clone() }]);
-    (screened, rig.base.ctx.outputs.pop())
+    (screened, rig.base.ctx.outputs().pop())
 }
 
 #[test]
 fn a_gateway_that_is_cut_off_answers_a_repeat_from_its_log() {
     let mut rig = Rig::voting();
     let all = rig.transactions(3, 0);
-    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &all[..2]);
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all[..2]);
     rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
     rig.base.chain.certify(&mut rig.base.ctx, receipts);
     let (screened, answer) = answers_when_closed(&mut rig, &all[1]);
@@ -262,7 +263,7 @@ fn a_gateway_stands_by_an_answer_that_its_log_lacks() {
     let mut rig = Rig::voting();
     let all = rig.transactions(2, 0);
     rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 1, client: CLIENT, transaction: all[1].clone() }]);
-    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &all);
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
     let placed = Message::Placed {
         header: *fragment.header(),
         first: 1,

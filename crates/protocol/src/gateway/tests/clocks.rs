@@ -135,7 +135,7 @@ fn a_gateway_keeps_the_chains_time_when_half_of_the_others_started_on_wrong_cloc
 #[test]
 fn a_chain_that_is_far_ahead_of_the_clock_still_gets_past_a_failure() {
     let mut rig = Rig::among(24).into_voting();
-    let (ctx, genesis) = (&rig.base.ctx, rig.base.chain.held.header.header);
+    let (ctx, genesis) = (&rig.base.ctx, rig.base.chain.held().header.header);
     let opening = Some((Slot(70), Opening::new(Vec::new(), Basis::Closing(genesis))));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), &genesis, opening, Default::default(), false);
     let receipts = Certificate { kind: VoteKind::Receipt, header: *first.header(), signatures: Vec::new() };
@@ -175,7 +175,7 @@ fn a_leap_over_weeks_reports_only_the_last_turns_as_lost() {
     receipts.header.header.slot = landing;
     chain.certify(ctx, Arc::new(receipts));
     rig.gateway.poll(&mut rig.base);
-    let lost = rig.base.ctx.outputs.iter().filter(|output| matches!(output, Output::Event(Event::LostTurn { .. })));
+    let lost = rig.base.ctx.outputs().iter().filter(|output| matches!(output, Output::Event(Event::LostTurn { .. })));
     assert_eq!(lost.count(), 64 / 8);
 }
 

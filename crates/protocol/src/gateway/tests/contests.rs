@@ -8,7 +8,7 @@ use super::*;
 #[test]
 fn a_branch_that_cannot_have_been_saved_gives_way_to_a_shorter_one_that_can() {
     let rig = Rig::among(10);
-    let (schedule, floor) = (&rig.base.ctx.schedule, rig.base.chain.held.clone());
+    let (schedule, floor) = (&rig.base.ctx.schedule, rig.base.chain.held().clone());
     let short = *rig.saved(&floor.header, &rig.transactions(1, 0)).0.header();
     let fork = *rig.saved(&floor.header, &[]).0.header();
     let long = *rig.saved(&fork, &[]).0.header();
@@ -48,7 +48,7 @@ fn a_branch_that_cannot_have_been_saved_gives_way_to_a_shorter_one_that_can() {
 #[test]
 fn a_liar_cannot_prolong_the_wait_for_a_deciding_seal_with_old_receipts() {
     let mut rig = Rig::among(10).into_voting();
-    let floor = rig.base.chain.held.clone();
+    let floor = rig.base.chain.held().clone();
     let (mut common, mut hoard, mut fragments) = (Vec::new(), Vec::new(), Vec::new());
     for _ in 0..8 {
         let (fragment, receipts) = rig.saved(common.last().unwrap_or(&floor.header.header), &[]);
@@ -68,10 +68,10 @@ fn a_liar_cannot_prolong_the_wait_for_a_deciding_seal_with_old_receipts() {
     };
     for fragment in fragments.into_iter().chain([short, fork, long]) {
         base.chain.insert(&mut base.ctx, fragment.clone(), false);
-        base.chain.mark_valid(&fragment.id().hash);
     }
     base.ctx.me = base.ctx.leader(Slot(2));
-    voter.seal(&mut base.ctx, Slot(2));
+    let agreed = agreed(&base.ctx, Slot(2));
+    voter.seal(&mut base.ctx, agreed);
     let (witnesses, signature) = (base.ctx.duty(Slot(1)).unwrap().witnesses, Signature([0; 64]));
     for signer in (0..10).filter(|id| *id != witnesses[6]) {
         let held = witnesses.iter().position(|id| *id == signer).map(|place| reports[place / 4].clone());
@@ -95,7 +95,7 @@ fn a_liar_cannot_prolong_the_wait_for_a_deciding_seal_with_old_receipts() {
 #[test]
 fn a_successor_whose_seals_disagree_waits_for_a_gateway_that_may_have_the_receipts() {
     let mut rig = Rig::among(10).into_voting();
-    let floor = rig.base.chain.held.clone();
+    let floor = rig.base.chain.held().clone();
     let (short, receipts) = rig.saved(&floor.header, &rig.transactions(1, 0));
     let fork = rig.saved(&floor.header, &[]).0;
     let long = rig.saved(fork.header(), &[]).0;
@@ -108,10 +108,10 @@ fn a_successor_whose_seals_disagree_waits_for_a_gateway_that_may_have_the_receip
     };
     for fragment in [&short, &fork, &long] {
         base.chain.insert(&mut base.ctx, fragment.clone(), false);
-        base.chain.mark_valid(&fragment.id().hash);
     }
     base.ctx.me = base.ctx.leader(Slot(2));
-    voter.seal(&mut base.ctx, Slot(2));
+    let agreed = agreed(&base.ctx, Slot(2));
+    voter.seal(&mut base.ctx, agreed);
     let (witnesses, signature) = (base.ctx.duty(Slot(1)).unwrap().witnesses, Signature([0; 64]));
     let (late, in_reach) = ((0..10).find(|id| !witnesses.contains(id)), (0..10).filter(|id| *id != witnesses[6]));
     let mut in_order = Vec::from_iter(in_reach.clone());

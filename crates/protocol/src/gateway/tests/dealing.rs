@@ -8,7 +8,7 @@ use crate::{Delivery, deal, dealing::send_to_witnesses};
 /// A witness among ten, a proposal, and the deal for each witness.
 fn dealt() -> (Rig, Duty, Message, Vec<Message>) {
     let rig = Rig::among(64).into_voting();
-    let (fragment, _) = rig.saved(&rig.base.chain.held.header, &rig.transactions(50, 1_000));
+    let (fragment, _) = rig.saved(&rig.base.chain.held().header, &rig.transactions(50, 1_000));
     let proposal = Message::Propose { fragment, origins: Vec::new() };
     let deals = deal(&rig.base.ctx.schedule, &proposal).unwrap().into_iter().map(|(_, deal)| deal).collect();
     let duty = rig.base.ctx.duty(Slot(1)).unwrap();
@@ -31,7 +31,7 @@ impl Rig {
             Output::Gathered { from, message } if from == leader => Some(message),
             _ => None,
         };
-        self.base.ctx.outputs.drain(..).filter_map(message).collect()
+        self.base.ctx.outputs().drain(..).filter_map(message).collect()
     }
 }
 
@@ -90,6 +90,6 @@ fn a_leader_deals_only_what_its_line_cannot_copy() {
         let (mut rig, duty, proposal, _) = dealt();
         rig.base.ctx.line.limit_bytes_per_s = limit_bytes_per_s;
         send_to_witnesses(&mut rig.base.ctx, &duty, proposal);
-        assert!(matches!(rig.base.ctx.outputs.pop(), Some(Output::Send { delivery, .. }) if delivery == expected));
+        assert!(matches!(rig.base.ctx.outputs().pop(), Some(Output::Send { delivery, .. }) if delivery == expected));
     }
 }

@@ -3,7 +3,7 @@
 use tidewater_rules::{Backing, Record, Report, Seal, Verify};
 
 use super::*;
-use crate::{Dropped, gateway::witness::Witness};
+use crate::Dropped;
 
 /// What a gateway seals, given the seal of one that holds nothing, and the fragments of slot 1.
 type Shape = fn(Seal, &[Arc<Fragment>]) -> Option<Seal>;
@@ -13,7 +13,7 @@ type Shape = fn(Seal, &[Arc<Fragment>]) -> Option<Seal>;
 fn outputs_after(saved: Option<usize>, shape: Shape) -> (Rig, Vec<Output>) {
     let mut rig = Rig::voting();
     let (genesis, entries, mut lost) =
-        (rig.base.chain.held.clone(), rig.transactions(4, 0), Vec::<Arc<Fragment>>::new());
+        (rig.base.chain.held().clone(), rig.transactions(4, 0), Vec::<Arc<Fragment>>::new());
     for at in 0..=entries.len() {
         let parent = lost.last().map_or(&genesis.header, |last| last.header());
         let (fragment, receipts) = rig.saved(parent, &entries[at.saturating_sub(1)..at]);
@@ -21,10 +21,10 @@ fn outputs_after(saved: Option<usize>, shape: Shape) -> (Rig, Vec<Output>) {
         (saved == Some(at)).then(|| rig.base.chain.certify(&mut rig.base.ctx, receipts));
         lost.push(fragment);
     }
-    rig.gateway.witness = Witness::new(vec![lost[3].id()]);
+    rig.gateway.receipts.witness = Witness::new(vec![lost[3].id()]);
     rig.gateway.follow_chain(&mut rig.base);
     let Base { ctx, chain, .. } = &mut rig.base;
-    ctx.outputs.clear();
+    ctx.outputs().clear();
     let plain = |signer| Seal { armed: vec![Slot(1)], ..Seal::blank(Slot(2), signer, genesis.clone()) };
     let seals = (0..8).filter_map(|id| Some(Arc::new(shape(plain(id), &lost)?.sign(ctx.schedule.chain(), &key(id)))));
     let opening = Opening::new(Vec::new(), Basis::Takeover { floor: genesis.clone(), seals: seals.collect() });
@@ -40,7 +40,7 @@ fn outputs_after(saved: Option<usize>, shape: Shape) -> (Rig, Vec<Output>) {
     chain.insert(ctx, Arc::new(next), false);
     chain.certify(ctx, Arc::new(checkpoint));
     rig.gateway.follow_chain(&mut rig.base);
-    let outputs = std::mem::take(&mut rig.base.ctx.outputs);
+    let outputs = std::mem::take(rig.base.ctx.outputs());
     (rig, outputs)
 }
 

@@ -38,17 +38,17 @@ fn a_peer_can_bring_only_the_next_epoch_and_only_as_the_ledger_signed_it() {
         if Message::Epoch(epoch.clone()).verify(&ctx.schedule).is_ok() {
             Epochs::hear(&mut ctx, &epoch);
         }
-        assert_eq!(ctx.outputs.drain(..).any(|output| matches!(output, Output::Epoch(_))), is_taken);
+        assert_eq!(ctx.outputs().drain(..).any(|output| matches!(output, Output::Epoch(_))), is_taken);
     }
 }
 
 #[test]
 fn strangers_that_ask_for_epochs_get_few_and_take_none_from_a_gateway() {
     let (Rig { base: Base { mut ctx, .. }, leader, .. }, mut epochs) = (Rig::voting(), Epochs::default());
-    ctx.outputs.clear();
+    ctx.outputs().clear();
     (100..200).chain([leader; 9]).for_each(|asker| epochs.serve(&mut ctx, key(asker).public(), Slot(1)));
     let served = ctx
-        .outputs
+        .outputs()
         .iter()
         .filter_map(|output| if let Output::ServeEpoch { to, .. } = output { Some(*to) } else { None });
     assert_eq!(Vec::from_iter(served), [key(100).public(), key(leader).public()]);
@@ -60,7 +60,7 @@ fn an_epoch_that_has_left_the_schedule_is_still_asked_of_the_node() {
     let first = ctx.schedule.epoch(Slot(0)).unwrap().clone();
     let old = first.end_slot;
     ctx.schedule.insert(Epoch { number: 2, first_slot: old + 9, end_slot: old + 18, ..first });
-    ctx.outputs.clear();
+    ctx.outputs().clear();
     Epochs::default().serve(&mut ctx, key(leader).public(), old);
-    assert!(matches!(ctx.outputs[..], [Output::ServeEpoch { slot, .. }] if slot == old));
+    assert!(matches!(ctx.outputs()[..], [Output::ServeEpoch { slot, .. }] if slot == old));
 }

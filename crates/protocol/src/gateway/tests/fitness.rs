@@ -11,7 +11,7 @@ fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stall
     let (schedule, now) = (rig.base.ctx.schedule.clone(), Now { at: Moment::from_ms(20_000), unix_ms: 20_000 });
     let config = Config { key: key(60), gateway: false, seed: 0, max_backlog_bytes: 0 };
     let mut node = Node::new(config, schedule.clone(), Recovered::empty(schedule.chain()), now);
-    let mut tip = rig.base.chain.held.header.header;
+    let mut tip = rig.base.chain.held().header.header;
     let from = |id| move |segment| Input::Message(Checked { from: key(id).public(), message: Message::Log(segment) });
     let sources: [&dyn Fn(Segment) -> Input; 3] = [&from(61), &Input::Settled, &from(60)];
     for (source, expected) in sources.into_iter().zip([Some(Hindrance::CatchingUp), Some(Hindrance::CatchingUp), None])
@@ -91,7 +91,7 @@ fn a_gateway_that_has_forgotten_the_slashings_does_not_vote_until_it_is_told() {
             rig.gateway.poll(&mut rig.base);
             let asked = |message| if let Message::Restarted { nonce } = message { Some(nonce) } else { None };
             let Some(nonce) = rig.sent().find_map(asked) else { continue };
-            let floor = rig.base.chain.best.clone();
+            let floor = rig.base.chain.best().clone();
             (0..8).for_each(|id| {
                 rig.hear(id, Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), floor: floor.clone() })
             });

@@ -9,15 +9,15 @@ fn apart() -> Rig {
 
 /// Each message that was sent, with its receivers.
 fn sends(rig: &mut Rig) -> Vec<(Vec<GatewayId>, Message)> {
-    let Context { outputs, schedule, .. } = &mut rig.base.ctx;
+    let (outputs, schedule) = (std::mem::take(rig.base.ctx.outputs()), &rig.base.ctx.schedule);
     let ids = |keys: Vec<PublicKey>| keys.iter().filter_map(|key| schedule.id_of(key)).collect();
     let send = |output| if let Output::Send { to, message, .. } = output { Some((ids(to), message)) } else { None };
-    outputs.drain(..).filter_map(send).collect()
+    outputs.into_iter().filter_map(send).collect()
 }
 
 /// An outline by the leader of `slot` that names one piece of `gateway`'s.
 fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (GatewayId, Message) {
-    let (schedule, opening) = (&rig.base.ctx.schedule, rig.saved(&rig.base.chain.held.header, &[]).0);
+    let (schedule, opening) = (&rig.base.ctx.schedule, rig.saved(&rig.base.chain.held().header, &[]).0);
     let leader = schedule.duty(slot).unwrap().leader;
     let parent = Header { slot, ..opening.header().header };
     let fragment = Fragment::sign(schedule.chain(), &key(leader), &parent, None, [piece].into_iter().collect(), false);
@@ -80,7 +80,7 @@ fn live_witnesses_pass_a_last_fragment_to_each_of_the_next_once() {
     for (dead, left_ms) in [(0, 120), (2, 120), (0, 121)] {
         let mut rig = apart();
         let (duty, next) = (rig.base.ctx.duty(Slot(1)).unwrap(), rig.base.ctx.duty(Slot(2)).unwrap());
-        let (fragment, _) = rig.saved(&rig.base.chain.held.header, &[]);
+        let (fragment, _) = rig.saved(&rig.base.chain.held().header, &[]);
         rig.base.chain.insert(&mut rig.base.ctx, fragment.clone(), false);
         rig.base.ctx.unix_ms = rig.base.ctx.schedule.genesis().slot_start_ms(Slot(2)) - left_ms;
         let alive = &duty.witnesses[dead..];

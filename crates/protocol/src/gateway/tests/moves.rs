@@ -1,7 +1,7 @@
 //! Folders that were marked for a move, folders that the ledger refutes, and empty ones.
 
 use super::*;
-use crate::{LedgerWord, context::memory::Disk};
+use crate::LedgerWord;
 
 const VOTED_IN: Slot = Slot(2);
 
@@ -9,8 +9,8 @@ const VOTED_IN: Slot = Slot(2);
 fn started(has_ticket: bool, has_votes: bool, answers: usize) -> Rig {
     let mut rig = Rig::rejoining();
     let mut votes = has_votes.then(|| Votes { wished: VOTED_IN, armed: vec![VOTED_IN], ..Votes::default() });
-    let (ctx, me, floor) = (&mut rig.base.ctx, rig.me, rig.base.chain.best.clone());
-    ctx.disk = Disk::recall(&mut votes, has_ticket, &rig.base.chain, &[]);
+    let (ctx, me, floor) = (&mut rig.base.ctx, rig.me, rig.base.chain.best().clone());
+    ctx.recall_disk(&mut votes, has_ticket, &rig.base.chain, &[]);
     rig.gateway.standing = Standing::Rejoining { rejoin: Rejoin::new(ctx, 9), votes, signed_off_below: Slot(0) };
     for peer in (0..8).filter(|id| *id != me).take(answers) {
         rig.hear(peer, Message::Horizon { nonce: 9, wished: Slot(7), seen: VOTED_IN, floor: floor.clone() });
@@ -32,7 +32,7 @@ fn record_after(rig: &mut Rig, peers: &[Option<bool>]) -> Option<u64> {
         rig.gateway.rejoin(&mut rig.base);
         rig.base.ctx.now += Span::from_ms(1_000);
     }
-    rig.gateway.voter().map(|voter| voter.votes.covers_from.0)
+    rig.gateway.voter().map(|voter| voter.votes().covers_from.0)
 }
 
 fn tell(rig: &mut Rig, is_superseded: Option<bool>) {

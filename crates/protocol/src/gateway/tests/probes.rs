@@ -14,7 +14,7 @@ fn try_line(turn: u64, line_bytes_per_s: u64, trip_ms: impl Fn(usize, usize) -> 
     (0..24).for_each(|id| rig.hear(id, Message::Presence(Presence::default())));
     let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
     ctx.me = ctx.leader(Slot(turn));
-    ctx.outputs.clear();
+    ctx.outputs().clear();
     let (mut probe, mut echoes) = (Probe::default(), Vec::<(Moment, GatewayId, u64)>::new());
     let (mut idle_at, mut pings, mut sent_bytes) = (ctx.now, 0, 0);
     for age in (0..1_200).map(Span::from_ms) {
@@ -22,7 +22,7 @@ fn try_line(turn: u64, line_bytes_per_s: u64, trip_ms: impl Fn(usize, usize) -> 
         let now = ctx.now;
         echoes.extract_if(.., |(at, ..)| *at <= now).for_each(|(_, from, sent_us)| probe.hear_echo(ctx, from, sent_us));
         probe.poll(ctx, &Outlook { roster, running: Slot(1), age, base_trip: 25 * MS }, NEEDED_BYTES_PER_S);
-        for output in std::mem::take(&mut ctx.outputs) {
+        for output in std::mem::take(ctx.outputs()) {
             let Output::Send { to, message: Message::Ping { sent_us, padding }, .. } = output else { continue };
             for (place, key) in to.iter().enumerate() {
                 sent_bytes += padding.len();

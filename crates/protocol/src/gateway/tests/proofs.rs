@@ -15,7 +15,7 @@ fn peer() -> PublicKey {
 #[test]
 fn an_equivocator_is_proved_though_a_takeover_has_skipped_far_ahead() {
     let mut rig = Rig::voting();
-    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let Base { ctx, accuser, .. } = &mut rig.base;
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
@@ -38,14 +38,14 @@ fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
             [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(8), 8, slot, Slot(0)));
         accuser.observe(&mut ctx, &peer(), &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
     }
-    assert!(matches!(&ctx.outputs[..], [Output::Offence(kept)] if kept.slot() == joined));
+    assert!(matches!(&ctx.outputs()[..], [Output::Offence(kept)] if kept.slot() == joined));
 }
 
 /// A lone follower, or a gateway that has left, may be in nobody's sample.
 #[test]
 fn a_proof_goes_to_a_node_that_only_calls() {
     let mut rig = Rig::voting();
-    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let (caller, Base { ctx, accuser, .. }) = (key(77).public(), &mut rig.base);
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
@@ -54,14 +54,14 @@ fn a_proof_goes_to_a_node_that_only_calls() {
     accuser.poll(ctx, Slot(0), &[key(78).public()], &[]);
     let told =
         |sent: &Output| matches!(sent, Output::Send { to, message: Message::Offence(_), .. } if to.contains(&caller));
-    assert!(ctx.outputs.iter().any(told));
+    assert!(ctx.outputs().iter().any(told));
 }
 
 /// Earlier releases slashed on such a proof, and a gateway without a stake must not lead.
 #[test]
 fn a_sign_off_bars_a_witness_only_if_the_ledger_has_slashed_it() {
     let mut rig = Rig::voting();
-    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let (header, opening) = (*first.header(), first.opening().unwrap().clone());
     let saved = Promise { id: Hash::ZERO, index: 0, fragment: header, path: Vec::new(), backing: Backing::None };
     let proof = Message::Offence(Arc::new(Offence::SignedOff {
@@ -79,7 +79,7 @@ fn a_sign_off_bars_a_witness_only_if_the_ledger_has_slashed_it() {
 #[test]
 fn a_slashed_gateway_is_barred_without_a_proof_and_one_that_turns_up_is_still_kept() {
     let mut rig = Rig::voting();
-    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let Base { ctx, accuser, .. } = &mut rig.base;
     ctx.schedule.set_slashed([rig.leader].into());
     accuser.follow_schedule(&ctx.schedule);
@@ -87,12 +87,12 @@ fn a_slashed_gateway_is_barred_without_a_proof_and_one_that_turns_up_is_still_ke
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
     accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
-    assert!(ctx.outputs.iter().any(|output| matches!(output, Output::Offence(_))));
+    assert!(ctx.outputs().iter().any(|output| matches!(output, Output::Offence(_))));
 }
 
 /// Two first fragments of slot 1.
 fn rivals(rig: &Rig) -> [Arc<Fragment>; 2] {
-    [0, 1].map(|entries| rig.saved(&rig.base.chain.held.header, &rig.transactions(entries, 0)).0)
+    [0, 1].map(|entries| rig.saved(&rig.base.chain.held().header, &rig.transactions(entries, 0)).0)
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn reminders(Base { ctx, accuser, .. }: &mut Base, final_slot: Slot, seconds: us
         ctx.now += Span::from_ms(100);
         accuser.called_by(caller);
         accuser.poll(ctx, final_slot, &[peer()], &[]);
-        for output in ctx.outputs.drain(..) {
+        for output in ctx.outputs().drain(..) {
             if let Output::Send { to, message: Message::Offence(proof), .. } = output
                 && to.contains(&caller)
             {
@@ -172,13 +172,13 @@ fn a_padded_proof_fills_no_line_and_gives_way_to_a_small_one() {
         let denied = Statement::Arm(ArmVote::sign(&chain, &key(liar), liar, Slot(1), Slot(0)));
         let padded = Arc::new(Offence::FalseSeal { seal, denied, loss: None });
         base.accuser.observe(&mut base.ctx, &peer(), &Message::Offence(padded.clone()));
-        assert!(base.accuser.is_convicted(liar) && matches!(base.ctx.outputs.last(), Some(Output::Offence(_))));
+        assert!(base.accuser.is_convicted(liar) && matches!(base.ctx.outputs().last(), Some(Output::Offence(_))));
         assert!(reminders(base, Slot(1), 15).iter().sum::<usize>() <= most_sent_bytes);
 
         base.accuser.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
         base.accuser.observe(&mut base.ctx, &peer(), &Message::Offence(padded));
         base.accuser.poll(&mut base.ctx, Slot(1), &[peer()], &[]);
-        let flooded = base.ctx.outputs.iter().filter_map(|output| match output {
+        let flooded = base.ctx.outputs().iter().filter_map(|output| match output {
             Output::Send { message: Message::Offence(proof), .. } => Some(proof.kind()),
             _ => None,
         });

@@ -7,7 +7,7 @@ use super::*;
 impl Rig {
     /// An empty fragment that the leader of `slot` signs with nothing below it.
     fn stray(&self, slot: Slot, sequence: u32, closing: bool) -> (GatewayId, Arc<Fragment>) {
-        let (leader, parent) = (self.base.ctx.leader(slot).unwrap(), self.base.chain.checkpoint.header.header);
+        let (leader, parent) = (self.base.ctx.leader(slot).unwrap(), self.base.chain.checkpoint().header.header);
         let (chain, parent) = (self.base.ctx.schedule.chain(), Header { slot, sequence, ..parent });
         (leader, Arc::new(Fragment::sign(chain, &key(leader), &parent, None, Default::default(), closing)))
     }
@@ -20,7 +20,7 @@ impl Rig {
     /// Slot 1 runs, with one saved fragment.
     fn running() -> (Rig, Arc<Fragment>) {
         let mut rig = Rig::voting();
-        let (first, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+        let (first, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
         rig.base.chain.insert(&mut rig.base.ctx, first.clone(), false);
         rig.base.chain.certify(&mut rig.base.ctx, receipts);
         rig.gateway.follow_chain(&mut rig.base);
@@ -50,7 +50,7 @@ fn floods_from_the_leaders_of_the_next_slot_and_a_far_one_cost_no_answer_and_no_
 #[test]
 fn a_checkpoint_forms_however_many_headers_and_receipts_come_between_its_votes() {
     let (mut rig, first) = Rig::running();
-    rig.hear(rig.leader, Message::Certified { certificate: rig.base.chain.held.clone(), vote: true });
+    rig.hear(rig.leader, Message::Certified { certificate: rig.base.chain.held().clone(), vote: true });
     for voter in 0..6 {
         rig.vote(voter, VoteKind::Checkpoint, first.header());
         for sequence in 0..500 {

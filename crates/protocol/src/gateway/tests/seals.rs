@@ -1,7 +1,5 @@
 //! Seals stay small, and say all that a takeover needs.
 
-use std::collections::BTreeMap;
-
 use tidewater_rules::{
     ArmVote, MAX_REPORT_HEADERS, Position, Seal, SignedSeal, Statement, Verify, Vote, encode, walk::walk,
 };
@@ -10,11 +8,6 @@ use super::*;
 use crate::Testimony;
 
 impl Rig {
-    fn voter(&mut self) -> (&mut Voter, &mut Base) {
-        let Standing::Voting(voter) = &mut self.gateway.standing else { panic!("it was voting") };
-        (voter, &mut self.base)
-    }
-
     /// Its schedule reaches far, and it has armed every slot below `end` and sealed for that one.
     fn having_armed(gateways: GatewayId, end: Slot) -> Rig {
         let mut rig = Rig::among(gateways).into_voting();
@@ -22,15 +15,19 @@ impl Rig {
         let later = tidewater_rules::Epoch { number: 1, first_slot: first.end_slot, end_slot: Slot(20_000), ..first };
         rig.base.ctx.schedule.insert(later);
         let (voter, base) = rig.voter();
-        voter.votes.armed = Slot(1).until(end).collect();
-        voter.seal(&mut base.ctx, end);
+        for slot in Slot(1).until(end) {
+            let agreed = agreed(&base.ctx, slot);
+            voter.arm(&mut base.ctx, agreed);
+        }
+        let agreed = agreed(&base.ctx, end);
+        voter.seal(&mut base.ctx, agreed);
         rig
     }
 
     /// The leader of each of these slots signs the longest chain that a witness takes, and this gateway takes it.
     fn witness_in_vain(&mut self, slots: impl Iterator<Item = Slot>) {
         let Base { ctx, chain, .. } = &mut self.base;
-        let mut tip = chain.held.header.header;
+        let mut tip = chain.held().header.header;
         for slot in slots {
             let mut opening = Some((slot, Opening::new(Vec::new(), Basis::Closing(tip))));
             for _ in 0..MAX_REPORT_HEADERS {
@@ -40,15 +37,17 @@ impl Rig {
                 tip = fragment.header().header;
                 chain.insert(ctx, Arc::new(fragment), true);
             }
-            self.gateway.witness.receipts.insert(slot, tip.id());
+            let witness = &mut self.gateway.receipts.witness;
+            *witness = Witness::new(witness.receipts().values().copied().chain([tip.id()]).collect());
         }
     }
 
     fn next_seal(&mut self) -> Arc<SignedSeal> {
-        let receipts = self.gateway.witness.receipts.clone();
-        let (voter, base) = self.voter();
+        let Rig { base, gateway: Gateway { standing: Standing::Voting(voter), receipts, .. }, .. } = self else {
+            panic!("it was voting")
+        };
         base.ctx.now += 100 * MS;
-        voter.poll(base, &receipts);
+        voter.poll(base, &receipts.witness);
         base.ctx.synced(u64::MAX);
         let to_itself: Vec<Message> = base.ctx.loopback.drain(..).collect();
         let seal = |sent| if let Message::Seal(seal) = sent { Some(seal) } else { None };
@@ -62,7 +61,7 @@ impl Rig {
         let receipt = |tip: &FragmentId| {
             Statement::Vote(Vote { kind: VoteKind::Receipt, fragment: *tip, signer: self.me, signature })
         };
-        let receipts = self.gateway.witness.receipts.values().map(receipt);
+        let receipts = self.gateway.receipts.witness.receipts().values().map(receipt);
         Slot(1).until(seal.slot).map(arm).chain(receipts).any(|statement| statement.convicts(seal))
     }
 }
@@ -82,7 +81,7 @@ fn lying_leaders_in_a_row_cannot_make_a_seal_too_large_or_change_its_takeover() 
         |signer| Seal { armed: Slot(1).until(Slot(13)).collect(), ..Seal::blank(Slot(13), signer, floor.clone()) };
     let others: Vec<Seal> = (0..8).filter(|id| *id != rig.me).take(5).map(other).collect();
     let outcome = walk(schedule, Slot(13), &floor.header, &Vec::from_iter(others.iter().chain([&seal.seal])));
-    assert_eq!(outcome.unwrap().parent, *rig.gateway.witness.receipts.values().next_back().unwrap());
+    assert_eq!(outcome.unwrap().parent, *rig.gateway.receipts.witness.receipts().values().next_back().unwrap());
 }
 
 #[test]
@@ -90,7 +89,7 @@ fn the_largest_honest_seal_is_one_that_a_leader_takes() {
     let mut rig = Rig::having_armed(8, Slot(10_000));
     rig.witness_in_vain(Slot(9_000).until(Slot(9_004)));
     let mut seal = SignedSeal::clone(&rig.next_seal());
-    assert_eq!((seal.armed.len(), seal.reports.len()), (voter::MAX_ARMED, voter::MAX_REPORTS));
+    assert_eq!((seal.armed.len(), seal.reports.len()), (tidewater_safety::MAX_ARMED, tidewater_safety::MAX_REPORTS));
     assert!(!rig.is_convicted_by(&seal));
     assert_eq!(seal.verify(&rig.base.ctx.schedule), Ok(()));
     Arc::make_mut(&mut seal.seal.floor).signatures = vec![(0, Signature([0; 64])); tidewater_rules::MAX_GATEWAYS];
@@ -117,9 +116,9 @@ fn an_armed_slot_is_forgotten_only_if_enough_witnesses_have_sealed_it_and_none_h
             rig.hear(id, Message::Testimony(testimony));
         }
         let receipt = FragmentId { position: Position { slot, sequence: 0 }, hash: tidewater_rules::Hash::ZERO };
-        let receipts = BTreeMap::from_iter(own_receipt.then_some((slot, receipt)));
+        let witness = Witness::new(Vec::from_iter(own_receipt.then_some(receipt)));
         let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-        rig.gateway.inquest.poll(&mut rig.base, &[], voter, &receipts);
+        rig.gateway.inquest.poll(&mut rig.base, &[], voter, &witness);
         let seal = rig.next_seal();
         assert_eq!(!seal.armed.contains(&slot), is_forgotten, "{last:?}, {own_receipt}");
         assert!(seal.armed.contains(&Slot(99)) && !rig.is_convicted_by(&seal));
@@ -129,7 +128,7 @@ fn an_armed_slot_is_forgotten_only_if_enough_witnesses_have_sealed_it_and_none_h
 /// A seal that left out the oldest of them would not speak for the slot that failed first, and no takeover could pass that.
 #[test]
 fn two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name() {
-    let end = Slot(3 * voter::MAX_ARMED as u64);
+    let end = Slot(3 * tidewater_safety::MAX_ARMED as u64);
     let mut rig = Rig::having_armed(8, end);
     let liars = Vec::from_iter((0..8).filter(|id| *id != rig.me).zip([end - 1, end - 9]));
     for id in 0..8 {
@@ -137,7 +136,7 @@ fn two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name() {
         rig.hear(id, Message::Testimony(Testimony { from: Slot(1), sealed: end, witnessed }));
     }
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-    rig.gateway.inquest.poll(&mut rig.base, &[], voter, &BTreeMap::new());
+    rig.gateway.inquest.poll(&mut rig.base, &[], voter, &Witness::default());
     let seal = rig.next_seal();
     assert!(seal.covers_from == Slot(0) && seal.armed.len() <= 2, "{} from {}", seal.armed.len(), seal.covers_from);
 }
@@ -146,7 +145,7 @@ fn two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name() {
 fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
     let mut rig = Rig::voting();
     let slot = Slot(2).onwards().find(|slot| rig.base.ctx.leads(*slot)).unwrap();
-    let (floor, signature) = (rig.base.chain.held.clone(), Signature([0; 64]));
+    let (floor, signature) = (rig.base.chain.held().clone(), Signature([0; 64]));
     let seal = Seal { armed: vec![Slot(1); tidewater_rules::MAX_SEAL_BYTES / 8], ..Seal::blank(slot, 5, floor) };
     for signer in 0..8 {
         rig.hear(signer, Message::Arm(ArmVote { slot, previous: Slot(1), signer, signature }));
@@ -154,7 +153,7 @@ fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
     }
     rig.gateway.poll(&mut rig.base);
     let is_told = |output: &&Output| matches!(output, Output::Event(Event::SetAside { signer: 5, .. }));
-    assert_eq!(rig.base.ctx.outputs.iter().filter(is_told).count(), 1);
+    assert_eq!(rig.base.ctx.outputs().iter().filter(is_told).count(), 1);
     let waiting_for = rig.gateway.candidate.waiting_for.unwrap();
     assert!(waiting_for.starts_with("a seal of gateway 5 that can be used (it is too large), or "), "{waiting_for}");
 }
@@ -164,7 +163,7 @@ fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
 fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id() {
     let mut rig = Rig::having_armed(8, Slot(3));
     let transactions = rig.transactions(1, 0);
-    rig.gateway.seen.finalize(&[rig.saved(&rig.base.chain.held.header, &transactions).0]);
+    rig.gateway.seen.finalize(&[rig.saved(&rig.base.chain.held().header, &transactions).0]);
     rig.witness_in_vain([Slot(2)].into_iter());
     let before = rig.next_seal();
 
@@ -202,10 +201,10 @@ fn a_slot_is_listed_again_when_a_witness_that_was_away_has_a_receipt_in_it() {
                 rig.hear(id, Message::Testimony(testimony));
             }
             let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-            rig.gateway.inquest.poll(&mut rig.base, &[], voter, &BTreeMap::new());
+            rig.gateway.inquest.poll(&mut rig.base, &[], voter, &Witness::default());
             listed.push(rig.next_seal().armed.contains(&slot));
         }
-        assert_eq!((listed, rig.voter().0.votes.armed.contains(&slot)), (vec![false, is_listed], is_remembered));
+        assert_eq!((listed, rig.voter().0.votes().armed.contains(&slot)), (vec![false, is_listed], is_remembered));
     }
 }
 
@@ -219,7 +218,7 @@ fn an_opening_has_no_vote_or_seal_of_a_gateway_whose_set_is_still_to_come() {
     (later.number, later.first_slot, later.end_slot) = (1, later.end_slot, later.end_slot + 9);
     rig.base.ctx.schedule.insert(later);
     let slot = Slot(2).onwards().find(|slot| rig.base.ctx.leads(*slot)).unwrap();
-    let (chain, floor) = (*witness_schedule.chain(), rig.base.chain.held.clone());
+    let (chain, floor) = (*witness_schedule.chain(), rig.base.chain.held().clone());
     for id in 0..=8 {
         rig.hear(id, Message::Arm(ArmVote::sign(&chain, &key(id), id, slot, slot - 1)));
         rig.hear(id, Message::Seal(Arc::new(Seal::blank(slot, id, floor.clone()).sign(&chain, &key(id)))));

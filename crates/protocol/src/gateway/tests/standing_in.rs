@@ -46,7 +46,7 @@ pub(super) fn vouched(rig: &Rig, signer: GatewayId, stream: u64, offset: u64, tr
 
 /// The first fragment after the opening, with a share for each transaction.
 pub(super) fn outlined(rig: &Rig, transactions: &[Transaction]) -> (Arc<Fragment>, Arc<Outline>) {
-    let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (opening, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let (fragment, _) = rig.saved(opening.header(), transactions);
     let share = |taken| Share {
         gateway: SOURCE,
@@ -190,7 +190,7 @@ fn a_collector_s_neighbour_answers_too_unless_its_line_is_narrow() {
     for (collector_place, line_bytes_per_s, answers) in [(6, None, 1), (5, None, 0), (6, Some(2_500_000), 0)] {
         let mut rig = Rig::voting();
         rig.base.ctx.line.bytes_per_s = line_bytes_per_s;
-        let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 0));
+        let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 0));
         let collector = other_witness(&rig, collector_place);
         let origins = vec![Origin { gateway: rig.leader, first: 0, count: 1, taken: 0, collector }];
         rig.hear(rig.leader, Message::Propose { fragment, origins });

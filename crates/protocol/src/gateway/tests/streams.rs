@@ -33,7 +33,7 @@ fn open(rig: &mut Rig, slot: Slot, parent: &Header, entries: &[Transaction]) -> 
 /// A gateway with three transactions, of which the first two are saved in slot 1.
 fn with_two_saved() -> (Rig, Header, Vec<Transaction>) {
     let mut rig = Rig::voting();
-    let (genesis, all) = (rig.base.chain.held.header.header, rig.transactions(3, 0));
+    let (genesis, all) = (rig.base.chain.held().header.header, rig.transactions(3, 0));
     all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction.clone()));
     open(&mut rig, Slot(1), &genesis, &all[..2]);
     (rig, genesis, all)
@@ -45,7 +45,7 @@ fn a_leader_whose_log_has_the_saved_ones_takes_the_rest_at_once() {
         let ((mut gateway, genesis, all), mut leader) = (with_two_saved(), Rig::voting());
         open(&mut leader, Slot(1), &genesis, &all[..2]);
         if is_final {
-            let checkpoint = Certificate { kind: VoteKind::Checkpoint, ..(*leader.base.chain.held).clone() };
+            let checkpoint = Certificate { kind: VoteKind::Checkpoint, ..(**leader.base.chain.held()).clone() };
             leader.base.chain.certify(&mut leader.base.ctx, Arc::new(checkpoint));
             leader.gateway.follow_chain(&mut leader.base);
         }
@@ -72,13 +72,13 @@ fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
 #[test]
 fn a_repeat_that_was_answered_from_the_log_goes_to_the_next_leader_once_if_its_fragment_loses() {
     let (mut gateway, mut leader) = (Rig::voting(), Rig::voting());
-    let (genesis, all) = (gateway.base.chain.held.header.header, gateway.transactions(2, 0));
+    let (genesis, all) = (gateway.base.chain.held().header.header, gateway.transactions(2, 0));
     open(&mut gateway, Slot(1), &genesis, &all);
     for ticket in 0..3 {
         gateway
             .gateway
             .admit(&mut gateway.base, vec![Submission { ticket, client: CLIENT, transaction: all[1].clone() }]);
-        assert!(matches!(gateway.base.ctx.outputs.pop(), Some(Output::Found { index: 1, .. })));
+        assert!(matches!(gateway.base.ctx.outputs().pop(), Some(Output::Found { index: 1, .. })));
     }
     assert_eq!(taken(&mut gateway, &mut leader), []);
 
@@ -115,12 +115,12 @@ fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
 fn every_copy_of_a_waiting_transaction_is_answered_and_a_flood_of_them_keeps_the_newest() {
     for (copies, least) in [(1_000, 1_000), (3 << 19, 1 << 19)] {
         let mut rig = Rig::voting();
-        let (genesis, all) = (rig.base.chain.held.header.header, rig.transactions(1, 0));
+        let (genesis, all) = (rig.base.chain.held().header.header, rig.transactions(1, 0));
         let copy = |ticket| Submission { ticket, client: CLIENT, transaction: all[0].clone() };
         rig.gateway.admit(&mut rig.base, (0..copies).map(copy).collect());
         open(&mut rig, Slot(1), &genesis, &all);
         let saved = |output| if let Output::Saved { tickets, .. } = output { Some(tickets) } else { None };
-        let answered: Vec<_> = rig.base.ctx.outputs.drain(..).filter_map(saved).flatten().map(|(n, _)| n).collect();
+        let answered: Vec<_> = rig.base.ctx.outputs().drain(..).filter_map(saved).flatten().map(|(n, _)| n).collect();
         assert!(answered.ends_with(&Vec::from_iter(copies - least..copies)), "{} of {copies}", answered.len());
         assert!(answered[0] == 0 && answered.len() <= (1 << 20) + 65);
     }
@@ -130,7 +130,7 @@ fn every_copy_of_a_waiting_transaction_is_answered_and_a_flood_of_them_keeps_the
 fn what_an_earlier_process_promised_goes_to_the_next_leader_if_it_loses_before_or_after_the_restart() {
     for (kept, loses_first) in [(0, false), (0, true), (1, false), (1, true), (2, false), (2, true)] {
         let (mut gateway, mut leader) = (Rig::voting(), Rig::voting());
-        let (genesis, all) = (gateway.base.chain.held.header.header, gateway.transactions(2, 0));
+        let (genesis, all) = (gateway.base.chain.held().header.header, gateway.transactions(2, 0));
         let fragment = open(&mut Rig::voting(), Slot(1), &genesis, &all).id();
         let placed = |(index, transaction)| crate::Placed { transaction, fragment, index };
         let resume = |rig: &mut Rig| {

@@ -3,7 +3,7 @@
 use tidewater_rules::{Epoch, Invalid, Predecessor};
 
 use super::*;
-use crate::gateway::{round::grant::Grant, seen::RecentIds};
+use crate::{RecentIds, gateway::round::grant::Grant};
 
 fn sign(rig: &Rig, nonce: u64, expiry: u64, after: Option<Predecessor>) -> Transaction {
     Transaction::sign_after(rig.base.ctx.schedule.chain(), &key(50), nonce, Slot(expiry), after, b"").unwrap()
@@ -43,11 +43,11 @@ fn grow_from(rig: &mut Rig, parent: Header, slot: u64, entries: &[Transaction]) 
 }
 
 fn grow(rig: &mut Rig, slot: u64, entries: &[Transaction]) {
-    grow_from(rig, rig.base.chain.held.header.header, slot, entries);
+    grow_from(rig, rig.base.chain.held().header.header, slot, entries);
 }
 
 fn finalize(rig: &mut Rig) {
-    let checkpoint = Certificate { kind: VoteKind::Checkpoint, ..Certificate::clone(&rig.base.chain.held) };
+    let checkpoint = Certificate { kind: VoteKind::Checkpoint, ..Certificate::clone(rig.base.chain.held()) };
     rig.base.chain.certify(&mut rig.base.ctx, Arc::new(checkpoint));
     wait(rig, 50);
 }
@@ -65,7 +65,7 @@ fn submit(rig: &mut Rig, transactions: &[&Transaction]) {
 
 fn refusals(rig: &mut Rig) -> Vec<Refusal> {
     let refusal = |output| if let Output::Refused { refusal, .. } = output { Some(refusal) } else { None };
-    rig.base.ctx.outputs.drain(..).filter_map(refusal).collect()
+    rig.base.ctx.outputs().drain(..).filter_map(refusal).collect()
 }
 
 fn forwarded(rig: &mut Rig) -> Vec<Transaction> {
@@ -151,7 +151,7 @@ fn no_leader_is_blamed_for_successors_whose_predecessor_has_run_out_of_slots() {
 #[test]
 fn a_successor_leaves_the_queue_while_its_predecessor_has_lost_its_place() {
     let mut rig = running();
-    let ([a, b], parent) = (chain_of(&rig, [9; 2]), rig.base.chain.held.header.header);
+    let ([a, b], parent) = (chain_of(&rig, [9; 2]), rig.base.chain.held().header.header);
     grow(&mut rig, 1, std::slice::from_ref(&a));
     submit(&mut rig, &[&b]);
     assert!(rig.gateway.outbox.holds(&b.id()));
@@ -179,15 +179,11 @@ fn an_appeal_for_a_successor_is_taken_up_only_once_its_predecessor_is_saved() {
 
 /// What the leader of slot 1 makes of one piece.
 fn cut(mut rig: Rig, piece: &[&Transaction]) -> Arc<Fragment> {
-    let Rig { base, gateway: Gateway { seen, .. }, leader: me, me: origin } = &mut rig;
-    (base.ctx.me, base.ctx.key) = (Some(*me), key(*me));
-    let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
-    let opening = Opening::new(Vec::new(), Basis::Closing(parent));
-    let (mut leader, mut intake) = (Leader::new(base, Slot(1), duty, parent, opening, 16 * MS), Intake::default());
+    let (mut leader, mut intake) = (rig.lead(Slot(1)), Intake::default());
     let piece = Piece { entries: piece.iter().copied().collect(), relies_on: Vec::new(), copied: false };
-    intake.add(*origin, 0, (0, 1), piece, false);
-    leader.extend(base, seen, &mut intake, &mut Grant::new(0));
-    let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
+    intake.add(rig.me, 0, (0, 1), piece, false);
+    rig.extend(&mut leader, &mut intake, &mut Grant::new(0));
+    let Some(Message::Propose { fragment, .. }) = rig.base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
     fragment
 }
 
@@ -206,7 +202,7 @@ fn a_witness_rejects_a_successor_that_is_early_alone_or_misnamed() {
     let rig = running();
     let [a, b] = chain_of(&rig, [9; 2]);
     for entries in [vec![b.clone(), a.clone()], vec![b.clone()], vec![a.clone(), misnaming(&rig, &a)]] {
-        let (fragment, _) = rig.saved(&rig.base.chain.held.header, &entries);
+        let (fragment, _) = rig.saved(&rig.base.chain.held().header, &entries);
         assert_eq!(Seen::default().push(fragment), Some("an entry is not behind its predecessor"));
     }
 }
@@ -216,12 +212,12 @@ fn a_witness_rejects_a_successor_that_is_early_alone_or_misnamed() {
 fn a_restarted_witness_knows_a_predecessor_for_as_long_as_its_successor_is_valid() {
     let mut rig = running();
     let [a, b, c] = chain_of(&rig, [9, 9, 30]);
-    let (first, _) = rig.saved(&rig.base.chain.held.header, &[a]);
+    let (first, _) = rig.saved(&rig.base.chain.held().header, &[a]);
     let (second, _) = rig.saved(first.header(), &[b]);
     grow_from(&mut rig, second.header().header, 9, &[]);
-    let last = rig.base.chain.link(&rig.base.chain.best.header.hash()).unwrap().fragment.clone();
+    let last = rig.base.chain.link(&rig.base.chain.best().header.hash()).unwrap().fragment.clone();
     let (tail, _) = rig.saved(last.header(), std::slice::from_ref(&c));
-    let RecentIds(mut seen) = RecentIds::from_iter([first]).join(RecentIds::from_iter([second, last]));
+    let mut seen = Seen::from(RecentIds::from_iter([first]).join(RecentIds::from_iter([second, last])));
     assert_eq!(seen.push(tail), None);
     assert!(c.fields().is_valid_in(Slot(9)) && !c.fields().is_valid_in(Slot(10)));
 }

@@ -40,7 +40,7 @@ fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_its_slot() {
         (false, 5, BEHIND, Some(unheld)),
     ] {
         let mut rig = Rig::among(16).into_voting();
-        let (_, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+        let (_, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
         let Base { ctx, chain, repair, .. } = &mut rig.base;
         chain.certify(ctx, receipts.clone());
         repair.poll(ctx, chain, |_| Vec::new());
@@ -65,15 +65,17 @@ fn a_slot_that_was_signed_off_ahead_of_time_never_runs() {
     let mut rig = Rig::voting();
     rig.sign_off(Slot(9));
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-    [Slot(9), Slot(10)].into_iter().for_each(|slot| voter.arm(&mut rig.base.ctx, slot));
-    assert_eq!((voter.may_sign_in(Slot(9)), &voter.votes.armed[..]), (false, &[Slot(10)][..]));
+    for agreed in [Slot(9), Slot(10)].map(|slot| agreed(&rig.base.ctx, slot)) {
+        voter.arm(&mut rig.base.ctx, agreed);
+    }
+    assert_eq!((voter.may_sign_in(Slot(9)), &voter.votes().armed[..]), (false, &[Slot(10)][..]));
 }
 
 #[test]
 fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded() {
     let rig = Rig::among(256);
-    let (schedule, mut tip) = (&rig.base.ctx.schedule, rig.base.chain.held.header.header);
-    let floor = rig.base.chain.held.clone();
+    let (schedule, mut tip) = (&rig.base.ctx.schedule, rig.base.chain.held().header.header);
+    let floor = rig.base.chain.held().clone();
     let mut headers = Vec::new();
     for _ in 0..MAX_REPORT_HEADERS {
         headers.push(*rig.saved(&tip, &[]).0.header());
@@ -101,7 +103,7 @@ fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded(
 
 #[test]
 fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
-    let mut schedule = Rig::among(9).base.ctx.schedule;
+    let mut schedule = Rig::among(9).base.ctx.core.schedule;
     let first = schedule.epoch(Slot(0)).unwrap().clone();
     let (first_slot, members) = (first.end_slot, first.members[1..].to_vec());
     schedule.insert(Epoch { number: 1, first_slot, end_slot: first_slot + 1, members, ..first });
@@ -115,7 +117,7 @@ fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
 #[test]
 fn a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows() {
     let mut rig = Rig::voting();
-    let (tail, tail_receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 0));
+    let (tail, tail_receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 0));
     let opening = Some((Slot(2), Opening::new(Vec::new(), Basis::Closing(tail.header().header))));
     let next =
         Fragment::sign(rig.base.ctx.schedule.chain(), &key(0), tail.header(), opening, Default::default(), false);
@@ -127,13 +129,16 @@ fn a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows() {
         repair.poll(ctx, chain, |_| vec![key(50).public()]);
         ctx.now += BEHIND;
     }
-    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (Slot(0), Some(Refusal::Unavailable)));
+    assert_eq!(
+        (rig.base.chain.held().header.slot, rig.gateway.closed(&rig.base)),
+        (Slot(0), Some(Refusal::Unavailable))
+    );
     assert!(rig.sent().any(|sent| matches!(sent, Message::Fetch { .. })));
 
     let Base { ctx, chain, repair, .. } = &mut rig.base;
     chain.insert(ctx, tail, false);
     repair.poll(ctx, chain, |_| Vec::new());
-    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (Slot(2), None));
+    assert_eq!((rig.base.chain.held().header.slot, rig.gateway.closed(&rig.base)), (Slot(2), None));
 }
 
 #[test]
@@ -153,9 +158,9 @@ impl Rig {
     /// Among 24 gateways, when slot 1 has saved a fragment and stopped.
     pub fn stopped() -> Rig {
         let mut rig = Rig::among(24);
-        let voter = Voter::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), Slot(0), Slot(0));
+        let voter = VoteSender::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), Slot(0), Slot(0));
         rig.gateway.standing = Standing::Voting(Box::new(voter));
-        let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+        let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
         let Base { ctx, chain, .. } = &mut rig.base;
         chain.insert(ctx, fragment, false);
         chain.certify(ctx, receipts);
@@ -165,7 +170,7 @@ impl Rig {
     /// The same, with receipts for a further fragment that nobody holds.
     fn bereft() -> Rig {
         let mut rig = Rig::stopped();
-        let (_, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+        let (_, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
         let Base { ctx, chain, repair, .. } = &mut rig.base;
         chain.certify(ctx, receipts);
         repair.poll(ctx, chain, |_| Vec::new());
@@ -270,7 +275,7 @@ fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum()
     let me = rig.me;
     (0..24).filter(|peer| *peer != me).for_each(|peer| rig.hear(peer, Message::Presence(said)));
     rig.gateway.poll(&mut rig.base);
-    assert_eq!(rig.gateway.voter().map(|voter| voter.votes.wished), Some(Slot(12)));
+    assert_eq!(rig.gateway.voter().map(|voter| voter.votes().wished), Some(Slot(12)));
     let mut status = Status::default();
     rig.gateway.describe(&rig.base, &mut status);
     assert!(status.waiting_for.is_some_and(|why| why.ends_with("sign-off of slot 1")));
@@ -287,7 +292,7 @@ fn an_attempt_after_a_sign_off_outlasts_the_wait_for_the_last_seals() {
 #[test]
 fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log() {
     let mut rig = Rig::voting();
-    let mut log = vec![rig.saved(&rig.base.chain.held.header, &[])];
+    let mut log = vec![rig.saved(&rig.base.chain.held().header, &[])];
     (0..3).for_each(|last| log.push(rig.saved(log[last].0.header(), &[])));
     rig.base.chain.certify(&mut rig.base.ctx, log[0].1.clone());
     let mut chase = Chase::new(&rig.base.ctx, &rig.base.chain);
@@ -356,7 +361,9 @@ fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots
 fn a_gateway_that_has_sealed_for_a_later_slot_seals_for_the_others_choice_too() {
     let mut rig = Rig::stopped();
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-    [Slot(7), Slot(6)].into_iter().for_each(|slot| voter.seal(&mut rig.base.ctx, slot));
+    for agreed in [Slot(7), Slot(6)].map(|slot| agreed(&rig.base.ctx, slot)) {
+        voter.seal(&mut rig.base.ctx, agreed);
+    }
     voter.poll(&mut rig.base, &Default::default());
     rig.base.ctx.synced(u64::MAX);
     let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
@@ -405,12 +412,12 @@ fn a_disk_is_given_up_if_too_many_gateways_lack_a_wish_for_the_inboxs_slot() {
     for (denials, is_stale) in [(4, false), (5, true)] {
         let mut rig = Rig::rejoining();
         let (ctx, own) = (&mut rig.base.ctx, tidewater_rules::Votes { wished: Slot(2), ..Default::default() });
-        ctx.disk = crate::context::memory::Disk::recall(&mut Some(own), false, &rig.base.chain, &[]);
+        ctx.recall_disk(&mut Some(own), false, &rig.base.chain, &[]);
         ctx.ledger.0.posted_slot = Some(Slot(5));
         let mut rejoin = Rejoin::new(ctx, 7);
         (0..6).for_each(|peer| rejoin.answer(peer, 7, Slot(if peer < denials { 2 } else { 5 }), Slot(0)));
         rejoin.weigh_disks(ctx, Some(Slot(2)));
-        assert_eq!((ctx.disk.is_stale(), rejoin.has_answer(0)), (is_stale, !is_stale));
+        assert_eq!((ctx.disk().is_stale(), rejoin.has_answer(0)), (is_stale, !is_stale));
     }
 }
 

@@ -33,7 +33,7 @@ impl Rig {
             self.base.ctx.synced(u64::MAX);
         }
         let event = |output| if let Output::Event(event) = output { Some(event) } else { None };
-        self.base.ctx.outputs.drain(..).filter_map(event).collect()
+        self.base.ctx.outputs().drain(..).filter_map(event).collect()
     }
 
     fn wish_when_declined(&mut self, until_ms: u64, slots: &[u64]) -> Slot {
@@ -193,26 +193,23 @@ fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
 fn is_shown_the_beat(unsaved: u64) -> bool {
     let mut rig = Rig::voting();
     let (answered, transactions) = (rig.me, rig.transactions(1 + unsaved, 32 << 10));
-    let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
-    (base.ctx.me, base.ctx.key) = (Some(*me), key(*me));
-    let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
-    let opening = Opening::new(Vec::new(), Basis::Closing(parent));
-    let mut leader = Leader::new(base, Slot(1), duty, parent, opening, 16 * MS);
+    let mut leader = rig.lead(Slot(1));
     let (mut intake, mut grant) = (Intake::default(), Grant::new(0));
     let piece = |part: &[Transaction]| Piece { entries: part.iter().collect(), relies_on: Vec::new(), copied: true };
 
     intake.add(answered, 0, (0, 1), piece(&transactions[..1]), false);
-    leader.extend(base, seen, &mut intake, &mut grant);
-    let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
+    rig.extend(&mut leader, &mut intake, &mut grant);
+    let Some(Message::Propose { fragment, .. }) = rig.base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
     let signatures = vec![(0, Signature([0; 64]))];
     let receipts = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
-    base.chain.certify(&mut base.ctx, Arc::new(receipts));
+    rig.base.chain.certify(&mut rig.base.ctx, Arc::new(receipts));
     for (transactions, offset) in transactions[1..].chunks(2).zip(1..) {
         intake.add(answered, 0, (offset, offset + 1), piece(transactions), false);
-        leader.extend(base, seen, &mut intake, &mut grant);
+        rig.extend(&mut leader, &mut intake, &mut grant);
     }
 
-    base.ctx.outputs.clear();
+    let base = &mut rig.base;
+    base.ctx.outputs().clear();
     leader.show(&mut base.ctx, &base.chain, &[answered], false);
     rig.sent().any(|message| matches!(message, Message::Certified { .. }))
 }
@@ -237,7 +234,7 @@ fn a_coming_leader_gets_little_of_a_backlog_until_its_slot_runs() {
             }
             _ => 0,
         };
-        rig.base.ctx.outputs.drain(..).map(to_leader).sum::<usize>()
+        rig.base.ctx.outputs().drain(..).map(to_leader).sum::<usize>()
     });
     assert!((30..100).contains(&coming) && coming + running == 200, "{coming}, then {running}");
 }
@@ -249,7 +246,7 @@ fn on_lines_in_doubt_a_new_leader_gets_a_backlog_only_as_it_takes_it() {
     for transaction in rig.transactions(200, 1_000) {
         rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
     }
-    let (fragment, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (fragment, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let mut taken = 0;
     let rounds = [(); 3].map(|()| {
         rig.base.ctx.now += 10 * MS;
@@ -308,17 +305,15 @@ fn neither_a_chain_s_first_attempt_nor_a_dead_successor_puts_the_lines_in_doubt(
 #[test]
 fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it_has_waited() {
     let mut rig = Rig::voting();
-    let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
-    (base.ctx.me, base.ctx.key, base.ctx.line.is_in_doubt) = (Some(*me), key(*me), true);
-    let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
-    let opening = Opening::new(Vec::new(), Basis::Closing(parent));
-    let mut leader = Leader::new(base, Slot(1), duty, parent, opening, 16 * MS);
-    leader.extend(base, seen, &mut Intake::default(), &mut Grant::new(0));
-    let receipts = round::tally::Tally::new(VoteKind::Receipt, duty.rule.receipts);
+    rig.base.ctx.line.is_in_doubt = true;
+    let mut leader = rig.lead(Slot(1));
+    rig.extend(&mut leader, &mut Intake::default(), &mut Grant::new(0));
+    let (duty, base) = (rig.base.ctx.duty(Slot(1)).unwrap(), &mut rig.base);
+    let receipts = tidewater_safety::Tally::new(VoteKind::Receipt, duty.rule.receipts);
     for _ in 0..60 {
-        base.ctx.outputs.clear();
+        base.ctx.outputs().clear();
         base.ctx.now += 5_000 * MS;
         leader.resend(&mut base.ctx, &receipts);
-        assert!(!base.ctx.outputs.is_empty(), "nothing is repeated at {:?}", base.ctx.now);
+        assert!(!base.ctx.outputs().is_empty(), "nothing is repeated at {:?}", base.ctx.now);
     }
 }

@@ -13,23 +13,23 @@ use std::{
 use foldhash::{HashMap, HashMapExt};
 use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS};
 
-use crate::{chain::Chain, context::Context};
+use crate::{Chain, Core};
 
 /// What a leader and its witnesses know a repeat by. It is the whole id: a user chooses both transactions of a pair, so `n` bits
 /// would collide after 2^(n/2) tries, and one of the two would be taken for the other.
 #[derive(PartialEq, Eq, std::hash::Hash)]
-pub(super) struct Key([u8; 32]);
+struct Key([u8; 32]);
 
 #[cfg(test)]
-thread_local!(pub(super) static KEY_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(32) });
+thread_local!(static KEY_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(32) });
 
-pub(super) fn key(id: &Hash) -> Key {
+fn key(id: &Hash) -> Key {
     #[cfg(test)]
     let id = Hash(std::array::from_fn(|at| if at < KEY_BYTES.get() { id.0[at] } else { 0 }));
     Key(id.0)
 }
 
-pub(super) enum Validity {
+pub enum Validity {
     Valid,
     /// Fragments, receipts or an epoch have yet to arrive.
     NotYet,
@@ -37,19 +37,28 @@ pub(super) enum Validity {
 }
 
 /// The entries of a leader's next fragment.
-pub(super) struct Draft<'a> {
+pub struct Draft<'a> {
     /// It is at the leader's tip.
     seen: &'a Seen,
     slot: Slot,
     rules: u32,
     expiries: HashMap<Key, Slot>,
-    pub entries: Vec<Transaction>,
+    entries: Vec<Transaction>,
 }
 
 impl Draft<'_> {
-    pub fn new<'a>(ctx: &Context, seen: &'a Seen, slot: Slot) -> Draft<'a> {
-        let rules = ctx.schedule.rules(slot).unwrap_or(0);
+    pub(crate) fn new<'a>(core: &Core, seen: &'a Seen, slot: Slot) -> Draft<'a> {
+        let rules = core.schedule.rules(slot).unwrap_or(0);
         Draft { seen, slot, rules, expiries: HashMap::new(), entries: Vec::new() }
+    }
+
+    /// The ids up to the fragment that it follows.
+    pub fn seen(&self) -> &Seen {
+        self.seen
+    }
+
+    pub fn entries(&self) -> &[Transaction] {
+        &self.entries
     }
 
     /// Whether a transaction would be valid as the next entry, unless the draft has it already.
@@ -74,7 +83,13 @@ impl Draft<'_> {
 
 /// The ids of a run of final fragments, which a gateway needs at its start. Several threads can each collect one.
 #[derive(Default)]
-pub struct RecentIds(pub(super) Seen);
+pub struct RecentIds(Seen);
+
+impl From<RecentIds> for Seen {
+    fn from(RecentIds(seen): RecentIds) -> Seen {
+        seen
+    }
+}
 
 impl FromIterator<Arc<Fragment>> for RecentIds {
     fn from_iter<I: IntoIterator<Item = Arc<Fragment>>>(oldest_first: I) -> RecentIds {
@@ -109,7 +124,7 @@ impl fmt::Debug for RecentIds {
 }
 
 #[derive(Default)]
-pub(super) struct Seen {
+pub struct Seen {
     /// By expiry slot, the low 32 bits of each id's index.
     tables: BTreeMap<Slot, HashMap<Key, u32>>,
     /// The branch above the checkpoint whose ids are in the tables.
@@ -165,6 +180,7 @@ impl Seen {
         flaw
     }
 
+    /// Puts a fragment at the end of the branch, and says why an entry is invalid there, if one is.
     pub fn push(&mut self, fragment: Arc<Fragment>) -> Option<&'static str> {
         let flaw = self.add(&fragment);
         self.branch.push_back(fragment);
@@ -234,7 +250,7 @@ impl Seen {
     }
 
     /// A witness's whole check of `tip` and of each ancestor that is not known to be valid.
-    pub fn validate(&mut self, ctx: &Context, chain: &mut Chain, tip: &Hash) -> Validity {
+    pub fn validate(&mut self, core: &Core, chain: &mut Chain, tip: &Hash) -> Validity {
         if chain.connected(tip).is_none() {
             return Validity::NotYet;
         }
@@ -242,7 +258,7 @@ impl Seen {
             chain.ancestry(tip).take_while(|link| !link.valid).map(|l| l.fragment.clone()).collect();
         for fragment in unchecked.into_iter().rev() {
             let parent = fragment.header().parent;
-            match fragment.check_contents(&ctx.schedule) {
+            match fragment.check_contents(&core.schedule) {
                 Ok(()) => {}
                 Err(Invalid::UnknownSlot(_)) => return Validity::NotYet,
                 Err(invalid) => return Validity::Invalid(invalid.to_string()),
@@ -261,3 +277,6 @@ impl Seen {
         Validity::Valid
     }
 }
+
+#[cfg(test)]
+mod tests;

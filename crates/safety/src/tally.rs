@@ -9,7 +9,7 @@ use tidewater_rules::{Certificate, FragmentId, GatewayId, Signature, SignedHeade
 const VOTES_PER_SIGNER: usize = 256;
 const HEADERS: usize = 2_048;
 
-pub(in crate::gateway) struct Tally {
+pub struct Tally {
     kind: VoteKind,
     needed: usize,
     /// In order of signer.

@@ -1,6 +1,9 @@
 //! What the ledger tells a node.
 
-use tidewater_rules::{Entries, Genesis, Member, Opening, Recovered, Replica, Schedule, SecretKey, Segment, Signature};
+use tidewater_rules::{
+    Entries, Genesis, Member, Opening, Record, Recovered, Replica, Schedule, SecretKey, Segment, Signature,
+};
+use tidewater_safety::MAX_LOOSE_FRAGMENTS;
 
 use super::*;
 use crate::{Config, Input, Machine, Node, Now, Output};

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{Certificate, FragmentId, Position, Record, Slot, VoteKind, Votes};
 
-use crate::{LedgerWord, Moment, chain::Chain, context::Context};
+use crate::{Chain, Core};
 
 /// What the disk showed at the start.
-pub(crate) struct Memory {
+pub struct Memory {
     covers_from: Slot,
     /// The first slot of this run, once that is known.
     until: Option<Slot>,
@@ -23,7 +23,7 @@ pub(crate) struct Memory {
 }
 
 #[derive(Default)]
-pub(crate) enum Disk {
+pub enum Disk {
     /// There is nothing to find out: it is a follower's, or has no votes.
     #[default]
     Blank,
@@ -32,8 +32,7 @@ pub(crate) enum Disk {
 }
 
 impl Disk {
-    /// Takes away `votes` that an earlier run has found to be out of date.
-    pub fn recall(votes: &mut Option<Votes>, has_ticket: bool, chain: &Chain, witnessed: &[FragmentId]) -> Disk {
+    fn recall(votes: &mut Option<Votes>, has_ticket: bool, chain: &Chain, witnessed: &[FragmentId]) -> Disk {
         votes.take_if(|votes| votes.covers_from == Slot::MAX);
         let Some(votes) = votes else { return Disk::Blank };
         let receipts = BTreeMap::from_iter(witnessed.iter().map(|id| (id.position.slot, id.position)));
@@ -56,25 +55,38 @@ impl Disk {
     }
 
     /// The gateway votes from `slot` on.
-    pub fn begin_run(&mut self, slot: Slot) {
+    pub(crate) fn begin_run(&mut self, slot: Slot) {
         if let Disk::Unrefuted(memory) = self {
             memory.until.get_or_insert(slot);
         }
     }
 }
 
-impl Context {
-    pub fn hear_ledger(&mut self, word: LedgerWord, at: Moment) {
-        let (before, _) = std::mem::replace(&mut self.ledger, (word, at));
-        match (word.is_superseded, &mut self.disk) {
-            (Some(true), _) if before.is_superseded != Some(true) => self.refute_disk(),
-            (Some(false), Disk::Unrefuted(memory)) => memory.awaits_ledger = false,
-            _ => {}
+impl Core {
+    /// Notes what the disk shows at the start, and takes away `votes` that an earlier run has found to be out of date.
+    pub fn recall_disk(
+        &mut self,
+        votes: &mut Option<Votes>,
+        has_ticket: bool,
+        chain: &Chain,
+        witnessed: &[FragmentId],
+    ) {
+        self.disk = Disk::recall(votes, has_ticket, chain, witnessed);
+    }
+
+    pub fn disk(&self) -> &Disk {
+        &self.disk
+    }
+
+    /// The ledger names this folder as the gateway's.
+    pub fn confirm_disk(&mut self) {
+        if let Disk::Unrefuted(memory) = &mut self.disk {
+            memory.awaits_ledger = false;
         }
     }
 
     /// Each vote follows the sync of its record, so the gateway's signature on anything beyond those refutes the disk.
-    pub fn check_disk(&mut self, certificate: &Certificate) {
+    pub(crate) fn check_disk(&mut self, certificate: &Certificate) {
         let at = certificate.position();
         let Disk::Unrefuted(memory) = &self.disk else { return };
         let recorded = match certificate.kind {

@@ -28,7 +28,7 @@ const MAX_GAP: u32 = 32;
 type Headers = Recent<FragmentId, SignedHeader>;
 
 #[derive(Default)]
-pub(crate) struct Watch {
+pub struct Watch {
     headers: Headers,
     /// The headers after which nothing is known in their slot, in order of arrival.
     loose_ends: VecDeque<FragmentId>,

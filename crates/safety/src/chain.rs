@@ -13,13 +13,14 @@ use tidewater_rules::{
     ArmVote, Basis, Certificate, Fragment, FragmentId, Hash, Header, Position, Record, Slot, VoteKind,
     fork_choice::{Step, next_saved, supersedes},
 };
+use tidewater_time::Moment;
 
-use crate::{Event, Moment, context::Context};
+use crate::{Core, Effect};
 
 /// Fragments that are not in the journal may take this much memory; beyond it, the slot with the most loses them.
 const MAX_LOOSE_BYTES: usize = 384 << 20;
 /// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
-const MAX_LOOSE_FRAGMENTS: usize = 32_768;
+pub const MAX_LOOSE_FRAGMENTS: usize = 32_768;
 /// A follower that cannot close a gap drops what lies above it at this size already, and fetches it later.
 const MAX_AHEAD_BYTES: usize = 48 << 20;
 /// No fragment but an empty opening or closing is signed or witnessed this far past the last checkpoint. A final promise has the
@@ -30,7 +31,7 @@ const MAX_WAITING_CERTIFICATES: usize = 1_024;
 /// Slots whose arming votes are kept after the final log has passed their openings over.
 const MAX_DROPPED_SLOTS: usize = 64;
 
-pub(crate) struct Link {
+pub struct Link {
     pub fragment: Arc<Fragment>,
     /// Its own receipts.
     pub certificate: Option<Arc<Certificate>>,
@@ -41,7 +42,7 @@ pub(crate) struct Link {
     stored: bool,
 }
 
-pub(crate) enum Change {
+pub enum Change {
     /// The next fragments of the log are saved, by this certificate on the last of them.
     Saved(Vec<Arc<Fragment>>, Arc<Certificate>),
     /// These are final, and those on other branches have lost. Both are in order of position.
@@ -49,7 +50,7 @@ pub(crate) enum Change {
 }
 
 /// A fragment that can no longer become final, with its own receipts.
-pub(crate) struct Loser {
+pub struct Loser {
     pub fragment: Arc<Fragment>,
     pub certificate: Option<Arc<Certificate>>,
 }
@@ -64,13 +65,11 @@ pub(crate) fn place_in(chain: &VecDeque<Arc<Fragment>>, id: &FragmentId) -> Opti
     (chain[place].id() == *id).then_some(place)
 }
 
-pub(crate) struct Chain {
-    pub checkpoint: Arc<Certificate>,
-    /// The highest certificate whose chain is all here: the end of the log.
-    pub held: Arc<Certificate>,
-    pub held_id: FragmentId,
-    /// The highest certificate heard of.
-    pub best: Arc<Certificate>,
+pub struct Chain {
+    pub(crate) checkpoint: Arc<Certificate>,
+    pub(crate) held: Arc<Certificate>,
+    pub(crate) held_id: FragmentId,
+    pub(crate) best: Arc<Certificate>,
     /// When `best` last rose.
     pub progress_at: Moment,
     pub changes: Vec<Change>,
@@ -116,6 +115,24 @@ impl Chain {
         self.root
     }
 
+    pub fn checkpoint(&self) -> &Arc<Certificate> {
+        &self.checkpoint
+    }
+
+    /// The highest certificate whose chain is all here: the end of the log.
+    pub fn held(&self) -> &Arc<Certificate> {
+        &self.held
+    }
+
+    pub fn held_id(&self) -> FragmentId {
+        self.held_id
+    }
+
+    /// The highest certificate heard of.
+    pub fn best(&self) -> &Arc<Certificate> {
+        &self.best
+    }
+
     /// The slot that is extending the log, as far as this node has heard.
     pub fn running(&self) -> Slot {
         self.best.header.slot
@@ -140,7 +157,7 @@ impl Chain {
         self.links.get(hash)
     }
 
-    pub fn mark_valid(&mut self, hash: &Hash) {
+    pub(crate) fn mark_valid(&mut self, hash: &Hash) {
         self.links.entry(*hash).and_modify(|link| link.valid = true);
     }
 
@@ -160,6 +177,11 @@ impl Chain {
     /// `tip` and its ancestors, newest first, as far as they are here and above the checkpoint.
     pub fn ancestry(&self, tip: &Hash) -> impl Iterator<Item = &Link> + use<'_> {
         std::iter::successors(self.links.get(tip), |link| self.links.get(&link.fragment.header().parent))
+    }
+
+    /// The fragments from `tip` down to the checkpoint.
+    pub fn tail(&self, tip: &Hash) -> impl Iterator<Item = Arc<Fragment>> + use<'_> {
+        self.ancestry(tip).map(|link| link.fragment.clone())
     }
 
     /// Whether `ancestor` is `tip` or lies below it. Nothing is known of fragments below the checkpoint.
@@ -194,6 +216,11 @@ impl Chain {
         self.place_in_log(id).is_some()
     }
 
+    /// Whether a fragment is in the log with its own receipts, as a checkpoint's must be.
+    pub fn is_saved_in_log(&self, id: &FragmentId) -> bool {
+        self.in_log(id) && self.has_receipts(&id.hash)
+    }
+
     /// The fragments of the log above `after` and above the checkpoint.
     pub fn log_after(&self, after: Position) -> impl DoubleEndedIterator<Item = &Arc<Fragment>> {
         self.log.range(self.log.partition_point(|fragment| fragment.id().position <= after)..)
@@ -206,7 +233,7 @@ impl Chain {
     }
 
     /// Adds a fragment that its leader has signed. `stored` if it comes from the journal.
-    pub fn insert(&mut self, ctx: &mut Context, fragment: Arc<Fragment>, stored: bool) {
+    pub fn insert(&mut self, core: &mut Core, fragment: Arc<Fragment>, stored: bool) {
         let (id, parent) = (fragment.id(), fragment.header().parent);
         if id.position <= self.root.position || self.links.contains_key(&id.hash) {
             return;
@@ -214,7 +241,7 @@ impl Chain {
         if self.loose_bytes > MAX_LOOSE_BYTES || self.loose_fragments >= MAX_LOOSE_FRAGMENTS {
             let spoilt = self.slot_with_most_loose_fragments();
             self.rebuild(|link| link.stored || Some(link.fragment.header().slot) != spoilt);
-        } else if ctx.me.is_none() && self.loose_bytes > MAX_AHEAD_BYTES && self.connected(&parent).is_none() {
+        } else if core.me.is_none() && self.loose_bytes > MAX_AHEAD_BYTES && self.connected(&parent).is_none() {
             self.rebuild(|link| link.stored || link.connected);
         }
         if !stored {
@@ -226,7 +253,7 @@ impl Chain {
         for id in self.connect_children(parent) {
             for kind in [VoteKind::Receipt, VoteKind::Checkpoint] {
                 if let Some(certificate) = self.waiting.remove(&(id, kind)) {
-                    self.certify(ctx, certificate);
+                    self.certify(core, certificate);
                 }
             }
         }
@@ -234,11 +261,11 @@ impl Chain {
 
     /// Adds a fragment that a ledger block settles. It goes to the journal at once, so that no limit drops it, however far
     /// off its checkpoint is.
-    pub fn insert_settled(&mut self, ctx: &mut Context, fragment: Arc<Fragment>) {
+    pub fn insert_settled(&mut self, core: &mut Core, fragment: Arc<Fragment>) {
         let hash = fragment.id().hash;
-        self.insert(ctx, fragment, false);
+        self.insert(core, fragment, false);
         if self.connected(&hash).is_some() {
-            self.store(ctx, &hash);
+            self.store(core, &hash);
         }
     }
 
@@ -287,25 +314,25 @@ impl Chain {
     }
 
     /// Puts a connected fragment and its ancestors in the journal.
-    pub fn store(&mut self, ctx: &mut Context, tip: &Hash) {
+    pub(crate) fn store(&mut self, core: &mut Core, tip: &Hash) {
         let unstored: Vec<_> = self.ancestry(tip).take_while(|link| !link.stored).map(|l| l.fragment.clone()).collect();
         for fragment in unstored.into_iter().rev() {
             self.links.entry(fragment.id().hash).and_modify(|link| link.stored = true);
             self.loose_fragments -= 1;
             self.loose_bytes -= fragment.size();
-            ctx.store(Record::Fragment(fragment));
+            core.store(Record::Fragment(fragment));
         }
     }
 
     /// Takes in a verified certificate.
-    pub fn certify(&mut self, ctx: &mut Context, certificate: Arc<Certificate>) {
-        ctx.check_disk(&certificate);
+    pub fn certify(&mut self, core: &mut Core, certificate: Arc<Certificate>) {
+        core.check_disk(&certificate);
         let id = certificate.header.id();
-        if ctx.board.drops(id.position) {
+        if core.board.drops(id.position) {
             return;
         }
         if id.position > self.best.position() {
-            (self.best, self.progress_at) = (certificate.clone(), ctx.now);
+            (self.best, self.progress_at) = (certificate.clone(), core.now);
         }
         if id.position <= self.root.position {
             return;
@@ -321,18 +348,18 @@ impl Chain {
             return;
         }
         if supersedes(id.position, self.held.position()) {
-            self.move_log(ctx, &id.hash);
+            self.move_log(core, &id.hash);
             (self.held, self.held_id) = (certificate.clone(), id);
         }
         match (self.place_in_log(&id), certificate.kind) {
             (None, VoteKind::Receipt) => {}
-            (None, VoteKind::Checkpoint) => ctx.event(Event::Diverged { position: id.position }),
+            (None, VoteKind::Checkpoint) => core.tell(Effect::Diverged { position: id.position }),
             (Some(_), VoteKind::Receipt) => {
-                ctx.store(Record::Certificate(certificate));
+                core.store(Record::Certificate(certificate));
                 self.cover();
             }
             (Some(place), VoteKind::Checkpoint) => {
-                ctx.store(Record::Certificate(certificate.clone()));
+                core.store(Record::Certificate(certificate.clone()));
                 self.finalize(place + 1, certificate);
             }
         }
@@ -357,8 +384,8 @@ impl Chain {
     }
 
     /// Makes the log end at a connected fragment.
-    fn move_log(&mut self, ctx: &mut Context, tip: &Hash) {
-        self.store(ctx, tip);
+    fn move_log(&mut self, core: &mut Core, tip: &Hash) {
+        self.store(core, tip);
         let fragments = self.ancestry(tip).map(|link| link.fragment.clone());
         let added: Vec<_> = fragments.take_while(|fragment| !self.in_log(&fragment.id())).collect();
         let fork = added.last().expect("the tip is above the log").header().parent;
@@ -367,20 +394,20 @@ impl Chain {
 
             if self.log.back().is_none_or(|last| last.id().hash == fork) {
                 self.covered = self.covered.min(self.log.len());
-                ctx.event(Event::Rewound { index: dropped.header().first_index });
+                core.tell(Effect::Rewound { index: dropped.header().first_index });
             }
         }
         for fragment in added.into_iter().rev() {
-            self.announce_handoff(ctx, &fragment);
+            self.announce_handoff(core, &fragment);
             self.mark_valid(&fragment.id().hash);
             self.log_bytes += fragment.size();
             self.log.push_back(fragment);
         }
     }
 
-    fn announce_handoff(&self, ctx: &mut Context, fragment: &Fragment) {
+    fn announce_handoff(&self, core: &mut Core, fragment: &Fragment) {
         let slot = fragment.header().slot;
-        let (Some(opening), Some(leader)) = (fragment.opening(), ctx.leader(slot)) else { return };
+        let (Some(opening), Some(leader)) = (fragment.opening(), core.leader(slot)) else { return };
         let previous = self.log.back().map_or(self.root, |last| last.id()).position.slot;
         let floor = match &opening.basis {
             Basis::Closing(_) => None,
@@ -389,7 +416,7 @@ impl Chain {
             }
         };
         let adopted = floor.map_or(0, |floor| self.log_after(floor).count() as u32);
-        ctx.event(Event::Handoff { slot, leader, takeover: floor.is_some(), skipped: slot - previous - 1, adopted });
+        core.tell(Effect::Handoff { slot, leader, takeover: floor.is_some(), skipped: slot - previous - 1, adopted });
     }
 
     /// Extends the saved part of the log as far as receipts reach.
@@ -447,11 +474,8 @@ impl Chain {
         }
     }
 
-    /// See [`crate::Machine::dropped_arms`].
+    /// The votes that armed `slot`, if its opening was here and the final log has since passed that over.
     pub fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
         self.dropped_arms.get(&slot).cloned().unwrap_or_default()
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -2,23 +2,43 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Backing, Basis, Fragment, FragmentId, Hash, Header, Schedule, Seal, Slot, Vote, VoteKind};
+use tidewater_rules::{
+    ArmVote, Backing, Basis, Fragment, FragmentId, Hash, Header, Schedule, Seal, Slot, Vote, VoteKind,
+};
 
-use crate::{Dropped, Output, chain::Loser, context::Context};
+use crate::{Core, Loser};
 
-/// The outputs that have the driver keep those of `losers` that were saved, or that this gateway has witnessed and that may
+/// A fragment with entries that has lost, and that was saved or may have been.
+#[derive(Debug)]
+pub struct Dropped {
+    pub fragment: Arc<Fragment>,
+    /// [`Backing::None`] if the gateway never learnt that it was saved.
+    pub backing: Backing,
+    /// In that case its own receipt, to be pooled with the other witnesses'.
+    pub receipt: Option<Vote>,
+}
+
+/// What a claim needs of the fragments that have lost.
+#[derive(Default)]
+pub struct Losses {
+    pub dropped: Vec<Dropped>,
+    /// The arming votes of their openings.
+    pub arms: Vec<Vec<ArmVote>>,
+}
+
+/// Those of `losers` that were saved, or that this gateway has witnessed and that may
 /// have been. `receipts` has its last receipt in each slot, and `finalized` is what has won.
 ///
 /// The receipts that this signs say nothing new: the last one of a slot vouches for the fragments before it.
-pub(super) fn hand_over(
-    ctx: &Context,
+pub(crate) fn losses(
+    core: &Core,
     losers: &[Loser],
     receipts: &BTreeMap<Slot, FragmentId>,
     finalized: &[Arc<Fragment>],
-) -> Vec<Output> {
+) -> Losses {
     let mut backings = BTreeMap::<Hash, Backing>::new();
     let mut witnessed = Vec::from_iter(receipts.values().map(|tip| tip.hash));
-    let (mut dropped, mut outputs) = (Vec::<Dropped>::new(), Vec::new());
+    let Losses { mut dropped, mut arms } = Losses::default();
     for Loser { fragment, certificate } in losers.iter().rev() {
         let (id, header) = (fragment.id(), &fragment.header().header);
         let backing = match certificate.clone() {
@@ -35,20 +55,19 @@ pub(super) fn hand_over(
                 backings.insert(header.parent, Backing::Certificate { links, certificate: above.clone() });
             }
         }
-        let is_in_doubt = is_witnessed && backing == Backing::None && !is_ruled_out(&ctx.schedule, header, finalized);
-        let me = ctx.me.filter(|_| is_in_doubt && ctx.witnesses(header.slot));
+        let is_in_doubt = is_witnessed && backing == Backing::None && !is_ruled_out(&core.schedule, header, finalized);
+        let me = core.me.filter(|_| is_in_doubt && core.witnesses(header.slot));
         if header.count > 0 && (me.is_some() || backing != Backing::None) {
-            let receipt = me.map(|me| Vote::sign(ctx.schedule.chain(), &ctx.key, me, VoteKind::Receipt, id));
+            let receipt = me.map(|me| core.sign_vote(me, VoteKind::Receipt, id));
             dropped.push(Dropped { fragment: fragment.clone(), backing, receipt });
         }
         if let Some(opening) = fragment.opening()
             && dropped.iter().any(|kept| kept.fragment.header().slot == header.slot)
         {
-            outputs.push(Output::Arms(opening.votes.clone()));
+            arms.push(opening.votes.clone());
         }
     }
-    outputs.extend((!dropped.is_empty()).then_some(Output::Dropped(dropped)));
-    outputs
+    Losses { dropped, arms }
 }
 
 /// Whether the final log shows that a fragment was never saved, unless more than two of its witnesses lie. That holds for

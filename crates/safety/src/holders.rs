@@ -3,13 +3,13 @@
 //! Every seal that names a sign-off carries its floor. But the leader chooses the seals, and above the floor only a holder's own
 //! seal shows its tail. So nobody builds on an opening that leaves out a holder, for as long as the board lists that one.
 
-use tidewater_rules::{Basis, Fragment, Hash, MAX_LIARS, Opening, Position, Seal, Slot, walk::walk};
+use tidewater_rules::{Basis, Fragment, Hash, MAX_LIARS, Opening, Position, Seal, Slot, Vote, walk::walk};
 
-use crate::{chain::Chain, context::Context};
+use crate::{Chain, Core, Seen, Validity};
 
 /// What stands in the way of an opening.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Objection {
+pub enum Objection {
     /// Its seals name a sign-off that this node has not read.
     Unread,
     LeavesOutHolder,
@@ -25,7 +25,21 @@ impl Objection {
     }
 }
 
-impl Context {
+impl Core {
+    /// The witnesses' last receipts that an opening must not leave out.
+    pub fn holders(&self) -> &[Vote] {
+        &self.holders
+    }
+
+    /// Takes them from the board. A liar can give a receipt for anything, so one whose tail is invalid does not count.
+    pub fn weigh_holders(&mut self, chain: &mut Chain, seen: &mut Seen) {
+        let may_be_valid = |tail: &&Vote| {
+            chain.connected(&tail.fragment.hash).is_none()
+                || matches!(seen.validate(self, chain, &tail.fragment.hash), Validity::Valid)
+        };
+        self.holders = self.board.holders().filter(may_be_valid).copied().collect();
+    }
+
     /// The first objection to an opening among the unsaved fragments up to `tip`.
     pub fn objection_below(&self, chain: &Chain, tip: &Hash) -> Option<Objection> {
         let fragments = chain.ancestry(tip).map(|link| &*link.fragment);
