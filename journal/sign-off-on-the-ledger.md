@@ -54,6 +54,8 @@ its child. One function rebuilds the kept set from those anchors after each post
 - **A grace period in blocks** (`55a0943d`). It took two blocks, so 12 to 24 s on a default chain, of the 40 s that a client gives a transaction. The simulator's blocks of 1 s hid that, and reading the cases' settings showed it.
   Ticks that the leader commits (`370e798b`) take 4 to 5 s with any block time, and stop while the ledger does.
 - **Reading the board only while stalled** (`55a0943d`). A chain that had gone on by itself never saw the order, and the ledger then refused its checkpoints. The simulator's new check of the floor found it in 3 of 200 seeds. Gateways now always read the board.
+- **Posts of 1 MiB** (`55a0943d`). Only a whole post prolongs the grace period, and on a line of 2 Mbit/s one takes 4.2 s. The ledger signed off in the middle of a follower's upload, and 201 of its 202 final entries were replaced. Posts are now
+  64 KiB and one fragment. A fragment of 512 KiB still needs about 2 Mbit/s.
 - **Statuses of gateways that are cut off.** The new partitions that spare the ledger showed that one emptied gateway, alone, names the end of the schedule, and that operators who take the highest then wait five minutes.
 
 ## What it costs

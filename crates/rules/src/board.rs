@@ -11,8 +11,10 @@ use crate::{
     Schedule, Segment, SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
 };
 
-/// About how much of a tail goes to the board, or comes from it, in one request.
+/// About how much of a tail a node reads, or fetches from the board, at a time.
 pub const POST_BYTES: usize = 1 << 20;
+/// About how much it posts in one request. Only a whole request prolongs the grace period, so this must cross a slow line well within that.
+const RUN_BYTES: usize = 64 << 10;
 
 /// The ledger's decision to do without the missing witnesses of the slots under `below`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,7 +107,7 @@ impl Board {
         let tail = tail.into_iter().take_while(|fragment| fragment.id().position > self.accepted);
         for fragment in tail.filter(|fragment| self.fragments.binary_search(&fragment.id()).is_err()) {
             let goes_on = |run: &&mut Vec<Arc<Fragment>>| {
-                bytes < POST_BYTES && run.last().is_some_and(|child| child.header().parent == fragment.id().hash)
+                bytes < RUN_BYTES && run.last().is_some_and(|child| child.header().parent == fragment.id().hash)
             };
             let size = fragment.size();
             match runs.last_mut().filter(goes_on) {

@@ -240,3 +240,14 @@ fn the_receipts_that_witnesses_bring_add_up_to_the_floor() {
     assert_eq!(world.board().sign_offs[0].floor, tail[1].id());
     assert_eq!(world.board().certificates.last().unwrap().verify(world.schedule()), Ok(()));
 }
+
+/// A sign-off comes once no post has arrived for 4 s.
+#[test]
+fn each_post_of_a_long_tail_crosses_a_line_of_one_megabit_in_a_second() {
+    let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 0);
+    let entry = Transaction::sign(&world.chain, &key(100), 0, Slot(9), &[0; 8_000]).unwrap();
+    let tail = Vec::from_iter((0..200).map(|_| world.extend(std::slice::from_ref(&entry))));
+    let anchor = Anchor::Certificate(world.certificate(VoteKind::Checkpoint, &tail[199]));
+    let posts = world.board().posts(anchor, tail.into_iter().rev());
+    assert!(posts.len() > 1 && posts.iter().all(|post| borsh::object_length(post).unwrap() * 8 < 1_000_000));
+}
