@@ -59,6 +59,11 @@ impl Gateway {
             let needed_for = needed.as_ref().filter(|needed| needed.gateways.contains(&id)).map(|needed| needed.slot);
             let is_starting = self.roster.is_starting(ctx, id);
             let condition = match last_heard {
+                _ if is_starting
+                    && needed_for.is_some_and(|slot| self.roster.has_record(ctx, id, slot) == Some(false)) =>
+                {
+                    Condition::LostDisk
+                }
                 _ if is_starting => Condition::Unfit,
                 _ if last_sign.is_some() && silent_for > ALIVE_FOR => Condition::Down,
                 None => Condition::Unheard,

@@ -41,8 +41,7 @@ pub(super) fn credible(ctx: &Context, roster: &Roster, mut wishes: Vec<Slot>) ->
 
 /// Whether every quorum that can have wished for a slot from `running` on includes a gateway that `remembers`.
 pub(super) fn is_remembered(ctx: &Context, running: Slot, remembers: impl Fn(GatewayId) -> bool) -> bool {
-    let furthest = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
-    let mut epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > running && epoch.first_slot <= furthest);
+    let mut epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > running);
     ctx.schedule.epoch(running).is_ok()
         && epochs.all(|epoch| epoch.members.iter().filter(|member| remembers(member.id)).count() >= blocking(epoch))
 }
@@ -106,7 +105,8 @@ impl Rejoin {
     /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
     pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, votes: Option<&Votes>) {
         if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, 500 * MS) {
-            let forgotten = self.believed(ctx, votes).is_none().then(|| self.furthest(ctx, roster));
+            let has_none = self.believed(ctx, votes).is_none() && !ctx.disk().awaits_ledger();
+            let forgotten = has_none.then(|| self.furthest(ctx, roster));
             let said = Message::Starting(Start { unix_ms: ctx.unix_ms, forgotten });
             ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);
         }

@@ -47,6 +47,7 @@ fn gateways_that_start_on_sound_disks_are_not_missing_while_they_wait_for_others
         rig.hear(*peer, Message::Starting(Start { forgotten: (!has_log).then_some(Slot(9)), ..Start::default() }));
     }
     let named = missing(&stand_still(&mut rig, 0, |_| None));
+    assert_eq!(named[0], (others[3], Condition::LostDisk));
     assert_eq!(Vec::from_iter(named.into_iter().map(|(id, _)| id)), others[3..]);
 }
 

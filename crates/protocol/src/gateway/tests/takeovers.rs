@@ -525,3 +525,13 @@ fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
         assert_eq!(status.highest_wish, rig.base.ctx.schedule.end_slot() - 1);
     }
 }
+
+/// Its clock shows slot 0, and the settled log ends in a later epoch.
+#[test]
+fn a_slow_clock_does_not_make_forgotten_votes_count_as_remembered() {
+    let mut rig = Rig::rejoining();
+    let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
+    let (end, first) = (ctx.schedule.end_slot(), ctx.schedule.genesis().first_epoch());
+    ctx.schedule.insert(tidewater_rules::Epoch { number: 1, first_slot: end, end_slot: end + 32, ..first });
+    assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, roster, end + 1, end + 1), end + 31);
+}
