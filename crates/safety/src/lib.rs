@@ -23,6 +23,8 @@ mod proposer;
 mod recent;
 mod seen;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod void;
 mod voter;
 mod watch;
