@@ -43,8 +43,9 @@ uses no new field has the old layout, and the other encoding of it is refused. T
 | Ledger height | `Header.ledger_height`, and `Opening.block` when it rises | yes |
 | Queued messages | the order `Enqueue`, `Block.queue`, and the messages in the block's record | yes |
 | A transaction's [predecessor](predecessors.md) | transaction version 2 | yes |
-| Sign-off on the ledger | the board's commands. Seals keep their layout, and a seal counts only below its own slot. | no |
-| Moves | an incarnation number on the ledger | no |
+| [Sign-off on the ledger](sign-off-on-the-ledger.md) | the board's commands. Seals keep their layout, and a seal counts only below its own slot. | only to keep what a witness with no record reports, which changes the walk |
+| Postings by hash | pieces named by their hash, and one small signed posting. Only replicas check those, and blocks still commit to headers. | no |
+| [Moves](moves.md) | an incarnation number on the ledger | no |
 | Claims | `GatewayClaims`, `Charge`, and the proof `hidden_slot` | no: state items keep their layout |
 
 ### Time
@@ -84,9 +85,6 @@ Deposits go to the account of the key of 32 zero bytes, which has small order an
 the layout of an item that every state answer can have as a neighbour.
 
 ## Planned
-
-**Postings by hash.** The posting is signed by a gateway and checked by replicas alone, so it is an appended command and needs no version.
-Blocks keep committing to headers, so readers verify as before.
 
 **The feed.** It needs no further format. A slot's messages are those of the blocks above the last slot's height and up to its own.
 
