@@ -31,7 +31,7 @@ Take seven witnesses. Four report X, two report a longer branch Y, and one never
 
 The seals are the same. So X loses, or the chain waits for a single crashed witness for ever. A lying successor can bring the same about by leaving a seal out.
 A second model checked this, also for ten witnesses: five report X, one reports Y, and four are missing. Keeping neither branch loses Y's tip in the second run too.
-Promise 1 excuses X, and its holders are paid from the leader's stake. `a_saved_fragment_beats_a_longer_rival_though_one_holder_never_seals` keeps the case, and is expected to fail.
+Promise 1 excuses X, and its holders are paid from the leader's stake. `a_saved_fragment_beats_a_longer_rival_unless_the_seal_that_decides_never_comes` plays both runs.
 
 **"Stored" must still count checkpoint votes** (W1). A takeover with a witness missing cannot tell a tail with one receipt too few from a saved one, so it must adopt it.
 Before that tail settles, a quorum has synced it and voted for it. That is more than the five nodes that the requirements ask for, but they are not its witnesses. A second model checked this too.

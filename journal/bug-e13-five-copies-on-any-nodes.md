@@ -16,6 +16,6 @@ Among witnesses alone the same count gives eight seals of ten. The loss of one z
 
 So a design must name the nodes whose copies count, and choose between [deaths that it bears](bug-e10-five-witnesses-die.md) and liars among five holders. Users lose nothing by the choice here: they are told "saved" only at seven receipts, of which five are honest.
 
-**Test.** `a_fragment_with_five_copies_is_found_though_two_are_on_liars` gives the shipped takeover rule such seals, and is expected to fail. With five honest holders the same takeover finds the fragment.
+**Test.** `five_honest_copies_are_always_found_and_fewer_if_one_is_heard` holds the takeover to exactly this bound. With one liar among five holders, seven seals would do and still bear a lost zone, but not a fourth dead witness.
 
 A second model checked this argument, and found no hole.

@@ -1,6 +1,6 @@
 //! Exactly how much a takeover bears. Beyond that, its seals are those of a run in which nothing was stored.
 
-use tidewater_rules::{LATEST_RULES, Seal, Slot};
+use tidewater_rules::{LATEST_RULES, Seal, SignedHeader, Slot};
 
 use crate::{COPIES, Cluster, LIARS, child, reports};
 
@@ -51,5 +51,31 @@ fn five_honest_copies_are_always_found_and_fewer_if_one_is_heard() {
             let expected = (rule.witnesses - unheard >= rule.seals).then_some(copies > unheard);
             assert_eq!(keeps(&cluster, copies, unheard, false), expected, "{rule:?}, {copies}, {unheard}");
         }
+    }
+}
+
+/// The leader has signed two branches, and nobody has a certificate. Of seven witnesses, four report the short one and two the
+/// longer. The first may hold the short one, which is then saved. Or it holds the longer, which it has saved with two liars among
+/// the four. Without its seal the two runs look the same, and only the second has a saved fragment that has no rival.
+#[test]
+fn a_saved_fragment_beats_a_longer_rival_unless_the_seal_that_decides_never_comes() {
+    for version in [3, LATEST_RULES] {
+        let cluster = Cluster::new(version, 8);
+        let [short, rival] = [0, 1].map(|branch| child(&cluster.genesis().header, Slot(1), branch));
+        let longer = [rival, child(&rival, Slot(1), 1)];
+        let parent = |first: Option<&[SignedHeader]>| {
+            let held = |place| match place {
+                0 => first.map(reports),
+                1..5 => Some(reports(&[short])),
+                5..7 => Some(reports(&longer)),
+                _ => Some(Vec::new()),
+            };
+            let seal =
+                |place| Some(cluster.checked(Seal { reports: held(place)?, ..cluster.seal(cluster.order[place]) }));
+            let votes = Vec::from_iter((0..8).map(|id| (id, Slot(1))));
+            cluster.open(Slot(2), &votes, cluster.takeover((0..8).filter_map(seal).collect())).unwrap()
+        };
+        assert_eq!(parent(Some(&[short])), short.id());
+        assert_eq!([Some(&longer[..]), None].map(parent), [longer[1].id(); 2]);
     }
 }

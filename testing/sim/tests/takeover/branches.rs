@@ -200,27 +200,3 @@ fn multisets(size: usize) -> Vec<Vec<Tip>> {
 fn no_takeover_drops_a_saved_fragment_or_waits_without_need() {
     crate::VERSIONS.into_iter().for_each(|version| Model::new(version).check_all());
 }
-
-/// Expected to fail, under any rule that does not wait for ever. The leader has signed two branches. The short one is saved,
-/// though nobody has its certificate, and one of its five holders never seals. The longer one, never saved, then wins. It must,
-/// since the seals are the same if that holder and two liars have saved the longer one.
-#[test]
-#[should_panic(expected = "the saved branch has lost")]
-fn a_saved_fragment_beats_a_longer_rival_though_one_holder_never_seals() {
-    let cluster = Cluster::new(3, 8);
-    let (saved, rival) = (child(&cluster.genesis().header, Slot(1), 0), child(&cluster.genesis().header, Slot(1), 1));
-    let longer = [rival, child(&rival, Slot(1), 1)];
-    let held = |place| match place {
-        0..5 => reports(&[saved]),
-        5..7 => reports(&longer),
-        _ => Vec::new(),
-    };
-    let parent = |first_place: usize| {
-        let seals = (first_place..8)
-            .map(|place| cluster.checked(Seal { reports: held(place), ..cluster.seal(cluster.order[place]) }));
-        let votes = Vec::from_iter((0..8).map(|id| (id, Slot(1))));
-        cluster.open(Slot(2), &votes, cluster.takeover(seals.collect())).unwrap()
-    };
-    assert_eq!(parent(0), saved.id());
-    assert_eq!(parent(1), saved.id(), "the saved branch has lost");
-}
