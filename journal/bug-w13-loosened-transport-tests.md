@@ -51,3 +51,28 @@ A change in the order of draws can bring that about on its own seeds too.
 
 So the earlier code broke the ceiling too, on the next seed, and one run cannot tell a change of a tenth from chance. The test holds the mean of those four to 51,900, which is the same 7% above the earlier figure.
 Each of the four must keep the old limits on the wait, on the hogs' rate and on takeovers. Why a run's packets vary so much was not traced.
+
+### Four seeds were too few
+
+The test failed again, with 56,881, when new chains got version 5 of the rules. Another genesis draws other leaders and witnesses from the same seed. These are seeds 1 to 16:
+
+| Program | Genesis | Mean of 1 to 4 | Mean of all | Deviation of one run | Mean p99, ms |
+| --- | --: | --: | --: | --: | --: |
+| `4dcba72` | 4 | 50,239 | 52,324 | 8,600 | 43.4 |
+| `b6624104`, with three simulated syncs | 4 | 50,966 | 49,485 | 6,300 | 46.3 |
+| The same | 5 | 56,881 | 48,254 | 9,900 | 46.4 |
+
+So the packets had not risen. The mean of four has a deviation of 4,300, and the ceiling was less than half of that above the true mean: any change of the draws had one chance in three to fail it.
+
+The figure is that of the busiest node on duty while the second hog sends. Counts for each node show two causes of its spread. If the hog's gateway happens to be a witness, it is the busiest, with 90,000 to 120,000 datagrams
+where others have at most 80,000. And a leader has anything from 50,000 to 107,000, which was not traced.
+
+| Option | Verdict |
+| --- | --- |
+| Name genesis 4, which gives the old draws | It passes at `b6624104`. But seed 1 alone went from 44,807 to 53,332 by `13eea1ba`, so it stays a matter of luck, on rules that new chains do not get. |
+| Hold the mean over the nodes on duty | It varies half as much, but hides a rise on one node. |
+| **The same figure and ceiling, for the mean of seeds 1 to 16** | 49,191 at the first run. It takes four times as long. |
+
+A rise of a tenth now fails nine times in ten, where it failed three times in four. Chance alone still fails about one change of the draws in seven, so compare more seeds of both programs before believing a miss of under 5%.
+
+`crowded_machines_send_fewer_packets` has the same weakness. On seeds 1 to 6, `4dcba72` sends 18,899 to 21,238 packets a second and `13eea1ba` 18,061 to 19,943, against a ceiling of 20,000 for seed 1. It passes, and is unchanged.

@@ -213,8 +213,9 @@ fn hogs_are_served_and_delay_nobody() {
         assert!(report["hog_saved_mbit_s"].as_f64().unwrap() >= 20.0, "{}", report["hog_saved_mbit_s"]);
         report["duty_packets_per_s"].as_f64().unwrap()
     };
-    // One run's packets move by a sixth with the order of random draws, so their ceiling is for a mean.
-    let mean = (1..=4).into_par_iter().map(packets_per_s).sum::<f64>() / 4.0;
+    // One run's packets move by a sixth with the order of random draws, and the mean of sixteen by 4%.
+    let mean = (1..=16).into_par_iter().map(packets_per_s).sum::<f64>() / 16.0;
+    println!("the mean is {mean} packets a second");
     assert!(mean <= 51_900.0, "{mean} packets a second");
 }
 
