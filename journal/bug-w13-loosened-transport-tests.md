@@ -73,6 +73,6 @@ where others have at most 80,000. And a leader has anything from 50,000 to 107,0
 | Hold the mean over the nodes on duty | It varies half as much, but hides a rise on one node. |
 | **The same figure and ceiling, for the mean of seeds 1 to 16** | 49,191 at the first run. It takes four times as long. |
 
-A rise of a tenth now fails nine times in ten, where it failed three times in four. Chance alone still fails about one change of the draws in seven, so compare more seeds of both programs before believing a miss of under 5%.
+With a true mean of 50,000, a rise of a tenth now fails nine times in ten, where it failed three times in four. Chance alone still fails one change of the draws in five, so compare both programs on more seeds before believing a miss of under 5%.
 
 `crowded_machines_send_fewer_packets` has the same weakness. On seeds 1 to 6, `4dcba72` sends 18,899 to 21,238 packets a second and `13eea1ba` 18,061 to 19,943, against a ceiling of 20,000 for seed 1. It passes, and is unchanged.
