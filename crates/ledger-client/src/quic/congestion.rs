@@ -60,6 +60,7 @@ pub struct Window {
     bytes: u64,
     /// It doubles in each round trip until the first sign of a full line.
     is_starting: bool,
+    has_given_way: bool,
     /// What was sent before this says nothing about the present window.
     cut_at: Instant,
     round_began: Instant,
@@ -85,6 +86,7 @@ impl Window {
             flow: Arc::default(),
             bytes: FIRST_WINDOW,
             is_starting: true,
+            has_given_way: false,
             cut_at: now,
             round_began: now,
             round_bytes: FIRST_WINDOW,
@@ -132,13 +134,18 @@ impl Window {
             self.bytes = self.round_bytes;
             self.cut(now, (0.8 * base.div_duration_f64(least)).max(0.5));
             (self.is_starting, self.trial) = (false, None);
-        } else if self.acked + self.lost >= SAMPLE_BYTES
+        } else if self.acked + self.lost >= self.sample_size()
             || self.trial.is_none() && self.lost as f64 > self.excess() * SAMPLE_BYTES as f64
         {
             let loss = self.lost as f64 / (self.acked + self.lost) as f64;
             (self.acked, self.lost) = (0, 0);
             self.judge(now, loss);
         }
+    }
+
+    /// The window stands still during a trial, so a small one makes do with less.
+    fn sample_size(&self) -> u64 {
+        if self.trial.is_some() { (3 * self.bytes).clamp(SAMPLE_BYTES / 4, SAMPLE_BYTES) } else { SAMPLE_BYTES }
     }
 
     fn excess(&self) -> f64 {
@@ -152,13 +159,14 @@ impl Window {
                 (self.own_loss, self.bytes) = (loss.min(before), window);
                 return;
             }
-            self.is_starting = false;
+            // The first may have been one burst.
+            self.is_starting &= !std::mem::replace(&mut self.has_given_way, true);
         }
         if loss > self.excess() {
             self.trial = Some((loss, self.bytes));
             // It may have grown by more than the cut since.
             self.bytes = self.bytes.min(self.sample_bytes.midpoint(self.round_bytes));
-            self.cut(now, LOSS_CUT.min((1.0 - loss) / (1.0 - self.own_loss)));
+            self.cut(now, ((1.0 - loss) / (1.0 - self.own_loss)).clamp(0.5, LOSS_CUT));
         } else if loss < self.own_loss {
             self.own_loss -= (self.own_loss - loss) / 8.0;
         }
