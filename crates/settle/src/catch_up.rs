@@ -16,6 +16,8 @@ const MAX_FAILURES: u32 = 5;
 /// Followers are many and replicas few. So one that is within this many slots leaves the work to its peers, for as long
 /// as its log grows.
 const NEAR_SLOTS: u64 = 16;
+/// A page that takes this long shows a slow line.
+const SLOW_PAGE: Duration = Duration::from_secs(3);
 
 impl Tasks<'_> {
     fn has(&self, position: Position) -> bool {
@@ -81,9 +83,15 @@ impl Tasks<'_> {
         let own = self.log.checkpoint().header.header;
         let (mut sent, mut unchecked) = (own.position(), Some(own));
         let (mut pages, mut failures) = (self.shared.client.pages(Cursor::after(sent)), 0);
+        let mut was_slow = false;
         while sent < goal() {
+            // A ledger that has failed to give a page keeps no peer from being asked.
+            let (began, wait) = (Instant::now(), if was_slow { Duration::ZERO } else { SLOW_PAGE });
+            *self.shared.slow_from.lock() = (failures == 0).then_some(began + wait);
+            let page = pages.next().await;
+            (*self.shared.slow_from.lock(), was_slow) = (None, began.elapsed() >= SLOW_PAGE);
             // To begin again would be to read a large batch from its start.
-            let page = match pages.next().await {
+            let page = match page {
                 Ok(Some(page)) => page,
                 Ok(None) => break,
                 Err(error) if failures == MAX_FAILURES => return Err(error),

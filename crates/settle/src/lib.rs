@@ -31,7 +31,7 @@ use tidewater_rules::{
 use tidewater_store::{Disk, Log};
 use tokio::{
     sync::{Notify, mpsc, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{
@@ -136,6 +136,8 @@ struct Shared {
     times: LedgerTimes,
     /// The last of its slots for which the gateway posts nothing.
     declined: Mutex<Option<Slot>>,
+    /// From when on the page that is being read shows a slow line.
+    slow_from: Mutex<Option<Instant>>,
     /// The end of the settled log, as far as the node has been given its epochs.
     tip: watch::Sender<Position>,
 }
@@ -234,7 +236,7 @@ impl Settler {
             epochs.schedule.forget_slashed();
         }
         block.into_iter().for_each(|block| client.hold(block));
-        let (status, times, declined, tip, epochs_offered) = Default::default();
+        let (status, times, declined, slow_from, tip, epochs_offered) = Default::default();
         Settler(Arc::new(Shared {
             past: Past::open(&config.disk, &config.dir, &mut epochs),
             epochs: Mutex::new(epochs),
@@ -250,6 +252,7 @@ impl Settler {
             adoption: Mutex::default(),
             times,
             declined,
+            slow_from,
             tip,
         }))
     }
@@ -285,9 +288,14 @@ impl Settler {
         }
     }
 
-    /// The gateway was too weak to lead `slot`, so it leaves the posting to the one that led in its place.
+    /// The gateway was too weak to lead `slot`, so it leaves the uploads to others.
     pub fn leave_posting(&self, slot: Slot) {
         *self.0.declined.lock() = Some(slot);
+    }
+
+    /// Whether the node reads the settled log on a slow line. Its peers would send the same, and crowd the ledger out.
+    pub fn needs_the_line(&self) -> bool {
+        self.0.slow_from.lock().is_some_and(|from| from <= Instant::now()) && self.0.status.lock().connected
     }
 
     pub fn status(&self) -> Status {
