@@ -3,7 +3,7 @@
 use std::{fmt::Write, io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::{ChainId, GatewayId, Hash, PublicKey, Purpose, SecretKey, Signature};
+use tidewater_rules::{ChainId, Hash, PublicKey, Purpose, SecretKey, Signature};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -95,14 +95,6 @@ impl Client {
         let sent = Instant::now();
         match timeout(MAX_ROUND_TRIP, self.ask_once(replica, link, &Request::Time(report()))).await?? {
             Response::Time(times) => Ok(times.after(sent.elapsed() / 2)),
-            _ => Err(unexpected()),
-        }
-    }
-
-    /// The gateways that this replica has lately had a report from, and how many milliseconds ago. There is no retry.
-    pub async fn gateways_heard(&self, replica: usize) -> io::Result<Vec<(GatewayId, u64)>> {
-        match self.ask_once(replica, self.link(replica).await?, &Request::Heard).await? {
-            Response::Heard(gateways) => Ok(gateways),
             _ => Err(unexpected()),
         }
     }

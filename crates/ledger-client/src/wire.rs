@@ -80,12 +80,10 @@ pub enum Request {
     Post(Posting),
     /// The frame's body is a [`tidewater_rules::Segment`]. Any answer but [`Response::Ready`] ends the link.
     Piece(Offer),
-    /// Which gateways have lately reported their clocks to this replica.
-    Heard,
+    Staged,
     /// After [`Response::Ready`] the link leads to the replica at this place, which must be the leader.
     Forward(u32),
     Time(Option<ClockReport>),
-    Staged,
     /// The board, if its version is above `after`. With `None` the leader answers.
     Board {
         after: Option<u64>,
@@ -122,8 +120,6 @@ pub enum Response {
     },
     Time(Times),
     Staged(Staged),
-    /// Each with the milliseconds since its last report.
-    Heard(Vec<(GatewayId, u64)>),
     Board(Box<SignedBoard>),
     Posted(Vec<Arc<Fragment>>),
     Adoption(Box<AdoptionStatus>),
@@ -185,7 +181,7 @@ mod tests {
     fn the_encoding_is_pinned() {
         let read = Request::Read(Cursor::after(Position { slot: Slot(2), sequence: 4 }));
         assert_eq!(encode(&read), [7, 1, 2, 0, 0, 0, 0, 0, 0, 0, 5, 0, 0, 0]);
-        assert_eq!((encode(&Request::Heard), encode(&Response::Missing)), (vec![15], vec![10]));
+        assert_eq!((encode(&Request::Staged), encode(&Response::Missing)), (vec![15], vec![10]));
     }
 
     #[test]

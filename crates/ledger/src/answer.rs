@@ -69,7 +69,6 @@ impl Shared {
                 }
                 Some(Response::Time(self.times()))
             }
-            Request::Heard => Some(Response::Heard(self.gateways_heard())),
             Request::BlockAbove(height) => self.block_above(height).await?,
             Request::Proof(gateway) => {
                 self.why_stale().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;

@@ -1,8 +1,9 @@
 //! The files that a replica keeps for good. Each is one checksummed frame, the same on every replica.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     io,
+    mem::{Discriminant, discriminant},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -88,13 +89,17 @@ pub enum Key {
     Piece(PieceId),
 }
 
+type Lock = Arc<Mutex<()>>;
+
 #[derive(Clone)]
 pub struct Archive {
     disk: Arc<dyn Disk>,
     dir: Arc<Path>,
     temporaries: Arc<AtomicU64>,
-    /// Held while one chunk is written, or a folder is made.
-    writing: Arc<Mutex<()>>,
+    /// Held while one chunk is written.
+    writing: Lock,
+    /// Held while a folder is made for this kind of file, which takes syncs.
+    making: Arc<Mutex<HashMap<Discriminant<Key>, Lock>>>,
     /// See [`Archive::doubts`]. Each is a file on the disk, which bounds them.
     doubtful: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// Keeps the folder locked until the last write has ended.
@@ -116,8 +121,8 @@ impl Archive {
         let temporary = dir.join("tmp");
         disk.create_dir(&temporary)?;
         disk.list(&temporary)?.iter().try_for_each(|name| disk.remove(&temporary.join(name)))?;
-        let (temporaries, writing, doubtful) = Default::default();
-        Ok(Archive { disk, dir: dir.into(), temporaries, writing, doubtful, _claim: claim })
+        let (temporaries, writing, making, doubtful) = Default::default();
+        Ok(Archive { disk, dir: dir.into(), temporaries, writing, making, doubtful, _claim: claim })
     }
 
     fn piece_folder(&self, folder: u64) -> PathBuf {
@@ -178,7 +183,8 @@ impl Archive {
         let write = || {
             {
                 // A folder that another write has just made must be durable before this one relies on it.
-                let _turn = self.writing.lock();
+                let making = self.making.lock().entry(discriminant(&key)).or_default().clone();
+                let _turn = making.lock();
                 self.disk.create_dir(folder)?;
                 self.disk.create_dir(&self.dir.join("tmp"))?;
             }

@@ -25,12 +25,6 @@ impl GatewayClocks {
         }
     }
 
-    /// How many milliseconds ago each gateway reported, if that was lately.
-    pub fn ages_ms(&self, now: Instant) -> Vec<(PublicKey, u64)> {
-        let ages = self.reports.iter().map(|(gateway, (heard_at, _))| (*gateway, now.duration_since(*heard_at)));
-        ages.filter(|(_, age)| *age < REPORT_LIFE).map(|(gateway, age)| (gateway, age.as_millis() as u64)).collect()
-    }
-
     /// The median of the members' clocks, if a quorum of them report. No minority can then move it far.
     pub fn median_ms(&self, now: Instant, epoch: &Epoch) -> Option<u64> {
         let reports = epoch.members.iter().filter_map(|member| self.reports.get(&member.key));

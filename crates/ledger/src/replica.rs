@@ -20,7 +20,7 @@ use tidewater_ledger_client::{
     Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, quic::Listener, wire::Response,
 };
 use tidewater_names::Names;
-use tidewater_rules::{GatewayId, Genesis, Hash, PublicKey, Schedule, SecretKey, Slot, encode};
+use tidewater_rules::{Genesis, Hash, PublicKey, Schedule, SecretKey, Slot, encode};
 use tidewater_store::{Disk, claim_folder};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -329,11 +329,6 @@ impl Shared {
         let set = state.inbox.schedule().epochs().next_back();
         let gateways_ms = set.and_then(|epoch| self.gateway_clocks.lock().median_ms(Instant::now(), epoch));
         Times { ledger_ms: self.now(), gateways_ms }
-    }
-
-    pub fn gateways_heard(&self) -> Vec<(GatewayId, u64)> {
-        let (state, ages) = (self.views.state.borrow(), self.gateway_clocks.lock().ages_ms(Instant::now()));
-        ages.into_iter().filter_map(|(key, age_ms)| Some((state.inbox.schedule().id_of(&key)?, age_ms))).collect()
     }
 
     pub fn hear_clock(&self, report: &ClockReport) {

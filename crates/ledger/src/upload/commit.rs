@@ -13,7 +13,7 @@ use tidewater_ledger_client::wire::Response;
 use tidewater_rules::{Certificate, GatewayId, Slot};
 use tokio::{
     sync::Notify,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{SETTLING_TIME, stage::Part};
@@ -27,6 +27,7 @@ use crate::{
 /// More than can be in turn at once. An earlier one still counts for the pieces that were offered in its turn.
 const KEPT_POSTINGS: usize = 8;
 const RETRY: Duration = Duration::from_millis(100);
+const SLOWEST_COMMIT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct Postings {
@@ -118,8 +119,21 @@ impl Shared {
             }
             return Ok(true);
         }
-        if let Response::Rejected(rejection) = self.propose(&batch(&admitted, &parts)).await? {
-            return Err(io::Error::other(format!("another batch came between: {rejection}")));
+        let (term, outcome) = (self.status().term, self.propose(&batch(&admitted, &parts)).await);
+        drop(turn);
+        match outcome {
+            Ok(Response::Rejected(why)) => return Err(io::Error::other(format!("another batch came between: {why}"))),
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                // Each further try would keep slow disks from the next block.
+                let (end, deadline) = (parts[0].span.first, Instant::now() + SLOWEST_COMMIT);
+                while timeout(RETRY, self.tip_reaches(end)).await.is_err() {
+                    if self.status().term != term || Instant::now() >= deadline {
+                        return Err(error);
+                    }
+                }
+                return Ok(true);
+            }
+            outcome => drop(outcome?),
         }
         self.stage(|stage, _| parts.iter().for_each(|part| stage.remove(&part.piece.id)));
         Ok(true)

@@ -89,9 +89,11 @@ pub struct Cluster {
 impl Cluster {
     /// A chain with fast blocks that began `age` slots ago. Its replicas are not started.
     pub fn plan(replicas: u32, age: u64, edit: impl FnOnce(&mut Genesis)) -> Cluster {
-        // On a loopback address of its own, nothing takes a replica's port while it is down.
+        // On a loopback address of its own, and below the ports that the kernel hands out, nothing takes a replica's port while it is down.
         let host = Ipv4Addr::new(127, rand::random_range(1..250), rand::random(), rand::random_range(1..250));
-        let ports: Vec<_> = (0..replicas).map(|_| UdpSocket::bind((host, 0)).unwrap()).collect();
+        let ports: Vec<_> = (0..replicas)
+            .map(|_| (20_000..30_000).find_map(|port| UdpSocket::bind((host, port)).ok()).unwrap())
+            .collect();
         let replica = |n: u32| tidewater_rules::Replica {
             name: format!("ledger-{n}"),
             key: key(50 + n).public(),
