@@ -44,6 +44,11 @@ impl Brake for Arc<dyn StoredLog> {
 
 /// The node's clients, as in [`Answers`], and its link to the ledger.
 pub trait Audience: Send {
+    /// Whether the settled log is being read on a slow line, which peers' answers would only crowd.
+    fn ledger_needs_the_line(&self) -> bool {
+        false
+    }
+
     fn deliver(&self, answer: Output);
     fn wants_signed(&self) -> bool;
     fn gather_for(&self, micros: u64);
@@ -101,6 +106,10 @@ pub(crate) struct ApiAndLedger {
 }
 
 impl Audience for ApiAndLedger {
+    fn ledger_needs_the_line(&self) -> bool {
+        self.settler.needs_the_line()
+    }
+
     fn deliver(&self, answer: Output) {
         match answer {
             Output::Refused { .. } => self.answers.deliver(answer),
