@@ -179,6 +179,11 @@ impl Client {
         self.shared.base.genesis()
     }
 
+    /// A count that rises while large frames, such as pages, are on the move.
+    pub fn carried(&self) -> u64 {
+        self.shared.dialers.iter().map(Dialer::carried).sum()
+    }
+
     /// The replica that reads go to first.
     pub fn usual_replica(&self) -> usize {
         self.shared.first[Route::Any as usize].load(Relaxed)

@@ -163,7 +163,7 @@ impl Driver {
                 let is_repeat = delivery == Delivery::Repeat;
                 if matches!(message, Message::Fetch { .. }) {
                     let now = self.shared.clocks.now().at;
-                    to.retain(|_| !(is_repeat && self.outlets.audience.ledger_needs_the_line()));
+                    to.retain(|_| !self.outlets.audience.ledger_needs_the_line());
                     to.retain(|peer| self.fetching.admits(now, *peer, is_repeat, |asked| network.is_arriving(asked)));
                 } else if is_repeat {
                     to.retain(|peer| !network.is_backed_up(peer, Class::Urgent));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_ledger_client::{Cursor, Error, Page};
 use tidewater_rules::{Header, Position};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Tasks, Update, scatter};
 
@@ -78,20 +78,29 @@ impl Tasks<'_> {
         self.has(beyond).then_some(()).ok_or_else(|| Error::Unavailable("the node has not taken its log in".into()))
     }
 
+    /// Claims the line for as long as a slow page goes on arriving. A ledger that gives nothing keeps no peer from being asked.
+    async fn claiming_the_line<T>(&self, read: impl Future<Output = T>) -> T {
+        let (mut read, client) = (std::pin::pin!(read), &self.shared.client);
+        loop {
+            let before = client.carried();
+            match timeout(SLOW_PAGE, read.as_mut()).await {
+                Ok(page) => return page,
+                Err(_) if client.carried() > before => {
+                    *self.shared.line_until.lock() = Some(Instant::now() + 2 * SLOW_PAGE)
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
     /// Hands over a page at a time, since a batch can be of any size. It stays at most two batches ahead of the final log.
     async fn stream(&self, goal: impl Fn() -> Position) -> Result<(), Error> {
         let own = self.log.checkpoint().header.header;
         let (mut sent, mut unchecked) = (own.position(), Some(own));
         let (mut pages, mut failures) = (self.shared.client.pages(Cursor::after(sent)), 0);
-        let mut was_slow = false;
         while sent < goal() {
-            // A ledger that has failed to give a page keeps no peer from being asked.
-            let (began, wait) = (Instant::now(), if was_slow { Duration::ZERO } else { SLOW_PAGE });
-            *self.shared.slow_from.lock() = (failures == 0).then_some(began + wait);
-            let page = pages.next().await;
-            (*self.shared.slow_from.lock(), was_slow) = (None, began.elapsed() >= SLOW_PAGE);
             // To begin again would be to read a large batch from its start.
-            let page = match page {
+            let page = match self.claiming_the_line(pages.next()).await {
                 Ok(Some(page)) => page,
                 Ok(None) => break,
                 Err(error) if failures == MAX_FAILURES => return Err(error),

@@ -136,8 +136,8 @@ struct Shared {
     times: LedgerTimes,
     /// The last of its slots for which the gateway posts nothing.
     declined: Mutex<Option<Slot>>,
-    /// From when on the page that is being read shows a slow line.
-    slow_from: Mutex<Option<Instant>>,
+    /// Until when the pages of the settled log need the line.
+    line_until: Mutex<Option<Instant>>,
     /// The end of the settled log, as far as the node has been given its epochs.
     tip: watch::Sender<Position>,
 }
@@ -236,7 +236,7 @@ impl Settler {
             epochs.schedule.forget_slashed();
         }
         block.into_iter().for_each(|block| client.hold(block));
-        let (status, times, declined, slow_from, tip, epochs_offered) = Default::default();
+        let (status, times, declined, line_until, tip, epochs_offered) = Default::default();
         Settler(Arc::new(Shared {
             past: Past::open(&config.disk, &config.dir, &mut epochs),
             epochs: Mutex::new(epochs),
@@ -252,7 +252,7 @@ impl Settler {
             adoption: Mutex::default(),
             times,
             declined,
-            slow_from,
+            line_until,
             tip,
         }))
     }
@@ -295,7 +295,7 @@ impl Settler {
 
     /// Whether the node reads the settled log on a slow line. Its peers would send the same, and crowd the ledger out.
     pub fn needs_the_line(&self) -> bool {
-        self.0.slow_from.lock().is_some_and(|from| from <= Instant::now()) && self.0.status.lock().connected
+        *self.0.line_until.lock() > Some(Instant::now())
     }
 
     pub fn status(&self) -> Status {

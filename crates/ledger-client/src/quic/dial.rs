@@ -3,7 +3,7 @@
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -114,6 +114,12 @@ type Attempt = Shared<BoxFuture<'static, Result<Connection, Arc<io::Error>>>>;
 pub struct Dialer(Mutex<Option<Attempt>>);
 
 impl Dialer {
+    /// The bytes of large frames that its present connection has carried.
+    pub fn carried(&self) -> u64 {
+        let attempt = self.0.lock().clone().and_then(FutureExt::now_or_never);
+        attempt.and_then(Result::ok).map_or(0, |connection| connection.carried().load(Relaxed))
+    }
+
     pub async fn link(&self, dial: &Dial, patience: Duration) -> io::Result<Link> {
         let is_live = |attempt: &&Attempt| {
             let outcome = (*attempt).clone().now_or_never();
