@@ -55,7 +55,8 @@ QUIC with the own controller was chosen (`d9cc525c`). A stream took the place of
 - Large frames were first put in order by falling stream priorities. A frame's lost head was then sent again behind all earlier frames, so that its reader would time out. They now take turns to write, and only what the line takes is buffered.
 - **A sender that gives way to a queue starves beside one that does not.** A node on 1 Mbit/s got a fifth of its line from the ledger, and the rest from peers whose pages were of no use. It had 35 of 160 entries after 260 s.
   Competing for the queue would have hurt saving on thin lines, and was not built. Holding back only its repeated requests to peers, while it followed the ledger's blocks, changed nothing: 60 entries, and still 24 MB from peers.
-  It now asks no peer while a slow page of the ledger's is arriving.
+  It now asks no peer while a slow page of the ledger's is arriving. At 2 Mbit/s that took the case from 127 and 138 s to 103 s, and the peers' bytes from 22 to 15 MB.
+  **At 1 Mbit/s it did not help** (40 entries, 23 MB from peers), and why the peers go on sending was not traced. `cases/node-behind-on-a-line-of-1-mbit-does-not-catch-up` had passed on TCP, and is open again.
 
 ## What is left
 
