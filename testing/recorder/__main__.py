@@ -45,7 +45,7 @@ async def play(args: argparse.Namespace) -> Record:
     (scenario, settings), given = SCENARIOS[args.scenario], dict(args.settings)
     general = {key: given.pop(key) for key in list(given) if hasattr(settings, key)}
     settings = dataclasses.replace(settings, **{"options": settings.options | given} | general)
-    run = Run(args.programs.resolve(), args.out.resolve(), args.seed, settings)
+    run = Run(args.programs.resolve(), args.out.resolve(), settings)
     (args.out / "command").write_text(" ".join(sys.argv[1:]) + "\n")
     await run.play(scenario)
     return run.record
@@ -62,7 +62,6 @@ def main() -> bool:
     run.add_argument("scenario", choices=SCENARIOS, metavar="scenario")
     run.add_argument("out", type=Path, help="a new folder for the record and the logs")
     run.add_argument("settings", nargs="*", type=setting, metavar="KEY=VALUE")
-    run.add_argument("--seed", type=int, default=1)
     commands.add_parser("judge", help="judge a record again").add_argument("out", type=Path)
     commands.add_parser("doctor", help="show that doctored copies of a record are caught").add_argument(
         "out", type=Path

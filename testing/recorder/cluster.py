@@ -19,6 +19,7 @@ Names = Sequence[str]
 
 @dataclass
 class Settings:
+    seed: int = 1
     gateways: int = 8
     followers: int = 2
     replicas: int = 3
@@ -55,8 +56,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, programs: Path, out: Path, seed: int, settings: Settings) -> None:
-        self.out, self.settings, self.options, self.rng = out, settings, settings.options, random.Random(seed)
+    def __init__(self, programs: Path, out: Path, settings: Settings) -> None:
+        self.out, self.settings, self.options, self.rng = out, settings, settings.options, random.Random(settings.seed)
         self.programs, self.program = programs, Path(settings.founder or programs) / "tidewater"
         out.mkdir(parents=True)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)

@@ -73,7 +73,7 @@ class Evidence:
 
     def is_given_up(self, node: str, slot: int, index: int) -> bool:
         """Whether a sign-off may have dropped what this node holds of a slot, which it could bring to nobody."""
-        if not any(slot <= order.slot and node in order.stranded.nodes for order in self.record.sign_offs):
+        if not any(slot in order.slots and node in order.stranded.nodes for order in self.record.sign_offs):
             return False
         self.forks[node] = min(index, self.forks.get(node, index))
         return True

@@ -137,7 +137,7 @@ class Judge(Answers):
             self.find("honest gateway accused", record.slashings, record.offences)
         for slot, charge in record.charges.items():
             names = {member["id"]: member["name"] for member in self.chain.epoch(slot)["members"]}
-            stranded = {node for order in record.sign_offs if slot <= order.slot for node in order.stranded.nodes}
+            stranded = {node for order in record.sign_offs if slot in order.slots for node in order.stranded.nodes}
             if not {names[witness["gateway"]] for witness in charge["witnesses"]} <= stranded:
                 self.find("honest gateway charged", charge)
         for promise in record.lost_promises([id for id, _ in self.log]) if record.sign_offs else []:

@@ -22,10 +22,10 @@ POLLED += ["missing", "gateways_alive", "declines", "schedule_end"]
 
 
 class Observers(Cluster):
-    def __init__(self, programs: Path, out: Path, seed: int, settings: Settings) -> None:
-        super().__init__(programs, out, seed, settings)
+    def __init__(self, programs: Path, out: Path, settings: Settings) -> None:
+        super().__init__(programs, out, settings)
         # The clients draw apart from the faults, so that a seed gives the same faults under any traffic.
-        self.dice = random.Random(seed + 1)
+        self.dice = random.Random(settings.seed + 1)
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=5))
         self.tasks: set[asyncio.Task[None]] = set()
         self.lengths = dict.fromkeys(LEVELS[1:], 0)

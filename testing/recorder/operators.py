@@ -27,8 +27,9 @@ async def order_sign_off(run: Run, names: Names, beyond: int = 0) -> int | None:
 async def sign_off(run: Run) -> None:
     """The leader and seven witnesses are cut off from all, and save for a moment. The others sign the slot off.
 
-    Later the cut is mended. With `destroy`, the leader and that many of those witnesses lose their disks before."""
-    leader, witnesses = run.duty(await run.at(-1500))
+    Later the cut is mended. With `destroy`, the leader and that many of those witnesses lose their disks before.
+    With `restart`, all that were cut off crash before and while they return."""
+    leader, witnesses = run.duty(first := await run.at(-1500))
     side = [leader, *witnesses[:7], *run.followers[:1]]
     rest = [name for name in run.gateways if name not in side]
     for name in (leader, witnesses[0], run.followers[0]):
@@ -40,15 +41,45 @@ async def sign_off(run: Run) -> None:
         if (slot := await order_sign_off(run, rest)) is None:
             await sleep(3)
             continue
-        run.record.sign_offs.append(SignOff(slot, spell))
+        run.record.sign_offs.append(SignOff(range(first, slot + 1), spell))
         if await run.resumed("signed off", 15, via=rest):
             break
     await sleep(run.options.get("apart", 8))
     if "destroy" in run.options:
         await hurt(run, side[: 1 + run.options["destroy"]], "wipe", 0)
+    if run.options.get("restart"):
+        await hurt(run, side, "kill", 0)
     run.heal(spell)
+    if run.options.get("restart"):
+        await hurt(run, side, "flap", 0)
     await run.ready(*run.nodes)
     await sleep(20)
+
+
+@scenario(Settings(gateways=20, rate=80, burst=300, asks=20, uneven=False, genesis=SHORT_SCHEDULE))
+async def late(run: Run) -> None:
+    """One sign-off after another, whose stranded holders return just as it is decided: to the ledger, or to peers."""
+    rng, deadline = run.rng, begin(run, 150)
+    while now() < deadline:
+        leader, witnesses = run.duty(first := await run.at(-1500))
+        side = [leader, *witnesses[:7]]
+        rest = [name for name in run.gateways if name not in side]
+        spell = run.disconnect("isolate", side)
+        await sleep(4)
+        if (slot := await order_sign_off(run, rest)) is not None:
+            run.record.sign_offs.append(SignOff(range(first, slot + 1), spell))
+        await sleep(rng.uniform(2.5, 7))
+        returning = rng.sample(side, rng.choice([1, 3, 8]))
+        cuts = [run.disconnect(rng.choice(["nopeers", "noledger"]), returning)]
+        cuts += [run.disconnect("isolate", away) for away in [[name for name in side if name not in returning]] if away]
+        run.heal(spell)
+        await sleep(rng.choice([0.5, 2, 6]))
+        for cut in cuts:
+            run.heal(cut)
+        spell.end = now()
+        if not await run.resumed("together") or not await run.ready(*run.nodes):
+            return
+        await sleep(rng.choice([1, 4]))
 
 
 @scenario(Settings(gateways=16, rate=100, burst=300, asks=20, uneven=False, genesis=SHORT_SCHEDULE))

@@ -89,9 +89,9 @@ class Session:
 
 @dataclass
 class SignOff:
-    """Operators signed off `slot`, while the nodes of `stranded` could reach neither them nor the ledger."""
+    """Operators signed off `slots`, while the nodes of `stranded` could reach neither them nor the ledger."""
 
-    slot: int
+    slots: range
     stranded: Spell
 
 

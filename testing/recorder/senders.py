@@ -41,8 +41,8 @@ def requests(transactions: list[Signed]) -> Iterator[list[Signed]]:
 
 
 class Senders(Observers):
-    def __init__(self, programs: Path, out: Path, seed: int, settings: Settings) -> None:
-        super().__init__(programs, out, seed, settings)
+    def __init__(self, programs: Path, out: Path, settings: Settings) -> None:
+        super().__init__(programs, out, settings)
         self.outside = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, local_addr=("127.9.0.3", 0)))
         self.keys = [crypto_sign_seed_keypair(sha(u32(number))) for number in range(200)]
         self.links: dict[tuple[str, str], Callable[[list[Signed]], None]] = {}
