@@ -23,6 +23,11 @@ async def order_sign_off(run: Run, names: Names, beyond: int = 0) -> int | None:
     return slot
 
 
+def can_run(run: Run, slot: int, names: Names) -> bool:
+    (leader, witnesses), (_, receipts) = run.duty(slot), run.chain.witness_rule(run.chain.nearest(slot))
+    return leader in names and sum(witness in names for witness in witnesses) >= receipts
+
+
 @scenario(Settings(gateways=20, rate=200, burst=300, uneven=False, genesis={"block_ms": 4000}))
 async def sign_off(run: Run) -> None:
     """The leader and seven witnesses are cut off from all, and save for a moment. The others sign the slot off.
@@ -111,9 +116,11 @@ async def board(run: Run) -> None:
             await hurt(run, rng.sample(run.replicas, 1), "pause", 3)
         if rng.random() < 0.4:
             await hurt(run, rng.sample(rest, rng.choice([1, 3, len(rest)])), "kill", 0.2)
-        # The fault is still in force, so no time is promised. But it must end.
+        # The fault is still in force, so the chain may wait, but only for a slot that the rest can run.
         if not await run.resumed("apart", may_be_slow=True, via=rest):
-            run.fail("the chain still waits, though a quorum is up")
+            within_reach = range(run.slot + 1, run.chain.slot_at(now() - 10) + 16)
+            if runnable := [slot for slot in within_reach if can_run(run, slot, rest)]:
+                run.fail("the chain still waits, though these slots can run", runnable)
         await sleep(rng.choice([0, 4]))
         if spell:
             run.heal(spell)
