@@ -22,6 +22,7 @@ AIM_S = 0.5
 CALM_S = 11
 # After a quorum's orders the ledger waits this long for the nodes' tails.
 SIGN_OFF_GRACE_S = 4
+MAX_EARLY_SLOTS = 16
 
 
 @dataclass(frozen=True)
@@ -95,6 +96,11 @@ class Rounds:
             ):
                 await asyncio.sleep(1)
         await asyncio.sleep(SIGN_OFF_GRACE_S)
+        blank = {n for fault in self.faults if fault.action in DISK_LOSSES for n in fault.nodes}
+        if len(blank) >= len(signers):
+            # A quorum may have forgotten votes for any of those slots, so the chain waits them out.
+            first_start = session.chain.slot_start(max(slots) + 1 - MAX_EARLY_SLOTS)
+            await asyncio.sleep(first_start - time.time())
         session.add(SignedOff(stalled, time.time(), max(slots), [node.name for node in signers]))
         return await self._resumes()
 

@@ -62,3 +62,9 @@ its child. One function rebuilds the kept set from those anchors after each post
 
 A sign-off needs the ledger, and takes 4 to 6 s longer than before. The board lives in the replicas' state, so their snapshots can grow by 256 MiB during one. When many nodes hold the same tail, each sends one piece in vain for each that is taken.
 Neither was measured under load.
+
+## What is open
+
+- **A quorum can run in ordered slots** if it restarts during the grace period and cannot reach the ledger, since the order is only in memory. The ledger then refuses its checkpoints, and gateways that read the sign-off first drop its
+  certificates. If the quorum needs those later, the chain stops. The cure is for the ledger to count an order only once its gateway has synced it. Letting nodes accept such checkpoints was rejected: one latecomer could then make some gateways final on a branch that the opening leaves.
+- **Disks behind a partition do not bound forgotten votes.** If the emptied and the cut-off gateways together are a quorum, the statuses name the end of the schedule, though the cut-off ones reach the ledger. About one seed in a hundred of the `losses` mix waits five minutes for that (`--seed 812000029`). Highest wishes would have to go over the board too.
