@@ -7,7 +7,7 @@ use tidewater_rules::{ArmVote, FragmentId, GatewayId, Header, Position, Slot, Tr
 use crate::{
     Given,
     file::{self, Stored},
-    given::Key,
+    given::{Key, Role},
     usage::Usage,
 };
 
@@ -51,8 +51,18 @@ impl Book {
         !self.signed.contains_key(&given.key()) && self.usage.admits(given, self.max_bytes)
     }
 
+    /// A lost fragment needs no pooled receipts if the gateway has itself given out a saved promise from it.
+    fn with_known_backing(&self, given: Arc<Given>) -> Arc<Given> {
+        let is_twin = |held: &&Held| held.given.header == given.header && held.given.is_saved();
+        let Some(twin) = given.receipt().and_then(|_| self.in_slot(given.slot()).find(is_twin)) else { return given };
+        let mut saved = Arc::unwrap_or_clone(given);
+        (saved.backing, saved.role) = (twin.given.backing.clone(), Role::Held(None));
+        Arc::new(saved)
+    }
+
     /// Returns whether the record is new.
     pub fn hold(&mut self, given: Arc<Given>) -> bool {
+        let given = self.with_known_backing(given);
         let (key, bytes, is_saved) = (given.key(), given.size(), !given.is_signed());
         if self.shelf(&given).contains_key(&key) {
             return false;

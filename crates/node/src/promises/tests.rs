@@ -3,7 +3,8 @@ use std::{fs, sync::Arc};
 use tidewater_claimant::{Book, Given};
 use tidewater_faultdisk::FaultDisk;
 use tidewater_rules::{
-    ArmVote, Backing, Certificate, ChainId, Fragment, Hash, Header, Position, SecretKey, Slot, Transaction, VoteKind,
+    ArmVote, Backing, Certificate, ChainId, Fragment, Hash, Header, Position, SecretKey, Slot, Transaction, Vote,
+    VoteKind,
 };
 use tidewater_store::OsDisk;
 
@@ -17,13 +18,17 @@ impl Promises {
     }
 }
 
-/// Two promises out of five entries, from the fragment of `slot` at `sequence`.
-fn given(slot: Slot, sequence: u32, saved: bool) -> Given {
+fn fragment(slot: Slot, sequence: u32) -> Fragment {
     let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
     let sent = Vec::from_iter((0..5).map(|nonce| Transaction::sign(&chain, &key, nonce, Slot(9), b"pay").unwrap()));
     let parent = Header { slot, sequence: sequence - 1, closing: false, ..Header::genesis(&chain) };
-    let fragment = Fragment::sign(&chain, &key, &parent, None, sent.iter().collect(), false);
-    let header = *fragment.header();
+    Fragment::sign(&chain, &key, &parent, None, sent.iter().collect(), false)
+}
+
+/// Two promises out of five entries, from the fragment of `slot` at `sequence`.
+fn given(slot: Slot, sequence: u32, saved: bool) -> Given {
+    let fragment = fragment(slot, sequence);
+    let (header, sent) = (*fragment.header(), Vec::from_iter(fragment.entries().transactions()));
     let certificate = Arc::new(Certificate { kind: VoteKind::Receipt, header, signatures: Vec::new() });
     let backing = if saved { Backing::Certificate { links: Vec::new(), certificate } } else { Backing::None };
     Given::new(header, backing, fragment.tree(), &[(1, sent[1].clone()), (3, sent[3].clone())]).unwrap()
@@ -149,4 +154,19 @@ fn a_record_that_is_claimed_for_outlives_a_restart_until_its_transactions_have_e
         assert!(promises.book.lock().suspects().is_empty());
         assert_eq!(open().book.lock().transactions().len(), kept);
     }
+}
+
+/// Its journal can lack the certificate that it answered with, since that record is not synced.
+#[test]
+fn a_witness_that_gave_out_a_saved_promise_claims_for_that_whole_fragment_without_pooling() {
+    let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
+    let lost = fragment(Slot(7), 1);
+    let receipt = Vote::sign(&chain, &key, 0, VoteKind::Receipt, lost.id());
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Promises::open(Arc::new(OsDisk), dir.path());
+    let answered = given(Slot(7), 1, true);
+    open().hold([answered.clone()]).unwrap();
+    open().hold([Given::held(&lost, Backing::None, Some(receipt)).unwrap()]).unwrap();
+    let whole = Given::held(&lost, answered.backing.clone(), None).unwrap();
+    assert_eq!(held(&open().book.lock(), Slot(7)), [answered, whole]);
 }
