@@ -29,6 +29,10 @@ clean handoff can go round a slot as well, for which nobody looked for a proof.
 The gateway used to hand its claim to the signers' APIs, so that they would show the opening. A user who wanted to harm them would just not do that. Now the ledger keeps the proof, and a witness that sees the charge builds
 the convictions from it. So the proof must show the harm: a first draft left that out, and anyone could then have stored a proof from which no conviction follows. The calls to the APIs are gone.
 
+At first only a slashing whose own proof was about the slot refunded, and the ledger keeps one proof for each gateway. A review found the way round that: the hiders report themselves for another slot
+first, and the honest signers stay charged though they show the opening. So the ledger now takes a further proof against a slashed gateway if it is about a hidden slot. Letting every slashed sealer refund
+would need no proof, but witnesses that forge a certificate could then empty a pool that has other victims. Signers still pay what the hiders' pools no longer hold.
+
 ## A flood of signed promises
 
 [No amount can be promised](bug-e16-a-liar-dilutes-signed-claims.md), but nobody need be shut out. A gateway signs its claims, and has 16,384 places and an equal share.

@@ -230,13 +230,18 @@ impl Claimant {
         is_covered: bool,
     ) -> Result<bool, Unavailable> {
         let is_slashed = |id| penalties.slashings.iter().any(|slashing| slashing.gateway == id);
-        proofs.retain(|proof| !(proof.convicts() && proof.offender(&self.schedule).is_ok_and(is_slashed)));
+        let is_repeat = |proof: &Offence| proof.convicts() && proof.offender(&self.schedule).is_ok_and(is_slashed);
+        // A liar that is slashed already still has to refund the signers of a slot that it hid.
+        let asks_for_charge = proofs.iter().any(|proof| matches!(proof, Offence::HiddenSlot(_)));
+        let has_charge = |slot| asks_for_charge || penalties.charges.iter().any(|charge| charge.slot == slot);
+        proofs.retain(|proof| !is_repeat(proof) || has_charge(proof.slot()));
         let mut opened = false;
         for proof in proofs {
             if !proof.convicts() && (is_covered || opened) {
                 continue;
             }
-            let pays = proof.offender(&self.schedule).is_ok_and(|offender| liable.contains(&offender));
+            let pays =
+                !is_repeat(&proof) && proof.offender(&self.schedule).is_ok_and(|offender| liable.contains(&offender));
             let verdict = ledger.submit(Request::Report { offence: Arc::new(proof), reporter: self.key.public() })?;
             // A refusal of this kind means that another node has been faster, since the last block.
             opened |= pays && matches!(verdict, Ok(_) | Err(Rejection::Slashed));

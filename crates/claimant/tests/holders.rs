@@ -70,6 +70,23 @@ impl Scene {
         }
     }
 
+    /// A user has the signers charged for a hidden slot, and claims. Gives the opening that went round it.
+    fn charge_signers(&mut self) -> Arc<Fragment> {
+        let world = &mut self.world;
+        let first = world.log.iter().find(|next| next.id().position > self.lost.id().position).unwrap().clone();
+        let claims = world.claims(&self.lost, &world.backing(VoteKind::Receipt, &self.lost), &first);
+        let next = FinalOpening {
+            header: *first.header(),
+            backing: world.settled(&first),
+            opening: first.opening().unwrap().clone(),
+        };
+        let unkept = Unkept::Vacant(world.signed(*world.state.block().unwrap()));
+        let proof = Offence::HiddenSlot(Box::new(HiddenSlot { saved: claims[0].promise.clone(), unkept, next }));
+        world.report(&proof, REPORTER).unwrap();
+        assert!(world.claim(&claims).iter().all(Result::is_ok));
+        first
+    }
+
     fn paid(&self) -> [u64; 3] {
         VICTIMS.map(|victim| self.world.state.balance(&public(victim)))
     }
@@ -160,22 +177,39 @@ fn one_witness_that_has_kept_the_opening_moves_a_late_charge_to_those_who_hid_it
     let mut scene = Scene::new(LATEST_RULES, false);
     scene.add_holder(scene.signers[0], false);
     scene.blocks(20);
-    let world = &mut scene.world;
-    let first = world.log.iter().find(|next| next.id().position > scene.lost.id().position).unwrap().clone();
-    let claims = world.claims(&scene.lost, &world.backing(VoteKind::Receipt, &scene.lost), &first);
-    let next = FinalOpening {
-        header: *first.header(),
-        backing: world.settled(&first),
-        opening: first.opening().unwrap().clone(),
-    };
-    let unkept = Unkept::Vacant(world.signed(*world.state.block().unwrap()));
-    let proof = Offence::HiddenSlot(Box::new(HiddenSlot { saved: claims[0].promise.clone(), unkept, next }));
-    world.report(&proof, REPORTER).unwrap();
-    assert!(world.claim(&claims).iter().all(Result::is_ok));
-    world.restart();
+    let first = scene.charge_signers();
+    scene.world.restart();
     scene.blocks(6);
     assert_eq!(scene.paid(), [STAKE / 100; 3]);
     let state = &scene.world.state;
     assert_eq!(state.slashings().count(), first.opening().unwrap().votes.len());
     assert_eq!(state.charges().map(|charge| charge.paid).sum::<u64>(), 0);
+}
+
+#[test]
+fn those_who_hid_a_slot_refund_its_signers_though_they_were_slashed_for_another() {
+    let mut scene = Scene::new(LATEST_RULES, false);
+    let (slot, holder, chain) = (scene.lost.header().slot, scene.signers[0], *scene.world.schedule().chain());
+    let is_liable = |id| scene.signers.contains(&id) || id == scene.world.leader(slot);
+    let hiders =
+        Vec::from_iter(scene.lost.opening().unwrap().votes.iter().copied().filter(|vote| !is_liable(vote.signer)));
+    for ArmVote { signer, .. } in hiders.iter().copied() {
+        let [armed, denial] = [1, 2].map(|slot| ArmVote::sign(&chain, &key(signer), signer, Slot(slot), Slot(0)));
+        scene.world.report(&Offence::ConflictingArms { armed, denial }, REPORTER).unwrap();
+    }
+    scene.add_holder(holder, false);
+    let (book, _) = scene.holders.get_mut(&holder).unwrap();
+    let records = std::mem::replace(book, Book::new(usize::MAX)).held_in(slot);
+    book.hold_arms(hiders.clone());
+    records.into_iter().for_each(|given| _ = book.hold(given));
+    book.note_settled(slot + 1);
+    scene.charge_signers();
+    scene.blocks(2);
+    scene.world.restart();
+    scene.blocks(12);
+    assert_eq!(scene.paid(), [STAKE / 100; 3]);
+    let state = &scene.world.state;
+    assert_eq!(state.slashings().count(), hiders.len());
+    assert_eq!(state.charges().map(|charge| charge.paid).sum::<u64>(), 0);
+    assert_eq!(state.slashings().map(|slashing| slashing.paid).sum::<u64>(), 3 * STAKE / 100);
 }

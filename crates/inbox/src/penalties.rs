@@ -1,6 +1,9 @@
 //! The ledger's slashings and charges, and the claims against them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -58,6 +61,8 @@ pub(crate) struct Version6 {
     pub hidden: BTreeMap<Slot, Arc<Offence>>,
     /// For each slashing, those of its open window.
     places: BTreeMap<GatewayId, Places>,
+    /// Those who have lied in a hidden slot, and had been slashed for another already.
+    pub repeaters: BTreeSet<(Slot, GatewayId)>,
 }
 
 /// Which earlier claims for a signed promise a claim for the saved one replaces.
@@ -93,7 +98,7 @@ impl Report {
 }
 
 /// A key can register again, and what it signed under its earlier id is over and done with.
-fn concerns(offence: &Offence, gateway: &Gateway) -> bool {
+pub(crate) fn concerns(offence: &Offence, gateway: &Gateway) -> bool {
     gateway.first_slot.is_some_and(|first| first <= offence.slot())
 }
 
@@ -389,6 +394,7 @@ impl Penalties {
             let forget = is_old(*slot, charge.closes_height) && *slot < oldest_evidence;
             if forget {
                 self.v6.hidden.remove(slot);
+                self.v6.repeaters.retain(|(hidden, _)| hidden != slot);
                 self.claims.retain(|_, claim| claim.slot != *slot || self.slashings.contains_key(&claim.gateway));
             }
             !forget

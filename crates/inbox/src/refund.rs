@@ -1,12 +1,12 @@
 //! Moves the cost of a hidden slot from the promises' signers to the gateways that have since been convicted of hiding it.
 
-use tidewater_rules::GatewayId;
+use tidewater_rules::{GatewayId, Offence};
 
 use crate::{
     Slashing, Standing,
     charge::even_shares,
     payment::{RESERVE_PARTS, Rates},
-    penalties::Penalties,
+    penalties::{Penalties, concerns},
     registry::Registry,
 };
 
@@ -17,6 +17,16 @@ fn spare(slashing: &Slashing) -> u64 {
 }
 
 impl Penalties {
+    /// Whether a proof against a slashed gateway makes its pool refund one more hidden slot. Else a liar would leave the signers
+    /// to pay by first reporting itself for another slot.
+    pub fn is_repeater(&self, registry: &Registry, id: GatewayId, offence: &Offence) -> bool {
+        let slot = offence.slot();
+        self.v6.hidden.contains_key(&slot)
+            && !self.v6.repeaters.contains(&(slot, id))
+            && self.proofs.get(&id).is_some_and(|first| first.slot() != slot)
+            && registry.gateways.get(&id).is_some_and(|gateway| concerns(offence, gateway))
+    }
+
     /// The charge keeps its claims and its windows, so a holder sees no difference.
     pub fn refund_signers(&mut self, registry: &mut Registry) {
         for slot in self.v6.hidden.keys() {
@@ -25,7 +35,10 @@ impl Penalties {
                 |id: GatewayId| registry.gateways.get(&id).is_some_and(|found| found.standing != Standing::Slashed);
             let signers = charge.witnesses.iter().filter(|share| has_stake(share.gateway));
             let owed = Vec::from_iter(signers.map(|share| (share.gateway, share.paid)));
-            let liars = self.proofs.iter().filter(|(_, proof)| proof.slot() == *slot);
+            let liars = self
+                .proofs
+                .iter()
+                .filter(|(id, proof)| proof.slot() == *slot || self.v6.repeaters.contains(&(*slot, **id)));
             let means = Vec::from_iter(liars.map(|(id, _)| (*id, spare(&self.slashings[id]))));
             let sum = |parts: &[(GatewayId, u64)]| parts.iter().map(|(_, amount)| amount).sum::<u64>();
             let total = sum(&owed).min(sum(&means));

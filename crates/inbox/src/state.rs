@@ -116,6 +116,10 @@ impl State {
             Command::Slash { offender, offence, reporter }
             | Command::SlashForAnyProof { offender, offence, reporter } => {
                 let report = self.take_report(offence, time_ms)?;
+                if self.penalties.is_repeater(&self.registry, offender, &report.offence) {
+                    self.penalties.v6.repeaters.insert((report.offence.slot(), offender));
+                    return Ok(Outcome::Slashed(offender));
+                }
                 let gateway = self.registry.gateways.get_mut(&offender).ok_or(Rejection::NotRegistered)?;
                 let reward = self.penalties.slash(gateway, report, reporter)?;
                 self.accounts.credit(reporter, reward);
@@ -153,11 +157,11 @@ impl State {
 
     /// Refuses a verified proof that can add nothing to what the ledger knows. `named` is the offender, or a charge's leader.
     pub fn screen_proof(&self, named: GatewayId, offence: &Offence) -> Result<(), Rejection> {
-        if offence.convicts() {
+        if !offence.convicts() {
+            self.penalties.uncharged(&self.registry, &self.stall, offence, Some(named))?;
+        } else if !self.penalties.is_repeater(&self.registry, named, offence) {
             ensure(self.proof(named).is_none(), Rejection::Slashed)?;
             require_slashable(self.registry.gateways.get(&named).ok_or(Rejection::NotRegistered)?, offence)?;
-        } else {
-            self.penalties.uncharged(&self.registry, &self.stall, offence, Some(named))?;
         }
         self.require_recent(offence.slot())
     }
