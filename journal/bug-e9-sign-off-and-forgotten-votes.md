@@ -46,6 +46,10 @@ The leap came from the head start, which took slots that gateways sit out for a 
 Two mistakes of the first version (`fd168269`) were found by another model, and mended in `05333524`. An emptied gateway behind a partition heard too few disks and named the schedule's end, so about one run of lost disks in eight
 waited five minutes for nothing. It names that only with a quorum in reach. And gateways on slow clocks took their start to be before the genesis time, and kept back slots that had run. That now needs a ledger with no block after that time.
 
+That was not enough. The slashing on slow clocks had another cause: no epoch passed a filter by the clock, so all of none had enough disks (`b62f181a`). And with a quorum in reach, some of it emptied and the other disks cut off,
+`losses` seeds 735000012 and 735000054 still waited for nothing. The schedule's end is now named only if a quorum is known to have no record, or after a sign-off that has not helped, and an emptied gateway stands in with it
+only once that slot is signed off. So a loss in which some gateways stay dead can take two sign-offs.
+
 **What is left.** Before the genesis time no clock will pass the slots, so the chain still leaps into the 18 that are kept back. Clocks that show a time after the genesis by mistake could have used two of those.
 With just enough disks left, two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 

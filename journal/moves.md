@@ -50,7 +50,8 @@ after 2.4 s if it completes a quorum and the silent ones could complete one with
 **The new name must follow the new record.** If a refuted folder took its name first and then crashed, it would be believed with its old votes. So the node asks only once the protocol says that the new record is on disk.
 
 **A name that the ledger never heard of.** At first it could replace any other at any later start. Another model began a record in an outage of the ledger, ran the gateway on a third folder, and went back: the stale folder
-voided the right one. Such a name now replaces only the first once the gateway has restarted. So a gateway that had been moved or emptied before, is emptied in an outage and restarts in it, gives up that short record too.
+voided the right one. Letting it replace only the first name after a restart (`bf2059f1`) was worse: three disks that were replaced in an outage, and then a crash of all, needed a sign-off.
+The ledger now keeps the slot in which each folder's record begins, and after a restart such a name replaces only an earlier record.
 
 **Earlier releases.** Every key starts with the name zero, which is that of a folder without the file. So an upgrade in place needs no step, and the new `move` works on a stopped folder of any release.
 Marks up to 0.2.0 name no file, so those folders count as originals wherever they are, as before. That is why the release archives still keep their votes. An archive of 0.3.0 or later must be marked before it is packed.

@@ -10,6 +10,8 @@ pub struct Keeper {
     pub is_superseded: Option<bool>,
     /// Where the record that the tenure belongs to begins. `None` until the gateway has begun one.
     record_from: Option<Slot>,
+    /// An earlier process began that record.
+    has_restarted: bool,
     has_question: bool,
 }
 
@@ -21,6 +23,7 @@ impl Keeper {
             tenure: stored.at_start(has_record, recovered.ticket, random),
             is_superseded: (!has_record).then_some(false),
             record_from,
+            has_restarted: true,
             has_question: has_record,
         }
     }
@@ -29,8 +32,13 @@ impl Keeper {
     /// on an empty folder has begun no record, and so leaves the ledger as it is.
     pub fn follow(&mut self, record_from: Option<Slot>, random: Hash) {
         if record_from.is_some() && record_from != self.record_from {
-            *self =
-                Keeper { tenure: Tenure::anew(random), is_superseded: Some(false), record_from, has_question: true };
+            *self = Keeper {
+                tenure: Tenure::anew(random),
+                is_superseded: Some(false),
+                record_from,
+                has_restarted: false,
+                has_question: true,
+            };
         }
     }
 
@@ -41,7 +49,7 @@ impl Keeper {
 
     /// Takes the ledger's answer, and gives the incarnation to ask it for next.
     pub fn hear(&mut self, current: Incarnation) -> Option<Incarnation> {
-        match self.tenure.judge(current) {
+        match self.tenure.judge(current, self.record_from.unwrap_or_default(), self.has_restarted) {
             Succession::Raise(next) => return Some(next),
             Succession::Current => (self.tenure.is_pending, self.is_superseded) = (false, Some(false)),
             Succession::Superseded => (self.record_from, self.is_superseded) = (None, Some(true)),

@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
+use crate::{Hash, Slot};
 
 /// The ledger's word on one key. The default is that of a gateway that is still on its first folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -15,11 +15,13 @@ pub struct Incarnation {
     pub number: u64,
     /// A random name.
     pub folder: Hash,
+    /// Where that folder's record begins.
+    pub record_from: Slot,
 }
 
 impl Default for Incarnation {
     fn default() -> Incarnation {
-        Incarnation { number: 0, folder: Hash::ZERO }
+        Incarnation { number: 0, folder: Hash::ZERO, record_from: Slot(0) }
     }
 }
 
@@ -60,17 +62,18 @@ impl Tenure {
         match ticket {
             _ if !has_record => Tenure::anew(random),
             Some(_) if ticket != self.ticket => Tenure { ticket, ..Tenure::anew(random) },
-            // Another folder may have been named since this record was begun, so it can replace only the first.
-            None if self.is_pending => Tenure { ticket: self.ticket.or(Some(Incarnation::default().folder)), ..self },
             _ => self,
         }
     }
 
-    pub fn judge(&self, current: Incarnation) -> Succession {
+    /// For a folder whose record begins at `record_from`. If the gateway `has_restarted` since it began that record, another
+    /// may have been begun in between, and is not replaced.
+    pub fn judge(&self, current: Incarnation, record_from: Slot, has_restarted: bool) -> Succession {
+        let is_newer = !has_restarted || record_from > current.record_from;
         if current.folder == self.folder {
             Succession::Current
-        } else if self.is_pending && self.ticket.is_none_or(|ticket| ticket == current.folder) {
-            Succession::Raise(Incarnation { number: current.number + 1, folder: self.folder })
+        } else if self.is_pending && self.ticket.map_or(is_newer, |ticket| ticket == current.folder) {
+            Succession::Raise(Incarnation { number: current.number + 1, folder: self.folder, record_from })
         } else {
             Succession::Superseded
         }
@@ -86,25 +89,28 @@ mod tests {
         let [first, second, third] = [1, 2, 3].map(|byte| Hash([byte; 32]));
         let (ticket, before) = (Some(Hash::ZERO), Incarnation::default());
         let [winner, rival] = [first, second].map(|random| Tenure::default().at_start(true, ticket, random));
-        let Succession::Raise(after) = winner.judge(before) else { panic!("the ticket is unspent") };
-        assert_eq!(winner.at_start(true, ticket, third).judge(after), Succession::Current);
-        assert_eq!(rival.judge(after), Succession::Superseded);
-        assert_eq!(Tenure::default().at_start(true, None, third).judge(after), Succession::Superseded);
+        let Succession::Raise(after) = winner.judge(before, Slot(0), true) else { panic!("the ticket is unspent") };
+        assert_eq!(winner.at_start(true, ticket, third).judge(after, Slot(0), true), Succession::Current);
+        assert_eq!(rival.judge(after, Slot(0), true), Succession::Superseded);
+        assert_eq!(Tenure::default().at_start(true, None, third).judge(after, Slot(0), true), Succession::Superseded);
     }
 
     #[test]
-    fn a_record_that_the_ledger_never_heard_of_does_not_replace_a_later_one() {
+    fn a_record_that_the_ledger_never_heard_of_replaces_an_earlier_one_and_no_later_one() {
         let restarted = Tenure::anew(Hash([1; 32])).at_start(true, None, Hash([2; 32]));
-        assert!(matches!(restarted.judge(Incarnation::default()), Succession::Raise(_)));
-        assert_eq!(restarted.judge(Incarnation { number: 1, folder: Hash([3; 32]) }), Succession::Superseded);
-        assert_eq!(restarted.judge(Incarnation { number: 2, folder: Hash([1; 32]) }), Succession::Current);
+        for (other_from, replaces) in [(8, true), (9, false), (10, false)] {
+            let other = Incarnation { number: 1, folder: Hash([3; 32]), record_from: Slot(other_from) };
+            assert_eq!(restarted.judge(other, Slot(9), true) != Succession::Superseded, replaces);
+        }
     }
 
     #[test]
     fn a_record_that_is_begun_anew_voids_every_ticket() {
         let moved = Tenure::default().at_start(true, Some(Hash::ZERO), Hash([1; 32]));
         let empty = Tenure::default().at_start(false, None, Hash([2; 32]));
-        let Succession::Raise(after) = empty.judge(Incarnation::default()) else { panic!("it replaces any") };
-        assert_eq!(moved.judge(after), Succession::Superseded);
+        let Succession::Raise(after) = empty.judge(Incarnation::default(), Slot(0), false) else {
+            panic!("it replaces any")
+        };
+        assert_eq!(moved.judge(after, Slot(0), true), Succession::Superseded);
     }
 }

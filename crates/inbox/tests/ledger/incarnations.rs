@@ -6,7 +6,7 @@ use tidewater_rules::{Hash, Incarnation, LATEST_RULES};
 use crate::world::*;
 
 fn folder(number: u64, name: u8) -> Incarnation {
-    Incarnation { number, folder: Hash([name; 32]) }
+    Incarnation { number, folder: Hash([name; 32]), ..Incarnation::default() }
 }
 
 fn ask(world: &mut World, gateway: u32, raise: Option<Incarnation>) -> Result<Outcome, Rejection> {

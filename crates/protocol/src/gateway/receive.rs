@@ -233,6 +233,7 @@ impl Gateway {
                 believed.map_or_else(
                     || {
                         signed_off
+                            .filter(|slot| rejoin.may_stand_in(ctx, &self.roster, chain.running(), *slot))
                             .map(|slot| rejoin.stand_in(ctx, &self.roster, chain.running(), slot))
                             .or(rejoin.idle_horizon())
                     },

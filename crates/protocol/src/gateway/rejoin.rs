@@ -157,6 +157,12 @@ impl Rejoin {
         }
     }
 
+    /// Whether to give a [stand-in](Self::stand_in) after the sign-off of `slot`. One that is higher would bind its peers to a long
+    /// wait, though the missing disks may yet answer.
+    pub fn may_stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> bool {
+        slot >= self.furthest(ctx, roster) || is_remembered(ctx, running, |id| self.has_answer(id))
+    }
+
     /// What a gateway with no record gives as its highest wish, once its operator has signed `slot` off. Others take their
     /// horizons from that, so it must bound what was forgotten even if the operator has named too low a slot.
     pub fn stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> Slot {

@@ -28,25 +28,34 @@ impl Gateway {
 
     /// If so many gateways are starting without a record that only the schedule bounds their votes, the slot to sign off.
     fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
-        let (is_remembered, own) = match &self.standing {
-            Standing::Voting(_) => {
+        let (is_remembered, own, signed_off_below) = match &self.standing {
+            Standing::Voting(voter) => {
                 let is_up = |id| self.roster.has_record(ctx, id, Slot::MAX) == Some(true);
-                (self.hears_quorum || rejoin::is_remembered(ctx, chain.running(), is_up), None)
+                (
+                    self.hears_quorum || rejoin::is_remembered(ctx, chain.running(), is_up),
+                    None,
+                    voter.votes().signed_off_below,
+                )
             }
-            Standing::Rejoining { rejoin, votes, .. } => {
+            Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 let has_votes = rejoin.believed(ctx, votes.as_ref()).is_some();
                 let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && has_votes);
                 (
                     rejoin::is_remembered(ctx, chain.running(), remembers),
                     (!has_votes).then(|| rejoin.furthest(ctx, &self.roster)),
+                    *signed_off_below,
                 )
             }
         };
-        // Behind a partition it hears too few disks, whatever the others have. Naming that slot would cost them all the wait.
-        let is_in_reach = |id| Some(id) == ctx.me || self.roster.has_record(ctx, id, Slot::MAX).is_some();
+        // Those that it does not hear may only be cut off, and naming that slot would cost them all the wait. So it takes a
+        // quorum that is known to have no record, or a sign-off that has not helped.
+        let has_none = |id| {
+            if Some(id) == ctx.me { own.is_some() } else { self.roster.has_record(ctx, id, Slot::MAX) == Some(false) }
+        };
         let epoch = ctx.schedule.epoch(chain.running()).ok()?;
-        let hears_quorum = epoch.members.iter().filter(|member| is_in_reach(member.id)).count() >= epoch.quorum();
-        let furthest = own.max(self.roster.forgotten()).filter(|_| hears_quorum && !is_remembered)?;
+        let is_sure = signed_off_below > chain.running()
+            || epoch.members.iter().filter(|member| has_none(member.id)).count() >= epoch.quorum();
+        let furthest = own.max(self.roster.forgotten()).filter(|_| is_sure && !is_remembered)?;
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
 

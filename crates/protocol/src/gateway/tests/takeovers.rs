@@ -391,18 +391,18 @@ fn a_coming_leader_says_what_its_takeover_lacks_only_while_the_log_stands_still(
 /// Three disks of eight meet every quorum. With two, only the schedule shows how far the others may have voted.
 #[test]
 fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
-    for (disks, expected) in [(3, Slot(5)), (2, Slot(199))] {
+    for (disks, signed_off, expected) in [(3, 0, Some(Slot(5))), (2, 0, None), (2, 199, Some(Slot(199)))] {
         let mut rig = Rig::rejoining();
         rig.base.ctx.ledger.0.published_below = Some(Slot(200));
         let mut rejoin = Rejoin::new(&rig.base.ctx, 7);
         let peers = Vec::from_iter((0..8).filter(|id| *id != rig.me));
         peers[..disks].iter().for_each(|peer| rejoin.answer(*peer, 7, Slot(5), Slot(0)));
         rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
-        rig.sign_off(Slot(0));
+        rig.sign_off(Slot(signed_off));
         rig.hear(peers[6], Message::Restarted { nonce: 1 });
         let told =
             rig.sent().find_map(|sent| if let Message::Horizon { wished, .. } = sent { Some(wished) } else { None });
-        assert_eq!(told, Some(expected));
+        assert_eq!(told, expected);
     }
 }
 
@@ -518,7 +518,7 @@ fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
         rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
         for (place, peer) in (0..gateways).filter(|id| *id != me).enumerate() {
             rig.hear(peer, Message::Restarted { nonce: 1 });
-            rig.hear(peer, Message::Starting(Start { unix_ms: time_ms(place < fast_peers), ..Start::default() }));
+            rig.hear(peer, Message::Starting(Start { unix_ms: time_ms(place < fast_peers), forgotten: Some(Slot(0)) }));
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
