@@ -169,12 +169,14 @@ impl Tasks<'_> {
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
     pub async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
         let (shared, kept) = (self.shared, kept_slots(&self.shared.schedule()));
-        let own = self.log.settled_position().slot;
+        let (own, first_end) = (self.log.settled_position().slot, shared.client.genesis().first_epoch().end_slot);
         let (mut slot, mut fetched) = (start.unwrap_or(own).saturating_sub(kept), Vec::new());
         loop {
             let known = shared.epochs.lock().schedule.epoch(slot).map(|epoch| (epoch.number, epoch.end_slot));
             let (number, end_slot) = match known {
                 Ok(known) => known,
+                // A longer lookahead can reach back to the genesis's epoch, which the ledger has never published.
+                Err(_) if slot < first_end => (0, first_end),
                 Err(_) => {
                     let Some(epoch) = shared.client.epoch_at(slot).await? else { break };
                     fetched.push(epoch.clone());

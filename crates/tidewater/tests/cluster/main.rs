@@ -12,6 +12,7 @@ mod queue;
 mod releases;
 mod restarts;
 mod surroundings;
+mod terms;
 mod typing;
 mod users;
 mod victims;

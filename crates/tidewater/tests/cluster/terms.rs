@@ -1,0 +1,29 @@
+//! `tidewater rules adopt` with other settings.
+
+use tidewater_node::Role;
+use tidewater_rules::Slot;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn nodes_follow_a_lookahead_that_has_grown_beyond_the_chains_age() {
+    let mut bench = Bench::planned(8, 0, |plan| {
+        (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (2, 6);
+        plan.genesis.time_ms -= 200_000;
+    });
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    for node in bench.cluster.with_role(Role::Gateway) {
+        ready(&node.api).await;
+    }
+    let client = gateways(&bench.cluster);
+    let reaches = async |end: Slot| client.status().await.ok().filter(|status| status.schedule_end > end);
+    // With the next epochs after this, the nodes forget the genesis's.
+    assert_settles(&client, &[save(&client, "first").await]).await;
+    let end = client.status().await.unwrap().schedule_end;
+    eventually("the schedule grows", async || reaches(end + 4).await).await;
+
+    for node in bench.cluster.with_role(Role::Gateway).take(6) {
+        succeeds(bench.folder.path(), &format!("rules adopt --lookahead-slots 300 --config {}", node.config.display()));
+    }
+    eventually("the schedule reaches the new lookahead", async || reaches(end + 300).await).await;
+}
