@@ -16,9 +16,14 @@ The last column names the later entry that has superseded all or part of one. En
 | [stepping-aside](stepping-aside.md) | How does a distant leader keep its turn, and a weak one give it up? | |
 | [runnable-slots](runnable-slots.md) | How does the schedule avoid slots that cannot run? | The grace period: [takeover-by-counting](takeover-by-counting.md) |
 | [rounds](rounds.md) | Who owns a slot's state, and which clock does the chain follow? | |
-| [restarts](restarts.md) | How does a restarted gateway learn what it may have forgotten? | |
-| [sign-off](sign-off.md) | How do operators revive a chain whose witnesses are gone? | Who pays: [compensation](compensation.md) |
-| [connection-order](connection-order.md) | How is a connection's order kept when a saved fragment loses? | |
+| [restarts](restarts.md) | How does a restarted gateway learn what it may have forgotten? | Copies: [moves](moves.md) |
+| [sign-off](sign-off.md) | How do operators revive a chain whose witnesses are gone? | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [connection-order](connection-order.md) | How is a connection's order kept when a saved fragment loses? | Against liars: [predecessors](predecessors.md) |
+| [safety-core](safety-core.md) | How are the rules on signing kept out of the reach of speed work? | |
+| [sign-off-on-the-ledger](sign-off-on-the-ledger.md) | How does a sign-off keep all that anyone in reach still holds? | |
+| [moves](moves.md) | How is a moved folder told from a backup? | |
+| [extra-seal](extra-seal.md) | Should a takeover ask for one seal more after a restart? | |
+| [predecessors](predecessors.md) | How is an order kept against liars? | |
 
 ## Saving and overload
 
@@ -53,6 +58,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [relay](relay.md) | How does the log reach 10,000 followers? | Its figures: [follower-cost](follower-cost.md) |
 | [follower-cost](follower-cost.md) | What do followers cost themselves and the gateways? | |
 | [parcels](parcels.md) | What must a follower cost, and how near is the relay to that? | |
+| [routes-between-nodes](routes-between-nodes.md) | How do nodes reach each other through several addresses, NAT and firewalls? | |
+| [followers-behind-nat](followers-behind-nat.md) | Where in the relay do followers go that nobody can call? | |
 
 ## Disks and machines
 
@@ -73,6 +80,12 @@ The last column names the later entry that has superseded all or part of one. En
 | [membership](membership.md) | Who is in the next set of gateways? | |
 | [slashing](slashing.md) | How does the ledger judge lies and claims without the log? | The single window: [compensation](compensation.md) |
 | [compensation](compensation.md) | How are victims paid who do nothing, and absent witnesses spared? | |
+| [rules-by-epoch](rules-by-epoch.md) | How does a running chain change its rules? | |
+| [formats-of-rules-5](formats-of-rules-5.md) | What do the formats of version 5 hold, and what is planned? | |
+| [ledger-transport](ledger-transport.md) | Which transport settles the peak under loss? | |
+| [early-uploads](early-uploads.md) | How does a batch reach the ledger without racing its turn? | |
+| [holders-claim](holders-claim.md) | Who claims when the user's gateway is gone? | |
+| [every-lost-promise-is-paid](every-lost-promise-is-paid.md) | Who pays when nobody can be convicted? | |
 
 ## Clients
 
@@ -87,6 +100,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [who-is-missing](who-is-missing.md) | Whom does a stopped chain name, and when does a sign-off ask? | |
 | [first-use](first-use.md) | How do the guides stay true, and old data readable? | |
 | [release](release.md) | Does the upgrade to 0.2.0 work on a running chain, and can its tests be relied on? | |
+| [linked-pages](linked-pages.md) | How does a reader know that two saved pages are of one branch? | |
 
 ## Checking
 
@@ -100,6 +114,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [review](review.md) | What did reading the safety code against its libraries find? | |
 | [second-reading](second-reading.md) | What can one liar do with standing in and dealing, and how does a claim for a hidden slot outlive a restart? | |
 | [handoff-faults](handoff-faults.md) | Which test covers each fault that other sequencers have met? | |
+| [no-chance-to-be-ordered-again](no-chance-to-be-ordered-again.md) | When must a lost transaction have been ordered again? | |
 
 ## Measuring
 
@@ -116,6 +131,10 @@ The last column names the later entry that has superseded all or part of one. En
 | [many-machines](many-machines.md) | What did runs on up to 997 machines show? | Figures for 64 gateways: [floor-and-blame](floor-and-blame.md) |
 | [interfaces](interfaces.md) | How do the ways to submit and read compare? | |
 | [soak](soak.md) | Does anything grow or slow down in a quarter of an hour? | |
+| [measuring-what-ships](measuring-what-ships.md) | What kept the lab from measuring what ships? | |
+| [shapes](shapes.md) | Is the 50 ms missed for the path's shape, or for the node's code? | |
+| [profile](profile.md) | Where do a node's processor time, bytes and waits go? | |
+| [peers](peers.md) | What would a user pick instead, and how fast is it? | |
 
 ## Bugs
 
@@ -378,3 +397,29 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [W13: tests of the transport that were loosened](bug-w13-loosened-transport-tests.md)
 - [W6: a connection's order is promised only through an honest gateway](bug-w6-order-through-a-lying-gateway.md)
 - [W8: simulated nodes never read the settled log from the ledger](bug-w8-simulated-nodes-never-read-the-ledger.md)
+- [`cluster run` ended its host's nodes when its output had closed](bug-cluster-run-stops-its-host-once-ready-if-its-terminal-closed.md)
+- [The Rust client took a distant link for silent nodes](bug-distant-link-taken-for-silence.md)
+- [Syncs of 0.8 s on all gateways leave none ready (open)](bug-new-all-disks-called-stuck.md)
+- [A moved or upgraded node never starts under a read-only root](bug-new-copy-under-a-read-only-root.md)
+- [A flipped bit in an earlier release's last sync passes for a torn write](bug-new-flipped-bit-in-an-earlier-journal.md)
+- [Gateways on a forked log give promises for good](bug-new-forked-gateways-give-promises.md)
+- [A chain that started on fast clocks got beyond its limit](bug-new-head-start-counts-takeovers.md)
+- [A replica whose disk hung did not say so](bug-new-hung-replica-never-says-so.md)
+- [The ledger notes too small a lead if it is down at the genesis time (open)](bug-new-lead-noted-too-small.md)
+- [A move of all gateways waits if one folder was vouched for (open)](bug-new-move-waits-beside-a-vouched-folder.md)
+- [Moved folders lose their votes after an idle start on empty ones](bug-new-moved-folders-after-an-idle-start.md)
+- [A power cut soon after a move wipes a gateway's journal](bug-new-moved-gateways-never-sync.md)
+- [A liar's padded proof held back the real one, and filled every line](bug-new-padded-proof.md)
+- [After a restart, a client could not verify held entries in a ledger outage](bug-new-past-epochs-lost-in-a-restart.md)
+- [Refused proofs of 8 MB each went into Raft's log](bug-new-refused-proofs-fill-the-log.md)
+- [A starting replica blamed one that had answered](bug-new-replica-blames-one-that-has-answered.md)
+- [Runs that leave no note beside the key](bug-new-runs-that-leave-no-note.md)
+- [A sign-off misses a batch that was posted after the start](bug-new-sign-off-misses-a-late-batch.md)
+- [Gateways that waited to start were called silent](bug-new-starting-gateways-called-silent.md)
+- [Reads that shut out other reads](bug-read-turns.md)
+- [The outcome of a recent transaction needed the ledger](bug-recent-outcome-needs-the-ledger.md)
+- [The TypeScript client signed what a reused buffer held later](bug-reused-buffer-is-signed.md)
+- [Short calls of both clients stayed with silent nodes](bug-short-calls-stay-with-silent-nodes.md)
+- [On a slow clock a Rust signing outlived its timeout, and signed for a slot that had passed](bug-signing-outlives-its-timeout-on-a-slow-clock.md)
+- [A stream gave up on a repeat that was ordered again](bug-stream-gives-up-on-a-repeat.md)
+- [A test of full buffers failed now and then](bug-test-takes-a-read-limit-for-full-buffers.md)
