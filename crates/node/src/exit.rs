@@ -26,8 +26,15 @@ impl fmt::Display for Diverged {
 impl std::error::Error for Diverged {}
 
 /// The status that a process ends with after `error`. Status 2 is taken: it means a mistake on the command line.
-pub fn exit_status(error: &Error) -> u8 {
+pub(crate) fn exit_status(error: &Error) -> u8 {
     if error.is::<Diverged>() || error.is::<tidewater_ledger::Mismatch>() { 3 } else { 1 }
+}
+
+/// Ends the process without its libraries' exit handlers. A node's threads run to the last, and the TLS library aborts one that
+/// uses it after its handler has run.
+pub fn at_once(status: u8) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status.into()) }
 }
 
 /// Ends the process by `end` after a short time, unless it has ended by then. A write to a full pipe never returns, and

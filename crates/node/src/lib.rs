@@ -52,7 +52,6 @@ pub use config::{Config, Role};
 pub use data_folder::mark_move;
 pub use descriptors::allow_many_files;
 pub use environment::{Environment, WrapMachine, WrapRelayed, WrapSocket};
-pub use exit::exit_status;
 pub use files::{read_json, read_text, read_toml, write_atomically, write_json};
 pub use first_boot::{FirstBoot, init};
 pub use marks::{Mark, Moment, marking};

@@ -1,6 +1,10 @@
 //! What a node's process does whatever its role.
 
-use std::{io, net::SocketAddr, thread};
+use std::{
+    io::{self, Write},
+    net::SocketAddr,
+    thread,
+};
 
 use anyhow::Result;
 use tidewater_client::{keys, read_genesis};
@@ -15,16 +19,20 @@ use crate::{Config, Environment, Role, data_folder, descriptors, exit, logging, 
 const REPLICA_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
 
-/// Runs a node until SIGTERM or SIGINT, or until it cannot go on. The process must end when this returns, and is ended if it
-/// does not.
+/// Runs a node until SIGTERM or SIGINT, or until it cannot go on, and then ends the process. It returns only if the settings
+/// are wrong.
 pub fn run(config: Config, environment: Environment) -> Result<()> {
     config.validate()?;
     config.log.install()?;
     let outcome = live(config, environment);
     let status = outcome.as_ref().map_or_else(exit::exit_status, |()| 0);
-    exit::at_the_latest(move || std::process::exit(status.into()));
+    exit::at_the_latest(move || exit::at_once(status));
     logging::finish();
-    outcome
+    if let Err(error) = outcome {
+        // The status must say why it ended, even if the output has closed.
+        _ = writeln!(io::stderr(), "error: {error:#}");
+    }
+    exit::at_once(status)
 }
 
 fn live(mut config: Config, mut environment: Environment) -> Result<()> {

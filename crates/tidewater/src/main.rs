@@ -55,7 +55,7 @@ fn main() -> ExitCode {
         Err(error) => {
             // The status must say why it ended, even if the output has closed.
             _ = writeln!(io::stderr(), "error: {error:#}");
-            tidewater_node::exit_status(&error).into()
+            ExitCode::FAILURE
         }
     }
 }
