@@ -34,12 +34,12 @@ mod lookup;
 mod members;
 #[path = "../../crates/ledger/src/peer.rs"]
 mod peer;
+#[path = "../../crates/ledger/src/port.rs"]
+mod port;
 #[path = "../../crates/ledger/src/raft/mod.rs"]
 mod raft;
 #[path = "../../crates/ledger/src/replica.rs"]
 mod replica;
-#[path = "../../crates/ledger/src/secure.rs"]
-mod secure;
 #[path = "../../crates/ledger/src/serve.rs"]
 mod serve;
 #[path = "../../crates/ledger/src/state.rs"]
