@@ -215,3 +215,27 @@ async fn an_order_without_an_id_is_refused() {
     assert!(refusal.to_string().contains("has no id"), "{refusal}");
     assert_eq!(cluster.client.nonce(key(0).public()).await.unwrap(), 0);
 }
+
+/// A known issue: every connection from a gateway's address is widened, and only `max_clients` bounds their number.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "that it has not read")]
+async fn one_gateway_cannot_fill_a_replicas_memory_with_requests_that_wait() {
+    let (cluster, mut links) = (Cluster::plan(1, 1, |_| {}).started().await, Vec::new());
+    let report = Request::Time(Some(ClockReport::sign(&cluster.genesis.chain(), &key(0), 1)));
+    for _ in 0..50 {
+        let mut link = cluster.seated(address(1), None).await;
+        ask(&mut link, &report).await.unwrap();
+        links.push(link);
+    }
+    let wait = encode(&Request::BlockAbove(u64::MAX));
+    let waits = [encode(&(wait.len() as u32, 0u32)), wait].concat().repeat(2_048);
+    let fill = async |link: &mut Link| {
+        let mut bytes = 0;
+        while let Ok(Ok(())) = tokio::time::timeout(Duration::from_secs(5), link.halves().1.write_all(&waits)).await {
+            bytes += waits.len();
+        }
+        bytes
+    };
+    let taken: usize = join_all(links.iter_mut().map(fill)).await.into_iter().sum();
+    assert!(taken <= 64 << 20, "it has taken {} MiB that it has not read", taken >> 20);
+}
