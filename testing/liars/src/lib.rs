@@ -67,6 +67,8 @@ pub enum Lie {
     Overtake,
     /// As witness, sends the leader a successor without its predecessor. As leader, signs fragments that have one early.
     Misorder,
+    /// Beside [`Lie::Lie`]: its seals claim no sign-off. Three such claims make a takeover wait for the ledger.
+    ClaimNoSignOff,
 }
 
 /// Something that the honest node did not sign.

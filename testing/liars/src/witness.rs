@@ -67,7 +67,7 @@ impl Witness {
                     covers_from: Slot(0),
                     restarted_below: Slot(0),
                     late_below: honest.slot,
-                    signed_off_below: honest.slot,
+                    signed_off_below: if stage.is_on(Lie::ClaimNoSignOff) { Slot(0) } else { honest.slot },
                     floor: floor(),
                     armed: Vec::new(),
                     reports: Vec::new(),

@@ -91,7 +91,7 @@ impl World<'_> {
             (Lie::Wild, _) => "wild",
             (Lie::Fork, _) => "fork",
             (Lie::Lie, Some(Signed::Seal(_))) => "false seal",
-            (Lie::Lie, _) => "false vote",
+            (Lie::Lie | Lie::ClaimNoSignOff, _) => "false vote",
             (Lie::Censor, _) => "censor",
             (Lie::CensorOneGateway, _) => "censor at one gateway",
             (Lie::Misorder, None) => "successor forwarded alone",

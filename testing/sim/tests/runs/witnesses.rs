@@ -79,7 +79,8 @@ fn a_third_lying_witness_can_lose_a_saved_fragment_and_the_run_says_so() {
     for (version, _) in CHAINS {
         // The takeover waits instead if news of the other side's receipts reaches its leader first, so seeds differ.
         let loses = |seed: &u64| {
-            let violations = run(&partition(*seed, version, 3, 4_000), false).violations;
+            let plan = partition(*seed, version, 3, 4_000).with(2_300, All, Lie(L::ClaimNoSignOff), Some(4_000));
+            let violations = run(&plan, false).violations;
             violations.iter().any(|violation| violation.starts_with("saved fragment"))
         };
         assert_eq!((0..96).filter(loses).take(12).count(), 12, "about a quarter of the seeds should lose one");
