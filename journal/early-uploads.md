@@ -57,3 +57,11 @@ Its p99 counts a second's wait for the checkpoint, and no time to save or to mak
 - All pieces pass Raft's leader, which sends each to every other replica. Its line bounds the rate.
 - A new leader charges the pieces that it finds to their signers, since no file says who uploaded it. Each change of leader so gives a liar its quota again, until the log has passed those pieces.
 - `tidewater-lab simulate` still models the old posting, without loss.
+
+## Whole clusters
+
+At `3859de19`, `lan` with 8 gateways ran for 36 s on a quiet machine of 32 threads without IFMA, three seeds a row from 8201. Every transaction settled, with no violation.
+The p99 was 12.65 s at 120,000 a second, 12.65 to 12.75 at 20% loss, 12.65 to 12.68 in bursts, and 15.0, 15.4 and 16.1 with the replicas 150 ms away at 5% loss, where the target is 16.
+The miss was on a quiet host. With 64 gateways each turn of a short run is on a cold connection, which these runs do not show.
+
+On calm `lan`, `52221d6c` cost a replica 0.11 to 0.13 core and 158 to 181 MB, against 0.05 core and 85 to 98 MB with TCP in 0.3.0.

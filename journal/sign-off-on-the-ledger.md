@@ -68,3 +68,12 @@ Neither was measured under load.
 - **A quorum can run in ordered slots** if it restarts during the grace period and cannot reach the ledger, since the order is only in memory. The ledger then refuses its checkpoints, and gateways that read the sign-off first drop its
   certificates. If the quorum needs those later, the chain stops. The cure is for the ledger to count an order only once its gateway has synced it. Letting nodes accept such checkpoints was rejected: one latecomer could then make some gateways final on a branch that the opening leaves.
 - **Disks behind a partition do not bound forgotten votes.** If the emptied and the cut-off gateways together are a quorum, the statuses name the end of the schedule, though the cut-off ones reach the ledger. About one seed in a hundred of the `losses` mix waits five minutes for that (`--seed 812000029`). Highest wishes would have to go over the board too.
+
+## Two tests that the change made wrong
+
+**Operators who sign only once.** With the new partitions, 16 of 1,000 fresh `losses` seeds did not resume at `383eab35`. Nor did seeds 1, 4 and 6, which were traced: the order was given while lost disks lay behind
+the partition, and the statuses named a higher slot once it had ended. The manual says to sign that off too, and the plans never did. They now do, in plans where the two overlap. Of the first 300 of
+those seeds, five had failed and one still does: 811000248 has no partition, and is not traced.
+
+**Three liars who defeat themselves.** A lying witness's seal also claims a sign-off. Three such claims now make the successor wait for the board, so the test that a third liar can lose a saved fragment lost 0 and 1
+of 96 seeds on its two chains, where it needs 12. With liars that claim none, it loses 13 and 23, and with two such liars none of 32. The wait is kept: a leader that has not read the board might build on a dropped floor.
