@@ -156,8 +156,11 @@ impl Claimant {
         let Some(Offence::HiddenSlot(hidden)) = proof.as_deref() else { return Ok(()) };
         let arms = ledger.dropped_arms(slot);
         let culprits = self.with_epochs(ledger, |schedule| hidden.culprits(schedule, &arms))?.unwrap_or_default();
-        self.shown.extend((!culprits.is_empty()).then_some(slot));
-        self.report(ledger, culprits, penalties, &[], true).map(drop)
+        if !culprits.is_empty() {
+            self.report(ledger, culprits, penalties, &[], true)?;
+            self.shown.insert(slot);
+        }
+        Ok(())
     }
 
     fn pursue(

@@ -22,6 +22,8 @@ struct Scene {
     holders: BTreeMap<GatewayId, (Book, Claimant)>,
     /// How many claims have been sent to the ledger.
     sent: usize,
+    /// The ledger is out of reach for so many of the next reports.
+    lost_reports: usize,
 }
 
 impl Scene {
@@ -34,7 +36,7 @@ impl Scene {
         rival.then(|| world.extend(&[]));
         world.run(3);
         let signers = world.certificate(VoteKind::Receipt, &lost).votes().map(|vote| vote.signer).collect();
-        Scene { world, lost, signers, holders: BTreeMap::new(), sent: 0 }
+        Scene { world, lost, signers, holders: BTreeMap::new(), sent: 0, lost_reports: 0 }
     }
 
     /// The holder has restarted since it dropped the fragment.
@@ -58,8 +60,10 @@ impl Scene {
             let mut shared = Vec::new();
             for (book, claimant) in self.holders.values_mut() {
                 let (suspects, mut released) = (book.suspects(), Vec::new());
-                let mut line = Line { world: &mut self.world, book, shared: &mut shared, sent: &mut self.sent };
-                claimant.round(&mut line, &suspects, |given| released.push(given.clone())).unwrap();
+                let (may_fail, lost_reports) = (self.lost_reports > 0, &mut self.lost_reports);
+                let mut line =
+                    Line { world: &mut self.world, book, shared: &mut shared, sent: &mut self.sent, lost_reports };
+                assert!(claimant.round(&mut line, &suspects, |given| released.push(given.clone())).is_ok() || may_fail);
                 released.iter().for_each(|given| book.release(given));
             }
             for (to, receipts) in shared {
@@ -97,6 +101,7 @@ struct Line<'a> {
     book: &'a Book,
     shared: &'a mut Vec<(Vec<PublicKey>, Vec<Vote>)>,
     sent: &'a mut usize,
+    lost_reports: &'a mut usize,
 }
 
 impl Ledger for Line<'_> {
@@ -124,6 +129,10 @@ impl Ledger for Line<'_> {
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
+        if matches!(request, Request::Report { .. }) && *self.lost_reports > 0 {
+            *self.lost_reports -= 1;
+            return Err(Unavailable("it is out of reach".into()));
+        }
         if let Request::Claims(claims) = &request {
             *self.sent += claims.len();
         }
@@ -174,16 +183,19 @@ fn witnesses_that_never_saw_a_certificate_pool_their_receipts_and_one_too_few_cl
 /// The holder of the promise brings its certificate to the ledger and to nobody else.
 #[test]
 fn one_witness_that_has_kept_the_opening_moves_a_late_charge_to_those_who_hid_its_slot() {
-    let mut scene = Scene::new(LATEST_RULES, false);
-    scene.add_holder(scene.signers[0], false);
-    scene.blocks(20);
-    let first = scene.charge_signers();
-    scene.world.restart();
-    scene.blocks(6);
-    assert_eq!(scene.paid(), [STAKE / 100; 3]);
-    let state = &scene.world.state;
-    assert_eq!(state.slashings().count(), first.opening().unwrap().votes.len());
-    assert_eq!(state.charges().map(|charge| charge.paid).sum::<u64>(), 0);
+    for lost_reports in [0, 1] {
+        let mut scene = Scene::new(LATEST_RULES, false);
+        scene.add_holder(scene.signers[0], false);
+        scene.blocks(20);
+        let first = scene.charge_signers();
+        scene.lost_reports = lost_reports;
+        scene.world.restart();
+        scene.blocks(6);
+        assert_eq!(scene.paid(), [STAKE / 100; 3]);
+        let state = &scene.world.state;
+        assert_eq!(state.slashings().count(), first.opening().unwrap().votes.len());
+        assert_eq!(state.charges().map(|charge| charge.paid).sum::<u64>(), 0);
+    }
 }
 
 #[test]
