@@ -72,8 +72,9 @@ Neither was measured under load.
 ## Two tests that the change made wrong
 
 **Operators who sign only once.** With the new partitions, 16 of 1,000 fresh `losses` seeds did not resume at `383eab35`. Nor did seeds 1, 4 and 6, which were traced: the order was given while lost disks lay behind
-the partition, and the statuses named a higher slot once it had ended. The manual says to sign that off too, and the plans never did. They now do, in plans where the two overlap. Of the first 300 of
+the partition, and the statuses named a higher slot once it had ended. The manual says to sign that off too, and the plans never did. They now do, if the partition covered the first order and a status names a higher slot. A first version (`63c683a9`) also moved every such plan's deadline and
+ordered again whatever the slot, and a second reader rightly called it weaker. Of the first 300 of
 those seeds, five had failed and one still does: 811000248 has no partition, and is not traced.
 
 **Three liars who defeat themselves.** A lying witness's seal also claims a sign-off. Three such claims now make the successor wait for the board, so the test that a third liar can lose a saved fragment lost 0 and 1
-of 96 seeds on its two chains, where it needs 12. With liars that claim none, it loses 13 and 23, and with two such liars none of 32. The wait is kept: a leader that has not read the board might build on a dropped floor.
+of 96 seeds on its two chains, where it needs 12. With liars that claim none, it loses 13 and 23, and a new test has two such liars lose none. The wait is kept: a leader that has not read the board might build on a dropped floor.

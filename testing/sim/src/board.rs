@@ -39,6 +39,12 @@ impl World<'_> {
         self.hand_in_orders();
     }
 
+    /// Whether a status names a slot above all that operators have ordered so far.
+    pub fn names_higher_slot(&self, hosts: &[usize]) -> bool {
+        let ordered = self.visits.given.values().max();
+        ordered.is_some_and(|ordered| hosts.iter().any(|host| self.named_slot(*host) > Some(*ordered)))
+    }
+
     fn board(&self) -> Board {
         self.ledger.state.board(None).expect("no version is asked for")
     }

@@ -57,7 +57,15 @@ impl World<'_> {
     }
 
     pub fn inflict(&mut self, Fault { target, action, for_ms, .. }: Fault) {
-        let hosts = self.choose(target);
+        let mut hosts = self.choose(target);
+        let action = match action {
+            Action::SignOffIfHigher if self.names_higher_slot(&hosts) => Action::SignOffHighest,
+            Action::SignOffIfHigher => return,
+            other => other,
+        };
+        if action == Action::Lie(Lie::ClaimNoSignOff) {
+            hosts.retain(|host| self.hosts[*host].has(Action::Lie(Lie::Lie)));
+        }
         if let Action::ExpectReady(ready) = action {
             return hosts.into_iter().for_each(|host| self.expect_ready(host, ready));
         }
@@ -142,7 +150,7 @@ impl World<'_> {
         }
     }
 
-    fn named_slot(&self, index: usize) -> Option<Slot> {
+    pub fn named_slot(&self, index: usize) -> Option<Slot> {
         let host = &self.hosts[index];
         let told = host.process.as_ref().and_then(|process| process.machine.status(host.now(self.time)).waiting_for);
         self.trace(format_args!("node {index} waits for {told:?}"));

@@ -112,6 +112,8 @@ pub enum Action {
     SignOffAsTold,
     /// Each signs off the highest slot that any of them names.
     SignOffHighest,
+    /// The same, if that slot is above all that they have ordered. Otherwise nothing happens.
+    SignOffIfHigher,
     /// No fault, but a look: each of them that is running must say this of its readiness.
     ExpectReady(bool),
     Lie(Lie),

@@ -38,12 +38,11 @@ pub fn add_partition(mut plan: Plan, mix: Mix) -> Plan {
         plan.heal_ms = plan.heal_ms.max(at_ms + for_ms);
         plan.add(at_ms, target, Partition, Some(for_ms));
         // No status can count the lost disks behind a partition. So, as the manual has it, operators who signed off during one
-        // look again once it is over and that sign-off has taken effect. The ledger takes only a higher slot.
+        // look again once it is over and that sign-off has taken effect.
         let ordered = plan.faults.iter().find(|fault| matches!(fault.action, SignOffHighest)).map(|fault| fault.at_ms);
-        if let Some(ordered_ms) = ordered.filter(|ordered_ms| *ordered_ms < at_ms + for_ms + 3_000) {
+        if let Some(ordered_ms) = ordered.filter(|ordered_ms| *ordered_ms < at_ms + for_ms) {
             let again_ms = (at_ms + for_ms).max(ordered_ms + 6_000) + 3_000;
-            plan.heal_ms = plan.heal_ms.max(again_ms + 6_000);
-            plan.add(again_ms, All, SignOffHighest, None);
+            plan.add(again_ms, All, SignOffIfHigher, None);
         }
     }
     plan

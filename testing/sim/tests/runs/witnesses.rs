@@ -1,7 +1,7 @@
 //! The three numbers of the takeover rule: where the chain goes on, where it waits, and that nothing saved is lost.
 
 use tidewater_rules::SLOT_MS;
-use tidewater_sim::{Action::*, Fault, Lie as L, Plan, Target::*, run};
+use tidewater_sim::{Action::*, Campaign, Fault, Lie as L, Plan, Target::*, run};
 
 use crate::{CHAINS, count, each_seed, longest_gap, short};
 
@@ -73,14 +73,25 @@ fn a_partition_of_any_length_loses_nothing_though_liars_talk_to_both_sides() {
     }
 }
 
+fn claiming_no_sign_off(plan: Plan) -> Plan {
+    plan.with(2_300, All, Lie(L::ClaimNoSignOff), Some(4_000))
+}
+
+#[test]
+fn two_liars_lose_nothing_in_the_runs_in_which_three_can() {
+    for (version, _) in CHAINS {
+        let campaign = Campaign::run(0..48, |seed| claiming_no_sign_off(partition(seed, version, 2, 4_000)));
+        assert!(campaign.failures.is_empty() && campaign.counts["false seal"] >= 48, "{campaign}");
+    }
+}
+
 /// The promise's own limit, which also shows that the partition above is the one that matters.
 #[test]
 fn a_third_lying_witness_can_lose_a_saved_fragment_and_the_run_says_so() {
     for (version, _) in CHAINS {
         // The takeover waits instead if news of the other side's receipts reaches its leader first, so seeds differ.
         let loses = |seed: &u64| {
-            let plan = partition(*seed, version, 3, 4_000).with(2_300, All, Lie(L::ClaimNoSignOff), Some(4_000));
-            let violations = run(&plan, false).violations;
+            let violations = run(&claiming_no_sign_off(partition(*seed, version, 3, 4_000)), false).violations;
             violations.iter().any(|violation| violation.starts_with("saved fragment"))
         };
         assert_eq!((0..96).filter(loses).take(12).count(), 12, "about a quarter of the seeds should lose one");
