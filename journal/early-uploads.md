@@ -65,3 +65,5 @@ The p99 was 12.65 s at 120,000 a second, 12.65 to 12.75 at 20% loss, 12.65 to 12
 The miss was on a quiet host. With 64 gateways each turn of a short run is on a cold connection, which these runs do not show.
 
 On calm `lan`, `52221d6c` cost a replica 0.11 to 0.13 core and 158 to 181 MB, against 0.05 core and 85 to 98 MB with TCP in 0.3.0.
+The whole cluster's p99 in three runs each, in turn with 0.3.0, was 26.8, 22.3 and 28.8 ms against 23.3, 22.1 and 22.2, and at `a16d89bf` 20.9, 27.8 and 32.0 against 20.7, 20.2 and 25.5.
+The four slower runs were those in which the host kept the machine's processors waiting longest. That all four fell on the new build may not be chance, and was not traced.
