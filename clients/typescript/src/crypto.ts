@@ -3,12 +3,30 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { bytes32, type Codec, encode, parseJson, struct, u32 } from "./codec.js";
+import { signer } from "./ed25519.js";
 import { check } from "./errors.js";
+import { builtin } from "./platform.js";
+
+export { isSignedBy } from "./ed25519.js";
 
 export type Purpose = "transaction" | "header" | "receipt" | "checkpoint" | "epoch" | "block";
 
+const [nativeHash, buffers] = [builtin("node:crypto")?.hash, builtin("node:buffer")];
+const pair = buffers?.Buffer.from(new ArrayBuffer(64));
+
+export function toHex(bytes: Uint8Array): string {
+  return buffers?.Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString("hex") ?? bytesToHex(bytes);
+}
+
 export function hash(bytes: Uint8Array): string {
-  return bytesToHex(sha256(bytes));
+  return nativeHash ? nativeHash("sha256", bytes) : bytesToHex(sha256(bytes));
+}
+
+/** The hash of two hashes. */
+export function hashPair(left: string, right: string): string {
+  const both = left + right;
+  // The platform's decoder stops in silence at a wrong digit, or when its buffer is full.
+  return hash(both.length === 128 && pair?.write(both, 0, "hex") === 64 ? pair : hexToBytes(both));
 }
 
 export function tagged<T>(tag: string, codec: Codec<T>, value: T): string {
@@ -20,21 +38,20 @@ export function signedBytes(purpose: Purpose, chain: string, message: Uint8Array
   return concatBytes(Uint8Array.of(namespace.length), namespace, message);
 }
 
-export function isSignedBy(key: string, signature: string, bytes: Uint8Array): boolean {
-  return ed25519.verify(hexToBytes(signature), bytes, hexToBytes(key), { zip215: true });
-}
-
 const KeyFile = struct({ version: u32, public: bytes32, seed: bytes32 });
 
 /** A secret Ed25519 key. Printing or serialising it shows the public half only. */
 export class Key {
   readonly public: string;
   readonly #seed: Uint8Array;
+  readonly #sign: (bytes: Uint8Array) => Uint8Array;
 
   constructor(seed: Uint8Array) {
     check(seed.length === 32, "a seed is 32 bytes");
     this.#seed = Uint8Array.from(seed);
-    this.public = bytesToHex(ed25519.getPublicKey(seed));
+    const key = ed25519.getPublicKey(seed);
+    this.public = bytesToHex(key);
+    this.#sign = signer(this.#seed, key);
   }
 
   static generate(): Key {
@@ -56,6 +73,6 @@ export class Key {
   }
 
   sign(purpose: Purpose, chain: string, message: Uint8Array): Uint8Array {
-    return ed25519.sign(signedBytes(purpose, chain, message), this.#seed);
+    return this.#sign(signedBytes(purpose, chain, message));
   }
 }

@@ -1,7 +1,14 @@
-import { hexToBytes } from "@noble/hashes/utils.js";
-
-import { hash } from "./crypto.js";
+import { hashPair } from "./crypto.js";
 import { check } from "./errors.js";
+
+function parents(nodes: readonly string[]): string[] {
+  const above: string[] = [];
+  for (let place = 0; place < nodes.length; place += 2) {
+    const [left = "", right] = [nodes[place], nodes[place + 1]];
+    above.push(right === undefined ? left : hashPair(left, right));
+  }
+  return above;
+}
 
 /** The root of a tree of `count` leaves, from the neighbouring `leaves` that start at `first`, and their path. */
 export function rootOfRun(count: number, first: number, leaves: readonly string[], path: readonly string[]): string {
@@ -18,10 +25,7 @@ export function rootOfRun(count: number, first: number, leaves: readonly string[
       first -= 1;
     }
     if (nodes.length % 2 === 1 && first + nodes.length < width) nodes.push(take());
-    nodes = nodes.flatMap((left, place, level) => {
-      const right = level[place + 1];
-      return place % 2 === 1 ? [] : right === undefined ? left : hash(hexToBytes(left + right));
-    });
+    nodes = parents(nodes);
   }
   check(used === path.length, "the Merkle path is too long");
   return nodes.join("");

@@ -1,7 +1,7 @@
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
 import { amount, bytes32, encode, u32, u64 } from "./codec.js";
-import { hash, isSignedBy, type Key, signedBytes } from "./crypto.js";
+import { hash, isSignedBy, type Key, signedBytes, toHex } from "./crypto.js";
 import { check } from "./errors.js";
 
 export const MAX_PAYLOAD_BYTES = 131_072;
@@ -62,11 +62,11 @@ export function parseTransaction(bytes: Uint8Array): Transaction {
   check(bytes.length === start + length + SIGNATURE_BYTES, "the transaction's length is wrong");
   return {
     id: hash(bytes),
-    sender: bytesToHex(bytes.subarray(9, 41)),
+    sender: toHex(bytes.subarray(9, 41)),
     nonce: view.getBigUint64(41, true),
     expiry: u64.read(Number(view.getBigUint64(49, true))),
     ...(start > HEAD_BYTES && {
-      after: { id: bytesToHex(bytes.subarray(61, 93)), expiry: Number(view.getBigUint64(93, true)) },
+      after: { id: toHex(bytes.subarray(61, 93)), expiry: Number(view.getBigUint64(93, true)) },
     }),
     payload: bytes.subarray(start, start + length),
     bytes,
