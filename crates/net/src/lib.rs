@@ -50,7 +50,7 @@ pub use limits::Bucket;
 pub use message::{Class, MAX_MESSAGE_BYTES};
 pub use network::Network;
 pub use route::{Arrival, Local, Route};
-pub use socket::{Socket, UdpSocket};
+pub use socket::{PROMPT_KIND, Socket, UdpSocket};
 pub use stats::{LinkStats, Stats, UsualLoss};
 use tidewater_erasure as code;
 pub use wire::PLAIN_OVERHEAD_BYTES;

@@ -7,13 +7,17 @@ use std::{
     io::{self, IoSliceMut, PipeReader, PipeWriter},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     os::fd::{AsFd, BorrowedFd},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
 use rustix::event::{PollFd, PollFlags, poll};
+use tidewater_runtime::Watch;
 
 use self::{port::Port, spares::Spares};
 use crate::{
@@ -21,6 +25,9 @@ use crate::{
     route::{Arrival, Local, Route},
 };
 
+/// The first byte of the datagrams that users wait for. The kernel queues them apart, so no other wakes their reader or fills
+/// its buffer.
+pub const PROMPT_KIND: u8 = 0x16;
 /// The most that one UDP send can carry, segmented or not.
 const MAX_SEND_BYTES: usize = 65_507;
 const RECEIVE_SLOTS: usize = 32;
@@ -36,6 +43,13 @@ pub trait Socket: Send + Sync {
     /// Waits for datagrams, then calls `each(arrival, batch, segment)` for those that have come.
     fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()>;
 
+    /// The same for batches that begin with [`PROMPT_KIND`], which `receive` leaves alone. It never waits. A network card may
+    /// merge datagrams of both kinds into one batch.
+    fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()>;
+
+    /// Has a sleep end once `receive_prompt` would find something.
+    fn watch_prompt(&self, watch: &mut Watch);
+
     /// A count that changes whenever the kernel drops datagrams because the receive buffer is full.
     fn overflows(&self) -> u32 {
         0
@@ -50,38 +64,47 @@ pub trait Socket: Send + Sync {
     fn close(&self);
 }
 
-/// What the receiving thread keeps.
+/// What the reader of a queue keeps.
 struct Reading {
     slots: Vec<u8>,
-    /// Nothing unread on the listening port is older. It bounds what a step of the wall clock can do to a time of arrival.
+    /// Nothing unread in that queue is older. It bounds what a step of the wall clock can do to a time of arrival.
     emptied_at: Instant,
+}
+
+impl Default for Reading {
+    fn default() -> Reading {
+        Reading { slots: vec![0; RECEIVE_SLOTS * SLOT_BYTES], emptied_at: Instant::now() }
+    }
 }
 
 /// A listening UDP port and its spare ones, with segmentation and receive offload, and 4 MiB buffers if the system allows.
 pub struct UdpSocket {
     listening: Port,
+    prompt: Arc<Port>,
     listening_ip: IpAddr,
     spares: Spares,
     /// The most datagrams in one send. The library's own count drops to 1 at the first address that the kernel refuses,
     /// such as port 0, and anybody can make a node answer to one.
     max_segments: AtomicUsize,
     reading: Mutex<Reading>,
+    reading_prompt: Mutex<Reading>,
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
 }
 
 impl UdpSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let reading = Reading { slots: vec![0; RECEIVE_SLOTS * SLOT_BYTES], emptied_at: Instant::now() };
         let listening = Port::bind(address)?;
         listening.warn_of_small_buffers()?;
         let (closed, open) = io::pipe()?;
         Ok(Self {
             max_segments: AtomicUsize::new(listening.max_segments()),
+            prompt: listening.split_off(PROMPT_KIND)?.into(),
             listening,
             listening_ip: address.ip(),
             spares: Spares::new(address.ip())?,
-            reading: Mutex::new(reading),
+            reading: Mutex::default(),
+            reading_prompt: Mutex::default(),
             closed,
             open: Mutex::new(Some(open)),
         })
@@ -116,8 +139,14 @@ impl UdpSocket {
     }
 
     /// Reads the listening port, or the one with a `spare`'s number.
-    fn read(&self, port: &Port, spare: Option<u32>, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
-        let Reading { slots: memory, emptied_at } = &mut *self.reading.lock();
+    fn read(
+        &self,
+        reading: &Mutex<Reading>,
+        port: &Port,
+        spare: Option<u32>,
+        each: &mut dyn FnMut(Arrival, &mut [u8], usize),
+    ) -> io::Result<()> {
+        let Reading { slots: memory, emptied_at } = &mut *reading.lock();
         let mut chunks = memory.chunks_mut(SLOT_BYTES);
         let mut slots: [_; RECEIVE_SLOTS] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let (mut metas, started) = ([RecvMeta::default(); RECEIVE_SLOTS], Instant::now());
@@ -160,13 +189,24 @@ impl Socket for UdpSocket {
         let mut ready = watched.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
         rustix::io::retry_on_intr(|| poll(&mut ready, None))?;
         if !ready[1].revents().is_empty() {
-            self.spares.readable()?.iter().try_for_each(|(number, port)| self.read(port, Some(*number), each))?;
+            self.spares
+                .readable()?
+                .iter()
+                .try_for_each(|(number, port)| self.read(&self.reading, port, Some(*number), each))?;
         }
-        self.read(&self.listening, None, each)
+        self.read(&self.reading, &self.listening, None, each)
+    }
+
+    fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        self.read(&self.reading_prompt, &self.prompt, None, each)
+    }
+
+    fn watch_prompt(&self, watch: &mut Watch) {
+        watch.until_readable(self.prompt.clone());
     }
 
     fn overflows(&self) -> u32 {
-        self.listening.overflows()
+        self.listening.overflows().wrapping_add(self.prompt.overflows())
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -9,12 +9,14 @@
 mod allowance;
 mod priority;
 mod system;
+mod watch;
 
 use std::{io, sync::Arc, time::Instant};
 
 pub use allowance::Allowance;
 use bytes::Bytes;
 pub use priority::Priority;
+pub use watch::{Source, Watch};
 
 /// A span of time, or the time since the node started.
 pub type Micros = u64;
@@ -37,10 +39,12 @@ pub trait Thread: Send + Sync {
     fn join(&self);
 }
 
-/// The timer of a thread that sleeps on nothing else. It has no slack.
+/// A thread's timer, which others can move. It has no slack.
 pub trait Alarm: Send + Sync {
     /// Replaces the time at which it rings, without waking the thread.
     fn set(&self, at: Micros);
+    /// Lets these descriptors end the next sleep too. Only the thread itself calls it.
+    fn watch(&self, watch: Watch);
 }
 
 /// Work that a simulator cannot see from outside, and has to charge for. Its amount is in bytes, but for a turn.

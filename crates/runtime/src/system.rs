@@ -5,6 +5,7 @@ use std::{
     io,
     os::{fd::OwnedFd, unix::fs::FileExt},
     sync::{Arc, Mutex},
+    task::Waker,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -13,7 +14,7 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
-use crate::{Alarm, Micros, Next, Priority, Thread};
+use crate::{Alarm, Micros, Next, Priority, Thread, Watch};
 
 /// The longest that an alarm is set for.
 const MAX_SLEEP: Micros = 60_000_000;
@@ -63,7 +64,8 @@ pub fn spawn(
 
 struct Timer {
     started: Instant,
-    descriptor: OwnedFd,
+    descriptor: Arc<OwnedFd>,
+    watch: Mutex<Option<Watch>>,
 }
 
 impl Alarm for Timer {
@@ -75,6 +77,21 @@ impl Alarm for Timer {
         timerfd_settime(&self.descriptor, TimerfdTimerFlags::empty(), &setting)
             .expect("the timer and its time are valid");
     }
+
+    fn watch(&self, watch: Watch) {
+        *self.watch.lock().expect("nothing panics under this lock") = Some(watch);
+    }
+}
+
+impl Timer {
+    fn sleep(&self) {
+        let watch = self.watch.lock().expect("nothing panics under this lock").take();
+        let mut watch = watch.unwrap_or_else(|| Watch::new(Waker::noop().clone()));
+        watch.until_readable(self.descriptor.clone());
+        if watch.sleep() {
+            _ = rustix::io::read(&self.descriptor, &mut [0; 8]);
+        }
+    }
 }
 
 pub fn spawn_on_alarm(
@@ -82,8 +99,8 @@ pub fn spawn_on_alarm(
     name: &str,
     mut step: impl FnMut() -> Next + Send + 'static,
 ) -> io::Result<Arc<dyn Alarm>> {
-    let descriptor = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-    let alarm = Arc::new(Timer { started, descriptor });
+    let descriptor = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?.into();
+    let alarm = Arc::new(Timer { started, descriptor, watch: Mutex::default() });
     let timer = alarm.clone();
     thread::Builder::new().name(name.into()).spawn(move || {
         let mut next = Next::WhenWoken;
@@ -92,7 +109,7 @@ pub fn spawn_on_alarm(
                 timer.set(time);
             }
             if next != Next::Now {
-                _ = rustix::io::read(&timer.descriptor, &mut [0; 8]);
+                timer.sleep();
             }
             next = step();
         }

@@ -19,6 +19,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_net::{Arrival, Route, Socket};
+use tidewater_runtime::Watch;
 
 use crate::{delay::DelayLine, mailbox::Mailbox, model::Link};
 pub use crate::{lines::Lines, model::Conditions};
@@ -105,6 +106,14 @@ impl Netem {
     pub fn block_incoming(&self, blocked: Blocked) {
         *self.incoming.write() = blocked;
     }
+
+    fn unless_blocked(&self, mut each: impl FnMut(Arrival, &mut [u8], usize)) -> impl FnMut(Arrival, &mut [u8], usize) {
+        move |arrival, batch, segment| {
+            if !self.incoming.read().covers(&arrival.route.remote) {
+                each(arrival, batch, segment);
+            }
+        }
+    }
 }
 
 impl Socket for Netem {
@@ -148,15 +157,24 @@ impl Socket for Netem {
     }
 
     fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
-        let mut unless_blocked = |arrival: Arrival, batch: &mut [u8], segment| {
-            if !self.incoming.read().covers(&arrival.route.remote) {
-                each(arrival, batch, segment);
-            }
-        };
+        let each = &mut self.unless_blocked(each);
         match &self.mailbox {
-            Some(mailbox) => mailbox.receive(&*self.inner, &self.lines.incoming, &mut unless_blocked),
-            None => self.inner.receive(&mut unless_blocked),
+            Some(mailbox) => mailbox.receive(&*self.inner, &self.lines.incoming, each),
+            None => self.inner.receive(each),
         }
+    }
+
+    fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        let each = &mut self.unless_blocked(each);
+        match &self.mailbox {
+            Some(mailbox) => mailbox.receive_prompt(&*self.inner, &self.lines.incoming, each),
+            None => self.inner.receive_prompt(each),
+        }
+    }
+
+    fn watch_prompt(&self, watch: &mut Watch) {
+        self.inner.watch_prompt(watch);
+        self.mailbox.iter().for_each(|mailbox| mailbox.watch_prompt(watch));
     }
 
     fn overflows(&self) -> u32 {

@@ -1,7 +1,7 @@
 //! Holds what arrives at a socket until it is due and has crossed the node's incoming line.
 //!
 //! Between processes of one machine it also gives a long delay with one wake-up for a batch instead of two.
-//! The sender stamps each datagram with the time at which it is due, and sends it at once to a second socket of the
+//! The sender ends each datagram with the time at which it is due, and sends it at once to a second socket of the
 //! receiver. Nothing there is due for [`LEAD`], so a busy receiver need not watch that socket: it empties it when it is
 //! awake anyway, and sleeps until the first batch is due.
 
@@ -16,6 +16,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tidewater_net::{Arrival, Socket, UdpSocket};
+use tidewater_runtime::Watch;
 
 use crate::{
     delay::{MAX_HELD_BYTES, WAKE_TIME},
@@ -60,11 +61,11 @@ impl Queue {
     }
 
     fn push_stamped(&mut self, from: SocketAddr, batch: &[u8], segment: usize) {
-        let stamped: Vec<_> = batch.chunks(segment.max(1)).filter_map(<[u8]>::split_first_chunk).collect();
-        for run in stamped.chunk_by(|one, next| one.0 == next.0) {
-            let datagrams = run.iter().map(|(_, datagram)| *datagram).collect::<Vec<_>>().concat();
-            let due = Duration::from_nanos(u64::from_le_bytes(*run[0].0));
-            self.push(due, Batch { from, datagrams, segment: run[0].1.len() });
+        let stamped: Vec<_> = batch.chunks(segment.max(1)).filter_map(<[u8]>::split_last_chunk).collect();
+        for run in stamped.chunk_by(|one, next| one.1 == next.1) {
+            let datagrams = run.iter().map(|(datagram, _)| *datagram).collect::<Vec<_>>().concat();
+            let due = Duration::from_nanos(u64::from_le_bytes(*run[0].1));
+            self.push(due, Batch { from, datagrams, segment: run[0].0.len() });
         }
     }
 
@@ -80,6 +81,7 @@ impl Queue {
     }
 }
 
+/// What is held for one of the socket's two readers.
 #[derive(Default)]
 struct Held {
     /// Stamped batches that have not reached the node yet.
@@ -92,10 +94,33 @@ struct Held {
     direct_emptied_at: Duration,
 }
 
+impl Held {
+    fn enter_line(&mut self, line: &Mutex<Line>) {
+        while let Some((due, mut batch)) = self.on_the_way.pop_due() {
+            let carried = line.lock().receive(due, batch.datagrams.len(), batch.segment);
+            batch.datagrams.truncate(carried.bytes);
+            self.in_line.push(due + carried.wait, batch);
+        }
+    }
+
+    fn leave_line(&mut self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) {
+        while let Some((due, mut batch)) = self.in_line.pop_due() {
+            let waited = now().saturating_sub(due).as_micros() as u64;
+            each(Arrival { waited, ..batch.from.into() }, &mut batch.datagrams, batch.segment);
+        }
+    }
+
+    /// When to look at the second socket, if it need not be watched until then.
+    fn post_at(&self) -> Option<Duration> {
+        self.on_the_way.first_due().map(|due| due.min(self.emptied_at + LEAD))
+    }
+}
+
 pub struct Mailbox {
     /// The second socket, which only a fixed port of 127.0.0.1 has.
     socket: Option<UdpSocket>,
     held: Mutex<Held>,
+    prompt: Mutex<Held>,
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
 }
@@ -124,6 +149,7 @@ impl Mailbox {
         Ok(Mailbox {
             socket: mailbox_of(owner).map(UdpSocket::bind).transpose()?,
             held: Mutex::default(),
+            prompt: Mutex::default(),
             closed,
             open: Mutex::new(Some(open)),
         })
@@ -143,7 +169,7 @@ impl Mailbox {
     ) -> Option<io::Result<()>> {
         let mailbox = mailbox_of(to).filter(|_| delay >= LEAD && (1..=MAX_DATAGRAM_BYTES).contains(&segment))?;
         let stamp = ((now() + delay).as_nanos() as u64).to_le_bytes();
-        let stamped = batch.chunks(segment).flat_map(|datagram| [&stamp[..], datagram]).collect::<Vec<_>>().concat();
+        let stamped = batch.chunks(segment).flat_map(|datagram| [datagram, &stamp[..]]).collect::<Vec<_>>().concat();
         Some(socket.send(mailbox.into(), &stamped, STAMP_BYTES + segment))
     }
 
@@ -161,11 +187,7 @@ impl Mailbox {
         }
         let (arrived, posted) = self.wait(direct, held, is_limited)?;
         self.collect_post(held, posted)?;
-        while let Some((due, mut batch)) = held.on_the_way.pop_due() {
-            let carried = line.lock().receive(due, batch.datagrams.len(), batch.segment);
-            batch.datagrams.truncate(carried.bytes);
-            held.in_line.push(due + carried.wait, batch);
-        }
+        held.enter_line(line);
         if arrived && is_limited {
             direct.receive(&mut |arrival, batch, segment| {
                 let (from, now) = (arrival.route.remote, now());
@@ -176,17 +198,60 @@ impl Mailbox {
         } else if arrived {
             direct.receive(each)?;
         }
-        while let Some((_, mut batch)) = held.in_line.pop_due() {
-            each(batch.from.into(), &mut batch.datagrams, batch.segment);
-        }
+        held.leave_line(each);
         Ok(())
+    }
+
+    /// The same for [`Socket::receive_prompt`].
+    pub fn receive_prompt(
+        &self,
+        direct: &dyn Socket,
+        line: &Mutex<Line>,
+        each: &mut dyn FnMut(Arrival, &mut [u8], usize),
+    ) -> io::Result<()> {
+        let (held, started) = (&mut *self.prompt.lock(), now());
+        if let Some(socket) = &self.socket
+            && (held.post_at().is_none() || started >= held.emptied_at + LEAD / 2)
+        {
+            for _ in 0..MAX_READS {
+                let before = held.on_the_way.arrivals;
+                socket.receive_prompt(&mut |from, batch, segment| {
+                    held.on_the_way.push_stamped(from.route.remote, batch, segment)
+                })?;
+                if held.on_the_way.arrivals == before {
+                    held.emptied_at = started;
+                    break;
+                }
+            }
+        }
+        if line.lock().is_limited() {
+            direct.receive_prompt(&mut |Arrival { route, waited }, batch, segment| {
+                let came_at = now().saturating_sub(Duration::from_micros(waited));
+                held.on_the_way.push(came_at, Batch { from: route.remote, datagrams: batch.to_vec(), segment });
+            })?;
+        } else {
+            direct.receive_prompt(each)?;
+        }
+        held.enter_line(line);
+        held.leave_line(each);
+        Ok(())
+    }
+
+    pub fn watch_prompt(&self, watch: &mut Watch) {
+        let held = self.prompt.lock();
+        if held.post_at().is_none() {
+            self.socket.iter().for_each(|socket| socket.watch_prompt(watch));
+        }
+        if let Some(at) = held.post_at().into_iter().chain(held.in_line.first_due()).min() {
+            watch.at_most(at.saturating_sub(now() + WAKE_TIME));
+        }
     }
 
     /// Sleeps until there is something to do. Returns whether `direct` can be read, and whether the second socket can.
     fn wait(&self, direct: &dyn Socket, held: &mut Held, is_limited: bool) -> io::Result<(bool, bool)> {
         let second = self.socket.as_ref().map_or(Ok(self.closed.as_fd()), |socket| descriptor(socket))?;
         let started = now();
-        let post_at = held.on_the_way.first_due().map(|due| due.min(held.emptied_at + LEAD));
+        let post_at = held.post_at();
         // A limited line must not save up its idle time, so the socket is found empty now and then.
         let look_at = is_limited.then_some(started + LEAD);
         let wake_at = [post_at, held.in_line.first_due(), look_at].into_iter().flatten().min();

@@ -27,6 +27,12 @@ impl Socket for Recorder {
         Ok(())
     }
 
+    fn receive_prompt(&self, _: &mut dyn FnMut(tidewater_net::Arrival, &mut [u8], usize)) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    fn watch_prompt(&self, _: &mut tidewater_runtime::Watch) {}
+
     fn close(&self) {}
 }
 

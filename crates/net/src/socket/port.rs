@@ -7,7 +7,7 @@ use std::{
 };
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use socket2::{Domain, Type};
+use socket2::{Domain, SockRef, Type};
 
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 
@@ -19,10 +19,37 @@ pub struct Port {
 impl Port {
     /// `[::]` takes both IP versions, whatever the system's default is.
     pub fn bind(address: SocketAddr) -> io::Result<Port> {
+        Port::open(address, false)
+    }
+
+    /// A second socket on this port, which gets the datagrams that begin with `first_byte`. The first was bound alone, so a
+    /// port that is in use is still refused.
+    pub fn split_off(&self, first_byte: u8) -> io::Result<Port> {
+        SockRef::from(&self.socket).set_reuse_port(true)?;
+        let second = Port::open(self.local_addr()?, true)?;
+        let instruction = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut choice = [
+            instruction(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, 0),
+            instruction(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, 1, first_byte.into()),
+            instruction(libc::BPF_RET | libc::BPF_K, 0, 1),
+            instruction(libc::BPF_RET | libc::BPF_K, 0, 0),
+        ];
+        let program = libc::sock_fprog { len: choice.len() as u16, filter: choice.as_mut_ptr() };
+        let (socket, option) = (second.socket.as_raw_fd(), libc::SO_ATTACH_REUSEPORT_CBPF);
+        let (value, bytes) = ((&raw const program).cast(), size_of_val(&program) as libc::socklen_t);
+        // SAFETY: the kernel only reads `program` and `choice`, which outlive the call.
+        match unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, option, value, bytes) } {
+            0 => Ok(second),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn open(address: SocketAddr, is_second: bool) -> io::Result<Port> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
+        socket.set_reuse_port(is_second)?;
         socket.bind(&address.into())?;
         let socket = std::net::UdpSocket::from(socket);
         let state = UdpSocketState::new((&socket).into())?;

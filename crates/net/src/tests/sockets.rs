@@ -93,3 +93,18 @@ fn a_datagram_that_is_read_late_says_how_long_it_waited() {
     });
     assert!(waits_show);
 }
+
+#[test]
+fn prompt_datagrams_have_a_queue_of_their_own_on_a_port_that_nobody_else_can_take() {
+    let ((sender, _), (receiver, address)) = (bind("127.0.0.1:0"), bind("127.0.0.1:0"));
+    assert_eq!(UdpSocket::bind(address).err().map(|error| error.kind()), Some(std::io::ErrorKind::AddrInUse));
+    for kind in [crate::PROMPT_KIND, 0x14] {
+        sender.send(address.into(), &[kind; 3000], 1000).unwrap();
+    }
+    let (mut watch, mut read) = (tidewater_runtime::Watch::new(std::task::Waker::noop().clone()), Vec::new());
+    receiver.receive(&mut |_, batch, _| read.push((batch[0], batch.len()))).unwrap();
+    receiver.watch_prompt(&mut watch);
+    assert!(watch.sleep());
+    receiver.receive_prompt(&mut |_, batch, _| read.push((batch[0], batch.len()))).unwrap();
+    assert_eq!(read, [(0x14, 3000), (crate::PROMPT_KIND, 3000)]);
+}

@@ -328,8 +328,11 @@ impl Host {
 
     fn deliver(&mut self, now: Nanos, batch: Batch) {
         if let Some(process) = self.process.as_mut().filter(|process| process.core().is_some()) {
-            process.socket.deliver(batch);
-            process.processor.datagrams_have_come(now);
+            if let Some(waker) = process.socket.deliver(batch) {
+                process.processor.interrupt(now, || waker.wake());
+            } else if process.socket.has_datagrams() {
+                process.processor.datagrams_have_come(now);
+            }
         }
     }
 

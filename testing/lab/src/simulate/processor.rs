@@ -122,7 +122,7 @@ impl Processor {
         let mut effects = Vec::new();
         let result = step::record(&mut self.circumstances(), &mut effects, code);
         for effect in effects {
-            if let Effect::Wake(handle) = effect {
+            if let Effect::Wake(handle) | Effect::SetAlarm(handle, _) = effect {
                 self.wake(handle);
             }
         }

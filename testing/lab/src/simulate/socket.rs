@@ -1,6 +1,9 @@
 //! A simulated process's UDP socket, with the kernel's receive buffer.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Mutex};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Mutex, task::Waker, time::Duration};
+
+use tidewater_net::{Arrival, PROMPT_KIND};
+use tidewater_runtime::Watch;
 
 use super::{
     costs::Unit,
@@ -44,17 +47,19 @@ struct Buffer {
     batches: VecDeque<Batch>,
     bytes: usize,
     overflows: u32,
+    watcher: Option<Waker>,
 }
 
 pub struct Socket {
     buffer: Mutex<Buffer>,
+    prompt: Mutex<Buffer>,
     /// The kernel keeps a batch whole. Otherwise each datagram is a batch of its own.
     offloads: bool,
 }
 
 impl Socket {
     pub fn new(offloads: bool) -> Socket {
-        Socket { buffer: Mutex::default(), offloads }
+        Socket { buffer: Mutex::default(), prompt: Mutex::default(), offloads }
     }
 
     /// How many batches the kernel makes of one.
@@ -66,22 +71,42 @@ impl Socket {
         batch.bytes.len() + self.pieces(batch) * BOOKKEEPING_BYTES
     }
 
-    pub fn deliver(&self, batch: Batch) {
-        let mut buffer = self.buffer.lock().unwrap();
+    /// Returns whom it wakes, if that is the reader of prompt datagrams.
+    pub fn deliver(&self, batch: Batch) -> Option<Waker> {
+        let is_prompt = batch.bytes.first() == Some(&PROMPT_KIND);
+        let mut buffer = if is_prompt { &self.prompt } else { &self.buffer }.lock().unwrap();
         if buffer.bytes < BUFFER_BYTES {
             buffer.bytes += self.buffer_bytes(&batch);
             buffer.batches.push_back(batch);
         } else {
             buffer.overflows = buffer.overflows.wrapping_add(1);
         }
+        buffer.watcher.take()
     }
 
     pub fn has_datagrams(&self) -> bool {
         !self.buffer.lock().unwrap().batches.is_empty()
     }
 
-    fn take(&self) -> Option<Batch> {
-        let mut buffer = self.buffer.lock().unwrap();
+    /// Returns how many batches it has found.
+    fn read(&self, buffer: &Mutex<Buffer>, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> usize {
+        let mut taken = 0;
+        while taken < BATCHES_PER_CALL
+            && let Some(mut batch) = self.take(buffer)
+        {
+            charge(Unit::ReceiveCall, usize::from(taken == 0));
+            charge(Unit::ReceivedBatch, self.pieces(&batch));
+            charge(Unit::ReceivedByte, batch.bytes.len());
+            charge(Unit::OpenedDatagram, batch.datagrams());
+            charge(Unit::OpenedByte, batch.bytes.len());
+            taken += self.pieces(&batch);
+            each(batch.peer.into(), &mut batch.bytes, batch.segment);
+        }
+        taken
+    }
+
+    fn take(&self, buffer: &Mutex<Buffer>) -> Option<Batch> {
+        let mut buffer = buffer.lock().unwrap();
         let batch = buffer.batches.pop_front()?;
         buffer.bytes -= self.buffer_bytes(&batch);
         Some(batch)
@@ -100,27 +125,30 @@ impl tidewater_net::Socket for Socket {
         Ok(())
     }
 
-    fn receive(&self, each: &mut dyn FnMut(tidewater_net::Arrival, &mut [u8], usize)) -> io::Result<()> {
-        let mut taken = 0;
-        while taken < BATCHES_PER_CALL
-            && let Some(mut batch) = self.take()
-        {
-            charge(Unit::ReceiveCall, usize::from(taken == 0));
-            charge(Unit::ReceivedBatch, self.pieces(&batch));
-            charge(Unit::ReceivedByte, batch.bytes.len());
-            charge(Unit::OpenedDatagram, batch.datagrams());
-            charge(Unit::OpenedByte, batch.bytes.len());
-            taken += self.pieces(&batch);
-            each(batch.peer.into(), &mut batch.bytes, batch.segment);
-        }
-        if taken == 0 {
+    fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        if self.read(&self.buffer, each) == 0 {
             cause(Effect::AwaitDatagrams);
         }
         Ok(())
     }
 
+    fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        self.prompt.lock().unwrap().watcher = None;
+        self.read(&self.prompt, each);
+        Ok(())
+    }
+
+    fn watch_prompt(&self, watch: &mut Watch) {
+        let mut buffer = self.prompt.lock().unwrap();
+        if buffer.batches.is_empty() {
+            buffer.watcher = Some(watch.waker().clone())
+        } else {
+            watch.at_most(Duration::ZERO)
+        }
+    }
+
     fn overflows(&self) -> u32 {
-        self.buffer.lock().unwrap().overflows
+        self.buffer.lock().unwrap().overflows.wrapping_add(self.prompt.lock().unwrap().overflows)
     }
 
     fn close(&self) {}

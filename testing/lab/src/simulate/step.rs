@@ -5,7 +5,7 @@ use std::{cell::RefCell, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use tidewater_rules::{Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
-use tidewater_runtime::{Alarm, Micros, Next, Priority, Runtime, Simulator, Step, Thread, Work};
+use tidewater_runtime::{Alarm, Micros, Next, Priority, Runtime, Simulator, Step, Thread, Watch, Work};
 use tidewater_sim::Checksum;
 
 use super::{
@@ -260,6 +260,9 @@ impl Alarm for Handle {
         charge(Unit::SetAlarm, 1);
         cause(Effect::SetAlarm(*self, at.saturating_mul(1_000).saturating_add(circumstances().process_started_at)));
     }
+
+    /// Simulated sources have no descriptors, and use the waker.
+    fn watch(&self, _: Watch) {}
 }
 
 /// Signs with checksums, and charges what Ed25519 would have cost.

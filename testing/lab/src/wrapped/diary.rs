@@ -16,6 +16,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_net::{Arrival, Route, Socket};
 use tidewater_netem::Lines;
+use tidewater_runtime::Watch;
 
 use crate::clock::unix_micros;
 
@@ -88,6 +89,14 @@ impl Socket for Meter {
 
     fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
         self.socket.receive(each)
+    }
+
+    fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        self.socket.receive_prompt(each)
+    }
+
+    fn watch_prompt(&self, watch: &mut Watch) {
+        self.socket.watch_prompt(watch);
     }
 
     fn overflows(&self) -> u32 {
