@@ -1,6 +1,6 @@
-/** Each format is described once, as a codec that both checks its JSON form and writes its Borsh form. */
+/** Each format is described once, as a codec that checks its JSON form, and reads and writes its Borsh form. */
 
-import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { check, InvalidError } from "./errors.js";
 
@@ -8,7 +8,44 @@ export interface Codec<T> {
   /** Returns a copy of `json`, or throws `InvalidError` if it has any other shape. */
   read(json: unknown): T;
   write(value: T, out: number[]): void;
+  /** Reads the Borsh form, and gives what `read` gives for the JSON form. */
+  take(input: Input): T;
 }
+
+/** Borsh bytes, read from the front. Reading past their end throws `InvalidError`. */
+export class Input {
+  #at = 0;
+
+  constructor(private readonly all: Uint8Array) {}
+
+  get left(): number {
+    return this.all.length - this.#at;
+  }
+
+  /** A view, not a copy. */
+  bytes(length: number): Uint8Array {
+    check(length <= this.left, "the bytes end too soon");
+    return this.all.subarray(this.#at, (this.#at += length));
+  }
+
+  /** Exact up to 2^53. */
+  integer(length: number): number {
+    check(length <= this.left, "the bytes end too soon");
+    let value = 0;
+    for (let place = length - 1; place >= 0; place--) value = value * 256 + (this.all[this.#at + place] ?? 0);
+    this.#at += length;
+    return value;
+  }
+
+  /** Skips the mark of a longer layout, if that comes next. */
+  skipMark(): boolean {
+    const isMarked = MARK.every((byte, place) => this.all[this.#at + place] === byte);
+    if (isMarked) this.#at += MARK.length;
+    return isMarked;
+  }
+}
+
+const MARK = Array<number>(8).fill(0xff);
 
 export type Value<C> = C extends Codec<infer T> ? T : never;
 type Fields = Record<string, Codec<unknown>>;
@@ -21,6 +58,13 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
   const out: number[] = [];
   codec.write(value, out);
   return Uint8Array.from(out);
+}
+
+export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+  const input = new Input(bytes);
+  const value = codec.take(input);
+  check(input.left === 0, "bytes are left over");
+  return value;
 }
 
 /**
@@ -58,6 +102,11 @@ function integer(bytes: number, max: number): Codec<number> {
       return json;
     },
     write: (value, out) => writeInteger(BigInt(value), bytes, out),
+    take(input) {
+      const value = input.integer(bytes);
+      check(value <= max, "an integer is too large");
+      return value;
+    },
   };
 }
 
@@ -74,6 +123,7 @@ export const amount: Codec<bigint> = {
     return value;
   },
   write: (value, out) => writeInteger(value, 8, out),
+  take: (input) => BigInt(input.integer(4)) + (BigInt(input.integer(4)) << 32n),
 };
 
 export const bool: Codec<boolean> = {
@@ -82,28 +132,52 @@ export const bool: Codec<boolean> = {
     return json;
   },
   write: (value, out) => out.push(value ? 1 : 0),
+  take: (input) => bool.read([false, true][input.integer(1)]),
 };
 
-function sized(read: (json: unknown) => string, toBytes: (value: string) => Uint8Array): Codec<string> {
-  return {
-    read,
-    write(value, out) {
-      const bytes = toBytes(value);
-      u32.write(bytes.length, out);
-      writeBytes(bytes, out);
-    },
-  };
+/** Bytes that stay bytes. In JSON they are hex. */
+export const raw: Codec<Uint8Array> = {
+  read: (json) => hexToBytes(hex.read(json)),
+  write(bytes, out) {
+    u32.write(bytes.length, out);
+    writeBytes(bytes, out);
+  },
+  take: (input) => input.bytes(input.integer(4)),
+};
+
+function sized(
+  read: (json: unknown) => string,
+  toBytes: (value: string) => Uint8Array,
+  fromBytes: (bytes: Uint8Array) => string,
+): Codec<string> {
+  return { read, write: (value, out) => raw.write(toBytes(value), out), take: (input) => fromBytes(raw.take(input)) };
 }
 
-export const text = sized((json) => {
-  check(typeof json === "string", "expected a string");
-  return json;
-}, utf8ToBytes);
+function fromUtf8(bytes: Uint8Array): string {
+  try {
+    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+  } catch {
+    throw new InvalidError("a text is not UTF-8");
+  }
+}
 
-export const hex = sized((json) => {
-  check(typeof json === "string" && json.length % 2 === 0 && !/[^0-9a-f]/.test(json), "expected lower-case hex");
-  return json;
-}, hexToBytes);
+export const text = sized(
+  (json) => {
+    check(typeof json === "string", "expected a string");
+    return json;
+  },
+  utf8ToBytes,
+  fromUtf8,
+);
+
+export const hex = sized(
+  (json) => {
+    check(typeof json === "string" && json.length % 2 === 0 && !/[^0-9a-f]/.test(json), "expected lower-case hex");
+    return json;
+  },
+  hexToBytes,
+  bytesToHex,
+);
 
 function fixedHex(bytes: number): Codec<string> {
   return {
@@ -113,6 +187,7 @@ function fixedHex(bytes: number): Codec<string> {
       return value;
     },
     write: (value, out) => writeBytes(hexToBytes(value), out),
+    take: (input) => bytesToHex(input.bytes(bytes)),
   };
 }
 
@@ -139,6 +214,13 @@ export function list<T>(item: Codec<T>): Codec<T[]> {
       u32.write(values.length, out);
       for (const value of values) item.write(value, out);
     },
+    take(input) {
+      const length = input.integer(4);
+      check(length <= input.left, "the bytes end too soon");
+      const values: T[] = [];
+      while (values.length < length) values.push(item.take(input));
+      return values;
+    },
   };
 }
 
@@ -149,6 +231,7 @@ export function option<T>(some: Codec<T>): Codec<T | null> {
       bool.write(value !== null, out);
       if (value !== null) some.write(value, out);
     },
+    take: (input) => (bool.take(input) ? some.take(input) : null),
   };
 }
 
@@ -162,6 +245,7 @@ export function pair<A, B>(first: Codec<A>, second: Codec<B>): Codec<[A, B]> {
       first.write(a, out);
       second.write(b, out);
     },
+    take: (input) => [first.take(input), second.take(input)],
   };
 }
 
@@ -185,14 +269,20 @@ export function struct<F extends Fields>(fields: F, others: "refuse" | "ignore" 
     write(value, out) {
       for (const [name, codec] of entries) codec.write(value[name], out);
     },
+    take(input) {
+      const value: Record<string, unknown> = {};
+      for (const [name, codec] of entries) value[name] = codec.take(input);
+      return value as Struct<F>;
+    },
   };
 }
 
-/** A structure that has the fields `added` too since version 5 of the rules. `write` tells the two layouts apart. */
+/** A structure that has the fields `added` too since version 5 of the rules. `write` and `take` tell the two layouts apart. */
 export function extended<F extends Fields, A extends Fields>(
   fields: F,
   added: A,
   write: (value: Struct<F> & Partial<Struct<A>>, out: number[]) => void,
+  take: (input: Input) => Struct<F> & Partial<Struct<A>>,
 ): Codec<Struct<F> & Partial<Struct<A>>> {
   return {
     read(json) {
@@ -200,17 +290,23 @@ export function extended<F extends Fields, A extends Fields>(
       return struct({ ...fields, ...Object.fromEntries(present) }).read(json) as Struct<F> & Partial<Struct<A>>;
     },
     write,
+    take,
   };
 }
 
 /** An extended structure whose longer layout has eight bytes 0xff in front, and its one added field at the end. */
 export function marked<F extends Fields, A extends Fields>(fields: F, added: A) {
   const [short, long] = [struct(fields), struct({ ...fields, ...added })];
-  return extended(fields, added, (value, out) => {
-    if (!Object.keys(added).some((name) => name in value)) return short.write(value, out);
-    out.push(...Array<number>(8).fill(0xff));
-    long.write(value as Value<typeof long>, out);
-  });
+  return extended(
+    fields,
+    added,
+    (value, out) => {
+      if (!Object.keys(added).some((name) => name in value)) return short.write(value, out);
+      out.push(...MARK);
+      long.write(value as Value<typeof long>, out);
+    },
+    (input) => (input.skipMark() ? long : short).take(input) as Struct<F> & Partial<Struct<A>>,
+  );
 }
 
 /** Variants in encoding order; null stands for one with no contents. */
@@ -233,6 +329,12 @@ export function variants<V extends Record<string, Codec<unknown> | null>>(all: V
       const [name, contents] = split(value);
       out.push(names.indexOf(name));
       all[name]?.write(contents, out);
+    },
+    take(input) {
+      const name = names[input.integer(1)];
+      check(name !== undefined, "a variant is not known");
+      const codec = all[name];
+      return (codec ? { [name]: codec.take(input) } : name) as Variant<V>;
     },
   };
 }

@@ -19,6 +19,7 @@ import {
   variants,
 } from "./codec.js";
 import type { Value } from "./codec.js";
+import { check } from "./errors.js";
 
 export const Level = variants({ signed: null, saved: null, final: null, settled: null });
 export type Level = Value<typeof Level>;
@@ -69,6 +70,13 @@ export const Header = extended(
     OpeningHash.write(header.opening, out);
     if (isStamped) for (const number of stamp) u64.write(number, out);
   },
+  (input) => {
+    const [start, flags] = [Place.take(input), input.integer(1)];
+    const header = { ...start, closing: flags % 2 === 1, opening: OpeningHash.take(input) };
+    const [time_ms, ledger_height] = flags >= 2 ? [u64.take(input), u64.take(input)] : [0, 0];
+    check(flags < 2 || (flags < 4 && time_ms + ledger_height > 0), "a header's flags are wrong");
+    return { ...header, ...(time_ms > 0 && { time_ms }), ...(ledger_height > 0 && { ledger_height }) };
+  },
 );
 export type Header = Value<typeof Header>;
 export const SignedHeader = struct({ header: Header, signature: bytes64 });
@@ -99,7 +107,7 @@ export type Block = Value<typeof Block>;
 export const SignedBlock = struct({ value: Block, signatures: Signatures });
 export type SignedBlock = Value<typeof SignedBlock>;
 
-const Backing = variants({
+export const Backing = variants({
   none: null,
   certificate: struct({ links: list(Header), certificate: Certificate }),
   block: struct({ block: SignedBlock, offset: u32, path: list(bytes32) }),

@@ -50,7 +50,7 @@ import { merkleRoot, rootOfRun } from "#internal/merkle";
 import { quorum } from "#internal/schedule";
 import { checkTransaction } from "#internal/transaction";
 
-const json: Codec<unknown> = { read: (value) => value, write: () => assert.fail() };
+const json: Codec<unknown> = { read: (value) => value, write: () => assert.fail(), take: () => assert.fail() };
 const fresh = () => new Verifier(vectorText("genesis"));
 const vectors = <F extends Record<string, Codec<unknown>>>(name: string, fields: F) =>
   struct(fields, "ignore").read(parseJson(vectorText(name)));
