@@ -4,6 +4,8 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/net/src/cipher.rs"]
+mod cipher;
 #[path = "../../crates/erasure/src/lib.rs"]
 mod code;
 #[path = "../../crates/net/src/handshake.rs"]

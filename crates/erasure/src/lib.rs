@@ -3,6 +3,8 @@
 //! A parity shard depends only on its own index, not on how many others are made. So one encoding serves receivers
 //! that need different amounts of parity, and a repair sends new shards without knowing which were lost.
 
+pub mod sliding;
+
 use fec_rs::galois::{div, mul_slice, mul_slice_xor};
 
 /// The most data shards in a block, so that a `u64` can say which have arrived.

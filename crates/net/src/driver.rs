@@ -22,7 +22,7 @@ use tidewater_rules::PublicKey;
 use tidewater_runtime::{Allowance, Next, Priority, Runtime, Thread};
 
 use crate::{
-    Class, Config, Micros, NEVER, Socket, Stats,
+    Arrival, Class, Config, Micros, NEVER, Socket, Stats,
     endpoint::Endpoint,
     gate::Hello,
     message::{Outgoing, SMALL_BYTES},
@@ -87,16 +87,18 @@ struct Greeters {
     strangers: Greeter,
 }
 
-/// What the receiving thread keeps between its steps.
-struct Reception<H> {
-    handler: Arc<H>,
+type Handler = dyn Fn(Vec<(PublicKey, Bytes)>) + Send + Sync;
+
+/// Where the threads that take datagrams pass on what those hold.
+struct Reception {
+    handler: Arc<Handler>,
     greeters: Option<Greeters>,
-    out: Output,
 }
 
 pub struct Driver {
     pub endpoint: Endpoint,
-    socket: Arc<dyn Socket>,
+    pub socket: Arc<dyn Socket>,
+    pub wake_links: OnceLock<Box<dyn Fn() + Send + Sync>>,
     workers: Vec<Worker>,
     runtime: Runtime,
     stopping: AtomicBool,
@@ -111,6 +113,7 @@ impl Driver {
             runtime: config.runtime,
             endpoint: Endpoint::new(config),
             socket,
+            wake_links: OnceLock::new(),
             stopping: AtomicBool::new(false),
             warned: AtomicBool::new(false),
             allowance: Allowance::default(),
@@ -122,12 +125,6 @@ impl Driver {
         handler: impl Fn(Vec<(PublicKey, Bytes)>) + Send + Sync + 'static,
         threads: &mut Vec<Arc<dyn Thread>>,
     ) -> io::Result<()> {
-        for (index, worker) in self.workers.iter().enumerate() {
-            let name = if index == BACKGROUND { "net-timer".to_owned() } else { format!("net-send-{index}") };
-            let mut out = Output::default();
-            let thread = self.start(&name, Priority::Inherited, move |driver| driver.work(index, &mut out))?;
-            threads.push(worker.thread.get_or_init(|| thread).clone());
-        }
         let mut greeter = |name, priority| {
             let (waiting, hellos) = mpsc::sync_channel(MAX_WAITING_HELLOS);
             let thread = self.start(name, priority, move |driver| driver.greet(&hellos))?;
@@ -139,9 +136,17 @@ impl Driver {
             let reserved = greeter("net-greet-peer", Priority::Inherited)?;
             greeters = Some(Greeters { reserved, strangers: greeter("net-greet", Priority::Background)? });
         }
-        let handler = Arc::new(handler);
-        let mut reception = Reception { handler, greeters, out: Output::default() };
-        threads.push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&mut reception))?);
+        let reception = Arc::new(Reception { handler: Arc::new(handler), greeters });
+        for (index, worker) in self.workers.iter().enumerate() {
+            let name = if index == BACKGROUND { "net-timer".to_owned() } else { format!("net-send-{index}") };
+            let (reception, mut out) = (reception.clone(), Output::default());
+            let thread =
+                self.start(&name, Priority::Inherited, move |driver| driver.work(index, &reception, &mut out))?;
+            threads.push(worker.thread.get_or_init(|| thread).clone());
+        }
+        let mut out = Output::default();
+        threads
+            .push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&reception, &mut out))?);
         Ok(())
     }
 
@@ -172,7 +177,7 @@ impl Driver {
     }
 
     /// Sends what the core produced. No lock is held here, so a thread that is preempted holds up no other.
-    fn flush(&self, out: &mut Output) {
+    pub fn flush(&self, out: &mut Output) {
         let counters = &self.endpoint.shared.counters;
         out.drain_batches(|to, batch, segment| match self.socket.send(to, batch, segment) {
             Ok(()) => {
@@ -192,6 +197,11 @@ impl Driver {
         if std::mem::take(&mut out.wake) {
             self.workers[BACKGROUND].wake();
         }
+        if std::mem::take(&mut out.wake_links)
+            && let Some(wake) = self.wake_links.get()
+        {
+            wake();
+        }
     }
 
     /// Runs a step of the core on the caller's thread.
@@ -203,8 +213,26 @@ impl Driver {
         SPARE.set(out);
     }
 
+    pub fn send_all(&self, messages: impl IntoIterator<Item = (Vec<PublicKey>, Class, Bytes)>) {
+        let shared = &self.endpoint.shared;
+        let mut jobs = Vec::new();
+        for (to, class, message) in messages {
+            let bytes = message.len();
+            match Outgoing::new(class, message, shared.datagram_bytes(self.now(), bytes)) {
+                Some(message) => jobs.push(Job { message: Arc::new(message), to }),
+                None => {
+                    tracing::error!(bytes, "dropped a message that is empty or too large");
+                    shared.counters.messages_dropped.add(to.len());
+                }
+            }
+        }
+        if !jobs.is_empty() {
+            self.send(jobs);
+        }
+    }
+
     /// Sends messages now or passes them to workers. The small ones for one peer leave together.
-    pub fn send(&self, mut jobs: Vec<Job>) {
+    fn send(&self, mut jobs: Vec<Job>) {
         let is_small =
             |job: &mut Job| job.message.class != Class::Bulk && job.message.shape.message_bytes <= SMALL_BYTES;
         let mut small: Vec<Job> = jobs.extract_if(.., is_small).collect();
@@ -316,7 +344,13 @@ impl Driver {
         }
     }
 
-    fn work(&self, index: usize, out: &mut Output) -> Next {
+    fn work(&self, index: usize, reception: &Reception, out: &mut Output) -> Next {
+        if index == BACKGROUND
+            && let Some(strays) = self.endpoint.shared.handover.for_sessions.take()
+        {
+            strays.for_each(self.now(), |arrival, batch, segment| self.take(reception, arrival, batch, segment, out));
+            self.deliver(reception, out);
+        }
         let worker = &self.workers[index];
         let busy = self.send_round(worker, out);
         let timer = if index == BACKGROUND { self.run_timers(out) } else { NEVER };
@@ -335,28 +369,34 @@ impl Driver {
 
     /// Takes what has come, and hands its messages over together: a check of signatures and a turn of the protocol cost
     /// little more for twenty than for one.
-    fn receive(&self, reception: &mut Reception<impl Fn(Vec<(PublicKey, Bytes)>) + Send + Sync + 'static>) -> Next {
-        let Reception { handler, greeters, out } = reception;
-        let result = self.socket.receive(&mut |arrival, batch, segment| {
-            self.endpoint.receive(self.now(), arrival, batch, segment, out);
-            for hello in out.hellos.drain(..) {
-                let greeter =
-                    greeters.as_ref().map(|both| if hello.reserved { &both.reserved } else { &both.strangers });
-                match greeter.filter(|greeter| greeter.waiting.try_send(Box::new(hello)).is_ok()) {
-                    Some(greeter) => greeter.thread.wake(),
-                    None => self.endpoint.shared.counters.handshakes_refused.add(1),
-                }
-            }
-            self.flush(out);
-        });
+    fn receive(&self, reception: &Reception, out: &mut Output) -> Next {
+        let result =
+            self.socket.receive(&mut |arrival, batch, segment| self.take(reception, arrival, batch, segment, out));
         if let Err(error) = result {
             tracing::warn!(%error, "cannot receive");
             thread::sleep(Duration::from_millis(10));
         }
+        self.deliver(reception, out);
+        Next::Now
+    }
+
+    fn take(&self, reception: &Reception, arrival: Arrival, batch: &mut [u8], segment: usize, out: &mut Output) {
+        self.endpoint.receive(self.now(), arrival, batch, segment, out);
+        for hello in out.hellos.drain(..) {
+            let greeters = reception.greeters.as_ref();
+            let greeter = greeters.map(|both| if hello.reserved { &both.reserved } else { &both.strangers });
+            match greeter.filter(|greeter| greeter.waiting.try_send(Box::new(hello)).is_ok()) {
+                Some(greeter) => greeter.thread.wake(),
+                None => self.endpoint.shared.counters.handshakes_refused.add(1),
+            }
+        }
+        self.flush(out);
+    }
+
+    fn deliver(&self, reception: &Reception, out: &mut Output) {
         if !out.delivered.is_empty() {
-            let (handler, messages) = (handler.clone(), std::mem::take(&mut out.delivered));
+            let (handler, messages) = (reception.handler.clone(), std::mem::take(&mut out.delivered));
             self.runtime.then(move || handler(messages));
         }
-        Next::Now
     }
 }

@@ -6,7 +6,10 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -20,8 +23,10 @@ use crate::{
     gate::{Gate, Hello, send_cookie},
     handshake::{Handshake, Keys, NO_COOKIE, replace_cookie},
     limits::{Pool, Ration},
+    links::handover::{Handover, Standing, Way},
     message::Outgoing,
     output::Output,
+    path::Path,
     peer::Peer,
     reach::Reach,
     redundancy::{HEAVY_RATE, Loss, Tally},
@@ -49,6 +54,7 @@ pub struct Shared {
     pub feeders: RwLock<HashSet<PublicKey>>,
     /// See [`Network::set_sends_are_dear`](crate::Network::set_sends_are_dear).
     pub sends_are_dear: AtomicBool,
+    pub handover: Handover,
 }
 
 impl Shared {
@@ -63,7 +69,12 @@ impl Shared {
             reach: Reach::default(),
             feeders: RwLock::default(),
             sends_are_dear: AtomicBool::new(false),
+            handover: Handover::default(),
         }
+    }
+
+    pub fn offers_link(&self, path: &Path) -> bool {
+        path.priority && self.handover.is_open.load(SeqCst)
     }
 
     /// The loss on a typical link to a configured peer.
@@ -88,6 +99,8 @@ struct Entry {
     stranger: bool,
     reserved: Vec<SocketAddr>,
     removed: bool,
+    /// What the links were last told: the way, whether keys are lent, and whether the round trip is known.
+    told: (Way, bool, bool),
 }
 
 type Slot = Arc<Mutex<Entry>>;
@@ -170,7 +183,8 @@ impl Endpoint {
         entry.removed |= stranger && entry.peer.heard_at().is_none();
         let live = !entry.removed;
 
-        if entry.peer.take_ids_changed() || !live || stranger != entry.stranger {
+        let ids_changed = entry.peer.take_ids_changed();
+        if ids_changed || !live || stranger != entry.stranger {
             let mut tables = self.tables.write();
             for id in entry.ids.drain(..) {
                 tables.by_id.remove(&id);
@@ -184,6 +198,7 @@ impl Endpoint {
             tables.strangers = tables.strangers + usize::from(stranger && live) - usize::from(entry.stranger);
             entry.stranger = stranger;
         }
+        self.tell_links(now, entry, ids_changed, out);
         let reserved = if live && entry.peer.path.priority { entry.peer.addresses() } else { &[] };
         if reserved != entry.reserved {
             self.gate.lock().reserve(&entry.reserved, reserved);
@@ -201,6 +216,35 @@ impl Endpoint {
         true
     }
 
+    /// Leaves a peer's standing for the links if it has changed. That is before any datagram with a new offer leaves.
+    fn tell_links(&self, now: Micros, entry: &mut Entry, ids_changed: bool, out: &mut Output) {
+        let Entry { peer, ids, removed, told, .. } = entry;
+        let (way, has_leases) = if *removed { Default::default() } else { peer.offer_link(now, &self.shared) };
+        let least_round_trip = peer.path.least_round_trip().filter(|_| has_leases);
+        let news = (way, has_leases, least_round_trip.is_some());
+        if std::mem::replace(told, news) != news || ids_changed && has_leases {
+            let leases = peer.leases().filter(|lease| has_leases && ids.contains(&lease.id)).collect();
+            let standing = Standing { way, leases, least_round_trip };
+            self.shared.handover.standings.fill(|standings| _ = standings.insert(peer.key, standing));
+            out.wake_links = true;
+        }
+    }
+
+    /// From now on, offers a link to each peer with priority.
+    pub fn open_links(&self, now: Micros, out: &mut Output) {
+        self.shared.handover.is_open.store(true, SeqCst);
+        let slots: Vec<Slot> = self.tables.read().by_key.values().cloned().collect();
+        slots.iter().for_each(|slot| _ = self.update(now, slot, out, |_, _| {}));
+    }
+
+    /// Has a session ping its peer, whose link is not answering, and replaces it if the link has `worn` its keys.
+    pub fn check_session(&self, now: Micros, id: u32, is_worn: bool, out: &mut Output) {
+        let slot = self.tables.read().by_id.get(&id).cloned();
+        if let Some(slot) = slot {
+            self.update(now, &slot, out, |entry, _| entry.peer.check_session(now, id, is_worn));
+        }
+    }
+
     /// Runs `change` on a peer, which is added if it is new.
     pub fn configure(&self, now: Micros, key: PublicKey, out: &mut Output, change: impl FnOnce(&mut Peer)) {
         let new = || {
@@ -212,6 +256,7 @@ impl Endpoint {
                 stranger: false,
                 reserved: Vec::new(),
                 removed: false,
+                told: Default::default(),
             }))
         };
         let mut change = Some(change).filter(|_| key != self.shared.config.identity.key);
@@ -264,17 +309,17 @@ impl Endpoint {
         }
     }
 
-    pub fn receive(&self, now: Micros, arrival: Arrival, mut batch: &mut [u8], segment: usize, out: &mut Output) {
+    pub fn receive(&self, now: Micros, arrival: Arrival, batch: &mut [u8], segment: usize, out: &mut Output) {
         let segment = segment.max(1);
-        self.shared.counters.bytes_received.add(batch.len());
-        self.shared.counters.datagrams_received.add(batch.len().div_ceil(segment));
-        while !batch.is_empty() {
-            let prefix = wire::read_prefix(&batch[..segment.min(batch.len())]);
-            let alike = batch.chunks(segment).take_while(|datagram| wire::read_prefix(datagram) == prefix).count();
-            let run;
-            (run, batch) = batch.split_at_mut(batch.len().min(alike * segment));
+        for (prefix, run) in wire::runs(batch, segment) {
+            if matches!(prefix, Some((Kind::Prompt, _))) && self.shared.handover.is_open.load(SeqCst) {
+                self.shared.handover.for_links.fill(|strays| strays.push(now, arrival, run, segment));
+                out.wake_links = true;
+                continue;
+            }
+            let datagrams = self.shared.counters.count_received(run, segment);
             if prefix.and_then(|prefix| self.dispatch(now, arrival, prefix, run, segment, out)).is_none() {
-                self.shared.counters.datagrams_rejected.add(alike);
+                self.shared.counters.datagrams_rejected.add(datagrams);
             }
         }
     }
@@ -293,6 +338,7 @@ impl Endpoint {
         let first = &run[..segment.min(run.len())];
         let slot = self.tables.read().by_id.get(&id).cloned();
         match kind {
+            Kind::Prompt => return None,
             // The firewall's rules for the listening port do not cover a spare one, so that takes no calls.
             Kind::Hello if route.is_spare() => return None,
             Kind::Hello if slot.is_some() => {}

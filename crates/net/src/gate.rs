@@ -14,7 +14,6 @@ use crate::{
     limits::Bucket,
     output::Output,
     route::Route,
-    session,
     wire::{Kind, prefix},
 };
 
@@ -236,7 +235,7 @@ impl Gate {
             }
             return None;
         };
-        session::unseal(&known.keys, &mut datagram.to_vec())?;
+        known.keys.cipher.open(Kind::Sealed, &mut datagram.to_vec())?;
         self.unconfirmed.remove(&id).map(|known| (known.keys, known.hello.route))
     }
 }

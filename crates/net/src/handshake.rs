@@ -8,10 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use aws_lc_rs::{
-    aead::{AES_256_GCM, LessSafeKey, UnboundKey},
-    hmac,
-};
+use aws_lc_rs::hmac;
 use snow::{
     Builder, HandshakeState,
     params::{CipherChoice, DHChoice, HashChoice},
@@ -22,6 +19,7 @@ use tidewater_rules::{ChainId, PublicKey, Purpose, SecretKey, Signature};
 
 use crate::{
     Micros, SECOND,
+    cipher::Cipher,
     version::Versions,
     wire::{Kind, PREFIX_BYTES, prefix},
 };
@@ -128,8 +126,7 @@ pub struct Keys {
     pub version: Option<u8>,
     /// The peer has dialled without having heard from this node lately, so not through a hole that this node had opened.
     pub is_cold: bool,
-    pub seal: LessSafeKey,
-    pub open: LessSafeKey,
+    pub cipher: Arc<Cipher>,
 }
 
 impl Identity {
@@ -203,7 +200,6 @@ impl Identity {
     fn keys(&self, state: &mut HandshakeState, (peer, [oldest, newest, flags]): Claim) -> Option<Keys> {
         let (forward, back) = state.dangerously_get_raw_split();
         let (seal, open) = if state.is_initiator() { (forward, back) } else { (back, forward) };
-        let key = |bytes: [u8; 32]| UnboundKey::new(&AES_256_GCM, &bytes).ok().map(LessSafeKey::new);
         let versions = Versions { oldest, newest };
         Some(Keys {
             peer,
@@ -211,8 +207,7 @@ impl Identity {
             versions,
             version: self.versions.agree(versions),
             is_cold: flags & COLD != 0 && !state.is_initiator(),
-            seal: key(seal)?,
-            open: key(open)?,
+            cipher: Arc::new(Cipher::new(seal, open)?),
         })
     }
 }

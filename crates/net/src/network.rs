@@ -10,11 +10,7 @@ use bytes::Bytes;
 use tidewater_rules::PublicKey;
 use tidewater_runtime::Thread;
 
-use crate::{
-    Class, Config, LinkStats, Socket, Stats, UsualLoss,
-    driver::{Driver, Job},
-    message::Outgoing,
-};
+use crate::{Class, Config, LinkStats, Links, Socket, Stats, UsualLoss, driver::Driver};
 
 /// A node's connection to its peers. Dropping it stops its threads and discards what it has not sent.
 pub struct Network {
@@ -23,8 +19,8 @@ pub struct Network {
 }
 
 impl Network {
-    /// Starts the threads. `handler` gets the messages that came together, each with its sender. It runs on the receiving
-    /// thread, so it should only pass them on; it may call [`Network::send`].
+    /// Starts the threads. `handler` gets the messages that came together, each with its sender. It runs on the network's
+    /// threads, so it should only pass them on; it may call [`Network::send`].
     pub fn start(
         config: Config,
         socket: Arc<dyn Socket>,
@@ -90,21 +86,18 @@ impl Network {
 
     /// Sends several messages, each as by [`Network::send`]. The small ones for one peer share datagrams.
     pub fn send_all(&self, messages: impl IntoIterator<Item = (Vec<PublicKey>, Class, Bytes)>) {
-        let shared = &self.driver.endpoint.shared;
-        let mut jobs = Vec::new();
-        for (to, class, message) in messages {
-            let bytes = message.len();
-            match Outgoing::new(class, message, shared.datagram_bytes(self.driver.now(), bytes)) {
-                Some(message) => jobs.push(Job { message: Arc::new(message), to }),
-                None => {
-                    tracing::error!(bytes, "dropped a message that is empty or too large");
-                    shared.counters.messages_dropped.add(to.len());
-                }
-            }
-        }
-        if !jobs.is_empty() {
-            self.driver.send(jobs);
-        }
+        self.driver.send_all(messages);
+    }
+
+    /// Makes the node's links, which their owner drives. `wake` is called when another thread has left them something.
+    ///
+    /// # Panics
+    /// If it is called twice.
+    pub fn links(&self, wake: impl Fn() + Send + Sync + 'static) -> Links {
+        let driver = &self.driver;
+        assert!(driver.wake_links.set(Box::new(wake)).is_ok(), "a network has one set of links");
+        driver.inline(|out| driver.endpoint.open_links(driver.now(), out));
+        Links::new(driver.clone())
     }
 
     /// Sends `contents` at once, on this thread, in plain datagrams that hold `each_bytes` of it. They are sealed and paid

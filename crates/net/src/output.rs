@@ -26,8 +26,10 @@ pub struct Output {
     pub delivered: Vec<(PublicKey, Bytes)>,
     /// The contents of the plain datagrams in the batch that is being received.
     pub plain: Vec<u8>,
-    /// A timer was set that is earlier than the driver expects.
+    /// A timer was set that is earlier than the driver expects, or strays were left for its thread.
     pub wake: bool,
+    /// Something was left for the owner of the links.
+    pub wake_links: bool,
 }
 
 impl Output {

@@ -171,6 +171,15 @@ impl Path {
         delay - self.added_length
     }
 
+    pub fn least_round_trip(&self) -> Option<Micros> {
+        self.least.get()
+    }
+
+    /// How many of the redundant datagrams that the loss calls for are sent.
+    pub fn thin(&self, wanted: usize, is_small: bool) -> usize {
+        (wanted as f32 * self.redundancy_share.max(if is_small { LEAST_WHOLE_SHARE } else { 0.0 })).round() as usize
+    }
+
     fn jitter(&self) -> Micros {
         self.calm.get().zip(self.least.get()).map_or(0, |(calm, least)| 2 * calm.saturating_sub(least))
     }

@@ -9,6 +9,7 @@ use crate::{
     dialler::{Callee, Dialler, Need},
     endpoint::Shared,
     handshake::{Cookie, Handshake, Keys},
+    links::handover::{Lease, Way},
     message::{Outgoing, SMALL_BYTES},
     on_tick,
     outbound::Block,
@@ -112,6 +113,32 @@ impl Peer {
 
     fn usable(&self, now: Micros) -> Option<usize> {
         self.current(now).filter(|&at| self.sessions[at].is_usable(now))
+    }
+
+    /// Offers a link in each session, or ends the offer. Returns how messages should go, and whether any keys are lent.
+    pub fn offer_link(&mut self, now: Micros, shared: &Shared) -> (Way, bool) {
+        let is_offered = shared.offers_link(&self.path);
+        self.sessions.iter_mut().for_each(|session| session.offer_link(now, is_offered));
+        let way = match self.usable(now).map(|at| &self.sessions[at]) {
+            _ if !is_offered => Way::Unwanted,
+            Some(session) if session.offers.theirs => Way::Stream(session.id),
+            Some(_) => Way::Unoffered,
+            None => Way::Down,
+        };
+        (way, self.sessions.iter().any(|session| session.offers.is_leased))
+    }
+
+    pub fn leases(&self) -> impl Iterator<Item = Lease> {
+        let leased = self.sessions.iter().filter(|session| session.offers.is_leased);
+        leased.map(|session| Lease { id: session.id, route: session.route, cipher: session.keys.cipher.clone() })
+    }
+
+    /// See [`Endpoint::check_session`](crate::endpoint::Endpoint::check_session).
+    pub fn check_session(&mut self, now: Micros, id: u32, is_worn: bool) {
+        if let Some(session) = self.sessions.iter_mut().find(|session| session.id == id) {
+            session.is_worn |= is_worn;
+            session.ask_soon(now);
+        }
     }
 
     pub fn known_address(&self, now: Micros) -> Option<SocketAddr> {
@@ -288,6 +315,7 @@ impl Peer {
         let at = self.sessions.len() - usize::from(yields);
         let mut session = Session::new(now, shared, id, route, keys);
         session.retired = yields;
+        session.offer_link(now, shared.offers_link(&self.path));
         // Whichever side has dialled again, it may be because the old route fails in a way that only that side can see.
         for old in &mut self.sessions[..at] {
             old.retired |= old.keys.instance == instance;

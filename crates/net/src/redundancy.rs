@@ -105,6 +105,9 @@ pub enum Aim {
     Likely,
     /// Once in 20.
     Cheap,
+    /// Once in 100, and three times in 100, for the symbols of a stream. Its later sends mend most of the rest.
+    FirstSend,
+    LightFirstSend,
 }
 
 impl Loss {
@@ -129,7 +132,7 @@ impl Loss {
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.
     pub fn shards(self, aim: Aim, needed: usize) -> usize {
         type Table = OnceLock<Box<[u16; MAX_DATA_SHARDS + 1]>>;
-        static TABLES: [[[Table; 3]; STAY_STEPS + 1]; RATES.len()] =
+        static TABLES: [[[Table; 5]; STAY_STEPS + 1]; RATES.len()] =
             [const { [const { [const { OnceLock::new() }; _] }; _] }; _];
 
         if self.rate < 0.0002 {
@@ -146,15 +149,16 @@ impl Loss {
         let failures = self.failures();
         std::array::from_fn(|needed| {
             let failure = |sent: usize| failures[sent][needed];
-            let within =
-                |chance: f64| (needed..2 * needed + 2).find(|sent| failure(*sent) <= chance).unwrap_or(2 * needed + 2);
+            let within = |chance: f64, most| (needed..most).find(|sent| failure(*sent) <= chance).unwrap_or(most);
             let cost = |sent: &usize| failure(*sent) + WORTHWHILE_GAIN * *sent as f64 / needed.max(1) as f64;
             let sent = match aim {
                 Aim::Sure => (needed..=(MAX_FACTOR * needed).max(MAX_COPIES))
                     .min_by(|one, other| cost(one).total_cmp(&cost(other)))
                     .unwrap_or(needed),
-                Aim::Likely => within(1.0 / 50.0),
-                Aim::Cheap => within(1.0 / 20.0),
+                Aim::Likely => within(1.0 / 50.0, 2 * needed + 2),
+                Aim::Cheap => within(1.0 / 20.0, 2 * needed + 2),
+                Aim::FirstSend => within(0.01, 3 * needed + 9),
+                Aim::LightFirstSend => within(0.03, 3 * needed + 5),
             };
             sent as u16
         })

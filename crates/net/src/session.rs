@@ -1,15 +1,14 @@
 //! One set of keys with one process of a peer: sealing, sending, repair and probes.
 
+mod offers;
 mod plain;
 
-use std::collections::VecDeque;
-
-use aws_lc_rs::aead::{Aad, Nonce};
-
+use self::offers::Offers;
 use crate::{
     Class, MS, Micros, NEVER, SECOND,
-    distance::Fate,
+    cipher::{LAST_NUMBER, REKEY_AFTER, number_of},
     endpoint::Shared,
+    gauge::Gauge,
     handshake::Keys,
     inbound::Inbound,
     message::SMALL_BYTES,
@@ -18,22 +17,15 @@ use crate::{
     output::Output,
     path::Path,
     plan::Plan,
-    redundancy::{Aim, Tally},
+    redundancy::Aim,
     reporter::{HOLE_DELAY, Reporter},
     route::Route,
     transmissions::Transmissions,
-    wire::{
-        Body, DATAGRAM_OVERHEAD_BYTES, Kind, LossCounts, PREFIX_BYTES, Report, SEALED_HEADER_BYTES, Shard, Stamp,
-        UDP_IP_HEADER_BYTES, WINDOW_BLOCKS, prefix,
-    },
+    wire::{Body, DATAGRAM_OVERHEAD_BYTES, Kind, Report, Shard, Stamp, UDP_IP_HEADER_BYTES, WINDOW_BLOCKS},
 };
 
-/// A session is replaced after this many datagrams, well inside the limits of AES-GCM.
-const REKEY_AFTER: u32 = if cfg!(test) { 1 << 16 } else { 1 << 23 };
-/// One on a spare port is replaced after this long, to try the listening port again. A NAT has forgotten that flow by then.
+/// A session on a spare port is replaced after this long, to try the listening port again. A NAT has forgotten that flow by then.
 const SPARE_PORT_FOR: Micros = 300 * SECOND;
-/// Numbers are nonces, so nothing is sent once they run out.
-const LAST_NUMBER: u32 = 1 << 31;
 /// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
 const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
 /// For a peer with priority, and for any other. That is often late because it is overloaded, and each probe wakes it.
@@ -46,9 +38,6 @@ const IDLE_AFTER: Micros = 60 * SECOND;
 /// A session's first report is repeated up to this many datagrams. That confirms the handshake through any burst of
 /// loss, and gives a new node its first measurement.
 const OPENING_DATAGRAMS: usize = 32;
-/// A report on datagrams older than this says nothing of the queues that there are now.
-const STALE_AFTER: Micros = 50 * MS;
-const MAX_DEPARTURES: usize = 512;
 /// Each send looks at all blocks that wait. The classes that have no window stop at this many: with priority, and without.
 const MAX_WAITING_BLOCKS: (usize, usize) = (3 * WINDOW_BLOCKS, 512);
 
@@ -77,23 +66,6 @@ pub fn persistence(unanswered: usize) -> usize {
     if (1..=4).contains(&unanswered) { 8 } else { 3 }
 }
 
-pub fn nonce(number: u32) -> Nonce {
-    let mut bytes = [0; 12];
-    bytes[8..].copy_from_slice(&number.to_be_bytes());
-    Nonce::assume_unique_for_key(bytes)
-}
-
-fn number_of(datagram: &[u8]) -> Option<u32> {
-    Some(u32::from_le_bytes(*datagram.get(PREFIX_BYTES..)?.first_chunk()?))
-}
-
-/// Decrypts a sealed datagram in place.
-pub fn unseal<'a>(keys: &Keys, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
-    let number = number_of(datagram)?;
-    let (header, sealed) = datagram.split_at_mut(SEALED_HEADER_BYTES);
-    Some(keys.open.open_in_place(nonce(number), Aad::from(header), sealed).ok()?)
-}
-
 pub struct Session {
     pub id: u32,
     /// Verified by the handshake. Nothing in this session is sent anywhere else.
@@ -105,20 +77,14 @@ pub struct Session {
     pub doubted: bool,
     /// Another session with the same process carries new messages. This one only finishes its own, and receives.
     pub retired: bool,
+    /// Its link has sent as many datagrams as one key should seal.
+    pub is_worn: bool,
+    pub offers: Offers,
 
     next_number: u32,
     outbound: [Outbound; 4],
     transmissions: Transmissions,
-    /// Each with the bytes that had been sent before it.
-    departures: VecDeque<(Departure, u32)>,
-    /// Since the peer last reported new counts.
-    sends: u32,
-    datagrams: u32,
-    /// With UDP and IP headers: all that was sent, and what of it has arrived or gone missing by the peer's reports.
-    sent_bytes: u32,
-    reported_bytes: u32,
-    missing_bytes: u32,
-    reported_counts: LossCounts,
+    gauge: Gauge,
     unanswered_since: Micros,
     ask_at: Micros,
     probe_at: Micros,
@@ -138,16 +104,12 @@ impl Session {
             heard_at: now,
             doubted: false,
             retired: false,
+            is_worn: false,
+            offers: Offers::default(),
             next_number: 0,
             outbound: Default::default(),
             transmissions: Transmissions::new(),
-            departures: VecDeque::new(),
-            sends: 0,
-            datagrams: 0,
-            sent_bytes: 0,
-            reported_bytes: 0,
-            missing_bytes: 0,
-            reported_counts: LossCounts::default(),
+            gauge: Gauge::default(),
             unanswered_since: NEVER,
             ask_at: now,
             probe_at: NEVER,
@@ -171,7 +133,8 @@ impl Session {
 
     pub fn needs_replacing(&self, now: Micros) -> bool {
         let is_detour = self.route.is_spare() && now > self.opened_at + SPARE_PORT_FOR;
-        self.doubted || self.retired || self.is_stale(now) || self.next_number >= REKEY_AFTER || is_detour
+        let is_worn = self.is_worn || self.next_number >= REKEY_AFTER;
+        self.doubted || self.retired || self.is_stale(now) || is_worn || is_detour
     }
 
     pub fn ends_at(&self) -> Micros {
@@ -180,7 +143,16 @@ impl Session {
 
     /// When a session that is kept warm should next call `ping`.
     pub fn ping_at(&self) -> Micros {
-        if self.probe_at == NEVER { on_tick(self.ask_at) } else { NEVER }
+        if self.probe_at == NEVER { on_tick(self.ask_at).min(self.offers.tell_at()) } else { NEVER }
+    }
+
+    /// Brings the next ping forward.
+    pub fn ask_soon(&mut self, now: Micros) {
+        self.ask_at = self.ask_at.min(now);
+    }
+
+    pub fn offer_link(&mut self, now: Micros, is_offered: bool) {
+        self.offers.set_own(now, is_offered, self.next_number);
     }
 
     pub fn next_sequence(&self, class: Class) -> u32 {
@@ -267,18 +239,21 @@ impl Session {
             for &(class, sequence) in &packed.blocks {
                 self.on_block_sent(step, class, sequence);
             }
-            self.depart(step, ask);
-            let mut line_bytes = 0;
+            if ask {
+                self.ask_at = now + step.ask_every();
+                self.expect_report(now, step.path.timeout(Class::Urgent));
+            }
+            let (first, offers_link, mut line_bytes) = (self.next_number, self.offers.own, 0);
             packer.drain(|frames, padding| {
                 let follows = line_bytes > 0;
                 line_bytes += frames.len() + padding + DATAGRAM_OVERHEAD_BYTES + UDP_IP_HEADER_BYTES;
                 self.seal(step.out, |body| {
-                    Body::encode_header(body, ask, follows, Stamp::at(now));
+                    Body::encode_header(body, [ask, follows, offers_link], Stamp::at(now));
                     body.extend_from_slice(frames);
                     body.resize(body.len() + padding, 0);
                 });
             });
-            self.sent_bytes = self.sent_bytes.wrapping_add(line_bytes as u32);
+            self.gauge.on_send(now, first, (self.next_number - first) as usize, line_bytes);
             shared.budget.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
             step.out.exempt_from_ration(packed.long_gossip_bytes);
@@ -296,19 +271,6 @@ impl Session {
         self.expect_report(step.now, step.path.timeout(class));
     }
 
-    /// Notes that datagrams are about to leave.
-    fn depart(&mut self, step: &Step, ask: bool) {
-        if ask {
-            self.ask_at = step.now + step.ask_every();
-            self.expect_report(step.now, step.path.timeout(Class::Urgent));
-        }
-        self.sends = self.sends.saturating_add(1);
-        if self.departures.len() == MAX_DEPARTURES {
-            self.departures.pop_front();
-        }
-        self.departures.push_back((self.departure(step.now), self.sent_bytes));
-    }
-
     fn expect_report(&mut self, now: Micros, within: Micros) {
         self.unanswered_since = self.unanswered_since.min(now);
         if self.probes == 0 {
@@ -322,16 +284,7 @@ impl Session {
             return;
         }
         self.next_number += 1;
-        self.datagrams += 1;
-        out.datagram(self.route, |wire| {
-            let start = wire.len();
-            wire.extend_from_slice(&prefix(Kind::Sealed, self.id));
-            wire.extend_from_slice(&number.to_le_bytes());
-            write_body(wire);
-            let (header, body) = wire[start..].split_at_mut(SEALED_HEADER_BYTES);
-            let tag = self.keys.seal.seal_in_place_separate_tag(nonce(number), Aad::from(header), body);
-            wire.extend_from_slice(tag.expect("a datagram is short enough to seal").as_ref());
-        });
+        out.datagram(self.route, |wire| self.keys.cipher.seal(Kind::Sealed, self.id, number, wire, write_body));
     }
 
     /// Asks the peer for a report.
@@ -344,10 +297,11 @@ impl Session {
     pub fn receive(&mut self, step: &mut Step, datagram: &mut [u8], waited: Micros) -> bool {
         let Some(number) = number_of(datagram).filter(|number| self.reporter.is_new(*number)) else { return false };
         let line_bytes = datagram.len() + UDP_IP_HEADER_BYTES;
-        let Some(body) = unseal(&self.keys, datagram).and_then(Body::decode) else { return false };
+        let Some(body) = self.keys.cipher.open(Kind::Sealed, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
         self.reporter.on_datagram(now, waited, number, &body, line_bytes, step.path.priority);
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
+        self.offers.hear(number, body.offers_link);
         if body.ask {
             self.reporter.on_ask(now);
         }
@@ -356,7 +310,7 @@ impl Session {
         }
         step.out.plain.extend_from_slice(body.plain);
         if let Some(report) = &body.report {
-            self.on_report(step, report);
+            self.on_report(step, report, waited);
         }
         true
     }
@@ -378,17 +332,15 @@ impl Session {
         self.send_if_due(step);
     }
 
-    fn on_report(&mut self, step: &mut Step, report: &Report) {
+    fn on_report(&mut self, step: &mut Step, report: &Report, waited: Micros) {
         if report.seen > self.next_number {
             return;
         }
         let now = step.now;
-        let arrived = self.departures.partition_point(|(departure, _)| departure.number < report.seen);
-        let newest = self.departures.drain(..arrived).next_back();
-        self.measure(step, report, newest);
+        let newest = self.gauge.on_report(step, self.keys.peer, report, waited);
+        self.offers.on_report(report.seen);
         // A block is lost once it is late, or one that left well after it has arrived.
-        let overtaken_at =
-            newest.zip(step.path.reordering()).map_or(0, |((newest, _), by)| newest.at.saturating_sub(by));
+        let overtaken_at = newest.zip(step.path.reordering()).map_or(0, |(newest, by)| newest.at.saturating_sub(by));
         let overdue =
             Departure { at: now.saturating_sub(step.path.loss_delay()).max(overtaken_at), number: report.seen };
         let mut probe_at = NEVER;
@@ -418,43 +370,6 @@ impl Session {
         let outbound = &mut self.outbound;
         self.transmissions
             .retain(|class, sequence| !class.is_repaired() || outbound[class as usize].awaits_report(sequence));
-    }
-
-    /// Takes the round trip, the queueing and the loss from a report, and from the `newest` send that it covers.
-    fn measure(&mut self, step: &mut Step, report: &Report, newest: Option<(Departure, u32)>) {
-        if let Some((newest, bytes_before)) = newest {
-            step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + Micros::from(report.held)));
-            let fate = self.fate(report, bytes_before);
-            if Micros::from(report.held) <= STALE_AFTER {
-                step.path.on_queueing(step.now, step.shared, self.keys.peer, report.queueing.into(), fate);
-            }
-        }
-        let (old, new) = (self.reported_counts, report.counts);
-        if new.datagrams > old.datagrams && new.datagrams <= report.seen {
-            let datagrams = new.datagrams - old.datagrams;
-            let lost = new.lost.saturating_sub(old.lost).min(datagrams);
-            let bursts = new.bursts.saturating_sub(old.bursts).min(lost);
-            let ended_inside = new.ended_inside.saturating_sub(old.ended_inside).min(bursts);
-            let [datagrams, lost, bursts, ended_inside] =
-                [datagrams, lost, bursts, ended_inside].map(|count| count as f32);
-            let sends_per_datagram =
-                std::mem::take(&mut self.sends).max(1) as f32 / std::mem::take(&mut self.datagrams).max(1) as f32;
-            let lost_sends = (bursts / 2.0).max(lost * sends_per_datagram);
-            let inside_by_chance = bursts * (1.0 - sends_per_datagram).max(0.0);
-            let tally = Tally { datagrams, lost, bursts, lost_sends, ended_inside, inside_by_chance, at: step.now };
-            step.path.on_counts(step.shared, tally);
-            self.reported_counts = new;
-        }
-    }
-
-    /// What a report adds to the earlier ones. The `due_bytes` have left before the newest send that it covers.
-    fn fate(&mut self, report: &Report, due_bytes: u32) -> Fate {
-        let excess = |more: u32, less: u32| more.wrapping_sub(less).cast_signed().max(0).cast_unsigned();
-        let arrived = excess(report.bytes, self.reported_bytes).min(self.sent_bytes.wrapping_sub(self.reported_bytes));
-        self.reported_bytes = self.reported_bytes.wrapping_add(arrived);
-        let missing = excess(due_bytes, self.reported_bytes.wrapping_add(self.missing_bytes));
-        self.missing_bytes = self.missing_bytes.wrapping_add(missing);
-        Fate { arrived_bytes: arrived as usize, missing_bytes: missing as usize }
     }
 
     fn repair(&mut self, step: &mut Step, lane: usize, hole: (u32, u8)) {

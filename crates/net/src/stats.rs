@@ -10,7 +10,9 @@ pub(crate) struct Counter(AtomicU64);
 
 impl Counter {
     pub fn add(&self, amount: usize) {
-        self.0.fetch_add(amount as u64, Relaxed);
+        if amount > 0 {
+            self.0.fetch_add(amount as u64, Relaxed);
+        }
     }
 }
 
@@ -74,6 +76,16 @@ counters! {
     send_errors,
     /// Times that the kernel dropped datagrams because the receive buffer was full.
     receive_overflows,
+}
+
+impl Counters {
+    /// Counts a batch that has arrived, and returns how many datagrams it has.
+    pub fn count_received(&self, batch: &[u8], segment: usize) -> usize {
+        let datagrams = batch.len().div_ceil(segment);
+        self.bytes_received.add(batch.len());
+        self.datagrams_received.add(datagrams);
+        datagrams
+    }
 }
 
 /// What is known of the path to one peer.

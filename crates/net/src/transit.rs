@@ -67,6 +67,11 @@ impl Transit {
         }
     }
 
+    /// By how much transit times vary while no queue stands.
+    pub fn jitter(&self) -> Micros {
+        self.jitter as Micros
+    }
+
     /// Takes a datagram's stamp, and returns how long it has waited in queues.
     pub fn record(&mut self, now: Micros, stamp: Stamp) -> Micros {
         let raw = Stamp::at(now).minus(stamp);

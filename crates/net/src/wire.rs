@@ -35,6 +35,7 @@ pub const WHOLE_BLOCK: u8 = u8::MAX;
 /// In a body's flags.
 const ASK: u8 = 1;
 const FOLLOWS: u8 = 2;
+const OFFERS_LINK: u8 = 4;
 /// The first byte of a frame. Those of a whole message and of a shard have the class in their low bits.
 const PADDING: u8 = 0;
 const REPORT: u8 = 1;
@@ -52,6 +53,14 @@ impl Stamp {
 
     pub fn at(time: Micros) -> Self {
         Self((time / Self::STEP) as u32 & 0xff_ffff)
+    }
+
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0.to_le_bytes()[..3]);
+    }
+
+    pub fn decode(input: &mut &[u8]) -> Option<Self> {
+        Some(Self(input.try_get_uint_le(3).ok()? as u32))
     }
 
     pub fn minus(self, other: Self) -> Self {
@@ -74,6 +83,8 @@ pub enum Kind {
     Sealed = 0x14,
     /// "Send that hello again with this in it", which only the true owner of an address can do.
     Cookie = 0x15,
+    /// Sealed too, and part of a link's stream. The kernel steers it to a socket of its own.
+    Prompt = 0x16,
 }
 
 pub fn prefix(kind: Kind, session: u32) -> [u8; PREFIX_BYTES] {
@@ -83,10 +94,19 @@ pub fn prefix(kind: Kind, session: u32) -> [u8; PREFIX_BYTES] {
 
 pub fn read_prefix(mut datagram: &[u8]) -> Option<(Kind, u32)> {
     let first = datagram.try_get_u8().ok()?;
-    let kind = [Kind::Sealed, Kind::Hello, Kind::Welcome, Kind::Reset, Kind::Cookie]
+    let kind = [Kind::Prompt, Kind::Sealed, Kind::Hello, Kind::Welcome, Kind::Reset, Kind::Cookie]
         .into_iter()
         .find(|kind| *kind as u8 == first)?;
     Some((kind, datagram.try_get_u32_le().ok()?))
+}
+
+/// Splits a batch into runs of datagrams that have the same prefix, or none that is valid.
+pub fn runs(mut batch: &mut [u8], segment: usize) -> impl Iterator<Item = (Option<(Kind, u32)>, &mut [u8])> {
+    std::iter::from_fn(move || {
+        let prefix = read_prefix(batch.chunks(segment).next()?);
+        let alike = batch.chunks(segment).take_while(|datagram| read_prefix(datagram) == prefix).count();
+        Some((prefix, batch.split_off_mut(..batch.len().min(alike * segment))?))
+    })
 }
 
 /// Says where a shard belongs. The shard's length gives the rest of the message's [`Shape`].
@@ -246,6 +266,8 @@ pub struct Body<'a> {
     pub ask: bool,
     /// It is not the first datagram of its send.
     pub follows: bool,
+    /// The sender takes a link's datagrams in this session.
+    pub offers_link: bool,
     pub stamp: Stamp,
     pub report: Option<Report>,
     pub shards: Vec<Shard<'a>>,
@@ -255,16 +277,16 @@ pub struct Body<'a> {
 
 impl<'a> Body<'a> {
     /// Writes what comes before the frames. Zeros after them are padding.
-    pub fn encode_header(out: &mut Vec<u8>, ask: bool, follows: bool, stamp: Stamp) {
-        out.put_u8((u8::from(ask) * ASK) | (u8::from(follows) * FOLLOWS));
-        out.put_uint_le(stamp.0.into(), 3);
+    pub fn encode_header(out: &mut Vec<u8>, [ask, follows, offers_link]: [bool; 3], stamp: Stamp) {
+        out.put_u8((u8::from(ask) * ASK) | (u8::from(follows) * FOLLOWS) | (u8::from(offers_link) * OFFERS_LINK));
+        stamp.encode(out);
     }
 
     pub fn decode(mut input: &'a [u8]) -> Option<Self> {
-        let flags = input.try_get_u8().ok().filter(|flags| flags & !(ASK | FOLLOWS) == 0)?;
-        let (ask, follows) = (flags & ASK != 0, flags & FOLLOWS != 0);
-        let stamp = Stamp(input.try_get_uint_le(3).ok()? as u32);
-        let mut body = Self { ask, follows, stamp, report: None, shards: Vec::new(), plain: &[] };
+        let flags = input.try_get_u8().ok().filter(|flags| flags & !(ASK | FOLLOWS | OFFERS_LINK) == 0)?;
+        let [ask, follows, offers_link] = [ASK, FOLLOWS, OFFERS_LINK].map(|flag| flags & flag != 0);
+        let stamp = Stamp::decode(&mut input)?;
+        let mut body = Self { ask, follows, offers_link, stamp, report: None, shards: Vec::new(), plain: &[] };
         while let Ok(first) = input.try_get_u8() {
             match first {
                 PADDING => break,

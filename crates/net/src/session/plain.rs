@@ -5,11 +5,10 @@ use crate::wire::{Body, PLAIN, PLAIN_OVERHEAD_BYTES, Stamp, UDP_IP_HEADER_BYTES}
 
 impl Session {
     pub fn send_plain(&mut self, step: &mut Step, contents: &[u8], each_bytes: usize) {
-        let now = step.now;
-        self.depart(step, false);
+        let (now, first, offers_link) = (step.now, self.next_number, self.offers.own);
         for (place, content) in contents.chunks(each_bytes).enumerate() {
             self.seal(step.out, |body| {
-                Body::encode_header(body, false, place > 0, Stamp::at(now));
+                Body::encode_header(body, [false, place > 0, offers_link], Stamp::at(now));
                 body.push(PLAIN);
                 body.extend_from_slice(content);
             });
@@ -18,7 +17,7 @@ impl Session {
         let sealed_bytes = contents.len() + datagrams * PLAIN_OVERHEAD_BYTES;
         let line_bytes = sealed_bytes + datagrams * UDP_IP_HEADER_BYTES;
         step.shared.counters.payload_bytes_sent.add(contents.len());
-        self.sent_bytes = self.sent_bytes.wrapping_add(line_bytes as u32);
+        self.gauge.on_send(now, first, datagrams, line_bytes);
         step.shared.budget.lock().settle(now, line_bytes, 0, step.path.priority);
         step.out.exempt_from_ration(sealed_bytes);
     }

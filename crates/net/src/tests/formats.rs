@@ -9,7 +9,7 @@ use crate::{
 
 fn encode(body: &Body) -> Vec<u8> {
     let mut out = Vec::new();
-    Body::encode_header(&mut out, body.ask, body.follows, body.stamp);
+    Body::encode_header(&mut out, [body.ask, body.follows, body.offers_link], body.stamp);
     out.extend(body.report.iter().flat_map(Report::encode));
     body.shards.iter().for_each(|shard| shard.header.encode(shard.shape, shard.data, &mut out));
     if !body.plain.is_empty() {
@@ -30,7 +30,15 @@ fn sample() -> Vec<u8> {
         Shard { header: whole, shape: Shape::new(2, 2).unwrap(), data: b"hi" },
         Shard { header: part, shape: Shape::new(400, 224).unwrap(), data: &[0xaa; 224] },
     ];
-    encode(&Body { ask: true, follows: true, stamp: Stamp::at(0x80), report: Some(report), shards, plain: &[] })
+    encode(&Body {
+        ask: true,
+        follows: true,
+        offers_link: false,
+        stamp: Stamp::at(0x80),
+        report: Some(report),
+        shards,
+        plain: &[],
+    })
 }
 
 #[test]

@@ -1,7 +1,5 @@
 //! Limits, and input that no honest peer sends.
 
-use aws_lc_rs::aead::Aad;
-
 use super::{ONE_WAY, World, config, config_with_boundless_line};
 use crate::{
     Class, Config, MAX_MESSAGE_BYTES, MS, SECOND,
@@ -12,7 +10,7 @@ use crate::{
     outbound::Block,
     output::Output,
     path::Path,
-    session::{Session, Step, nonce},
+    session::{Session, Step},
     wire::{self, Body, LossCounts, MAX_HOLES, Progress, Report, Shard, ShardHeader, Stamp},
 };
 
@@ -179,18 +177,22 @@ fn a_lying_peer_cannot_break_a_session() {
                 index: (near(3) as u8).wrapping_sub(2),
             };
             let mut body = Vec::new();
-            Body::encode_header(&mut body, round % 5 == 0, round % 3 == 0, Stamp::at(u64::from(near(round)) * 3 * MS));
+            Body::encode_header(
+                &mut body,
+                [round % 5 == 0, round % 3 == 0, round % 7 == 0],
+                Stamp::at(u64::from(near(round)) * 3 * MS),
+            );
             body.extend(report.encode());
             header.encode(Shape::new(header.message_bytes.max(256) as usize, 256).unwrap(), &[1; 256], &mut body);
-            let head = [&wire::prefix(wire::Kind::Sealed, 1)[..], &number.to_le_bytes()].concat();
-            liar.seal.seal_in_place_append_tag(nonce(number), Aad::from(&head), &mut body).unwrap();
+            let mut datagram = Vec::new();
+            liar.cipher.seal(wire::Kind::Sealed, 1, number, &mut datagram, |sealed| sealed.extend(body));
 
             let mut out = Output::default();
             let mut step = Step { now: u64::from(round) * 3 * MS, shared: &shared, path: &mut path, out: &mut out };
             let class = Class::ALL[round as usize % 4];
             let message = Outgoing::new(class, vec![0; 3000].into(), 1200).unwrap().into();
             session.add_block(&mut step, Block { message, id: session.next_sequence(class), at: 0 });
-            accepted += usize::from(session.receive(&mut step, &mut [head, body].concat(), 0));
+            accepted += usize::from(session.receive(&mut step, &mut datagram, 0));
             session.after_receiving(&mut step);
             session.on_timer(&mut step);
             assert!(session.deadline() > step.now);

@@ -7,6 +7,7 @@ mod followers;
 mod formats;
 mod guards;
 mod handshakes;
+mod links;
 mod queues;
 mod routes;
 mod sessions;
@@ -26,11 +27,17 @@ use parking_lot::Mutex;
 use tidewater_rules::{ChainId, Hash, PublicKey, SecretKey};
 use tidewater_runtime::Runtime;
 
-use crate::{Class, Config, Entropy, MS, Micros, Stats, endpoint::Endpoint, message::Outgoing, output::Output};
+use crate::{
+    Class, Config, Effort, Entropy, MS, Micros, NEVER, PROMPT_KIND, Stats, endpoint::Endpoint, links::mesh::Mesh,
+    message::Outgoing, output::Output,
+};
 
 const ONE_WAY: Micros = 5 * MS;
 /// From a block's first send to its fourth. No repair comes as soon, since that takes a round trip.
 const SPREAD: Micros = 8 * MS;
+
+/// The least time between two flushes of a node's links that it asks for.
+const TURN: Micros = 20;
 
 thread_local! {
     /// Each test has a thread of its own, so its nodes draw the same numbers in every run.
@@ -58,6 +65,7 @@ fn address(node: usize) -> SocketAddr {
 
 struct Node {
     endpoint: Endpoint,
+    mesh: Option<Mesh>,
     running: bool,
     inbox: Vec<(Micros, PublicKey, Bytes)>,
 }
@@ -109,6 +117,8 @@ struct World {
     in_flight: BTreeMap<(Micros, usize), (usize, usize, Vec<u8>)>,
     sends: usize,
     datagrams: usize,
+    /// Messages that were given to links and went in blocks.
+    unlinked: usize,
     /// What each node has sent.
     bytes: HashMap<usize, usize>,
     /// Copies of all datagrams, if set.
@@ -117,7 +127,7 @@ struct World {
 
 impl World {
     fn new(configs: impl IntoIterator<Item = Config>) -> Self {
-        let node = |config| Node { endpoint: Endpoint::new(config), running: true, inbox: Vec::new() };
+        let node = |config| Node { endpoint: Endpoint::new(config), mesh: None, running: true, inbox: Vec::new() };
         Self {
             now: 0,
             nodes: configs.into_iter().map(node).collect(),
@@ -131,6 +141,7 @@ impl World {
             in_flight: BTreeMap::new(),
             sends: 0,
             datagrams: 0,
+            unlinked: 0,
             bytes: HashMap::new(),
             tape: None,
         }
@@ -218,11 +229,48 @@ impl World {
         });
     }
 
-    /// Sends a message of at least 8 bytes that starts with the time.
-    fn send_stamped(&mut self, from: usize, to: usize, class: Class, bytes: usize) {
+    /// A message of at least 8 bytes that starts with the time.
+    fn stamped(&self, bytes: usize) -> Bytes {
         let mut message = vec![0x5a; bytes];
         message[..8].copy_from_slice(&self.now.to_le_bytes());
-        self.send(from, to, class, message);
+        message.into()
+    }
+
+    fn send_stamped(&mut self, from: usize, to: usize, class: Class, bytes: usize) {
+        self.send(from, to, class, self.stamped(bytes));
+    }
+
+    fn open_links(&mut self, node: usize) {
+        self.nodes[node].mesh = Some(Mesh::new());
+        self.step(node, |endpoint, now, out| endpoint.open_links(now, out));
+    }
+
+    /// Gives a message to a node's links, which send it when the world next runs.
+    fn post(&mut self, from: usize, to: &[usize], effort: Effort, message: Bytes) {
+        let to: Vec<_> = to.iter().map(|node| self.key(*node)).collect();
+        let Node { endpoint, mesh, .. } = &mut self.nodes[from];
+        mesh.as_mut().unwrap().send(self.now, &endpoint.shared, &to, effort, message);
+    }
+
+    fn post_stamped(&mut self, from: usize, to: &[usize], effort: Effort, bytes: usize) {
+        self.post(from, to, effort, self.stamped(bytes));
+    }
+
+    /// Returns when to flush again.
+    fn flush_links(&mut self, node: usize) -> Micros {
+        let Some(mut mesh) = self.nodes[node].mesh.take() else { return NEVER };
+        self.step(node, |endpoint, now, out| {
+            mesh.begin_flush(now, &endpoint.shared);
+            while mesh.flush_next(now, endpoint, out) {}
+        });
+        for (to, effort, message) in mesh.unlinked.drain(..) {
+            for key in to {
+                let peer = (0..self.nodes.len()).find(|peer| self.key(*peer) == key).unwrap();
+                self.send(node, peer, effort.class(), message.clone());
+                self.unlinked += 1;
+            }
+        }
+        self.nodes[node].mesh.insert(mesh).deadline().max(self.now + TURN)
     }
 
     /// Empties a node's inbox of stamped messages, and returns how long each took.
@@ -234,9 +282,14 @@ impl World {
     fn arrive(&mut self, from: usize, to: usize, mut datagram: Vec<u8>) {
         if self.nodes.get(to).is_some_and(|node| node.running) {
             let segment = datagram.len();
+            let (arrival, mut mesh) = (address(from).into(), self.nodes[to].mesh.take());
             self.step(to, |endpoint, now, out| {
-                endpoint.receive(now, address(from).into(), &mut datagram, segment, out)
+                match mesh.as_mut().filter(|_| datagram.first() == Some(&PROMPT_KIND)) {
+                    Some(mesh) => mesh.receive(now, &endpoint.shared, arrival, &mut datagram, segment, out),
+                    None => endpoint.receive(now, arrival, &mut datagram, segment, out),
+                }
             });
+            self.nodes[to].mesh = mesh;
         }
     }
 
@@ -250,6 +303,7 @@ impl World {
             let mut next = end;
             for node in 0..self.nodes.len() {
                 if self.nodes[node].running {
+                    next = next.min(self.flush_links(node));
                     let timer = (0..10_000)
                         .find_map(|_| self.step(node, |endpoint, now, out| endpoint.run_timer(now, now, out)));
                     next = next.min(timer.expect("a timer spins"));

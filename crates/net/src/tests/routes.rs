@@ -286,7 +286,15 @@ fn a_wait_in_the_socket_is_no_queue_in_the_network() {
         for number in 0..200 {
             let (sent, late) = (Micros::from(number) * MS, Micros::from(number >= 100));
             let stamp = Stamp::at(sent);
-            let body = Body { ask: false, follows: false, stamp, report: None, shards: Vec::new(), plain: &[] };
+            let body = Body {
+                ask: false,
+                follows: false,
+                offers_link: false,
+                stamp,
+                report: None,
+                shards: Vec::new(),
+                plain: &[],
+            };
             reporter.on_datagram(sent + late * (in_network + in_socket), late * in_socket, number, &body, 100, true);
         }
         reporter.take(SECOND, Default::default()).queueing
