@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_protocol::{Client, Status, Submission};
-use tidewater_rules::{ArmVote, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Block, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
+};
 use tidewater_store::Log;
 
 use crate::Ledger;
@@ -41,6 +43,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The gateways of [`Status::attendance`], with their names and links.
     fn peers(&self, _status: &Status) -> Vec<PeerStatus> {
         Vec::new()
+    }
+
+    /// The latest block of the ledger that the node has heard of.
+    fn ledger_head(&self) -> Option<Block> {
+        None
     }
 
     fn registration(&self) -> Option<Registration> {

@@ -14,7 +14,7 @@ use futures_util::{StreamExt, TryFutureExt};
 use serde::Deserialize;
 use tidewater_client::{
     stream::PROTOCOL,
-    wire::{Cause, Read, RpcError},
+    wire::{Cause, FeedRead, Read, RpcError},
 };
 use tungstenite::handshake::server::create_response_with_body;
 
@@ -24,7 +24,7 @@ use crate::{
     limits::{MAX_CLAIM_BYTES, MAX_REQUEST_BYTES},
     listener::{Peer, detach},
     page,
-    quota::{Lease, Resource},
+    quota::{Lease, Leased, Resource},
     reads::Format,
     socket, stream, submit,
 };
@@ -39,6 +39,7 @@ pub(crate) fn router() -> Router {
         .route("/page/{file}", get(page::file))
         .route("/stream", get(open_stream))
         .route("/log", get(read_log))
+        .route("/feed", get(read_feed))
         .layer(map_response(add_common_headers))
 }
 
@@ -171,12 +172,23 @@ async fn open_stream(
 }
 
 async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<Read>, QueryRejection>) -> Response {
+    read_binary(&peer, at.map(|at| peer.read(at.0, Format::Borsh))).await
+}
+
+async fn read_feed(Extension(peer): Extension<Peer>, at: Result<Query<FeedRead>, QueryRejection>) -> Response {
+    read_binary(&peer, at.map(|at| peer.read_feed(at.0))).await
+}
+
+async fn read_binary(
+    peer: &Peer,
+    reading: Result<impl Future<Output = Result<Leased, RpcError>>, QueryRejection>,
+) -> Response {
     let read = async {
-        let Query(at) = at.map_err(|error| RpcError::new(Cause::InvalidParams, error))?;
+        let reading = reading.map_err(|error| RpcError::new(Cause::InvalidParams, error))?;
         peer.quota.admit_request()?;
         let mut lease = Lease::new(&peer.quota);
         lease.hold(0)?;
-        peer.read(at, Format::Borsh).await
+        reading.await
     };
     match read.await {
         Ok(page) => ([(header::CONTENT_TYPE, "application/octet-stream")], Bytes::from_owner(page)).into_response(),
@@ -186,7 +198,7 @@ async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<Read>, Quer
                 Cause::RateLimited => StatusCode::TOO_MANY_REQUESTS,
                 _ => StatusCode::SERVICE_UNAVAILABLE,
             };
-            failure(&peer, status, error)
+            failure(peer, status, error)
         }
     }
 }

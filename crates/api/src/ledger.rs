@@ -6,9 +6,12 @@ use async_trait::async_trait;
 use tidewater_client::wire::{Cause, LedgerState, Page, RpcError};
 use tidewater_inbox::{Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error};
-use tidewater_rules::{Backing, Fragment, Position, Promise, SignedBlock, SignedEpoch, Slot};
+use tidewater_rules::{
+    Backing, Block, Fragment, Position, Promise, Queue, QueuedMessage, SignedBlock, SignedEpoch, Slot,
+};
+use tidewater_store::Stretch;
 
-use crate::reads::cut;
+use crate::reads::{about, cut};
 
 /// Implemented by the ledger's [`Client`].
 #[async_trait]
@@ -22,8 +25,15 @@ pub trait Ledger: Send + Sync {
     /// About `max_bytes` of the settled log, starting with the fragment that holds entry `index`.
     async fn page(&self, index: u64, max_bytes: usize) -> Result<Option<Page>, RpcError>;
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError>;
+    /// The messages that `block` has added to the queue `before` it.
+    async fn messages(&self, before: Option<Queue>, block: &Block) -> Result<Vec<QueuedMessage>, RpcError>;
+    /// About `max_bytes` of the settled log, starting with the first fragment at or after `from`.
+    async fn stretch(&self, from: Position, max_bytes: usize) -> Result<Option<Stretch>, RpcError>;
+
     /// The first settled fragment at or after `position`, with its evidence.
-    async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError>;
+    async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError> {
+        Ok(self.stretch(position, 0).await?.map(|first| (first.fragments[0].clone(), first.backing)))
+    }
 }
 
 pub(crate) fn rejected(rejection: Rejection) -> RpcError {
@@ -72,8 +82,13 @@ impl Ledger for Client {
         Client::promise(self, index).await.map_err(failed)
     }
 
-    async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError> {
-        let page = self.read(Cursor::At(position)).await.map_err(failed)?;
-        Ok(page.map(|page| (page.segment.fragments[0].clone(), page.backing(0))))
+    async fn messages(&self, before: Option<Queue>, block: &Block) -> Result<Vec<QueuedMessage>, RpcError> {
+        Client::messages(self, before, block).await.map_err(failed)
+    }
+
+    async fn stretch(&self, from: Position, max_bytes: usize) -> Result<Option<Stretch>, RpcError> {
+        let Some(page) = self.read(Cursor::At(from)).await.map_err(failed)? else { return Ok(None) };
+        let fragments = Vec::from_iter(about(page.segment.fragments.iter(), max_bytes).cloned());
+        Ok(Some(Stretch { backing: page.backing(fragments.len() - 1), fragments }))
     }
 }

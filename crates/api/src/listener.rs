@@ -192,7 +192,7 @@ async fn converse(socket: TcpStream, peer: Peer, router: Router, keep_alive: boo
         let (mut router, socket, is_refused) = (router.clone(), &socket, &is_refused);
         async move {
             // A body is paid for when it is parsed, and what it asks for as it is read.
-            let is_call = !request.body().is_end_stream() || request.uri().path() == "/log";
+            let is_call = !request.body().is_end_stream() || matches!(request.uri().path(), "/log" | "/feed");
             let respond = async {
                 quota.await_hearing().await;
                 router.call(request).await

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_client::wire::{
-    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, OutcomeOf, Read, Report, RpcError, Slots,
-    Submit, Subscribe, Unsubscribe,
+    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, MessagesFrom, OutcomeOf, Read, Report,
+    RpcError, Slots, Submit, Subscribe, Unsubscribe,
 };
 use tidewater_inbox::Query;
 
@@ -59,6 +59,7 @@ methods! {
     "tw_schedule" => Schedule(Slots),
     "tw_epoch" => Epoch(EpochOf),
     "tw_block" => Block(BlockAt),
+    "tw_messages" => Messages(MessagesFrom),
     "tw_ledger" => Ledger(Box<LedgerQuery>),
     "tw_fate" => Fate(Box<FateOf>),
     "tw_claim" => Claim(Box<ClaimFor>),
@@ -105,6 +106,7 @@ impl Call {
             Call::Schedule(slots) => json(peer, peer.duties(slots).await?),
             Call::Epoch(EpochOf { slot }) => json(peer, peer.signed_epoch(slot).await?),
             Call::Block(BlockAt { height }) => json(peer, ledger.block(height).await?),
+            Call::Messages(asked) => json(peer, peer.queued_messages(asked).await?),
             Call::Ledger(asked) => json(peer, ledger.query(asked.query.unwrap_or(Query::OVERVIEW)).await?),
             Call::Fate(asked) => json(peer, peer.judge(asked.promise).await?),
             Call::Claim(claim) => json(peer, peer.claim(*claim).await?),

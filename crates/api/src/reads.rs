@@ -17,7 +17,7 @@ pub(crate) const MAX_WAIT_MS: u64 = 120_000;
 /// The least that a response costs of a client's read rate.
 const MIN_CHARGE_BYTES: usize = 4 * 1024;
 /// A page is read only for a client that has this much room. Most are about 1 MiB.
-const PAGE_ROOM_BYTES: u64 = 3 << 19;
+pub(crate) const PAGE_ROOM_BYTES: u64 = 3 << 19;
 
 /// The most empty fragments that a linked page begins with: 25 s of an idle leader's, where a checkpoint comes each second.
 const MAX_LINKS: u64 = 1024;
@@ -47,6 +47,17 @@ fn spend(quota: &Quota, response: &[u8]) {
     quota.spend_read(response.len().max(MIN_CHARGE_BYTES) as u64);
 }
 
+/// Counts a page against the client's read rate and buffer.
+pub(crate) fn lease_page(quota: &Arc<Quota>, bytes: Vec<u8>) -> Result<Leased, RpcError> {
+    spend(quota, &bytes);
+    quota.lease_page(bytes.len()).map(|lease| Leased { bytes, lease })
+}
+
+/// Those who follow the end of the log mostly get small pages, and need not wait with those who catch up.
+pub(crate) fn page_room(quota: &Quota, is_recent: bool) -> u64 {
+    if is_recent && !quota.holds_much() { MIN_CHARGE_BYTES as u64 } else { PAGE_ROOM_BYTES }
+}
+
 impl Peer {
     /// Counts a response against the client's read rate and buffer.
     pub fn charge(&self, response: Vec<u8>) -> Result<Leased, RpcError> {
@@ -69,16 +80,22 @@ impl Peer {
     }
 }
 
+/// The fragments up to the one that brings them to `max_bytes`.
+pub(crate) fn about<'a>(
+    stored: impl Iterator<Item = &'a Arc<Fragment>>,
+    max_bytes: usize,
+) -> impl Iterator<Item = &'a Arc<Fragment>> {
+    let mut bytes = 0;
+    stored.take_while(move |fragment| {
+        let has_room = bytes < max_bytes.max(1);
+        bytes += fragment.size();
+        has_room
+    })
+}
+
 /// About `max_bytes` of the fragments, ending with one that has entries.
 pub(crate) fn cut<'a>(stored: impl Iterator<Item = &'a Arc<Fragment>>, max_bytes: usize) -> Option<Vec<PageFragment>> {
-    let (mut fragments, mut bytes) = (Vec::new(), 0);
-    for fragment in stored {
-        fragments.push(PageFragment { fragment: *fragment.header(), transactions: fragment.entries().clone() });
-        bytes += fragment.size();
-        if bytes >= max_bytes {
-            break;
-        }
-    }
+    let mut fragments = Vec::from_iter(about(stored, max_bytes).map(|fragment| PageFragment::of(fragment)));
     fragments.truncate(fragments.iter().rposition(|part| part.fragment.count > 0)? + 1);
     Some(fragments)
 }
@@ -167,17 +184,11 @@ impl Peer {
         }
         let finish = move |quota: &Arc<Quota>, page: Page| {
             let headers = page.fragments.iter().map(|part| part.fragment.header).collect();
-            let bytes = write(page);
-            spend(quota, &bytes);
-            quota.lease_page(bytes.len()).map(|lease| Some((Leased { bytes, lease }, headers)))
+            lease_page(quota, write(page)).map(|leased| Some((leased, headers)))
         };
-        // Those who follow the end of the log mostly get small pages, and need not wait with those who catch up.
         let is_recent = index >= self.lengths().settled;
-        let room = move |quota: &Quota| {
-            if is_recent && !quota.holds_much() { MIN_CHARGE_BYTES as u64 } else { PAGE_ROOM_BYTES }
-        };
         let quota = self.quota.clone();
-        let stored = self.read_store(move |log| match quota.expect_room(room(&quota)) {
+        let stored = self.read_store(move |log| match quota.expect_room(page_room(&quota, is_recent)) {
             Ok(()) => stored_page(log, index, level, max_bytes)
                 .and_then(|page| if linked { link(log, index, page) } else { Ok(page) })
                 .map(|page| finish(&quota, page)),

@@ -11,6 +11,7 @@ use crate::{
     connections::Connections,
     gather::Gatherer,
     listener::Peer,
+    messages::KeptMessages,
     metrics::Metrics,
     quota::{Quotas, Tier},
 };
@@ -31,6 +32,7 @@ pub(crate) struct Server {
     pub gatherer: Gatherer,
     pub quotas: Quotas,
     pub connections: Connections,
+    pub messages: Arc<KeptMessages>,
     pub metrics: Metrics,
     pub stall: Duration,
     ledger_readers: Semaphore,
@@ -48,6 +50,9 @@ impl Server {
             let (recent, log) = (answers.recent.clone(), backend.log().clone());
             tokio::spawn(async move { recent.follow(&log).await });
         }
+        let messages = Arc::<KeptMessages>::default();
+        let (kept, node) = (messages.clone(), backend.clone());
+        tokio::spawn(async move { kept.follow(&*node).await });
         let stall = Duration::from_millis(limits.stall_ms.clamp(1, 3_600_000));
         Ok(Server {
             identity,
@@ -58,6 +63,7 @@ impl Server {
             stall,
             connections: Connections::new(stall),
             quotas: Quotas::new(limits),
+            messages,
             metrics: Metrics::default(),
             ledger_readers: Semaphore::new(READERS),
             disk_readers: Arc::new(Semaphore::new(readers)),

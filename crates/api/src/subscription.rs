@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Sending a small page costs about this many times as much as looking at the lengths.
-const WEIGHT: u64 = 10;
+pub(crate) const WEIGHT: u64 = 10;
 const IDLE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
 /// Some seconds of fragments at peak, in 200 KiB. A fragment is final within about one.

@@ -27,6 +27,9 @@ pub enum Error {
     /// The promise has lost, and the final log proves that the transaction has expired unordered.
     #[error("the promise of index {} was broken and its transaction has expired; compensation can be claimed", .0.index)]
     Lost(Box<Promise>),
+    /// A feed cannot tell how far to rewind.
+    #[error("neither that cursor nor the block before it is on this chain's final log; resume after a final event")]
+    LostCursor,
     /// The request never left.
     #[error("cannot reach {url}: {why}")]
     Unreachable { url: String, why: String },

@@ -153,16 +153,21 @@ impl Rpc {
     pub(crate) async fn read_page(&self, index: u64, level: Level, linked: bool) -> Result<Option<Page>, Error> {
         let linked = if linked { "&linked=true" } else { "" };
         let level = serde_json::to_value(level).map_err(io::Error::from)?;
-        let url = format!("{}/log?index={index}&level={}{linked}", self.address, level.as_str().unwrap_or_default());
-        let response = timeout(3 * CALL_TIME, self.send(Request::get(url).body(Full::default()))).await;
-        let response = response.map_err(|_| self.silent(3 * CALL_TIME))??;
+        let path = format!("log?index={index}&level={}{linked}", level.as_str().unwrap_or_default());
+        self.get(&path, 3 * CALL_TIME).await
+    }
+
+    /// Reads a value in binary. Its first byte may take up to `limit`.
+    pub(crate) async fn get<T: borsh::BorshDeserialize>(&self, path: &str, limit: Duration) -> Result<T, Error> {
+        let request = Request::get(format!("{}/{path}", self.address)).body(Full::default());
+        let response = timeout(limit, self.send(request)).await.map_err(|_| self.silent(limit))??;
         let status = response.status();
         let size = |body: &Result<Vec<u8>, Error>| body.as_ref().map_or(0, Vec::len);
         let body =
             self.allowance.spend(self.receive(response.into_body()), size).await.ok_or_else(|| self.too_slow())??;
         match status {
             StatusCode::OK => borsh::from_slice(&body).map_err(|error| self.no_answer(error)),
-            _ => self.result(status, &body),
+            _ => self.result::<()>(status, &body).and(Err(self.no_answer(format!("HTTP {status}")))),
         }
     }
 

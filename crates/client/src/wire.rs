@@ -2,6 +2,7 @@
 
 mod attendance;
 mod error;
+mod feed;
 mod ledger;
 mod outcome;
 mod page;
@@ -12,6 +13,7 @@ use std::{borrow::Cow, sync::Arc};
 pub use attendance::{LostTurn, PeerState, PeerStatus, Registration};
 use bytes::Bytes;
 pub use error::{Cause, ErrorData, RpcError};
+pub use feed::{FeedPage, FeedRead, Messages, MessagesFrom};
 pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState, fits_a_claim, link_count};
 pub use outcome::{Finding, OutcomeOf, Progress, Stage, StageTime};
 pub use page::{Entry, Page, PageFragment};

@@ -10,7 +10,7 @@ use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
-use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{ArmVote, Block, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
@@ -134,6 +134,10 @@ impl Backend for NodeBackend {
 
     fn peers(&self, status: &Status) -> Vec<PeerStatus> {
         attendance::peers(&self.core.shared, status)
+    }
+
+    fn ledger_head(&self) -> Option<Block> {
+        self.settler.head()
     }
 
     fn registration(&self) -> Option<Registration> {

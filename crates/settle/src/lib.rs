@@ -302,6 +302,11 @@ impl Settler {
         self.0.status.lock().clone()
     }
 
+    /// The highest block that the node has accepted.
+    pub fn head(&self) -> Option<Block> {
+        *self.0.block.lock()
+    }
+
     /// As a gateway last read it from the ledger.
     pub fn adoption(&self) -> Option<AdoptionStatus> {
         self.0.adoption.lock().clone()

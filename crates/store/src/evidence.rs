@@ -104,7 +104,7 @@ impl Log {
     }
 }
 
-fn backing(cursor: &mut Cursor, number: u64, level: Level) -> Result<Backing, Fault> {
+pub(crate) fn backing(cursor: &mut Cursor, number: u64, level: Level) -> Result<Backing, Fault> {
     let end = match level {
         Level::Signed => return Ok(Backing::None),
         Level::Saved => cursor.saved.rows,
@@ -124,7 +124,7 @@ fn backing(cursor: &mut Cursor, number: u64, level: Level) -> Result<Backing, Fa
     Err(Fault::NotYet)
 }
 
-fn block_of(cursor: &mut Cursor, number: u64) -> Result<(BlockRow, Arc<SignedBlock>), Fault> {
+pub(crate) fn block_of(cursor: &mut Cursor, number: u64) -> Result<(BlockRow, Arc<SignedBlock>), Fault> {
     if number >= cursor.settled.rows {
         return Err(Fault::NotYet);
     }

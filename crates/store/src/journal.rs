@@ -10,7 +10,7 @@ use tidewater_rules::{Certificate, Record, SignedBlock, merkle::Tree};
 use tokio::sync::watch;
 
 use crate::{
-    BLOCK_BYTES, Lengths, Notice, Options,
+    BLOCK_BYTES, Ends, Lengths, Notice, Options,
     folder::{Folder, Name},
     frame::{Address, Item, MAX_FRAME_BYTES},
     health::{Health, may_wait},
@@ -166,6 +166,7 @@ pub struct Journal {
     pub wake_watch: Condvar,
     pub wake_appender: Condvar,
     pub lengths: watch::Sender<Lengths>,
+    pub ends: watch::Sender<Ends>,
     pub listener: OnceLock<Listener>,
     /// Ledger blocks whose tip is not final here yet. Locked before `state`.
     pub waiting_blocks: Mutex<VecDeque<Arc<SignedBlock>>>,
@@ -179,6 +180,7 @@ impl Journal {
             folder,
             options,
             lengths: watch::Sender::new(state.view.lengths()),
+            ends: watch::Sender::new(Ends::of(&state.view)),
             state: Mutex::new(state),
             wake_writer: Condvar::new(),
             wake_upkeep: Condvar::new(),
@@ -264,6 +266,8 @@ impl Journal {
     pub fn publish(&self, state: &State) {
         let lengths = state.view.lengths();
         self.lengths.send_if_modified(|published| std::mem::replace(published, lengths) != lengths);
+        let ends = Ends::of(&state.view);
+        self.ends.send_if_modified(|published| std::mem::replace(published, ends) != ends);
     }
 
     pub fn request_upkeep(&self, state: &mut State) {

@@ -21,6 +21,7 @@ mod presence;
 mod recover;
 mod retention;
 mod runs;
+mod stretch;
 mod types;
 mod upkeep;
 mod view;
@@ -41,6 +42,7 @@ pub use crate::{
     log::{Log, Share},
     moving::TenureFile,
     runs::runs_note_of,
+    stretch::{Ends, Stretch},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
 use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};

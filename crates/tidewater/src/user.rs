@@ -1,5 +1,6 @@
 //! The commands for users. All but `status` verify what they print from the genesis file.
 
+mod feed;
 mod ledger;
 mod log;
 mod outcome;
@@ -34,6 +35,8 @@ pub enum Command {
     Outcome(outcome::Settle),
     /// Print verified entries of the log, one a line.
     Log(log::Log),
+    /// Print the verified feed for an execution engine: slots, messages, fragments, and how firm they are.
+    Feed(feed::Feed),
     /// Show what a node says about itself.
     Status(status::Status),
     /// Claim compensation for a preconfirmation that was broken.
@@ -72,6 +75,7 @@ impl Command {
                 Command::Lookup(command) => command.run().await,
                 Command::Outcome(command) => command.run().await,
                 Command::Log(command) => command.run().await,
+                Command::Feed(command) => command.run().await,
                 Command::Status(command) => command.run().await,
                 Command::Claim(command) => command.run().await,
                 Command::Balance(command) => command.run().await,

@@ -16,7 +16,7 @@ use tokio_tungstenite::{WebSocketStream, client_async, tungstenite::Message};
 use crate::{
     damage::{Calls, Pages, call, examples},
     node::{Conduct, Node},
-    world::World,
+    world::{World, genesis},
 };
 
 /// The whole response, head and body.
@@ -129,7 +129,14 @@ async fn health_metrics_and_cors() {
 
 #[tokio::test]
 async fn the_server_does_what_its_openrpc_document_says() {
-    let world = World::new();
+    for version in [1, 5] {
+        does_what_its_openrpc_document_says(version).await;
+    }
+}
+
+async fn does_what_its_openrpc_document_says(version: u32) {
+    let world =
+        World::of(tidewater_rules::Genesis { version, grace_ms: if version == 1 { 2_000 } else { 0 }, ..genesis() });
     let (node, examples) = (Node::start(&world), examples(&world));
     let document = post(&node, call("rpc.discover", json!([])).to_string().as_bytes()).await["result"].take();
     let check = |schema: &Value, value: &Value| {
@@ -156,7 +163,8 @@ async fn the_server_does_what_its_openrpc_document_says() {
         assert_ne!(answer["error"]["code"], -32602, "{answer}");
         socket.send(example).await;
         let answer = socket.next().await;
-        assert!(!answer["result"].is_null(), "{answer}");
+        let has_none = version < 5 && method["name"] == "tw_messages";
+        assert_eq!(answer["result"].is_null(), has_none, "{answer}");
         check(&method["result"]["schema"], &answer["result"]);
     }
     check(&json!({ "$ref": "#/components/schemas/Notice" }), &socket.next().await["params"]["result"]);

@@ -9,8 +9,9 @@ use std::{
 use serde_json::{Value, json, value::RawValue};
 use tidewater_client::{
     Verifier,
-    wire::{Page, RpcError},
+    wire::{FeedPage, Page, RpcError},
 };
+use tidewater_inbox::{Action, Request};
 use tidewater_rules::{Level, SignedEpoch, encode};
 
 use crate::{
@@ -29,6 +30,8 @@ pub fn examples(world: &World) -> Vec<Value> {
     world.save(&victim);
     let lost = world.log.promise(2, Level::Saved).unwrap();
     world.fork(first.header(), &world.transactions(1, 1));
+    // Only a chain of version 5 takes it.
+    _ = world.apply(Request::order(&world.chain, &user(), 0, Action::Enqueue { amount: 5, payload: vec![1] }));
     world.leave_genesis_epoch();
     let at = json!({ "index": 1, "level": "final", "timeout_ms": 5 });
     let fresh = hex::encode(world.transactions(1, 1)[0].bytes());
@@ -42,6 +45,7 @@ pub fn examples(world: &World) -> Vec<Value> {
         call("tw_schedule", json!({ "slot": 6, "count": 4 })),
         call("tw_epoch", json!({ "slot": 8 })),
         call("tw_block", json!({ "height": 1 })),
+        call("tw_messages", json!({ "number": 0, "height": 1 })),
         call("tw_ledger", json!({ "query": { "first": "totals", "last": { "account": user().public() } } })),
         call("tw_fate", json!({ "promise": lost })),
         call("tw_report", json!({ "evidence": { "promise": lost } })),
@@ -68,6 +72,7 @@ impl Calls {
         bodies.push(json!([bodies[0], bodies[1], { "jsonrpc": "2.0", "method": "tw_epoch", "params": [8] }]));
         let mut samples = Vec::from_iter(bodies.iter().map(|body| ("", body.to_string())));
         samples.push(("/log?", "index=1&level=final&timeout_ms=5".into()));
+        samples.push(("/feed?", "from=2.0&unfinal=1.1&unsettled=0.1&level=saved&timeout_ms=5".into()));
         samples.push(("/stream?", "signed=true".into()));
         Calls { node: Node::start(&world), samples, socket: None }
     }
@@ -101,7 +106,11 @@ impl Calls {
                 borsh::from_slice::<Option<Page>>(&body).unwrap();
                 true
             }
-            ("", 200) | ("/log?" | "/stream?", 400) | ("/stream?", 426) => {
+            ("/feed?", 200) => {
+                borsh::from_slice::<FeedPage>(&body).unwrap();
+                true
+            }
+            ("", 200) | ("/log?" | "/feed?" | "/stream?", 400) | ("/stream?", 426) => {
                 let batch = if body.starts_with(b"[") { body } else { [b"[", &body[..], b"]"].concat() };
                 let answers: Vec<Answer> = serde_json::from_slice(&batch).unwrap();
                 let in_form = |answer: &Answer| answer.contains_key("id") && answer.len() == 3;

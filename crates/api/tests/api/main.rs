@@ -7,6 +7,7 @@ mod crowding;
 mod damage;
 mod expiry;
 mod failover;
+mod feed;
 mod hearsay;
 mod hiding;
 mod hoarding;

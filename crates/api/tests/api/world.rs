@@ -8,7 +8,7 @@ use tidewater_api::Ledger;
 use tidewater_client::wire::{Cause, LedgerState, Page, PageFragment, RpcError};
 use tidewater_inbox::{Command, Outcome, Posting, Query, Request, State, check_batch};
 use tidewater_rules::*;
-use tidewater_store::{Log, Options, OsDisk, Owner, Store, Writer};
+use tidewater_store::{Log, Options, OsDisk, Owner, Store, Stretch, Writer};
 
 pub fn key(kind: u8, number: u32) -> SecretKey {
     SecretKey::from_seed(Hash::tagged("test key", &(kind, number)).0)
@@ -68,6 +68,7 @@ struct Inner {
     unsettled: Vec<Arc<Fragment>>,
     blocks: Vec<Arc<SignedBlock>>,
     epochs: Vec<Arc<SignedEpoch>>,
+    messages: Vec<QueuedMessage>,
 }
 
 pub struct World {
@@ -95,9 +96,18 @@ impl World {
         let chain = genesis.chain();
         let (writer, log, _folder) = open_store(&chain);
         let (state, schedule, time_ms) = (State::new(genesis.clone()), Schedule::new(genesis.clone()), genesis.time_ms);
-        let (unsettled, blocks, epochs) = Default::default();
-        let inner =
-            Inner { state, schedule, tip: Header::genesis(&chain), time_ms, nonce: 0, unsettled, blocks, epochs };
+        let (unsettled, blocks, epochs, messages) = Default::default();
+        let inner = Inner {
+            state,
+            schedule,
+            tip: Header::genesis(&chain),
+            time_ms,
+            nonce: 0,
+            unsettled,
+            blocks,
+            epochs,
+            messages,
+        };
         let (pages_read, outage, arms_are_forgotten, is_witness) = Default::default();
         Arc::new(World {
             chain,
@@ -177,8 +187,18 @@ impl World {
         self.writer.append(Record::Fragment(fragment.clone()));
     }
 
+    /// Makes an earlier fragment the tip.
+    pub fn drop_after(&self, parent: &Header) {
+        let mut inner = self.inner.lock().unwrap();
+        inner.unsettled.retain(|earlier| earlier.id().position <= parent.position());
+        inner.tip = *parent;
+    }
+
     pub fn save_in(&self, slot: Slot, transactions: &[Transaction]) -> (Arc<Fragment>, Arc<Certificate>) {
-        let fragment = self.fragment(&self.tip(), slot, transactions);
+        self.save_signed(self.fragment(&self.tip(), slot, transactions))
+    }
+
+    pub fn save_signed(&self, fragment: Arc<Fragment>) -> (Arc<Fragment>, Arc<Certificate>) {
         let receipts = self.certify(VoteKind::Receipt, fragment.header());
         self.store(&fragment);
         self.writer.append(Record::Certificate(receipts.clone()));
@@ -230,6 +250,7 @@ impl World {
             inner.schedule.insert(epoch.clone());
             inner.epochs.push(self.ledger_signed(epoch));
         }
+        inner.messages.extend(sealed.messages);
         let block = self.ledger_signed(sealed.block);
         inner.blocks.push(block.clone());
         self.log.settle(SignedBlock::clone(&block)).unwrap();
@@ -292,9 +313,13 @@ impl Ledger for World {
         Ok(self.log.promise(index, Level::Settled).ok())
     }
 
-    async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError> {
-        let fragments = self.log.batch_after(Position::default(), usize::MAX).unwrap_or_default().fragments;
-        let first = fragments.into_iter().find(|fragment| fragment.id().position >= position);
-        Ok(first.and_then(|first| Some((first.clone(), self.log.backing(first.header(), Level::Settled).ok()?))))
+    async fn messages(&self, before: Option<Queue>, block: &Block) -> Result<Vec<QueuedMessage>, RpcError> {
+        drop(self.outage.read().await);
+        let [first, end] = [before, block.queue].map(|queue| queue.map_or(0, |queue| queue.count as usize));
+        Ok(self.inner.lock().unwrap().messages[first..end].to_vec())
+    }
+
+    async fn stretch(&self, from: Position, max_bytes: usize) -> Result<Option<Stretch>, RpcError> {
+        Ok(self.log.stretch(from.max(Position { slot: Slot(1), sequence: 0 }), max_bytes, Level::Settled).ok())
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tidewater_rules::{
-    Backing, Batch, Entries, Invalid, Level, Schedule, SignedHeader, Slot, Transaction, Verify, merkle,
+    Backing, Batch, Entries, Fragment, Invalid, Level, Schedule, SignedHeader, Slot, Transaction, Verify, merkle,
 };
 
 use super::Hex;
@@ -34,6 +34,10 @@ pub struct Entry {
 }
 
 impl PageFragment {
+    pub fn of(fragment: &Fragment) -> PageFragment {
+        PageFragment { fragment: *fragment.header(), transactions: fragment.entries().clone() }
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let (slot, indexes) = (self.fragment.slot, self.fragment.first_index..self.fragment.end_index());
         self.transactions.transactions().zip(indexes).map(move |(transaction, index)| Entry {
@@ -75,11 +79,15 @@ impl Page {
         }
         Ok(())
     }
-}
 
-impl Verify for Page {
-    fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
-        let Some((last, earlier)) = self.body().split_last() else {
+    /// Checks that it is one intact chain, and that its evidence covers `covered`, which is its end.
+    pub(super) fn collect_covering(
+        &self,
+        covered: &[PageFragment],
+        schedule: &Schedule,
+        batch: &mut Batch,
+    ) -> Result<(), Invalid> {
+        let Some((first, last)) = covered.first().zip(covered.last()) else {
             return Err(Invalid::Malformed("the page is empty"));
         };
         self.backing.collect(&last.fragment, schedule, batch)?;
@@ -87,16 +95,22 @@ impl Verify for Page {
             return Err(Invalid::Malformed("the page's fragments are not consecutive"));
         }
         if let Backing::Certificate { certificate, .. } = &self.backing
-            && !certificate.covers(&self.body()[0].fragment)
+            && !certificate.covers(&first.fragment)
         {
             return Err(Invalid::Malformed("receipts of a later slot do not save the page's first fragment"));
         }
-        earlier.iter().try_for_each(|earlier| earlier.fragment.collect(schedule, batch))?;
         let matches = |PageFragment { fragment, transactions }: &PageFragment| {
             fragment.count as usize == transactions.len() && fragment.entries_root == merkle::root(transactions.ids())
         };
         let intact = self.fragments.iter().all(matches);
         intact.then_some(()).ok_or(Invalid::Malformed("a fragment's transactions do not match its header"))
+    }
+}
+
+impl Verify for Page {
+    fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
+        self.collect_covering(self.body(), schedule, batch)?;
+        self.body().iter().rev().skip(1).try_for_each(|earlier| earlier.fragment.collect(schedule, batch))
     }
 }
 

@@ -57,17 +57,21 @@ impl Log {
 
     fn print(&self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        for Entry { index, slot, transaction } in entries {
-            let fields = transaction.fields();
-            let (id, sender, payload) = (transaction.id(), fields.sender(), hex::encode(fields.payload()));
-            if self.output.json {
-                let (nonce, expiry) = (fields.nonce(), fields.expiry());
-                write!(out, r#"{{"index":{index},"slot":{slot},"id":"{id}","sender":"{sender}","#)?;
-                writeln!(out, r#""nonce":{nonce},"expiry":{expiry},"payload":"{payload}"}}"#)?;
-            } else {
-                writeln!(out, "{index} {id} {sender} {payload}")?;
-            }
+        for entry in entries {
+            write_entry(&mut out, entry, self.output.json)?;
+            writeln!(out)?;
         }
         out.flush()
     }
+}
+
+pub fn write_entry(out: &mut impl Write, Entry { index, slot, transaction }: Entry, as_json: bool) -> io::Result<()> {
+    let fields = transaction.fields();
+    let (id, sender, payload) = (transaction.id(), fields.sender(), hex::encode(fields.payload()));
+    if !as_json {
+        return write!(out, "{index} {id} {sender} {payload}");
+    }
+    let (nonce, expiry) = (fields.nonce(), fields.expiry());
+    write!(out, r#"{{"index":{index},"slot":{slot},"id":"{id}","sender":"{sender}","#)?;
+    write!(out, r#""nonce":{nonce},"expiry":{expiry},"payload":"{payload}"}}"#)
 }
