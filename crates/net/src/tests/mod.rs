@@ -10,6 +10,7 @@ mod handshakes;
 mod links;
 mod queues;
 mod routes;
+mod saving;
 mod sessions;
 mod sockets;
 mod spreading;
@@ -110,6 +111,8 @@ struct World {
     /// Whether a link is in a run of losses, and since when that is known.
     losing: HashMap<(usize, usize), (bool, Micros)>,
     delay: Micros,
+    /// Added to the delay, by sender and receiver.
+    distance: fn(usize, usize) -> Micros,
     jitter: Micros,
     /// A line that all of node 0's datagrams share, if set.
     line: Option<Line>,
@@ -136,6 +139,7 @@ impl World {
             loss_unit: LossUnit::Datagram,
             losing: HashMap::new(),
             delay: ONE_WAY,
+            distance: |_, _| 0,
             jitter: 0,
             line: None,
             in_flight: BTreeMap::new(),
@@ -183,7 +187,8 @@ impl World {
         self.nodes[node].inbox.extend(out.delivered.drain(..).map(|(from, message)| (self.now, from, message)));
         out.drain_batches(|to, batch, segment| {
             assert!(segment <= self.nodes[node].endpoint.shared.config.datagram_bytes);
-            let (to, due) = (usize::from(to.remote.port()), self.now + self.delay + self.random.u64(..=self.jitter));
+            let to = usize::from(to.remote.port());
+            let due = self.now + self.delay + (self.distance)(node, to) + self.random.u64(..=self.jitter);
             self.sends += 1;
             *self.bytes.entry(node).or_default() += batch.len();
             for (at, datagram) in batch.chunks(segment).enumerate() {
