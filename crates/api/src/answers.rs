@@ -23,9 +23,9 @@ use crate::{recent::Recent, status::name, stream::Stream};
 /// Longer than any refusal tells a client to wait.
 const PRESSURE_MICROS: u64 = 3_000_000;
 const MAX_EVENTS: usize = 64;
-/// Up to this much, writing a fragment's answers takes the caller about as long as waking another thread would.
-const AT_ONCE_SESSIONS: usize = 3;
-const AT_ONCE_TICKETS: usize = 256;
+/// Up to this much, writing a fragment's answers holds the node's loop for under half a millisecond.
+const AT_ONCE_SESSIONS: usize = 32;
+const AT_ONCE_TICKETS: usize = 1_024;
 
 /// A fragment, what stands behind it, and the tree that proves the answered offsets.
 pub(crate) struct Placement {

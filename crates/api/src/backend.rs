@@ -7,6 +7,7 @@ use tidewater_protocol::{Client, Status, Submission};
 use tidewater_rules::{
     ArmVote, Block, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
 };
+use tidewater_runtime::Source;
 use tidewater_store::Log;
 
 use crate::Ledger;
@@ -21,6 +22,8 @@ pub struct Identity {
 
 /// The API calls these on its async threads, so none may block for longer than a turn of the protocol.
 pub trait Backend: Send + Sync + 'static {
+    /// Has the node's loop read the binary streams.
+    fn attend(&self, clients: Box<dyn Source>);
     /// Queues transactions whose chain and signature have been checked, in order. An error refuses them all.
     fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal>;
     /// The places, in order, of one client's transactions that it is not worth checking, and why they are refused.

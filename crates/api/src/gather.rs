@@ -1,31 +1,33 @@
-//! The thread that reads all binary streams.
+//! Reads all binary streams, for the node's loop.
 //!
-//! The protocol forwards transactions at intervals, so waking for each as it arrives would gain nothing. This thread
-//! sleeps through the interval, reads every stream that has something, and checks and submits it all as one batch.
+//! The protocol forwards transactions at intervals, so waking for each as it arrives would gain nothing. After each
+//! interval, a round reads every stream that has something, and checks and submits it all as one batch.
 
 use std::{
-    io::{self, PipeReader, PipeWriter},
+    io,
     os::fd::OwnedFd,
     sync::{Arc, Mutex},
-    thread,
+    task::{Context, Poll},
     time::{Duration, Instant},
 };
 
-use futures_util::future::{join, join_all};
+use futures_util::{FutureExt, future::join_all};
 use rustc_hash::FxHashMap;
 use rustix::{
     buffer::spare_capacity,
     event::{
         Timespec,
-        epoll::{self, CreateFlags, Event, EventData, EventFlags},
+        epoll::{self, CreateFlags, EventData, EventFlags},
     },
     io::retry_on_intr,
 };
 use tidewater_protocol::Ticket;
 use tidewater_rules::{Refusal, Transaction};
-use tokio::runtime::Handle;
+use tidewater_runtime::{Source, Watch};
+use tokio::{runtime::Handle, task::JoinHandle};
 
 use crate::{
+    Backend,
     answers::Reply,
     server::{MAX_CHECKERS, Server},
     stream::Stream,
@@ -39,90 +41,94 @@ const ROUND_BYTES: usize = 1 << 20;
 const BUSY_BYTES: usize = 16 << 10;
 /// Another thread joins the check for each this many transactions, which take ten times as long as waking it.
 const SHARE: usize = 128;
-/// The key of the pipe that ends the thread. Streams' keys are their sessions' numbers.
-const STOP: u64 = u64::MAX;
+/// A round with more than a share, or than this, is checked off the loop.
+const INLINE_BYTES: usize = 128 << 10;
 
-struct Watched {
-    epoll: OwnedFd,
-    streams: Mutex<FxHashMap<u64, Arc<Stream>>>,
-}
-
-/// Dropping it ends the thread.
+/// Clones share everything.
+#[derive(Clone)]
 pub(crate) struct Gatherer {
-    watched: Arc<Watched>,
-    _running: PipeWriter,
+    epoll: Arc<OwnedFd>,
+    streams: Arc<Mutex<FxHashMap<u64, Arc<Stream>>>>,
 }
 
 impl Gatherer {
     /// Must be called within a Tokio runtime.
-    pub fn start() -> io::Result<Gatherer> {
-        let watched = Arc::new(Watched { epoll: epoll::create(CreateFlags::CLOEXEC)?, streams: Mutex::default() });
-        let (stop, running) = io::pipe()?;
-        epoll::add(&watched.epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
-        let (shared, runtime) = (watched.clone(), Handle::current());
-        thread::Builder::new().name("gather".into()).spawn(move || run(&shared, &runtime, stop))?;
-        Ok(Gatherer { watched, _running: running })
+    pub fn start(backend: &dyn Backend) -> io::Result<Gatherer> {
+        let gatherer = Gatherer { epoll: epoll::create(CreateFlags::CLOEXEC)?.into(), streams: Arc::default() };
+        backend.attend(Box::new(Rounds {
+            gatherer: gatherer.clone(),
+            runtime: Handle::current(),
+            buffer: vec![0; ROUND_BYTES / 4],
+            due: Instant::now(),
+            checking: None,
+        }));
+        Ok(gatherer)
     }
 
     /// Starts to read a stream, beginning with what it holds already.
     pub fn watch(&self, stream: &Arc<Stream>) -> io::Result<()> {
-        self.watched.streams.lock().unwrap().insert(stream.key(), stream.clone());
+        self.streams.lock().unwrap().insert(stream.key(), stream.clone());
         // A new socket can be written to, so this brings one visit even if nothing more arrives.
         let events = EventFlags::IN | EventFlags::OUT;
-        Ok(epoll::add(&self.watched.epoll, stream.socket(), EventData::new_u64(stream.key()), events)?)
+        Ok(epoll::add(&self.epoll, stream.socket(), EventData::new_u64(stream.key()), events)?)
     }
 
     pub fn unwatch(&self, stream: &Stream) {
-        _ = epoll::delete(&self.watched.epoll, stream.socket());
-        let _last = self.watched.streams.lock().unwrap().remove(&stream.key());
+        _ = epoll::delete(&self.epoll, stream.socket());
+        let _last = self.streams.lock().unwrap().remove(&stream.key());
     }
 }
 
-fn wait(watched: &Watched, events: &mut Vec<Event>, timeout: Option<&Timespec>) {
-    events.clear();
-    retry_on_intr(|| epoll::wait(&watched.epoll, spare_capacity(events), timeout)).expect("the poller is valid");
+struct Rounds {
+    gatherer: Gatherer,
+    runtime: Handle,
+    buffer: Vec<u8>,
+    due: Instant,
+    /// A large round. The next waits for it, which keeps each connection's order.
+    checking: Option<JoinHandle<()>>,
 }
 
-fn run(watched: &Watched, runtime: &Handle, _stop: PipeReader) {
-    let (mut events, mut buffer) = (Vec::with_capacity(MAX_STREAMS), vec![0; ROUND_BYTES / 4]);
-    let (mut due, mut gathering) = (Instant::now(), Duration::ZERO);
-    // A moving average of the time for which nothing arrives after a round.
-    let mut lull = Duration::ZERO;
-    loop {
-        let idle_since = Instant::now();
-        // Sleeping first saves a wake-up if something arrives meanwhile, and costs one if nothing does.
-        if lull < gathering * 3 / 2 {
-            thread::sleep(due.saturating_duration_since(idle_since));
+impl Source for Rounds {
+    fn read(&mut self) {
+        let (Gatherer { epoll, streams }, started) = (&self.gatherer, Instant::now());
+        if self.checking.is_some() || started < self.due {
+            return;
         }
-        wait(watched, &mut events, None);
-        lull = (7 * lull + idle_since.elapsed().min(4 * gathering)) / 8;
-        if let Some(rest) = due.checked_duration_since(Instant::now()) {
-            thread::sleep(rest);
-            wait(watched, &mut events, Some(&Timespec::default()));
-        }
-
-        let share = (ROUND_BYTES / events.len().max(1)).clamp(ROUND_BYTES / 256, buffer.len());
-        let (mut round, mut more) = (Round::default(), events.len() == MAX_STREAMS);
+        let mut events = Vec::with_capacity(MAX_STREAMS);
+        retry_on_intr(|| epoll::wait(epoll, spare_capacity(&mut events), Some(&Timespec::default())))
+            .expect("the poller is valid");
+        let share = (ROUND_BYTES / events.len().max(1)).clamp(ROUND_BYTES / 256, self.buffer.len());
+        let (mut round, mut more, mut bytes) = (Round::default(), events.len() == MAX_STREAMS, 0);
         for event in &events {
             let (key, flags) = (event.data.u64(), event.flags);
-            if key == STOP {
-                return;
-            }
-            let Some(stream) = watched.streams.lock().unwrap().get(&key).cloned() else { continue };
+            let Some(stream) = streams.lock().unwrap().get(&key).cloned() else { continue };
             if flags.contains(EventFlags::OUT) {
-                _ = epoll::modify(&watched.epoll, stream.socket(), event.data, EventFlags::IN);
+                _ = epoll::modify(epoll, stream.socket(), event.data, EventFlags::IN);
             }
-            more |=
-                stream.read(&mut buffer[..share], &mut round.tickets, &mut round.transactions) >= share.min(BUSY_BYTES);
+            let length = stream.read(&mut self.buffer[..share], &mut round.tickets, &mut round.transactions);
+            (more, bytes) = (more || length >= share.min(BUSY_BYTES), bytes + length);
             round.streams.push((round.tickets.len(), stream));
         }
-        if let Some(server) = round.streams.first().map(|(_, stream)| stream.peer.server.clone())
-            && !round.tickets.is_empty()
-        {
-            more |= round.tickets.len() >= SHARE;
-            round.submit(&server, runtime);
-            gathering = server.answers.gathering();
-            due = Instant::now() + if more { Duration::ZERO } else { gathering };
+        let Some((_, stream)) = round.streams.first().filter(|_| !round.tickets.is_empty()) else { return };
+        let server = stream.peer.server.clone();
+        self.due = started + if more { Duration::ZERO } else { server.answers.gathering() };
+        if round.tickets.len() <= SHARE && bytes <= INLINE_BYTES {
+            let verdicts = Transaction::check_each(&server.chain, &round.transactions);
+            return round.submit(&server, verdicts);
+        }
+        self.checking = Some(self.runtime.spawn(async move {
+            let verdicts = check_aside(&server, &round.transactions).await;
+            round.submit(&server, verdicts);
+        }));
+    }
+
+    fn watch(&mut self, watch: &mut Watch) {
+        self.checking
+            .take_if(|task| matches!(task.poll_unpin(&mut Context::from_waker(watch.waker())), Poll::Ready(_)));
+        match self.due.checked_duration_since(Instant::now()) {
+            _ if self.checking.is_some() => {}
+            Some(rest) => watch.at_most(rest + Duration::from_micros(1)),
+            None => watch.until_readable(self.gatherer.epoll.clone()),
         }
     }
 }
@@ -136,9 +142,8 @@ struct Round {
 }
 
 impl Round {
-    fn submit(self, server: &Server, runtime: &Handle) {
+    fn submit(self, server: &Server, verdicts: Vec<Result<(), Refusal>>) {
         let Round { streams, tickets, transactions } = self;
-        let verdicts = check(server, runtime, &transactions);
         let checked = tickets.iter().copied().zip(transactions.into_iter().zip(verdicts));
         let stream_at = |place| &streams[streams.partition_point(|(end, _)| *end <= place)].1;
         for (place, refusal) in server.hand_over(|place| &stream_at(place).peer, checked) {
@@ -147,14 +152,9 @@ impl Round {
     }
 }
 
-fn check(server: &Server, runtime: &Handle, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
+async fn check_aside(server: &Server, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
     let threads = (transactions.len() / SHARE).clamp(1, MAX_CHECKERS);
-    if threads == 1 {
-        return Transaction::check_each(&server.chain, transactions);
-    }
-    let (own, rest) = transactions.split_at(transactions.len().div_ceil(threads));
-    let others = join_all(rest.chunks(own.len()).map(|share| server.check_aside(share.to_vec())));
-    // The others are started first, as `join` polls in order.
-    let (others, own) = runtime.block_on(join(others, async { Transaction::check_each(&server.chain, own) }));
-    own.into_iter().chain(others.into_iter().flat_map(|(_, verdicts)| verdicts)).collect()
+    let shares = transactions.chunks(transactions.len().div_ceil(threads));
+    let checked = join_all(shares.map(|share| server.check_aside(share.to_vec()))).await;
+    checked.into_iter().flat_map(|(_, verdicts)| verdicts).collect()
 }

@@ -57,9 +57,9 @@ impl Server {
         Ok(Server {
             identity,
             chain: *backend.schedule().chain(),
+            gatherer: Gatherer::start(&*backend)?,
             backend,
             answers,
-            gatherer: Gatherer::start()?,
             stall,
             connections: Connections::new(stall),
             quotas: Quotas::new(limits),

@@ -11,6 +11,7 @@ use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
 use tidewater_rules::{ArmVote, Block, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_runtime::Source;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
@@ -83,6 +84,10 @@ impl NodeBackend {
 }
 
 impl Backend for NodeBackend {
+    fn attend(&self, clients: Box<dyn Source>) {
+        self.core.attend(clients);
+    }
+
     fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal> {
         self.core.submit(transactions)
     }

@@ -1,16 +1,17 @@
-//! Feeds inputs to a state machine, one turn at a time.
+//! The loop around a state machine: it reads all that has come, takes one turn, and sleeps.
 //!
-//! A thread that brings input while no turn is running takes the turn itself, which saves a wake-up on every hop.
-//! The pump's own thread takes the turns that timers call for, and those that others leave behind under load.
+//! The loop's thread reads its [`Source`]s itself. Another thread that brings input while no turn is running, such as the one
+//! that has ended a sync, takes the turn in its place, which saves a wake-up.
 
 use std::{
     collections::VecDeque,
     io,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
+    task::{Wake, Waker},
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_runtime::{Alarm, Next, Runtime};
+use tidewater_runtime::{Alarm, Next, Runtime, Source, Watch};
 
 /// Inputs that can be refused are, once this much is waiting.
 const MAX_WAITING_BYTES: usize = 64 << 20;
@@ -18,6 +19,8 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 const MAX_STRANGERS: (usize, usize) = (4_096, 16 << 20);
 /// A turn takes no further batch of theirs once it has this many or this much.
 const STRANGERS_EACH_TURN: (usize, usize) = (64, 256 << 10);
+/// The timer is not brought forward for less than this, since that takes a system call.
+const SLACK_MICROS: u64 = 20;
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
 
@@ -63,6 +66,9 @@ struct Waiting<I> {
     bytes: usize,
     /// Some thread is taking a turn, and will look at `inputs` again before it leaves.
     taken: bool,
+    /// When the machine wants its next turn, and when the sources want to be read if nothing ends the sleep sooner.
+    due: u64,
+    read_at: u64,
     /// What the timer is set for, unless it has fired.
     alarm: Option<u64>,
 }
@@ -73,7 +79,24 @@ impl<I> Waiting<I> {
     }
 }
 
+/// What the loop's thread does next. A simulator lets time pass between these.
+#[derive(Clone, Copy)]
+enum Phase {
+    Read,
+    Turn,
+    Rest,
+}
+
+struct Rouser<T: Turns>(Weak<Pump<T>>);
+
+impl<T: Turns> Wake for Rouser<T> {
+    fn wake(self: Arc<Self>) {
+        self.0.upgrade().inspect(|pump| pump.rouse());
+    }
+}
+
 pub struct Pump<T: Turns> {
+    sources: Mutex<Vec<Box<dyn Source>>>,
     waiting: Mutex<Waiting<T::Input>>,
     machine: Mutex<Option<T>>,
     /// Wakes the pump's own thread.
@@ -86,8 +109,10 @@ impl<T: Turns> Pump<T> {
     /// Inputs wait until [`Pump::start`].
     pub fn new(runtime: Runtime) -> Arc<Pump<T>> {
         let strangers = Strangers { batches: VecDeque::new(), count: 0, bytes: 0 };
-        let waiting = Mutex::new(Waiting { inputs: Vec::new(), strangers, bytes: 0, taken: true, alarm: None });
-        Arc::new(Pump { waiting, machine: Mutex::new(None), timer: OnceLock::new(), brake: OnceLock::new(), runtime })
+        let waiting =
+            Waiting { inputs: Vec::new(), strangers, bytes: 0, taken: true, due: 0, read_at: u64::MAX, alarm: None };
+        let (sources, machine, timer, brake) = Default::default();
+        Arc::new(Pump { sources, waiting: Mutex::new(waiting), machine, timer, brake, runtime })
     }
 
     /// Only the first call counts.
@@ -101,11 +126,25 @@ impl<T: Turns> Pump<T> {
 
     pub fn start(self: &Arc<Self>, name: &str, machine: T) -> io::Result<()> {
         *self.machine.lock() = Some(machine);
-        let (pump, mut due) = (self.clone(), None);
-        let timer = self.runtime.spawn_on_alarm(name, move || pump.step(&mut due))?;
+        let (pump, waker) = (self.clone(), Waker::from(Arc::new(Rouser(Arc::downgrade(self)))));
+        let (mut phase, mut has_turn) = (Phase::Read, false);
+        let timer = self.runtime.spawn_on_alarm(name, move || pump.step(&mut phase, &mut has_turn, &waker))?;
         self.timer.get_or_init(|| timer);
         self.leave(&mut self.waiting.lock(), 0);
         Ok(())
+    }
+
+    /// Has the loop read `source`, which offers what it finds to this pump.
+    pub fn attend(&self, source: Box<dyn Source>) {
+        self.sources.lock().push(source);
+        self.rouse();
+    }
+
+    /// Has the loop read its sources.
+    fn rouse(&self) {
+        let waiting = &mut *self.waiting.lock();
+        waiting.read_at = 0;
+        self.set_timer(waiting);
     }
 
     /// Ends the turns, after the one that is running.
@@ -188,37 +227,63 @@ impl<T: Turns> Pump<T> {
     }
 
     fn leave(&self, waiting: &mut Waiting<T::Input>, due: u64) {
-        let due = if waiting.is_empty() { due } else { 0 };
-        waiting.taken = false;
+        (waiting.taken, waiting.due) = (false, due);
+        self.set_timer(waiting);
+    }
+
+    /// During a turn that is left to the turn's end.
+    fn set_timer(&self, waiting: &mut Waiting<T::Input>) {
+        let at = if waiting.is_empty() { waiting.due.min(waiting.read_at) } else { 0 };
         // Most deadlines only recede. An early turn now and then costs less than moving the timer after each input.
-        if waiting.alarm.is_none_or(|alarm| due < alarm || due - alarm > RECEDED_MICROS) {
-            waiting.alarm = Some(due);
-            self.timer.wait().set(due);
+        if !waiting.taken
+            && waiting.alarm.is_none_or(|alarm| {
+                at.saturating_add(SLACK_MICROS) < alarm || at > alarm.saturating_add(RECEDED_MICROS)
+            })
+        {
+            waiting.alarm = Some(at);
+            self.timer.wait().set(at);
         }
     }
 
-    /// One step of the pump's own thread. `due` is what its last turn returned, if it has not left since.
-    fn step(&self, due: &mut Option<u64>) -> Next {
-        let mut waiting = self.waiting.lock();
-        match due.take() {
-            Some(due) if waiting.is_empty() && due > self.runtime.micros() => {
-                self.leave(&mut waiting, due);
-                return Next::WhenWoken;
+    /// One step of the loop's thread. It reads even while another thread has the turn, so that it can go back to sleep.
+    fn step(&self, phase: &mut Phase, has_turn: &mut bool, waker: &Waker) -> Next {
+        let (mut waiting, now) = (self.waiting.lock(), self.runtime.micros());
+        *has_turn |= !std::mem::replace(&mut waiting.taken, true);
+        match *phase {
+            Phase::Read => {
+                (*phase, waiting.read_at) = (Phase::Turn, u64::MAX);
+                waiting.alarm.take_if(|alarm| *alarm <= now);
+                drop(waiting);
+                self.sources.lock().iter_mut().for_each(|source| source.read());
             }
-            Some(_) => {}
-            None => {
-                waiting.alarm = None;
-                if waiting.taken {
+            Phase::Turn => {
+                *phase = Phase::Rest;
+                if *has_turn && (!waiting.is_empty() || now >= waiting.due) {
+                    if let Some(brake) = self.applied_brake() {
+                        MutexGuard::unlocked(&mut waiting, || brake.wait());
+                    }
+                    let Some(due) = self.turn(waiting) else { return Next::Never };
+                    self.waiting.lock().due = due;
+                }
+            }
+            Phase::Rest => {
+                *phase = Phase::Read;
+                let mut watch = Watch::new(waker.clone());
+                MutexGuard::unlocked(&mut waiting, || {
+                    self.sources.lock().iter_mut().for_each(|source| source.watch(&mut watch))
+                });
+                let limit = watch.take_limit().map_or(u64::MAX, |limit| now + limit.as_micros() as u64);
+                waiting.read_at = waiting.read_at.min(limit);
+                let has_work = *has_turn && (!waiting.is_empty() || now >= waiting.due);
+                if !has_work && now < waiting.read_at {
+                    waiting.taken &= !std::mem::take(has_turn);
+                    self.set_timer(&mut waiting);
+                    self.timer.wait().watch(watch);
                     return Next::WhenWoken;
                 }
             }
         }
-        if let Some(brake) = self.applied_brake() {
-            waiting.taken = true;
-            MutexGuard::unlocked(&mut waiting, || brake.wait());
-        }
-        *due = self.turn(waiting);
-        if due.is_some() { Next::Now } else { Next::Never }
+        Next::Now
     }
 }
 

@@ -14,7 +14,7 @@ use tidewater_net::{Entropy, Network, Socket};
 use tidewater_protocol::{Client, Input, Message, RecentIds, Status, Submission, check};
 use tidewater_relay::Relay;
 use tidewater_rules::{Offence, Recovered, Refusal, Schedule, SecretKey, Segment, Transaction};
-use tidewater_runtime::Runtime;
+use tidewater_runtime::{Runtime, Source};
 use tidewater_settle::Update;
 use tidewater_store::Notice;
 use tokio::sync::mpsc;
@@ -138,7 +138,7 @@ impl Unconnected {
         let network = Network::start(self.network, socket, move |messages| inbound.receive(messages))?;
         shared.network.get_or_init(|| Arc::new(network));
         self.core.locate_peers();
-        shared.protocol.start("protocol", self.driver)?;
+        shared.protocol.start("loop", self.driver)?;
         let relay = Relay::new(self.relay, (*shared.schedule()).clone(), shared.clocks.now());
         shared.relay.start("relay", Relayer::new(shared.clone(), relay, self.relayed, self.decode_bundle)?)?;
         Ok(self.core)
@@ -157,6 +157,11 @@ impl Core {
     /// The metrics that the core keeps itself, in Prometheus's text format.
     pub fn metrics(&self) -> String {
         metrics::scrape_core(&self.shared)
+    }
+
+    /// Has the node's loop read its clients' streams. They [submit](Core::submit) what they find.
+    pub fn attend(&self, clients: Box<dyn Source>) {
+        self.shared.protocol.attend(clients);
     }
 
     /// Queues transactions whose chain and signature have been checked, in order. An error refuses them all.

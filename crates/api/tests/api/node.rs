@@ -63,6 +63,20 @@ fn saved(tickets: Vec<(Ticket, u32)>, certificate: Arc<Certificate>, tree: Arc<m
 }
 
 impl Backend for StandIn {
+    fn attend(&self, mut clients: Box<dyn tidewater_runtime::Source>) {
+        let (alive, test) = tokio::sync::oneshot::channel::<()>();
+        tokio::spawn(test);
+        std::thread::spawn(move || {
+            while !alive.is_closed() {
+                clients.read();
+                let mut watch = tidewater_runtime::Watch::new(std::task::Waker::noop().clone());
+                watch.at_most(std::time::Duration::from_millis(2));
+                clients.watch(&mut watch);
+                watch.sleep();
+            }
+        });
+    }
+
     fn submit(&self, submitted: Vec<Submission>) -> Result<(), Refusal> {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {

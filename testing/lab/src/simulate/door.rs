@@ -4,7 +4,9 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex},
+    task::Waker,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -14,7 +16,7 @@ use tidewater_net::Bucket;
 use tidewater_node::{Audience, Core};
 use tidewater_protocol::{Client, Event, Output, Submission, Ticket};
 use tidewater_rules::{Backing, ChainId, Hash, Offence, Refusal, SignedHeader, Slot, Transaction, merkle::Tree};
-use tidewater_runtime::{Micros, Next, Priority, Thread};
+use tidewater_runtime::{Micros, Source, Watch};
 
 use super::{
     clients::{Answers, Caller, Submissions},
@@ -88,8 +90,9 @@ struct State {
     gathering: Micros,
     next_round_at: Micros,
     pressed_until: Micros,
-    /// The gathering thread waits for something to read.
-    listening: bool,
+    is_open: bool,
+    /// The node's loop, while it waits for something to read or for a check.
+    watcher: Option<Waker>,
 }
 
 pub struct Door {
@@ -97,26 +100,53 @@ pub struct Door {
     limits: Limits,
     chain: ChainId,
     storage: Arc<Mutex<Storage>>,
-    gatherer: OnceLock<Arc<dyn Thread>>,
+}
+
+struct Streams(Arc<Door>, Core);
+
+impl Source for Streams {
+    fn read(&mut self) {
+        let (Streams(door, core), now) = (&self, RUNTIME.micros());
+        let state = &mut *door.state.lock().unwrap();
+        state.watcher = None;
+        if state.round.is_none() && now >= state.next_round_at && state.has_unread() {
+            let submissions = state.read(core, &door.limits, now);
+            let more = submissions.len() >= SHARE || submissions.is_empty();
+            state.next_round_at = now + if more { 0 } else { state.gathering };
+            state.round = Some(door.check(submissions));
+        }
+        if let Some(round) = state.round.take_if(|round| round.verdicts.iter().all(Option::is_some)) {
+            state.submit(core, round);
+        }
+        state.write();
+    }
+
+    fn watch(&mut self, watch: &mut Watch) {
+        let (state, now) = (&mut *self.0.state.lock().unwrap(), RUNTIME.micros());
+        match &state.round {
+            Some(round) if round.verdicts.iter().all(Option::is_some) => watch.at_most(Duration::ZERO),
+            None if now < state.next_round_at || state.has_unread() => {
+                watch.at_most(Duration::from_micros(state.next_round_at.saturating_sub(now)))
+            }
+            _ => state.watcher = Some(watch.waker().clone()),
+        }
+    }
 }
 
 impl Door {
     pub fn new(limits: Limits, chain: ChainId, storage: Arc<Mutex<Storage>>) -> Arc<Door> {
-        Arc::new(Door { state: Mutex::default(), limits, chain, storage, gatherer: OnceLock::new() })
+        Arc::new(Door { state: Mutex::default(), limits, chain, storage })
     }
 
-    /// Starts the thread that reads the streams.
     pub fn open(self: &Arc<Self>, core: Core) {
-        let door = self.clone();
-        let thread = RUNTIME.spawn("gather", Priority::Inherited, move || door.gather(&core));
-        self.gatherer.get_or_init(|| thread.expect("a simulated thread always starts"));
+        self.state.lock().unwrap().is_open = true;
+        core.attend(Box::new(Streams(self.clone(), core.clone())));
     }
 
     /// Takes a write into the kernel's buffer. False if there is no such stream.
     pub fn receive(&self, Submissions { caller, opens, transactions }: Submissions) -> bool {
-        let Some(gatherer) = self.gatherer.get() else { return false };
         let state = &mut *self.state.lock().unwrap();
-        if opens {
+        if opens && state.is_open {
             let rate = |per_s| Bucket::new(per_s, per_s);
             let rates = caller.is_hog.then(|| Rates {
                 requests: rate(self.limits.client_requests_per_s),
@@ -128,9 +158,7 @@ impl Door {
         }
         let Some(session) = state.sessions.get_mut(&caller.stream) else { return false };
         session.unread.extend(transactions);
-        if std::mem::take(&mut state.listening) {
-            gatherer.wake();
-        }
+        state.watcher.take_if(|_| state.round.is_none()).into_iter().for_each(Waker::wake);
         true
     }
 
@@ -138,34 +166,14 @@ impl Door {
         self.state.lock().unwrap().sessions.values().map(|session| session.caller).collect()
     }
 
-    /// One step of the gathering thread.
-    fn gather(self: &Arc<Self>, core: &Core) -> Next {
-        let (mut state, now) = (self.state.lock().unwrap(), RUNTIME.micros());
-        if let Some(round) = state.round.take_if(|round| round.verdicts.iter().all(Option::is_some)) {
-            state.submit(core, round);
-        } else if state.round.is_some() {
-            return Next::WhenWoken;
-        } else if now < state.next_round_at {
-            return Next::At(state.next_round_at);
-        } else if state.sessions.values().all(|session| session.unread.is_empty()) {
-            state.listening = true;
-            return Next::WhenWoken;
-        } else {
-            let submissions = state.read(core, &self.limits, now);
-            state.round = Some(self.check(submissions));
-        }
-        state.write();
-        Next::Now
-    }
-
-    /// Checks the first share on this thread, and has others check the rest.
+    /// Checks a small round on this thread, and has others check a large one.
     fn check(self: &Arc<Self>, submissions: Vec<(Ticket, Transaction)>) -> Round {
         let threads = (submissions.len() / SHARE).clamp(1, CORES);
         let shares = submissions.chunks(submissions.len().div_ceil(threads).max(1));
         let mut verdicts = vec![None; shares.len()];
         for (place, share) in shares.enumerate().rev() {
             let share: Vec<Transaction> = share.iter().map(|(_, transaction)| transaction.clone()).collect();
-            if place == 0 {
+            if submissions.len() <= SHARE {
                 verdicts[0] = Some(Transaction::check_each(&self.chain, &share));
                 continue;
             }
@@ -175,7 +183,7 @@ impl Door {
                 RUNTIME.then(move || {
                     let mut state = door.state.lock().unwrap();
                     state.round.as_mut().expect("a round waits for all its shares").verdicts[place] = Some(verdicts);
-                    door.gatherer.wait().wake();
+                    state.watcher.take().into_iter().for_each(Waker::wake);
                 });
             })));
         }
@@ -184,6 +192,10 @@ impl Door {
 }
 
 impl State {
+    fn has_unread(&self) -> bool {
+        self.sessions.values().any(|session| !session.unread.is_empty())
+    }
+
     /// Reads every stream once, and returns what is neither refused nor screened out.
     fn read(&mut self, core: &Core, limits: &Limits, now: Micros) -> Vec<(Ticket, Transaction)> {
         let mut admitted = Vec::new();
@@ -238,8 +250,6 @@ impl State {
     }
 
     fn submit(&mut self, core: &Core, Round { submissions, verdicts }: Round) {
-        let more = submissions.len() >= SHARE || submissions.is_empty();
-        self.next_round_at = RUNTIME.micros() + if more { 0 } else { self.gathering };
         let mut passed = Vec::with_capacity(submissions.len());
         for ((ticket, transaction), verdict) in submissions.into_iter().zip(verdicts.into_iter().flatten().flatten()) {
             match verdict {
