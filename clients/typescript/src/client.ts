@@ -1,8 +1,8 @@
-import { bytesToHex, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { Clock, EXPIRY_SLOTS, TOLERANCE_SLOTS } from "./clock.js";
 import { bool, bytes32, option, plainHex, u64 } from "./codec.js";
-import type { Key } from "./crypto.js";
+import { type Key, toHex } from "./crypto.js";
 import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
 import {
   Evidence,
@@ -22,6 +22,7 @@ import { Nodes, type Patience, shared } from "./nodes.js";
 import { OrderedSender } from "./ordered.js";
 import { Inquiry, type Outcome } from "./outcome.js";
 import { type Peer, uploadMs } from "./peer.js";
+import { Pipeline } from "./pipeline.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { Present } from "./present.js";
 import { type AsOf, Recency } from "./recency.js";
@@ -37,6 +38,7 @@ import {
   type Transaction,
 } from "./transaction.js";
 import { Verifier } from "./verifier.js";
+import { Window } from "./window.js";
 
 const TIMEOUT_MS = { call: 10_000, wait: 120_000, claim: 600_000 };
 const HEDGE_MS = 1000;
@@ -79,6 +81,21 @@ function isLong({ backing }: Evidence, most = MAX_SENT_LINKS): boolean {
   return backing !== "none" && "certificate" in backing && backing.certificate.links.length > most;
 }
 
+/** Offers a large transaction in a call of its own, so that it holds up no other. */
+function uploader(transaction: Transaction, wait: Level): (peer: Peer) => Promise<Preconfirmation> {
+  const [params, probed] = [{ transaction: toHex(transaction.bytes), wait }, new Set<string>()];
+  return async (peer) => {
+    // A small call tells a slow line from a silent node, and the node itself says when its second is over.
+    const probes = !probed.has(peer.url);
+    probed.add(peer.url);
+    if (probes) peer.call("tw_lengths", {}, Lengths).catch(() => undefined);
+    const evidence = await peer.call("tw_submit", { ...params, timeout_ms: probes ? HEDGE_MS : POLL_MS }, Evidence);
+    const proved = await peer.verify((verifier) => preconfirmation(verifier, evidence, transaction));
+    check(reaches(proved.level, wait), "the promise's level is too low");
+    return proved;
+  };
+}
+
 /** A client of one chain. All that it returns, except `status`, `stages` and a null `lookup`, is verified from the genesis file. */
 export class Client {
   readonly verifier: Verifier;
@@ -86,6 +103,7 @@ export class Client {
   readonly #clock: Clock;
   readonly #recency: Recency;
   readonly #present: Present;
+  readonly #pipelines = { signed: new Map<string, Pipeline>(), saved: new Map<string, Pipeline>() };
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
   constructor(genesis: string, nodes?: readonly string[]) {
@@ -122,7 +140,13 @@ export class Client {
 
   /** A sender whose transactions keep the order of its calls. */
   ordered(key: Key): OrderedSender {
-    return new OrderedSender(this, key, (options) => this.#hasSuccessors(options));
+    const window = new Window({
+      nodes: this.#nodes,
+      offer: (peer, transaction) => this.#offer(peer, transaction, "saved"),
+      submit: (transaction, left) => this.#submit(transaction, left(), left),
+    });
+    const deliver = (transaction: Transaction, options: CallOptions) => window.add(transaction, patience(options));
+    return new OrderedSender(this, key, (options) => this.#hasSuccessors(options), deliver);
   }
 
   /**
@@ -160,32 +184,25 @@ export class Client {
   ): Promise<Preconfirmation> {
     const { bytes } = transaction;
     const level = Level.read(options.wait ?? "saved");
-    const params = {
-      transaction: bytesToHex(bytes),
-      wait: level === "signed" ? level : "saved",
-    } as const;
-    const [sendingMs, probed] = [uploadMs(params.transaction.length), new Set<string>()];
-    const promised = await this.#nodes
-      .ask({ ...left(), uploadMs: sendingMs }, async (peer) => {
-        // A small call tells a slow line from a silent node, and the node itself says when its second is over.
-        const probes = sendingMs > 0 && !probed.has(peer.url);
-        probed.add(peer.url);
-        if (probes) peer.call("tw_lengths", {}, Lengths).catch(() => undefined);
-        const evidence = await peer.call("tw_submit", { ...params, timeout_ms: probes ? HEDGE_MS : POLL_MS }, Evidence);
-        const proved = await peer.verify((verifier) => preconfirmation(verifier, evidence, transaction));
-        check(reaches(proved.level, params.wait), "the promise's level is too low");
-        return proved;
-      })
-      .catch((error: unknown) => {
-        this.#clock.forget();
-        if (!(error instanceof NoAnswerError)) throw error;
-        return this.#recover(transaction, error, options, left());
-      });
+    const wait = level === "signed" ? level : "saved";
+    const sendingMs = uploadMs(2 * bytes.length);
+    const attempt = sendingMs > 0 ? uploader(transaction, wait) : (peer: Peer) => this.#offer(peer, transaction, wait);
+    const promised = await this.#nodes.ask({ ...left(), uploadMs: sendingMs }, attempt).catch((error: unknown) => {
+      this.#clock.forget();
+      if (!(error instanceof NoAnswerError)) throw error;
+      return this.#recover(transaction, error, options, left());
+    });
     if (reaches(promised.level, level)) return promised;
     progress.held = promised;
     return this.wait(promised, level, options).catch((error: unknown) => {
       throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error, promised) : error;
     });
+  }
+
+  #offer(peer: Peer, transaction: Transaction, level: "signed" | "saved"): Promise<Preconfirmation> {
+    const pipeline = this.#pipelines[level].get(peer.url) ?? new Pipeline(peer.url, this.verifier, level);
+    this.#pipelines[level].set(peer.url, pipeline);
+    return pipeline.offer(peer, transaction);
   }
 
   /** After no gateway gave a promise: finds one from an earlier submission, or throws the error that says what to do. */

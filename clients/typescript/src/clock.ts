@@ -1,7 +1,8 @@
-import { check, NodeError } from "./errors.js";
+import { check, NoAnswerError, NodeError } from "./errors.js";
 import { Status } from "./formats.js";
 import { type Nodes, type Patience, shared } from "./nodes.js";
 import { SLOT_MS, slotAt } from "./schedule.js";
+import { promptly } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 /** A gateway takes an expiry from 0 to 30 slots ahead, so this leaves room for error on both sides. */
@@ -20,6 +21,7 @@ function agree(one: number, other: number): boolean {
  */
 export class Clock {
   #reading?: { slot: number; at: number };
+  #asking?: Promise<Error | undefined>;
 
   constructor(
     private readonly nodes: Nodes,
@@ -30,11 +32,38 @@ export class Clock {
     this.#reading = undefined;
   }
 
+  /** Calls that come while the slot is being read wait for that reading. If it fails, one that has time left tries again. */
   async expiry(patience: Patience): Promise<number> {
-    if (!this.#reading || Math.abs(Date.now() - this.#reading.at) > FRESH_MS) {
-      this.#reading = { slot: await this.#slot(patience), at: Date.now() };
+    const left = shared(patience);
+    for (;;) {
+      const age = Date.now() - (this.#reading?.at ?? -Infinity);
+      if (this.#reading && Math.abs(age) <= FRESH_MS)
+        return this.#reading.slot + Math.floor(age / SLOT_MS) + EXPIRY_SLOTS;
+      if (!this.#asking) return (await this.#read(left())) + EXPIRY_SLOTS;
+      await this.#join(this.#asking, left());
     }
-    return this.#reading.slot + Math.floor((Date.now() - this.#reading.at) / SLOT_MS) + EXPIRY_SLOTS;
+  }
+
+  #read(patience: Patience): Promise<number> {
+    const left = shared(patience);
+    const read = this.#slot(patience)
+      .then((slot) => (this.#reading = { slot, at: Date.now() }).slot)
+      .finally(() => (this.#asking = undefined));
+    // Only a failure that this caller's own limits have not caused is the others' too.
+    const isShared = () => !patience.signal?.aborted && left().timeoutMs > patience.timeoutMs / 4;
+    this.#asking = read.then(
+      () => undefined,
+      (error: unknown) => (isShared() ? (error as Error) : undefined),
+    );
+    return read;
+  }
+
+  async #join(asking: Promise<Error | undefined>, { timeoutMs, signal }: Patience) {
+    const failure = await promptly(asking, timeoutMs, signal).catch(() => {
+      signal?.throwIfAborted();
+      return new NoAnswerError(new Map([[this.nodes.first, new Error("no answer in time")]]));
+    });
+    if (failure) throw failure;
   }
 
   async #slot(patience: Patience): Promise<number> {

@@ -1,3 +1,4 @@
+import { withoutPassword, withoutSecrets } from "./address.js";
 import type { Preconfirmation } from "./preconfirmation.js";
 
 /** Something does not decode or does not verify. */
@@ -41,8 +42,11 @@ export class NodeError extends Error {
 /** No node gave an answer that verifies. `failures` holds the last error of each one that was tried. */
 export class NoAnswerError extends Error {
   override name = "NoAnswerError";
-  constructor(readonly failures: ReadonlyMap<string, Error>) {
-    super(`no node gave an answer: ${[...failures].map(([url, error]) => `${url}: ${error.message}`).join("; ")}`);
+  readonly failures: ReadonlyMap<string, Error>;
+  constructor(failures: ReadonlyMap<string, Error>) {
+    const reasons = [...failures].map(([url, error]) => `${withoutSecrets(url)}: ${error.message}`);
+    super(`no node gave an answer: ${reasons.join("; ")}`);
+    this.failures = new Map([...failures].map(([url, error]) => [withoutPassword(url), error]));
   }
 }
 

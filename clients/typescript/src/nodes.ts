@@ -1,3 +1,4 @@
+import { withoutSecrets } from "./address.js";
 import { NoAnswerError, NodeError } from "./errors.js";
 import { Peer } from "./peer.js";
 import { isTimeout, sleep, within } from "./time.js";
@@ -36,7 +37,7 @@ export class Nodes {
   ) {
     this.#urls = [...new Set(urls)];
     const bad = this.#urls.find((url) => !URL.canParse(url) || !/^https?:/.test(url));
-    if (bad !== undefined) throw new TypeError(`${JSON.stringify(bad)} is not an http or https URL`);
+    if (bad !== undefined) throw new TypeError(`${JSON.stringify(withoutSecrets(bad))} is not an http or https URL`);
     if (urls.length === 0) throw new TypeError("a client needs at least one node");
   }
 
@@ -67,6 +68,10 @@ export class Nodes {
 
   get others(): string[] {
     return this.#urls.slice(1);
+  }
+
+  firstPeer(signal: AbortSignal): Peer {
+    return new Peer(this.first, this.verifier, signal);
   }
 
   /** One attempt on the first node alone, for work that must not run twice at a time. */

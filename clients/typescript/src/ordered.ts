@@ -1,9 +1,11 @@
 import type { CallOptions, Client, SendOptions } from "./client.js";
 import type { Key } from "./crypto.js";
 import type { Preconfirmation } from "./preconfirmation.js";
+import { promptly } from "./time.js";
+import type { Transaction } from "./transaction.js";
 
-/** How many transactions a sender has on their way. Each takes a connection, and a gateway gives an address 100. */
-const WINDOW = 32;
+/** How much a sender may have signed and not saved. A gateway takes a tenth of a second to save that for one address. */
+const ROOM_BYTES = 512 << 10;
 
 /**
  * Sends transactions without waiting for each. The log has them in the order of the calls, and none without those before it.
@@ -13,13 +15,15 @@ export class OrderedSender {
   /** Gives the last transaction, once it has been signed and handed on. */
   #last: Promise<Uint8Array | undefined> = Promise.resolve(undefined);
   /** The deliveries that may be open, oldest first. */
-  readonly #open: Promise<unknown>[] = [];
+  readonly #open: { ended: Promise<unknown>; bytes: number }[] = [];
+  #openBytes = 0;
   #failure?: { cause: unknown };
 
   constructor(
     private readonly client: Client,
     private readonly key: Key,
     private readonly hasSuccessors: (options: CallOptions) => Promise<boolean>,
+    private readonly deliver: (transaction: Transaction, options: CallOptions) => Promise<Preconfirmation>,
   ) {}
 
   /**
@@ -31,15 +35,24 @@ export class OrderedSender {
     const started = this.#last.then(async (last) => {
       this.#checkEarlier();
       const isPipelined = await this.hasSuccessors(options);
-      while (this.#open.length >= (isPipelined ? WINDOW : 1)) await this.#open.shift();
+      while (this.#openBytes >= (isPipelined ? ROOM_BYTES : 1)) await this.#awaitOldest();
       this.#checkEarlier();
-      const { bytes } = await this.client.sign(this.key, own, { ...options, after: isPipelined ? last : undefined });
-      const saved = this.client.submit(bytes, { ...options, wait: "saved" });
-      this.#open.push(saved.catch((cause: unknown) => this.#fail(cause)));
+      const transaction = await this.client.sign(this.key, own, { ...options, after: isPipelined ? last : undefined });
+      options.signal?.throwIfAborted();
+      const [{ bytes }, delivery] = [transaction, this.deliver(transaction, options)];
+      const saved = options.signal ? promptly(delivery, Infinity, options.signal) : delivery;
+      this.#open.push({ ended: saved.catch((cause: unknown) => this.#fail(cause)), bytes: bytes.length });
+      this.#openBytes += bytes.length;
       return { bytes, saved };
     });
     this.#last = started.then(({ bytes }) => bytes).catch((cause: unknown) => this.#fail(cause));
     return started.then(({ saved }) => saved);
+  }
+
+  async #awaitOldest() {
+    const { ended, bytes = 0 } = this.#open.shift() ?? {};
+    this.#openBytes -= bytes;
+    await ended;
   }
 
   #fail(cause: unknown): undefined {

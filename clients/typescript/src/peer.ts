@@ -1,3 +1,4 @@
+import { target } from "./address.js";
 import { type Codec, isObject, option, parseJson, struct, text, u64 } from "./codec.js";
 import { check, NodeError, UnknownSlotError } from "./errors.js";
 import { Evidence, type Level, SignedEpoch } from "./formats.js";
@@ -7,11 +8,12 @@ import type { Verifier } from "./verifier.js";
 
 const MAX_RESPONSE_CHARS = 64 << 20;
 /** How long a node may be silent, beyond any wait that a call asks for. */
-const SILENCE_MS = 5000;
+export const SILENCE_MS = 5000;
+export const SLOW_LINE_BYTES_PER_MS = 24;
 
 /** How long a slow line may take to send a request. Any sends a small one at once, and no node waits for over 10 s. */
 export function uploadMs(bytes: number): number {
-  return bytes <= 8 << 10 ? 0 : Math.min(bytes / 24, 10_000);
+  return bytes <= 8 << 10 ? 0 : Math.min(bytes / SLOW_LINE_BYTES_PER_MS, 10_000);
 }
 
 const Failure = struct(
@@ -36,31 +38,42 @@ async function readText({ body }: Response, signal: AbortSignal, heard?: (bytes:
   }
 }
 
+function resultOf<T>(response: unknown, result: Codec<T>): T {
+  check(isObject(response) && ("error" in response || "result" in response), "the response is not JSON-RPC");
+  if ("result" in response) return result.read(response.result);
+  const { message, data } = Failure.read(response.error);
+  throw new NodeError(message.slice(0, 300), data.cause, data.retry_after_ms);
+}
+
 /** One node, for as long as `signal` has not fired. */
 export class Peer {
   constructor(
     readonly url: string,
     readonly verifier: Verifier,
     readonly signal: AbortSignal,
-    private readonly heard?: (bytes: number) => void,
+    readonly heard?: (bytes: number) => void,
   ) {}
 
   /** The result has the right shape, and is not verified. */
-  call<T>(method: string, params: Record<string, unknown>, result: Codec<T>, path = ""): Promise<T> {
+  async call<T>(method: string, params: Record<string, unknown>, result: Codec<T>, path = ""): Promise<T> {
+    return resultOf(await this.#post({ jsonrpc: "2.0", id: 1, method, params }, params, path), result);
+  }
+
+  /** One request with a call for each of `all`. The function that it gives returns the result at a place, or throws. */
+  async callEach<T>(method: string, all: Record<string, unknown>[], result: Codec<T>): Promise<(place: number) => T> {
+    const calls = all.map((params, id) => ({ jsonrpc: "2.0", id, method, params }));
+    const responses = await this.#post(calls.length === 1 ? calls[0] : calls, all[0]);
+    if (!Array.isArray(responses)) return () => resultOf(responses, result);
+    const byId = new Map(responses.filter(isObject).map((response) => [response.id, response]));
+    return (place) => resultOf(byId.get(place), result);
+  }
+
+  #post(request: unknown, { timeout_ms = 0 }: Record<string, unknown> = {}, path = ""): Promise<unknown> {
     return within(Infinity, this.signal, async (signal) => {
-      const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-      const head = fetch(path ? this.url.replace(/\/*$/, `/${path}`) : this.url, {
-        method: "POST",
-        body,
-        signal,
-        redirect: "error",
-      });
-      const answer = await promptly(head, SILENCE_MS + uploadMs(body.length) + Number(params.timeout_ms ?? 0), signal);
-      const response = parseJson(await readText(answer, signal, this.heard));
-      check(isObject(response) && ("error" in response || "result" in response), "the response is not JSON-RPC");
-      if ("result" in response) return result.read(response.result);
-      const { message, data } = Failure.read(response.error);
-      throw new NodeError(message.slice(0, 300), data.cause, data.retry_after_ms);
+      const [body, { url, headers }] = [JSON.stringify(request), target(this.url, path)];
+      const head = fetch(url, { method: "POST", headers, body, signal, redirect: "error" });
+      const answer = await promptly(head, SILENCE_MS + uploadMs(body.length) + Number(timeout_ms), signal);
+      return parseJson(await readText(answer, signal, this.heard));
     });
   }
 

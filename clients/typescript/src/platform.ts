@@ -15,6 +15,34 @@ interface NodeBuffer extends Uint8Array {
   write(text: string, offset: number, encoding: "hex"): number;
 }
 
+export interface Socket extends AsyncIterable<Uint8Array> {
+  readonly writableLength: number;
+  write(bytes: Uint8Array): void;
+  destroy(error?: Error): void;
+  setNoDelay(): this;
+  unref(): void;
+  on(event: "drain", listener: () => void): this;
+}
+
+/** What `setInterval` gives wherever there are sockets. */
+export interface Timer {
+  ref(): void;
+  unref(): void;
+  close(): void;
+}
+
+interface Http {
+  get(
+    url: string,
+    options: { headers: Record<string, string>; agent: false; timeout: number },
+  ): {
+    on(event: "socket", listener: (socket: Socket) => void): void;
+    on(event: "upgrade", listener: (response: unknown, socket: Socket) => void): void;
+    on(event: "response" | "timeout" | "error", listener: (cause: unknown) => void): void;
+    destroy(): void;
+  };
+}
+
 /** The parts of each built-in module that the client uses. */
 export interface Builtins {
   "node:buffer": { Buffer: { from(buffer: ArrayBufferLike, offset?: number, length?: number): NodeBuffer } };
@@ -25,6 +53,9 @@ export interface Builtins {
     sign(algorithm: null, bytes: Uint8Array, key: KeyObject): Uint8Array;
     verify(algorithm: null, bytes: Uint8Array, key: KeyObject, signature: Uint8Array): boolean;
   };
+  "node:http": Http;
+  "node:https": Http;
+  "node:timers": { setImmediate: (callback: () => void) => void };
 }
 
 /** Undefined in a browser. */

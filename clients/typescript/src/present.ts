@@ -1,5 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 
+import { withoutPassword } from "./address.js";
 import type { Clock } from "./clock.js";
 import { Key } from "./crypto.js";
 import { check, NoAnswerError, NodeError } from "./errors.js";
@@ -64,7 +65,7 @@ export class Present {
       return slot;
     };
     return this.nodes.ask(left(), save).catch(async (error: unknown) => {
-      const failure = error instanceof NoAnswerError && error.failures.get(this.nodes.first);
+      const failure = error instanceof NoAnswerError && error.failures.get(withoutPassword(this.nodes.first));
       if (!(failure instanceof NodeError && failure.reason === "not_a_gateway")) throw error;
       return (await this.#gateways(block, left())).ask({ ...left(), once: true }, save);
     });

@@ -40,7 +40,7 @@ export async function within<T>(
 }
 
 /** Rejects if `promise` is pending for `ms`, or when the signal fires, whether or not its own work notices that. */
-export function promptly<T>(promise: Promise<T>, ms: number, outer: AbortSignal): Promise<T> {
+export function promptly<T>(promise: Promise<T>, ms: number, outer?: AbortSignal): Promise<T> {
   // If the signal has fired already, nobody else would hear of its failure.
   promise.catch(() => undefined);
   return within(ms, outer, (signal) => {
