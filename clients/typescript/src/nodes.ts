@@ -128,6 +128,7 @@ export class Nodes {
         const [alive, turnMs] = [new Set<string>(), Math.min(hedgeMs, timeoutMs / 2)];
         // Those whose turn was cut short keep their place only by answering.
         const hurried = new Set<string>();
+        let isAnswered = false;
         const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
         const startNext = () => {
           clearTimeout(hedge);
@@ -166,6 +167,7 @@ export class Nodes {
             try {
               const answer = await attempt(new Peer(url, this.verifier, own.signal, heard));
               hurried.delete(url);
+              isAnswered = true;
               return resolve(answer);
             } catch (error) {
               if (signal.aborted) return;
@@ -183,7 +185,7 @@ export class Nodes {
           const late = isTimeout(signal.reason) && attempts.length === 1 && outer?.aborted ? failures.keys() : hurried;
           for (const url of late) this.#demoteSilent(url);
           for (const own of attempts) own.abort(signal.reason);
-          fail();
+          if (!isAnswered) fail();
         });
         startNext();
       });
