@@ -121,6 +121,18 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: "The chain is adopting rules that a lacks; upgrade it." }
 
+  - name: a gateway is ordered to leave
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_standing{instance="a", standing="leaving"}', values: 0x10 1x9 }
+    alert_rule_test:
+      - { eval_time: 30s, alertname: TidewaterLeaving, exp_alerts: [] }
+      - eval_time: 90s
+        alertname: TidewaterLeaving
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a, standing: leaving }
+            exp_annotations: { summary: "a is leaving the set. If you did not order that, someone else has its key." }
+
   - name: a gateway loses its turns, its standing and some stake
     interval: 5s
     input_series:

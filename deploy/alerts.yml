@@ -74,6 +74,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The ledger lists {{ $labels.instance }} as {{ $labels.standing }}, so it gets no new duties."
+      - alert: TidewaterLeaving
+        expr: tidewater_standing{standing="leaving"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is leaving the set. If you did not order that, someone else has its key."
       - alert: TidewaterLacksRules
         expr: tidewater_lacks_rules == 1
         labels: { severity: critical }
