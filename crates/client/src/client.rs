@@ -18,6 +18,7 @@ use crate::{
     allowance::Allowance,
     clock::Reading,
     error::require,
+    pipeline::Pipeline,
     rpc::CALL_TIME,
     wire::{At, BlockAt, Conviction, EpochOf, Evidence, Lookup, Page, Status},
 };
@@ -32,8 +33,14 @@ const MAX_FETCHES: usize = 1024;
 pub struct Client {
     verifier: Arc<Verifier>,
     nodes: Arc<[Rpc]>,
+    /// For each node, that for the signed level and that for the others.
+    pipelines: Arc<[[Pipeline; 2]]>,
     current: Arc<AtomicUsize>,
     pub(crate) reading: Arc<Mutex<Option<Reading>>>,
+    /// Held by the one call that takes a new reading.
+    pub(crate) reading_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Likewise by the one that fetches an epoch.
+    epoch_turn: Arc<tokio::sync::Mutex<()>>,
     /// The height of the newest block that has answered a question about the ledger's state.
     pub(crate) height: Arc<AtomicU64>,
     pub(crate) patience: Duration,
@@ -74,11 +81,15 @@ impl Client {
         }
         let line = Allowance::default();
         nodes.iter_mut().for_each(|node| node.allowance = line.beside());
+        let pipelines = |node: &Rpc| [Level::Signed, Level::Saved].map(|level| Pipeline::new(node.clone(), level));
         Ok(Client {
             verifier: Arc::new(Verifier::new(genesis)),
+            pipelines: nodes.iter().map(pipelines).collect(),
             nodes: nodes.into(),
             current: Arc::default(),
             reading: Arc::default(),
+            reading_turn: Arc::default(),
+            epoch_turn: Arc::default(),
             height: Arc::default(),
             patience: Duration::from_secs(1),
             timeout: Duration::from_secs(60),
@@ -104,6 +115,18 @@ impl Client {
     pub(crate) fn round(&self) -> impl Iterator<Item = (usize, Rpc)> + Send + use<> {
         let (nodes, first) = (self.nodes.clone(), self.current.load(Relaxed));
         (first..nodes.len()).chain(0..first).map(move |place| (place, nodes[place].clone()))
+    }
+
+    pub(crate) fn place_in_use(&self) -> usize {
+        self.current.load(Relaxed)
+    }
+
+    pub(crate) fn node(&self, place: usize) -> &Rpc {
+        &self.nodes[place]
+    }
+
+    pub(crate) fn pipeline(&self, place: usize, level: Level) -> &Pipeline {
+        &self.pipelines[place][usize::from(level > Level::Signed)]
     }
 
     /// Leaves a node, unless a concurrent call has left it already.
@@ -172,6 +195,11 @@ impl Client {
 
     /// Makes sure that the verifier knows the schedule of `slot`.
     pub async fn learn_slot(&self, slot: Slot) -> Result<(), Error> {
+        if self.verifier.schedule().epoch(slot).is_ok() {
+            return Ok(());
+        }
+        // All promises of a fragment come at once, and need the same epoch.
+        let _turn = timeout_at(Instant::now() + self.patience, self.epoch_turn.lock()).await;
         if self.verifier.schedule().epoch(slot).is_ok() {
             return Ok(());
         }

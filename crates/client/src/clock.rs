@@ -40,22 +40,31 @@ fn agree(one: Slot, other: Slot) -> bool {
 }
 
 impl Client {
-    pub(crate) async fn current_slot(&self) -> Result<Slot, Error> {
+    fn known_slot(&self) -> Option<Slot> {
         let known = self.reading.lock().unwrap().filter(|reading| reading.at.elapsed() < READING_AGE);
-        if let Some(reading) = known {
-            return Ok(reading.slot_now());
+        known.map(|reading| reading.slot_now())
+    }
+
+    pub(crate) async fn current_slot(&self) -> Result<Slot, Error> {
+        if let Some(slot) = self.known_slot() {
+            return Ok(slot);
         }
-        let slot = self.ask_for_slot().await?;
+        let deadline = Instant::now() + self.timeout;
+        let _turn = timeout_at(deadline, self.reading_turn.lock()).await;
+        if let Some(slot) = self.known_slot() {
+            return Ok(slot);
+        }
+        let slot = Box::pin(self.ask_for_slot(deadline)).await?;
         *self.reading.lock().unwrap() = Some(Reading::new(slot));
         Ok(slot)
     }
 
     /// The local clock alone will not do: it may be wrong, and the chain runs ahead of it when leaders fail.
-    async fn ask_for_slot(&self) -> Result<Slot, Error> {
+    async fn ask_for_slot(&self, deadline: Instant) -> Result<Slot, Error> {
         let genesis = self.verifier().genesis();
         let own_clock = || genesis.slot_at(unix_ms());
         let mut opinions: Vec<(usize, String, Reading)> = Vec::new();
-        let (mut wrong_chain, deadline) = (None, Instant::now() + self.timeout);
+        let mut wrong_chain = None;
         let ask = |place, node: Rpc| async move {
             Ok((place, (node.url(), self.status_of(node, self.patience + LATE_TIME).await?)))
         };

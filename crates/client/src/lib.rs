@@ -30,6 +30,7 @@ pub mod keys;
 mod late;
 mod ordered;
 mod outcome;
+mod pipeline;
 mod preconfirmation;
 mod range;
 mod rivals;

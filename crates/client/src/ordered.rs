@@ -1,17 +1,22 @@
 //! Transactions that keep their order, whichever gateways take them and whoever lies.
 
+mod window;
+
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use tidewater_rules::{Level, Predecessor, Promise, Refusal, SUCCESSOR_RULES, SecretKey, Transaction};
-use tokio::{sync::Semaphore, task::JoinHandle};
+use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, Promise, Refusal, SUCCESSOR_RULES, SecretKey, Transaction};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use self::window::{Unsaved, Window};
 use crate::{Client, Error, Outcome, clock::TOLERANCE_SLOTS, send::EXPIRY_SLOTS};
 
-/// How many transactions a sender has on their way. Each takes a connection, and a gateway gives an address 100.
-const WINDOW: u32 = 32;
+/// How much a sender may have signed and not saved. A gateway takes a tenth of a second to save that for one address.
+const ROOM_BYTES: u32 = 512 << 10;
+/// What a successor has besides its payload.
+const WRAPPER_BYTES: usize = 165;
 
 impl Client {
     /// Signs a transaction that is ordered behind `after`, or not at all.
@@ -47,8 +52,8 @@ impl Client {
     }
 
     pub fn ordered(&self, key: SecretKey) -> OrderedSender {
-        let window = Arc::new(Semaphore::new(WINDOW as usize));
-        OrderedSender { client: self.clone(), key, window, last: None, has_failed: Arc::default() }
+        let room = Arc::new(Semaphore::new(ROOM_BYTES as usize));
+        OrderedSender { client: self.clone(), key, room, window: None, last: None, has_failed: Arc::default() }
     }
 }
 
@@ -58,7 +63,9 @@ impl Client {
 pub struct OrderedSender {
     client: Client,
     key: SecretKey,
-    window: Arc<Semaphore>,
+    room: Arc<Semaphore>,
+    /// Starts with the first transaction.
+    window: Option<mpsc::UnboundedSender<Unsaved>>,
     last: Option<Predecessor>,
     has_failed: Arc<AtomicBool>,
 }
@@ -66,7 +73,7 @@ pub struct OrderedSender {
 /// A transaction on its way. Dropping this does not stop it.
 pub struct Sent {
     pub transaction: Transaction,
-    delivery: JoinHandle<Result<Promise, Error>>,
+    delivery: oneshot::Receiver<Result<Promise, Error>>,
 }
 
 impl Sent {
@@ -82,7 +89,9 @@ impl OrderedSender {
     /// Once one has failed to be saved, all further ones are refused as [`Refusal::PredecessorMissing`].
     pub async fn send(&mut self, nonce: u64, payload: &[u8]) -> Result<Sent, Error> {
         let is_pipelined = self.client.has_successors().await?;
-        let room = self.window.clone().acquire_many_owned(if is_pipelined { 1 } else { WINDOW }).await;
+        let bytes =
+            if is_pipelined { (payload.len().min(MAX_PAYLOAD_BYTES) + WRAPPER_BYTES) as u32 } else { ROOM_BYTES };
+        let room = self.room.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         if self.has_failed.load(Relaxed) {
             return Err(Error::Refused(Refusal::PredecessorMissing));
         }
@@ -91,13 +100,10 @@ impl OrderedSender {
             None => self.client.sign(&self.key, nonce, payload).await?,
         };
         self.last = Some((&transaction).into());
-        let (client, has_failed, sent) = (self.client.clone(), self.has_failed.clone(), transaction.clone());
-        let delivery = tokio::spawn(async move {
-            let promise = client.submit_new(&sent, Level::Saved).await;
-            has_failed.fetch_or(promise.is_err(), Relaxed);
-            drop(room);
-            promise
-        });
+        let (caller, delivery) = oneshot::channel();
+        self.window.take_if(|window| window.is_closed());
+        let window = self.window.get_or_insert_with(|| Window::start(self.client.clone(), self.has_failed.clone()));
+        _ = window.send(Unsaved { transaction: transaction.clone(), caller, has_left: false, _room: room });
         Ok(Sent { transaction, delivery })
     }
 }

@@ -32,7 +32,7 @@ pub(crate) const MAX_RESPONSE_BYTES: usize = 64 * 1024 * 1024;
 /// How long a call that waits for nothing may take.
 pub(crate) const CALL_TIME: Duration = Duration::from_secs(5);
 /// Shorter than the time after which a node closes an idle connection.
-const IDLE_TIME: Duration = Duration::from_secs(15);
+pub(crate) const IDLE_TIME: Duration = Duration::from_secs(15);
 /// Any line sends this much at once.
 pub(crate) const SMALL_CALL_BYTES: usize = 8 << 10;
 /// On a slower line the largest transaction would outlast a node's own patience.
@@ -41,16 +41,22 @@ const UPLOAD_BYTES_PER_MS: usize = 24;
 #[derive(Serialize)]
 struct Call<'a, P> {
     jsonrpc: &'a str,
-    id: u8,
+    id: usize,
     method: &'a str,
     params: P,
 }
 
 #[derive(Deserialize)]
 struct Response<'a> {
+    id: Option<usize>,
     #[serde(borrow)]
     result: Option<&'a RawValue>,
     error: Option<RpcError>,
+}
+
+/// How long a slow line takes to send this much.
+pub(crate) fn upload_time(bytes: usize) -> Duration {
+    Duration::from_millis((bytes / UPLOAD_BYTES_PER_MS) as u64)
 }
 
 pub(crate) fn encode_call(method: &str, params: impl Serialize) -> io::Result<String> {
@@ -112,11 +118,10 @@ impl Rpc {
             let (probe, ()) = tokio::join!(self.call_within::<Lengths>("tw_lengths", [(); 0], limit), sleep(limit));
             matches!(probe, Err(Error::NoAnswer { .. } | Error::Unreachable { .. }))
         };
-        let sending = Duration::from_millis((bytes / UPLOAD_BYTES_PER_MS) as u64);
         tokio::select! {
             biased;
             true = is_silent => Err(self.silent(limit)),
-            result = self.call_within(method, params, limit + sending) => result,
+            result = self.call_within(method, params, limit + upload_time(bytes)) => result,
         }
     }
 
@@ -127,11 +132,38 @@ impl Rpc {
         params: impl Serialize,
         limit: Duration,
     ) -> Result<T, Error> {
+        let (status, body) = self.post(path, encode_call(method, params)?, limit).await?;
+        self.result(status, &body)
+    }
+
+    /// One request with a call for each of `params`, and their results in that order.
+    pub(crate) async fn call_each<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: &[impl Serialize],
+        limit: Duration,
+    ) -> Result<Vec<Result<T, Error>>, Error> {
+        if let [only] = params {
+            return Ok(vec![self.call_within(method, only, limit).await]);
+        }
+        let calls =
+            Vec::from_iter(params.iter().enumerate().map(|(id, params)| Call { jsonrpc: "2.0", id, method, params }));
+        let (status, body) = self.post("", serde_json::to_string(&calls).map_err(io::Error::from)?, limit).await?;
+        let Ok(mut responses) = serde_json::from_slice::<Vec<Response>>(&body) else {
+            return self.result::<T>(status, &body).and(Err(self.no_answer("it answers a batch with one result")));
+        };
+        responses.sort_by_key(|response| response.id);
+        if responses.iter().map(|response| response.id).ne((0..params.len()).map(Some)) {
+            return Err(self.no_answer("its answers are not those of the batch"));
+        }
+        Ok(responses.into_iter().map(|response| self.unpack(status, Some(response))).collect())
+    }
+
+    async fn post(&self, path: &str, body: String, limit: Duration) -> Result<(StatusCode, Vec<u8>), Error> {
         let request = Request::post(format!("{}/{path}", self.address)).header(CONTENT_TYPE, "application/json");
-        let request = request.body(encode_call(method, params)?.into());
         let exchange = async {
-            let response = self.send(request).await?;
-            self.result(response.status(), &self.receive(response.into_body()).await?)
+            let response = self.send(request.body(body.into())).await?;
+            Ok((response.status(), self.receive(response.into_body()).await?))
         };
         timeout(limit, exchange).await.map_err(|_| self.silent(limit))?
     }
@@ -181,12 +213,16 @@ impl Rpc {
     }
 
     fn result<T: DeserializeOwned>(&self, status: StatusCode, body: &[u8]) -> Result<T, Error> {
-        match serde_json::from_slice(body) {
-            Ok(Response { error: Some(error), .. }) => Err(match error.cause() {
+        self.unpack(status, serde_json::from_slice(body).ok())
+    }
+
+    fn unpack<T: DeserializeOwned>(&self, status: StatusCode, response: Option<Response>) -> Result<T, Error> {
+        match response {
+            Some(Response { error: Some(error), .. }) => Err(match error.cause() {
                 Cause::Refused(refusal) => Error::Refused(refusal),
                 _ => Error::Rpc(error),
             }),
-            Ok(Response { result, .. }) if status.is_success() => {
+            Some(Response { result, .. }) if status.is_success() => {
                 serde_json::from_str(result.map_or("null", RawValue::get)).map_err(|error| self.no_answer(error))
             }
             _ => Err(self.no_answer(format!("HTTP {status} with a body that is not JSON-RPC"))),
@@ -205,7 +241,9 @@ impl Rpc {
         &self,
         request: hyper::http::Result<Request<Full<Bytes>>>,
     ) -> Result<hyper::Response<Incoming>, Error> {
-        self.http.request(request.map_err(io::Error::other)?).await.map_err(|error| {
+        let mut request = request.map_err(io::Error::other)?;
+        self.address.add_credentials(&mut request)?;
+        self.http.request(request).await.map_err(|error| {
             let why = root_cause(&error);
             if error.is_connect() { Error::Unreachable { url: self.url(), why } } else { self.no_answer(why) }
         })

@@ -7,7 +7,7 @@ use std::{slice, time::Duration};
 
 use futures_util::StreamExt;
 use tidewater_rules::{Level, Promise, Refusal, SecretKey, Transaction};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{
     Client, Error, Outcome, Rpc,
@@ -101,7 +101,12 @@ impl Client {
         self.deliver(transaction, level, false).await
     }
 
-    async fn deliver(&self, transaction: &Transaction, level: Level, has_left: bool) -> Result<Promise, Error> {
+    pub(crate) async fn deliver(
+        &self,
+        transaction: &Transaction,
+        level: Level,
+        has_left: bool,
+    ) -> Result<Promise, Error> {
         let deadline = Instant::now() + self.timeout;
         let mut delivery = Delivery { transaction, deadline, has_left, is_held: false, broken: None, held: None };
         self.follow(&mut delivery, level).await.map_err(|failure| delivery.verdict(failure))
@@ -158,7 +163,7 @@ impl Client {
             for (place, node) in self.round() {
                 let wait = patience.min(deadline.saturating_duration_since(Instant::now()));
                 let offer = async {
-                    let (call, turn) = offer(place, node.clone(), transaction, level, wait);
+                    let (call, turn) = self.offer(place, transaction, level, wait);
                     let (_, promise) = late.turn(call, turn).await.ok_or_else(|| node.silent(turn))??;
                     self.check_offered(&node, promise, transaction, level).await
                 };
@@ -188,8 +193,13 @@ impl Client {
                 // That refusal takes a while, so the last offer ends before it comes.
                 let is_cut_short =
                     Instant::now() >= deadline && matches!(failure, Some(Error::Refused(Refusal::PredecessorMissing)));
+                // An application's reason says more than another gateway's trouble.
+                let hides_reason = failure.as_ref().is_some_and(|last| has_cause(last, Cause::NotAdmitted));
                 if failure.is_none()
-                    || !(is_unreachable || is_cut_short || matches!(error, Error::Refused(Refusal::NotAGateway)))
+                    || !(is_unreachable
+                        || is_cut_short
+                        || hides_reason
+                        || matches!(error, Error::Refused(Refusal::NotAGateway)))
                 {
                     failure = Some(error);
                 }
@@ -227,7 +237,7 @@ impl Client {
         None
     }
 
-    async fn check_offered(
+    pub(crate) async fn check_offered(
         &self,
         node: &Rpc,
         promise: Promise,
@@ -242,33 +252,39 @@ impl Client {
             Err(error) => Err(node.no_answer(format!("its promise cannot be checked: {error}"))),
         }
     }
-}
 
-/// The call that lets a gateway sit on a transaction for `wait`, and the length of its turn. A large one has its turn for as
-/// long as it runs, since two at once would split a slow line.
-fn offer(
-    place: usize,
-    node: Rpc,
-    transaction: &Transaction,
-    level: Level,
-    wait: Duration,
-) -> (impl Future<Output = Result<(usize, Promise), Error>> + use<>, Duration) {
-    let (bytes, limit, timeout_ms) = (2 * transaction.bytes().len(), wait + 5 * PAUSE, Some(wait.as_millis() as u64));
-    let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: level, timeout_ms };
-    let is_small = bytes <= SMALL_CALL_BYTES;
-    let call = async move {
-        let promise = if is_small {
-            node.call_within("tw_submit", submit, limit + LATE_TIME).await?
-        } else {
-            node.upload("tw_submit", submit, bytes, limit).await?
+    /// The call that lets a gateway sit on a transaction for `wait`, and the length of its turn. A large one has its turn for as
+    /// long as it runs, since two at once would split a slow line. It has a connection of its own, so as to hold up no other.
+    fn offer<'a>(
+        &'a self,
+        place: usize,
+        transaction: &'a Transaction,
+        level: Level,
+        wait: Duration,
+    ) -> (impl Future<Output = Result<(usize, Promise), Error>> + use<'a>, Duration) {
+        let (node, bytes, limit) = (self.node(place), 2 * transaction.bytes().len(), wait + 5 * PAUSE);
+        let is_small = bytes <= SMALL_CALL_BYTES;
+        let call = async move {
+            let promise = if is_small {
+                let answer = self.pipeline(place, level).offer(transaction, wait).answer();
+                timeout(limit + LATE_TIME, answer).await.map_err(|_| node.silent(limit + LATE_TIME))??
+            } else {
+                let timeout_ms = Some(wait.as_millis() as u64);
+                let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: level, timeout_ms };
+                Box::pin(node.upload("tw_submit", submit, bytes, limit)).await?
+            };
+            Ok((place, promise))
         };
-        Ok((place, promise))
-    };
-    (call, if is_small { limit } else { Duration::MAX })
+        (call, if is_small { limit } else { Duration::MAX })
+    }
 }
 
 fn says_not_taken(error: &Error) -> bool {
-    matches!(error, Error::Refused(_)) || matches!(error, Error::Rpc(error) if error.cause() == Cause::RateLimited)
+    matches!(error, Error::Refused(_)) || has_cause(error, Cause::RateLimited) || has_cause(error, Cause::NotAdmitted)
+}
+
+fn has_cause(error: &Error, cause: Cause) -> bool {
+    matches!(error, Error::Rpc(error) if error.cause() == cause)
 }
 
 /// Whether a gateway says that the transaction has expired, or that it has and may have been ordered before.

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    address::{Address, Socket},
+    address::{Address, Socket, dropped_upgrade},
     files::invalid,
     rpc::CALL_TIME,
 };
@@ -24,26 +24,33 @@ const MAX_HANDSHAKE_BYTES: usize = 16 * 1024;
 
 /// The HTTP request that opens a stream. Frames follow the blank line that ends the `101` response.
 pub fn handshake(host: &str, signed_notices: bool) -> String {
-    request(host, "", signed_notices)
+    request(host, &format!("/stream?signed={signed_notices}"), None)
 }
 
-fn request(host: &str, prefix: &str, signed_notices: bool) -> String {
-    let target = format!("{prefix}/stream?signed={signed_notices}");
-    format!("GET {target} HTTP/1.1\r\nHost: {host}\r\nConnection: Upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n")
+fn request(host: &str, target: &str, authorization: Option<&str>) -> String {
+    let authorization = authorization.map(|value| format!("Authorization: {value}\r\n")).unwrap_or_default();
+    format!(
+        "GET {target} HTTP/1.1\r\nHost: {host}\r\n{authorization}Connection: Upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n"
+    )
 }
 
 /// Opens a stream. With `signed_notices`, the leader's bare promise may come ahead of each saved answer.
 ///
 /// Keep reading while sending: a gateway stops taking transactions from a client that leaves its answers unread.
 pub async fn connect(url: &str, signed_notices: bool) -> io::Result<(Sender, Receiver)> {
-    let silent = |_| io::Error::new(io::ErrorKind::TimedOut, format!("{url} did not answer the stream's handshake"));
-    tokio::time::timeout(2 * CALL_TIME, open(url, signed_notices)).await.map_err(silent)?
+    open(&Address::parse(url)?, signed_notices).await
 }
 
-async fn open(url: &str, signed_notices: bool) -> io::Result<(Sender, Receiver)> {
-    let address = Address::parse(url)?;
+pub(crate) async fn open(address: &Address, signed_notices: bool) -> io::Result<(Sender, Receiver)> {
+    let silent =
+        |_| io::Error::new(io::ErrorKind::TimedOut, format!("{address} did not answer the stream's handshake"));
+    tokio::time::timeout(2 * CALL_TIME, shake_hands(address, signed_notices)).await.map_err(silent)?
+}
+
+async fn shake_hands(address: &Address, signed_notices: bool) -> io::Result<(Sender, Receiver)> {
     let (mut reader, mut writer) = tokio::io::split(address.connect().await?);
-    writer.write_all(request(&address.authority, &address.prefix, signed_notices).as_bytes()).await?;
+    let target = address.with_query(format!("{}/stream?signed={signed_notices}", address.prefix));
+    writer.write_all(request(&address.authority, &target, address.authorization.as_deref()).as_bytes()).await?;
     writer.flush().await?;
     let mut buffer = BytesMut::with_capacity(1024);
     let end = loop {
@@ -56,11 +63,15 @@ async fn open(url: &str, signed_notices: bool) -> io::Result<(Sender, Receiver)>
     };
     if !buffer.starts_with(b"HTTP/1.1 101") {
         let head = String::from_utf8_lossy(&buffer);
-        return Err(io::Error::other(format!("{address} refused the stream: {:?}", head.lines().next().unwrap_or(""))));
+        let why = match head.lines().next().unwrap_or("") {
+            line if line.contains(" 426") => dropped_upgrade("stream's"),
+            line => format!("{line:?}"),
+        };
+        return Err(io::Error::other(format!("{address} refused the stream: {why}")));
     }
     buffer.advance(end);
     Ok((
-        Sender { writer: Some(writer), runtime: Handle::current(), buffer: BytesMut::new() },
+        Sender { writer: Some(writer), runtime: Handle::current(), buffer: BytesMut::new(), needs_flush: false },
         Receiver { reader, buffer },
     ))
 }
@@ -71,19 +82,31 @@ pub struct Sender {
     writer: Option<WriteHalf<Socket>>,
     runtime: Handle,
     buffer: BytesMut,
+    needs_flush: bool,
 }
 
 impl Sender {
     /// Queues a transaction until the next flush. Its answers carry `tag`.
     pub fn push(&mut self, tag: u64, transaction: &[u8]) {
         encode_submission(&mut self.buffer, tag, transaction);
+        self.needs_flush = true;
+    }
+
+    pub(crate) fn unwritten_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    pub(crate) fn needs_flush(&self) -> bool {
+        self.needs_flush
     }
 
     /// Writes all that is queued. If cancelled, the next call carries on where it stopped.
     pub async fn flush(&mut self) -> io::Result<()> {
         let writer = self.writer.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         writer.write_all_buf(&mut self.buffer).await?;
-        writer.flush().await
+        writer.flush().await?;
+        self.needs_flush = false;
+        Ok(())
     }
 }
 

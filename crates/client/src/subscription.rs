@@ -12,13 +12,13 @@ use tokio::{
 use tokio_io_timeout::TimeoutReader;
 use tokio_tungstenite::{
     WebSocketStream, client_async_with_config,
-    tungstenite::{Message, protocol::WebSocketConfig},
+    tungstenite::{self, Message, client::IntoClientRequest, protocol::WebSocketConfig},
 };
 use tokio_util::io::InspectReader;
 
 use crate::{
     Client, Error, Rpc, Update,
-    address::Socket,
+    address::{Socket, dropped_upgrade},
     rivals::{Rivals, Wanted},
     rpc::{CALL_TIME, MAX_RESPONSE_BYTES, encode_call},
     trail::{Fit, Trail},
@@ -309,8 +309,13 @@ async fn connect(node: &Rpc, subscribe: Subscribe) -> Result<WebSocket, Error> {
     socket.set_timeout(Some(CALL_TIME));
     let url = format!("ws://{}{}/", node.address.authority, node.address.prefix);
     let config = WebSocketConfig::default().max_frame_size(Some(MAX_RESPONSE_BYTES));
-    let (mut socket, _) =
-        client_async_with_config(url, Box::pin(socket), Some(config)).await.map_err(|e| node.no_answer(e))?;
+    let mut request = url.into_client_request().map_err(|error| node.no_answer(error))?;
+    node.address.add_credentials(&mut request)?;
+    let explain = |error| match error {
+        tungstenite::Error::Http(page) if page.status().is_success() => node.no_answer(dropped_upgrade("WebSocket")),
+        other => node.no_answer(other),
+    };
+    let (mut socket, _) = client_async_with_config(request, Box::pin(socket), Some(config)).await.map_err(explain)?;
     let call = Message::text(encode_call("tw_subscribe", subscribe)?);
     socket.send(call).await.map_err(|error| node.no_answer(error))?;
     Ok(socket)

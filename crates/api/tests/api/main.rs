@@ -15,6 +15,7 @@ mod limits;
 mod losses;
 mod node;
 mod outcomes;
+mod pipelines;
 mod proofs;
 mod raw;
 mod reading;

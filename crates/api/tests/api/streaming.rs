@@ -48,7 +48,7 @@ pub fn outcomes(answers: &[Answer], frames: &[Vec<u8>]) -> Vec<Result<u64, Refus
                     .for_each(|(tag, index)| note(tag, Ok(index)));
             }
             Answer::Refused { tag, refusal } => note(*tag, Err(*refusal)),
-            Answer::Unknown { tag } => panic!("tag {tag} is unknown"),
+            other => panic!("{other:?}"),
         }
     }
     assert_eq!(outcomes.len(), frames.len());

@@ -32,6 +32,11 @@ pub enum Answer {
     Unknown {
         tag: u64,
     },
+    /// The gateway's application has refused this submission.
+    NotAdmitted {
+        tag: u64,
+        reason: String,
+    },
 }
 
 /// The positions of a connection's transactions in one fragment, under one copy of the evidence.

@@ -21,6 +21,8 @@ pub enum Cause {
     Unauthorized,
     LedgerUnavailable,
     LedgerRejected,
+    /// The gateway's application has refused this submission. The message has its reason.
+    NotAdmitted,
     /// This submission will not be ordered.
     #[serde(untagged)]
     Refused(Refusal),
@@ -33,7 +35,7 @@ impl Cause {
             Cause::InvalidRequest => -32600,
             Cause::MethodNotFound => -32601,
             Cause::InvalidParams => -32602,
-            Cause::Refused(_) => 1,
+            Cause::Refused(_) | Cause::NotAdmitted => 1,
             Cause::Unknown => 2,
             Cause::RateLimited => 3,
             Cause::NoBlockYet => 4,
@@ -77,6 +79,10 @@ impl RpcError {
     pub fn new(cause: Cause, message: impl ToString) -> RpcError {
         let data = ErrorData { cause, retry_after_ms: cause.retry_after_ms() };
         RpcError { code: cause.code(), message: message.to_string(), data }
+    }
+
+    pub fn not_admitted(reason: &str) -> RpcError {
+        RpcError::new(Cause::NotAdmitted, format_args!("not admitted: {reason:.200}"))
     }
 
     pub fn cause(&self) -> Cause {

@@ -303,7 +303,7 @@ impl<D: Dialer> Lane<D> {
                 self.outcome.answers.push((self.now_us, Box::new(placed)));
             }
             Answer::Refused { tag, refusal } => self.refused(gateway, tag, refusal),
-            Answer::Unknown { tag } => {
+            Answer::Unknown { tag } | Answer::NotAdmitted { tag, .. } => {
                 if let Some((n, true)) = self.answered(gateway, tag) {
                     self.move_on(n);
                 }

@@ -1,0 +1,55 @@
+//! Times verified sends from one process: `send_rate GENESIS URL [send|ordered] [IN_FLIGHT] [SECONDS]`.
+
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use tidewater_client::{Client, Level, SecretKey, read_genesis};
+use tokio::{sync::mpsc, task::JoinSet};
+
+const PAYLOAD: [u8; 110] = [0; 110];
+
+async fn send(client: Client, in_flight: usize, end: Instant) -> Vec<Duration> {
+    let keep_sending = |client: Client| async move {
+        let (key, mut waits) = (SecretKey::from_seed(rand::random()), Vec::new());
+        while let Some(began) = Some(Instant::now()).filter(|now| *now < end) {
+            client.send(&key, waits.len() as u64, &PAYLOAD, Level::Saved).await.unwrap();
+            waits.push(began.elapsed());
+        }
+        waits
+    };
+    JoinSet::from_iter((0..in_flight).map(|_| keep_sending(client.clone()))).join_all().await.concat()
+}
+
+async fn send_in_order(client: Client, in_flight: usize, end: Instant) -> Vec<Duration> {
+    let (open, mut oldest) = mpsc::channel(in_flight);
+    tokio::spawn(async move {
+        let mut sender = client.ordered(SecretKey::from_seed(rand::random()));
+        while let Some(began) = Some(Instant::now()).filter(|now| *now < end) {
+            open.send((began, sender.send(0, &PAYLOAD).await.unwrap())).await.unwrap();
+        }
+    });
+    let mut waits = Vec::new();
+    while let Some((began, sent)) = oldest.recv().await {
+        sent.promise().await.unwrap();
+        waits.push(began.elapsed());
+    }
+    waits
+}
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let argument = |place: usize, default: &str| std::env::args().nth(place).unwrap_or(default.into());
+    let client = Client::new(read_genesis(argument(1, "genesis.json").as_ref())?, std::env::args().nth(2))?;
+    let (in_flight, began) = (argument(4, "2000").parse()?, Instant::now());
+    let end = began + Duration::from_secs(argument(5, "10").parse()?);
+    let mut waits = match &*argument(3, "send") {
+        "ordered" => send_in_order(client, in_flight, end).await,
+        _ => send(client, in_flight, end).await,
+    };
+    let rate = waits.len() as f64 / began.elapsed().as_secs_f64();
+    let each = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))? / waits.len() as u32;
+    waits.sort();
+    let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    println!("{rate:.0} a second, {each:.1?} each, p50 {p50:.1?}, p99 {p99:.1?}");
+    Ok(())
+}
