@@ -1,13 +1,16 @@
 //! The board: what the ledger does for a chain that waits.
 //!
 //! A quorum's seals *announce* a takeover, which gateways that are cut off from their peers then join through the board. If
-//! that is not enough, a quorum of operators *order* a sign-off. Once nobody has brought more of the log for a grace
-//! period, the ledger *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
+//! that is not enough, a quorum of operators *order* a sign-off. Once a quorum of gateways has *halted*, and nobody has brought
+//! more of the log for a grace period, the ledger *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
 
 mod request;
 mod tails;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
@@ -59,6 +62,7 @@ pub(crate) struct Stall {
     tails: Tails,
     orders: BTreeMap<GatewayId, Order>,
     ordered: Option<Slot>,
+    halted: BTreeSet<PublicKey>,
     /// Ticks since the order, or since more of the log came.
     quiet_ticks: u64,
     /// The most certified bytes since the last batch. Fragments that only displace others are not more of the log.
@@ -90,11 +94,12 @@ impl Stall {
         match request {
             StallRequest::Tick => {
                 ensure(self.is_tick_due(time_ms), Rejection::NotDue)?;
-                self.tick(tip, time_ms);
+                self.tick(schedule, tip, time_ms);
                 return Ok(());
             }
             StallRequest::Post(Post::Seal(seal)) => self.take_seal(seal, schedule, tip)?,
             StallRequest::Post(Post::Tail { anchor, fragments }) => self.take_tail(anchor, fragments, schedule, tip)?,
+            StallRequest::Post(Post::Halt { slot, signer, .. }) => self.take_halt(signer, slot, schedule)?,
             StallRequest::SignOff { slot, round, signer, .. } => {
                 valid(round == self.round, "the orders of that round have lapsed")?;
                 self.take_order(
@@ -198,8 +203,22 @@ impl Stall {
         let ordered = reached_by_quorum(schedule, &self.orders.iter().map(|(id, order)| (*id, order.slot)).collect());
         if ordered > self.ordered {
             (self.ordered, self.quiet_ticks) = (ordered, 0);
+            self.halted.clear();
         }
         Ok(())
+    }
+
+    fn take_halt(&mut self, key: PublicKey, slot: Slot, schedule: &Schedule) -> Result<(), Rejection> {
+        valid(self.ordered == Some(slot), "no sign-off of that slot is ordered")?;
+        ensure(schedule.id_of(&key).is_some(), Rejection::NotRegistered)?;
+        ensure(self.halted.insert(key), Rejection::NothingNew)
+    }
+
+    /// Whether no set from the floor's to `slot`'s has a quorum left that could run in those slots, or hide a final fragment.
+    fn has_halted(&self, slot: Slot, schedule: &Schedule, tip: &Header) -> bool {
+        let lowest = self.tails.floor(tip).position.slot;
+        let mut sets = schedule.epochs().filter(|set| set.first_slot <= slot && lowest < set.end_slot);
+        sets.all(|set| set.members.iter().filter(|member| self.halted.contains(&member.key)).count() >= set.quorum())
     }
 
     fn signed_off_below(&self) -> Slot {
@@ -248,7 +267,7 @@ impl Stall {
         is_waiting && time_ms.abs_diff(self.ticked_ms) >= TICK_MS
     }
 
-    fn tick(&mut self, tip: &Header, time_ms: u64) {
+    fn tick(&mut self, schedule: &Schedule, tip: &Header, time_ms: u64) {
         // Nodes need time to find the ledger again.
         let after_outage = time_ms.abs_diff(std::mem::replace(&mut self.ticked_ms, time_ms)) > GRACE_MS;
         let waits_for_room = self.tails.certified_bytes > (MAX_CERTIFIED_BYTES / 2) as u64
@@ -256,7 +275,8 @@ impl Stall {
         let count = |ticks: u64, anew: bool| if anew { 1 } else { ticks + 1 };
         self.quiet_ticks = count(self.quiet_ticks, after_outage || waits_for_room);
         self.announced_ticks = count(self.announced_ticks, after_outage);
-        if let Some(slot) = self.ordered.take_if(|_| self.quiet_ticks >= GRACE_TICKS) {
+        let is_due = |slot: &Slot| self.quiet_ticks >= GRACE_TICKS && self.has_halted(*slot, schedule, tip);
+        if let Some(slot) = self.ordered.filter(is_due) {
             self.sign_off(slot + 1, tip);
         } else if let Some(slot) = self.announced.filter(|_| self.announced_ticks >= GRACE_TICKS) {
             self.drop_silent(slot, tip);
@@ -275,6 +295,7 @@ impl Stall {
         self.tails.prune(tip);
         self.records.push(Record { sign_off, brought });
         self.orders.clear();
+        self.ordered = None;
         (self.round, self.version, self.announced_ticks) = (self.round + 1, self.version + 1, 0);
     }
 
@@ -335,6 +356,7 @@ impl Stall {
             round: self.round,
             orders: self.orders.iter().map(|(id, order)| (*id, order.slot)).collect(),
             ordered: self.ordered,
+            halted: self.halted.iter().copied().filter(|_| self.ordered.is_some()).collect(),
             sign_offs: sign_offs.filter(|sign_off| sign_off.below > tip.slot).collect(),
             seals: self.seals.values().cloned().collect(),
             receipts: self.tails.receipts.values().copied().collect(),

@@ -127,7 +127,7 @@ fn start(
         names,
         journal: Box::new(writer),
         log: Box::new(log.clone()),
-        recovered,
+        recovered: tidewater_rules::Recovered { ordered_below: settler.ordered_below(), ..recovered },
         recent_ids: if gateway { recent_ids(log.clone())? } else { RecentIds::default() },
         audience: Box::new(ApiAndLedger {
             answers: answers.clone(),

@@ -25,15 +25,20 @@ impl Base {
     }
 
     /// Posts the log above its checkpoint, and a certificate whose fragments others may have. Its driver posts the final log.
-    pub(crate) fn post_log(&mut self) {
+    ///
+    /// Says whether the board has all of that already.
+    pub(crate) fn post_log(&mut self) -> bool {
         let Base { ctx, chain, .. } = self;
+        let mut has_all = chain.root().position <= ctx.board.finalized || ctx.board.drops(chain.root().position);
         let best = Some(chain.best()).filter(|best| best.position() > chain.held().position());
         for certificate in [chain.held()].into_iter().chain(best) {
             if certificate.position() > chain.root().position && !ctx.board.drops(certificate.position()) {
                 let posts =
                     ctx.board.posts(Anchor::Certificate(certificate.clone()), chain.tail(&certificate.header.hash()));
+                has_all &= posts.is_empty();
                 ctx.outputs().extend((!posts.is_empty()).then_some(Output::Errand(Errand::Post(posts))));
             }
         }
+        has_all
     }
 }

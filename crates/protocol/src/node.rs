@@ -50,6 +50,7 @@ impl Node {
         }
         ctx.outputs().clear();
         let mut votes = recovered.votes.filter(|_| config.gateway);
+        ctx.recall_orders(recovered.ordered_below);
         ctx.recall_disk(&mut votes, recovered.ticket.is_some(), &chain, &witnessed);
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
         accuser.follow_schedule(&ctx.schedule);
@@ -152,7 +153,7 @@ impl Machine for Node {
                 if self.base.read_board(board) {
                     match gateway {
                         Some(gateway) => gateway.read_board(&mut self.base),
-                        None if self.base.ctx.board.ordered.is_some() => self.base.post_log(),
+                        None if self.base.ctx.board.ordered.is_some() => _ = self.base.post_log(),
                         None => {}
                     }
                 }

@@ -7,8 +7,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Certificate, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Position,
-    Schedule, Segment, SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
+    Batch, Certificate, ChainId, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_REPORT_HEADERS, MAX_SEAL_BYTES,
+    Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature, SignedSeal, Slot, Verify, Vote, VoteKind,
+    error::require,
 };
 
 /// About how much of a tail a node reads, or fetches from the board, at a time.
@@ -50,6 +51,8 @@ pub struct Board {
     pub orders: Vec<(GatewayId, Slot)>,
     /// The highest slot that a quorum has ordered, until it is signed off.
     pub ordered: Option<Slot>,
+    /// The gateways that have [halted](Post::Halt) for that order.
+    pub halted: BTreeSet<PublicKey>,
     /// Those that the inbox's log has yet to pass, oldest first.
     pub sign_offs: Vec<SignOff>,
     /// Each gateway's highest seal, and that for the announced slot.
@@ -79,6 +82,11 @@ impl Board {
 
     pub fn signed_off_below(&self) -> Slot {
         self.sign_offs.last().map_or(Slot(0), |sign_off| sign_off.below)
+    }
+
+    /// The first slot that is neither signed off nor about to be.
+    pub fn ordered_below(&self) -> Slot {
+        self.ordered.map_or(self.signed_off_below(), |slot| slot + 1)
     }
 
     /// The receipts for tails above a sign-off's floor. No certificate covers those, so an opening can keep one only with
@@ -186,6 +194,22 @@ pub enum Post {
         anchor: Anchor,
         fragments: Vec<Arc<Fragment>>,
     },
+    /// A gateway's word that the board has its log, and its disk the order for `slot`. It signs nothing more up to there.
+    Halt {
+        slot: Slot,
+        signer: PublicKey,
+        signature: Signature,
+    },
+}
+
+fn halt_digest(slot: Slot) -> [u8; 32] {
+    Hash::tagged("halt", &slot).0
+}
+
+impl Post {
+    pub fn halt(chain: &ChainId, key: &SecretKey, slot: Slot) -> Post {
+        Post::Halt { slot, signer: key.public(), signature: key.sign(Purpose::Ledger, chain, &halt_digest(slot)) }
+    }
 }
 
 impl Verify for Post {
@@ -194,6 +218,10 @@ impl Verify for Post {
             Post::Seal(seal) => {
                 require(seal.size() <= MAX_SEAL_BYTES, "the seal is too large")?;
                 seal.collect(schedule, batch)
+            }
+            Post::Halt { slot, signer, signature } => {
+                batch.push(Purpose::Ledger, *signer, halt_digest(*slot).to_vec(), *signature);
+                Ok(())
             }
             Post::Tail { anchor, fragments } => {
                 match anchor {

@@ -56,11 +56,19 @@ pub struct Recovered {
     /// The folder was marked for a move, and has had no new votes since. Those that it has count only once this is spent.
     /// See [`crate::Tenure`].
     pub ticket: Option<Hash>,
+    /// The highest [`crate::Board::ordered_below`] that it has read. It is kept beside the journal, with or without a record.
+    pub ordered_below: Slot,
 }
 
 impl Recovered {
     /// The state of a node with no disk.
     pub fn empty(chain: &ChainId) -> Recovered {
-        Recovered { checkpoint: Arc::new(Certificate::genesis(chain)), records: Vec::new(), votes: None, ticket: None }
+        Recovered {
+            checkpoint: Arc::new(Certificate::genesis(chain)),
+            records: Vec::new(),
+            votes: None,
+            ticket: None,
+            ordered_below: Slot(0),
+        }
     }
 }

@@ -70,6 +70,8 @@ pub struct Core {
     pub board: Arc<Board>,
     /// Its holders, but for those whose tails have turned out to be invalid.
     pub(crate) holders: Vec<Vote>,
+    /// The orders that it had read before this start.
+    recalled_below: Slot,
     pub(crate) disk: Disk,
     effects: Vec<Effect>,
     /// The numbers of the last sync that a statement waits for, that was asked for, and that has ended.
@@ -80,8 +82,21 @@ pub struct Core {
 
 impl Core {
     pub fn new(key: SecretKey, schedule: Schedule, now: Moment) -> Core {
-        let (board, holders, disk, effects) = Default::default();
-        Core { key, me: None, schedule, now, board, holders, disk, effects, awaited: 0, requested: 0, synced: 0 }
+        let (board, holders, recalled_below, disk, effects) = Default::default();
+        Core {
+            key,
+            me: None,
+            schedule,
+            now,
+            board,
+            holders,
+            recalled_below,
+            disk,
+            effects,
+            awaited: 0,
+            requested: 0,
+            synced: 0,
+        }
     }
 
     pub fn public_key(&self) -> PublicKey {
@@ -95,6 +110,22 @@ impl Core {
 
     pub(crate) fn sign_vote(&self, signer: GatewayId, kind: VoteKind, fragment: FragmentId) -> Vote {
         Vote::sign(self.schedule.chain(), &self.key, signer, kind, fragment)
+    }
+
+    pub fn recall_orders(&mut self, below: Slot) {
+        self.recalled_below = self.recalled_below.max(below);
+    }
+
+    /// A quorum of operators has ordered a sign-off of the slots below this one, so what is saved there must not grow any more.
+    pub fn ordered_below(&self) -> Slot {
+        self.recalled_below.max(self.board.ordered_below())
+    }
+
+    /// Its [`Post::Halt`], if the board waits for that. The driver posts it once the order is on disk.
+    pub fn halt(&mut self) -> Option<Unsynced> {
+        let slot =
+            self.board.ordered.filter(|_| self.me.is_some() && !self.board.halted.contains(&self.key.public()))?;
+        Some(self.hold(Statement::Posts(vec![Post::halt(self.schedule.chain(), &self.key, slot)])))
     }
 
     pub fn duty(&self, slot: Slot) -> Option<Duty> {

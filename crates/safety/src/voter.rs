@@ -25,7 +25,7 @@ pub struct Voter {
     me: GatewayId,
     votes: Votes,
     fit_from: Slot,
-    /// Operators have ordered a sign-off of the slots below this one, so what is saved there must not grow any more.
+    /// See [`Core::ordered_below`].
     ordered_below: Slot,
     /// The armed slots that its seals leave out.
     void: BTreeSet<Slot>,
@@ -50,7 +50,7 @@ impl Voter {
             stored: votes.clone(),
             votes,
             fit_from: horizon + 1,
-            ordered_below: Slot(0),
+            ordered_below: core.ordered_below(),
             void: BTreeSet::new(),
             forgot_below: Slot(0),
             arm_vote: None,
@@ -71,11 +71,6 @@ impl Voter {
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fn fit_from(&self) -> Slot {
         self.fit_from
-    }
-
-    /// The first slot that operators have not ordered to be signed off.
-    pub fn ordered_below(&self) -> Slot {
-        self.ordered_below
     }
 
     pub fn highest_wish(&self, core: &mut Core) -> Unsynced {
@@ -158,9 +153,9 @@ impl Voter {
         })
     }
 
-    /// Stops signing in the slots that the board's orders cover, for as long as those stand.
+    /// Stops signing in the slots that the board's orders cover.
     pub fn obey_orders(&mut self, core: &Core) {
-        self.ordered_below = core.board.ordered.map_or(core.board.signed_off_below(), |slot| slot + 1);
+        self.ordered_below = core.ordered_below();
     }
 
     pub fn sign_off(&mut self, core: &mut Core, below: Slot) {

@@ -261,6 +261,12 @@ impl Cursor {
             records.push((address, self.record(address)?));
         }
         records.sort_by_key(|(address, _)| *address);
-        Ok(Recovered { checkpoint, votes, ticket, records: records.into_iter().map(|(_, record)| record).collect() })
+        Ok(Recovered {
+            checkpoint,
+            votes,
+            ticket,
+            ordered_below: Default::default(),
+            records: records.into_iter().map(|(_, record)| record).collect(),
+        })
     }
 }

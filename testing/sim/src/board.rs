@@ -93,7 +93,11 @@ impl World<'_> {
         match errand {
             Errand::Post(posts) => {
                 for post in posts {
-                    let path = if matches!(post, Post::Seal(_)) { "seal posted" } else { "tail posted" };
+                    let path = match post {
+                        Post::Seal(_) => "seal posted",
+                        Post::Tail { .. } => "tail posted",
+                        Post::Halt { .. } => "halt posted",
+                    };
                     if !self.ask(StallRequest::Post(post)) {
                         break;
                     }
@@ -134,6 +138,10 @@ impl World<'_> {
             if board.ordered.is_some() {
                 let Ok(posts) = board.final_posts(|after| Ok::<_, Infallible>(host.disk.read_after(after, 8)));
                 self.queue_errand(index, Errand::Post(posts));
+            }
+            let host = &mut self.hosts[index];
+            if !host.has(Action::FullDisk) {
+                host.disk.folder.ordered_below = host.disk.folder.ordered_below.max(board.ordered_below());
             }
             self.happen(Happening::Input(index, Input::Board(board.clone()).into()));
         }

@@ -175,6 +175,7 @@ impl Disk {
             records: Vec::new(),
             votes: None,
             ticket: self.ticket(),
+            ordered_below: self.folder.ordered_below,
         };
         for (_, record) in &self.journal {
             match record {

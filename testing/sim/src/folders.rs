@@ -2,7 +2,7 @@
 
 use tidewater_inbox::{Outcome, Request};
 use tidewater_protocol::Machine;
-use tidewater_rules::{Hash, Record, Tenure, Votes};
+use tidewater_rules::{Hash, Record, Slot, Tenure, Votes};
 
 use crate::{Action, Plan, disk::Disk, world::World};
 
@@ -32,6 +32,7 @@ pub struct Folder {
     backed_up: Option<Hash>,
     /// It is a backup that lacks votes, and the gateway has not rejoined on it.
     pub is_superseded: bool,
+    pub ordered_below: Slot,
 }
 
 impl Folder {
@@ -57,7 +58,7 @@ impl Disk {
     fn become_copy(&mut self, time: u64, ticket: Option<Hash>) {
         (self.folder.tenures, self.folder.ticket) = (Vec::new(), ticket.map(|ticket| (ticket, self.len())));
         if ticket.is_none() {
-            let unknown = Votes { covers_from: tidewater_rules::Slot::MAX, ..Votes::default() };
+            let unknown = Votes { covers_from: Slot::MAX, ..Votes::default() };
             self.append(time, Record::Votes(unknown)).expect("votes need no other record");
             self.sync_up_to(self.len());
         }
@@ -68,6 +69,9 @@ impl Disk {
         let len = self.len();
         self.folder.tenures.retain(|(written, _)| *written <= as_of);
         self.folder.ticket.take_if(|(_, marked)| *marked > len);
+        if action.is_old_disk() || action == Action::RestoreBackup {
+            self.folder.ordered_below = Slot(0);
+        }
         match action {
             Action::Wipe | Action::Unmount => self.folder = Folder::default(),
             Action::BackUp => (self.backed_up, self.folder.backed_up) = (len, self.recover().ticket),

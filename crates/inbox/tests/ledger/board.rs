@@ -40,6 +40,11 @@ impl World {
 
     pub fn order_as_quorum(&mut self, slot: Slot) {
         (0..QUORUM).for_each(|operator| self.order_sign_off(operator, slot).unwrap());
+        (0..QUORUM).for_each(|gateway| self.halt(gateway, slot).unwrap());
+    }
+
+    fn halt(&mut self, gateway: u32, slot: Slot) -> Result<(), Rejection> {
+        self.send(StallRequest::Post(Post::halt(&self.chain, &key(gateway), slot)))
     }
 
     fn seal_for(&mut self, signer: GatewayId, slot: u64, tail: &[Arc<Fragment>]) -> Result<(), Rejection> {
@@ -134,6 +139,24 @@ fn strangers_order_nothing_and_two_operators_cannot_raise_the_slot() {
     (20..22).for_each(|liar| world.order_sign_off(liar, Slot(15)).unwrap());
     world.order_as_quorum(Slot(2));
     assert_eq!(world.board().ordered, Some(Slot(2)));
+}
+
+#[test]
+fn a_sign_off_waits_until_a_quorum_of_gateways_has_halted_for_that_very_order() {
+    let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 1);
+    assert!(world.halt(0, Slot(2)).is_err());
+    world.order_as_quorum(Slot(2));
+    (0..QUORUM).for_each(|operator| world.order_sign_off(operator, Slot(12)).unwrap());
+    (1..QUORUM).for_each(|gateway| world.halt(gateway, Slot(12)).unwrap());
+    for (gateway, slot) in [(0, 2), (1, 12), (GATEWAYS, 12)] {
+        assert!(world.halt(gateway, Slot(slot)).is_err());
+    }
+    world.wait_out_grace();
+    assert_eq!(world.board().sign_offs, []);
+    world.restart();
+    world.halt(0, Slot(12)).unwrap();
+    world.tick(1);
+    assert_eq!(world.board().signed_off_below(), Slot(13));
 }
 
 #[test]

@@ -16,10 +16,10 @@ impl Gateway {
         let board = base.ctx.board.clone();
         // Its peers fetch from it what they need for an ordinary takeover.
         if board.ordered.is_some() || (board.is_open() && !self.hears_quorum) {
-            base.post_log();
-            if let Some(receipts) = self.receipts.witness.posted_receipts(&mut base.ctx, &base.chain) {
-                base.ctx.when_synced(receipts);
-            }
+            let has_log = base.post_log();
+            let receipts = self.receipts.witness.posted_receipts(&mut base.ctx, &base.chain);
+            let halt = if has_log { base.ctx.halt() } else { None };
+            receipts.into_iter().chain(halt).for_each(|posts| base.ctx.when_synced(posts));
         }
         let Standing::Voting(voter) = &self.standing else { return };
         let (running, sealed) = (base.chain.running(), voter.votes().sealed);

@@ -249,7 +249,8 @@ impl Gateway {
                 Message::Certified { certificate: chain.checkpoint().clone(), vote: false },
             );
         }
-        if let Some(wished) = wished {
+        // One that has lost its disk has lost the order for a sign-off too.
+        if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
             let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
             ctx.send([to], Delivery::Gossip, Message::Horizon { nonce, wished, seen, floor });
         }

@@ -77,7 +77,7 @@ fn progress(board: &Board, slot: Slot) -> String {
     }
     let orders = board.orders.iter().filter(|(_, ordered)| *ordered >= slot).count();
     let next = if board.ordered >= Some(slot) {
-        "That is a quorum. The ledger signs it off once the nodes have brought what they hold."
+        "That is a quorum. The ledger signs it off once a quorum of gateways has brought it what they hold."
     } else {
         "The ledger waits for a quorum."
     };

@@ -157,3 +157,20 @@ fn a_sign_off_of_a_running_slot_loses_nothing() {
         assert!(count(&outcomes, "saved fragment signed off") == 0 && outcomes.iter().all(|run| run.grace_ms > 0));
     }
 }
+
+/// All restart before or after they have read the order, and a quorum comes back without the ledger. Later the chain needs the
+/// other two, which have read the board first.
+#[test]
+fn gateways_that_restart_without_the_ledger_do_not_run_in_slots_that_are_signed_off() {
+    let outcomes = each_seed(4, |seed| {
+        let at_ms = [3_010, 4_500][seed as usize % 2];
+        Plan { version: [3, LATEST_RULES][seed as usize / 2], heal_ms: 20_000, bursts_per_s: 2, ..Plan::calm(seed, 8) }
+            .with(3_005, All, SignOffSlot(20), None)
+            .with(at_ms, All, LedgerCut, Some(14_000))
+            .with(at_ms, Hosts(&[0, 1, 2, 3, 4, 5]), PowerLoss, Some(500))
+            .with(at_ms, Hosts(&[6, 7]), PowerLoss, Some(14_000))
+            .with(at_ms + 13_000, Hosts(&[6, 7]), Partition, Some(2_000))
+            .with(at_ms + 14_000, Hosts(&[4, 5]), PowerLoss, None)
+    });
+    assert!(outcomes.iter().all(|run| run.counts["halt posted"] >= 6) && outcomes.iter().any(|run| run.grace_ms > 0));
+}
