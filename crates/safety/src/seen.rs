@@ -4,8 +4,10 @@
 //! The table follows one branch of the chain at a time. Ids are filed by expiry slot, so a look-up touches one table
 //! and a whole table is dropped when its slot has passed.
 
+mod table;
+
 use std::{
-    collections::{BTreeMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, VecDeque},
     fmt,
     sync::Arc,
 };
@@ -13,6 +15,7 @@ use std::{
 use foldhash::{HashMap, HashMapExt};
 use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS};
 
+use self::table::Table;
 use crate::{Chain, Core};
 
 /// What a leader and its witnesses know a repeat by. It is the whole id: a user chooses both transactions of a pair, so `n` bits
@@ -103,12 +106,11 @@ impl RecentIds {
     /// Adds the run that follows this one.
     pub fn join(mut self, RecentIds(later): RecentIds) -> RecentIds {
         let RecentIds(seen) = &mut self;
-        for (expiry, mut ids) in later.tables {
-            let table = seen.tables.entry(expiry).or_default();
-            if table.len() < ids.len() {
-                std::mem::swap(table, &mut ids);
+        for (expiry, ids) in later.tables {
+            match seen.tables.get_mut(&expiry) {
+                Some(table) => table.append(ids),
+                None => _ = seen.tables.insert(expiry, ids),
             }
-            table.extend(ids);
         }
         seen.finals.extend(later.finals);
         seen.len = seen.len.max(later.len);
@@ -125,8 +127,8 @@ impl fmt::Debug for RecentIds {
 
 #[derive(Default)]
 pub struct Seen {
-    /// By expiry slot, the low 32 bits of each id's index.
-    tables: BTreeMap<Slot, HashMap<Key, u32>>,
+    /// By expiry slot.
+    tables: BTreeMap<Slot, Table>,
     /// The branch above the checkpoint whose ids are in the tables.
     branch: VecDeque<Arc<Fragment>>,
     /// The final fragments that may hold a transaction that has not expired.
@@ -139,12 +141,12 @@ pub struct Seen {
 
 impl Seen {
     pub fn index_of(&self, id: &Hash, expiry: Slot) -> Option<u64> {
-        let low = *self.tables.get(&expiry)?.get(&key(id))?;
+        let low = self.tables.get(&expiry)?.get(&key(id))?;
         Some(self.len - u64::from((self.len as u32).wrapping_sub(low)))
     }
 
     fn has(&self, Predecessor { id, expiry }: Predecessor) -> bool {
-        self.tables.get(&expiry).is_some_and(|table| table.contains_key(&key(&id)))
+        self.tables.get(&expiry).is_some_and(|table| table.get(&key(&id)).is_some())
     }
 
     /// Whether a fragment is on the branch or final. One too old to tell counts, as nothing in it can be ordered again.
@@ -154,26 +156,31 @@ impl Seen {
             || self.finals.front().is_some_and(|oldest| id.position.slot < oldest.position.slot)
     }
 
+    fn table(&mut self, expiry: Slot) -> &mut Table {
+        // The newest table starts as large as the last has become, so that it seldom grows.
+        let newest = self.tables.last_key_value().filter(|(slot, _)| **slot < expiry);
+        let expected = newest.map_or(0, |(_, table)| table.len());
+        self.tables.entry(expiry).or_insert_with(|| Table::with_capacity(expected))
+    }
+
     /// Files a fragment's ids, and says why an entry is invalid, if one is.
     fn add(&mut self, fragment: &Fragment) -> Option<&'static str> {
-        let mut flaw = None;
-        for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
-            if transaction.after().is_some_and(|after| !self.has(after)) {
+        let entries = fragment.entries().iter().map(|(id, transaction)| (transaction.expiry(), id, transaction));
+        let (entries, mut index, mut flaw) = (Vec::from_iter(entries), fragment.header().first_index, None);
+        for run in entries.chunk_by(|one, next| one.0 == next.0) {
+            let table = self.table(run[0].0);
+            std::hint::black_box(run.iter().fold(0, |all, (_, id, _)| all | table.touch(&key(id))));
+        }
+        for run in entries.chunk_by(|one, next| one.0 == next.0 && next.2.after().is_none()) {
+            if run[0].2.after().is_some_and(|after| !self.has(after)) {
                 flaw = Some("an entry is not behind its predecessor");
             }
-            let expiry = transaction.expiry();
-            let table = match self.tables.get_mut(&expiry) {
-                Some(table) => table,
-                None => {
-                    // Growing a large table would stall the hot path, so a newest one starts as large as the last.
-                    let newest = self.tables.last_key_value().filter(|(slot, _)| **slot < expiry);
-                    let expected = newest.map_or(0, |(_, table)| table.len());
-                    self.tables.entry(expiry).or_insert_with(|| HashMap::with_capacity(expected))
+            let table = self.table(run[0].0);
+            for (_, id, _) in run {
+                if !table.push(key(id), index as u32) {
+                    flaw = Some("an entry is already in the log");
                 }
-            };
-            match table.entry(key(id)) {
-                Entry::Occupied(_) => flaw = Some("an entry is already in the log"),
-                Entry::Vacant(vacant) => drop(vacant.insert(index as u32)),
+                index += 1;
             }
         }
         self.len = fragment.header().end_index();
@@ -188,17 +195,11 @@ impl Seen {
     }
 
     fn truncate(&mut self, keep: usize) {
-        for fragment in self.branch.split_off(keep).into_iter().rev() {
-            self.included = None;
-            for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
-                if let Some(table) = self.tables.get_mut(&transaction.expiry())
-                    && table.get(&key(id)) == Some(&(index as u32))
-                {
-                    table.remove(&key(id));
-                }
-            }
-            self.len = fragment.header().first_index;
-        }
+        let Some(first) = self.branch.get(keep).map(|fragment| fragment.header().first_index) else { return };
+        let is_dropped = |index: u32| u64::from(index.wrapping_sub(first as u32)) < self.len - first;
+        self.tables.values_mut().for_each(|table| table.pop_while(is_dropped));
+        self.branch.truncate(keep);
+        (self.len, self.included) = (first, None);
     }
 
     fn place(&self, id: &FragmentId) -> Option<usize> {
