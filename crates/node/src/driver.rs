@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use tidewater_net::{Class, Entropy, UsualLoss};
+use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
     Config, Delivery, Event, Hindrance, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
 };
@@ -78,6 +78,8 @@ pub struct Driver {
     dealer: Dealer,
     fetching: Fetching,
     backlog_at: u64,
+    /// When the links next have something to send.
+    flush_at: u64,
 }
 
 impl Driver {
@@ -106,6 +108,7 @@ impl Driver {
             last_sync: 0,
             publisher,
             backlog_at: 0,
+            flush_at: u64::MAX,
         })
     }
 
@@ -157,7 +160,7 @@ impl Driver {
 
     /// Hands a turn's messages over together, so that those for one peer share datagrams. Returns the other outputs.
     fn send_messages(&mut self, outputs: Vec<Output>) -> Vec<Output> {
-        let (network, mut others) = (self.shared.network(), Vec::new());
+        let (network, mut links, mut others) = (self.shared.network(), self.shared.links(), Vec::new());
         network.send_all(outputs.into_iter().filter_map(|output| match output {
             Output::Send { mut to, delivery, message } if delivery != Delivery::Dealt => {
                 let is_repeat = delivery == Delivery::Repeat;
@@ -166,15 +169,20 @@ impl Driver {
                     to.retain(|_| !self.outlets.audience.ledger_needs_the_line());
                     to.retain(|peer| self.fetching.admits(now, *peer, is_repeat, |asked| network.is_arriving(asked)));
                 } else if is_repeat {
-                    to.retain(|peer| !network.is_backed_up(peer, Class::Urgent));
+                    to.retain(|peer| !links.is_backed_up(peer));
                 }
-                Some((to, wire::class(delivery), wire::encode(&message)))
+                let Some(effort) = wire::effort(delivery, &message).filter(|_| self.shared.gateway) else {
+                    return Some((to, wire::class(delivery), wire::encode(&message)));
+                };
+                links.send(&to, effort, wire::encode(&message));
+                None
             }
             other => {
                 others.push(other);
                 None
             }
         }));
+        self.flush_at = links.flush();
         others
     }
 
@@ -296,6 +304,6 @@ impl Turns for Driver {
             self.carry_out(now, output);
         }
         self.shared.metrics.turned(Duration::from_micros(self.shared.clocks.micros() - started.at.micros()));
-        self.machine.deadline().micros()
+        self.machine.deadline().micros().min(self.flush_at)
     }
 }

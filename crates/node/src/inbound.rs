@@ -35,7 +35,7 @@ const PROOF_BYTES_PER_S: u64 = 500_000;
 const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 
 /// A round's messages for one lane, up to this much in all, are cheaper to handle than to pass to a thread that is asleep.
-const INLINE_BYTES: usize = 8 << 10;
+const INLINE_BYTES: usize = 32 << 10;
 /// So are shards up to this much, which only have to be hashed.
 const INLINE_SHARD_BYTES: usize = 96 << 10;
 
@@ -59,10 +59,10 @@ struct Portion<'a> {
 }
 
 impl Portion<'_> {
-    /// The limit is on the whole round. A thread that has fallen behind finds many small messages and an idle lane, and would
+    /// The limit is on the whole round. A thread that has fallen behind finds many small messages, and would
     /// stay behind if it checked them all.
     fn is_light(&self) -> bool {
-        self.messages.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= self.inline_bytes && self.lane.is_idle()
+        self.messages.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= self.inline_bytes
     }
 }
 
@@ -120,8 +120,8 @@ impl Inbound {
     }
 
     /// Runs on the network's receiving thread, with all that has come since its last look.
-    pub fn receive(self: &Arc<Self>, messages: Vec<(PublicKey, Bytes)>) {
-        let (shared, started) = (&self.shared, self.shared.runtime.micros());
+    pub fn receive(&self, messages: Vec<(PublicKey, Bytes)>) {
+        let shared = &self.shared;
         if !shared.gateway
             && let Some(delay) = self.starvation.lock().look(shared.runtime)
         {
@@ -132,8 +132,14 @@ impl Inbound {
         {
             _ = shared.offer([Input::CoreWait { percent }], 0);
         }
+        self.take(messages, &self.allowance);
+    }
+
+    /// Checks what is light on this thread, within its `allowance`, and leaves the rest to the lanes.
+    pub fn take(&self, messages: Vec<(PublicKey, Bytes)>, allowance: &Allowance) {
+        let (shared, started) = (&self.shared, self.shared.runtime.micros());
         let (mut here, portions) = self.sort(messages);
-        let (has_time, mut spared_a_thread) = (self.allowance.admits(started), false);
+        let (has_time, mut spared_a_thread) = (allowance.admits(started), false);
         for mut portion in portions {
             if has_time && portion.is_light() {
                 spared_a_thread = true;
@@ -148,8 +154,7 @@ impl Inbound {
         }
         process(shared, here);
         if spared_a_thread {
-            let inbound = self.clone();
-            shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros()));
+            allowance.pay(started, shared.runtime.micros());
         }
     }
 

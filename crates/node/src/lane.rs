@@ -94,10 +94,6 @@ impl<T: Send + 'static> Lane<T> {
         self.spec.name
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.state.lock().busy() == 0
-    }
-
     /// Never waits. Returns whether there was room.
     #[must_use]
     pub fn push(self: &Arc<Self>, from: PublicKey, item: T, bytes: usize) -> bool {

@@ -25,6 +25,7 @@ mod inbound;
 mod incarnation;
 mod lane;
 mod lasting;
+mod linking;
 mod locator;
 mod logging;
 mod marks;

@@ -126,7 +126,7 @@ impl<T: Turns> Pump<T> {
 
     pub fn start(self: &Arc<Self>, name: &str, machine: T) -> io::Result<()> {
         *self.machine.lock() = Some(machine);
-        let (pump, waker) = (self.clone(), Waker::from(Arc::new(Rouser(Arc::downgrade(self)))));
+        let (pump, waker) = (self.clone(), self.waker());
         let (mut phase, mut has_turn) = (Phase::Read, false);
         let timer = self.runtime.spawn_on_alarm(name, move || pump.step(&mut phase, &mut has_turn, &waker))?;
         self.timer.get_or_init(|| timer);
@@ -141,6 +141,10 @@ impl<T: Turns> Pump<T> {
     }
 
     /// Has the loop read its sources.
+    pub fn waker(self: &Arc<Self>) -> Waker {
+        Waker::from(Arc::new(Rouser(Arc::downgrade(self))))
+    }
+
     fn rouse(&self) {
         let waiting = &mut *self.waiting.lock();
         waiting.read_at = 0;

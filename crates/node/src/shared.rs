@@ -6,9 +6,9 @@ use std::sync::{
 };
 
 use anyhow::Error;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_names::Names;
-use tidewater_net::Network;
+use tidewater_net::{Links, Network};
 use tidewater_protocol::{Hindrance, Input, Message, Moment, Status, check};
 use tidewater_rules::{PublicKey, Schedule};
 use tidewater_runtime::Runtime;
@@ -35,6 +35,7 @@ pub struct Shared {
     pub peers: Peers,
     pub names: Names,
     pub network: OnceLock<Arc<Network>>,
+    pub links: OnceLock<Mutex<Links>>,
     pub protocol: Arc<Pump<Driver>>,
     pub relay: Arc<Pump<Relayer>>,
     pub log: Arc<dyn StoredLog>,
@@ -57,6 +58,11 @@ impl Shared {
     /// The network's own thread can get here a moment before the network is in place.
     pub fn network(&self) -> &Network {
         self.network.wait()
+    }
+
+    /// Only for the loop, and for a thread that takes a turn in its place.
+    pub fn links(&self) -> MutexGuard<'_, Links> {
+        self.links.wait().lock()
     }
 
     /// Not ready while the protocol has not started, or waits for the disk.

@@ -1,7 +1,7 @@
 //! The first byte of a message between nodes, which gives its version and the lane that handles it.
 
 use bytes::Bytes;
-use tidewater_net::Class;
+use tidewater_net::{Class, Effort};
 use tidewater_protocol::{Delivery, Message};
 
 /// A longer message never takes the lane of votes.
@@ -68,6 +68,19 @@ pub fn decode(bytes: &[u8]) -> Option<Message> {
     let claimed = Channel::claimed(bytes)?;
     let message = borsh::from_slice(&bytes[1..]).ok()?;
     (Channel::of(&message, bytes.len()) == claimed).then_some(message)
+}
+
+/// How a link between gateways sends a message. `None` for the log and for proofs, which stay off the receiver's loop.
+pub fn effort(delivery: Delivery, message: &Message) -> Option<Effort> {
+    match delivery {
+        _ if matches!(message, Message::Log(_) | Message::Fetch { .. } | Message::Offence(_) | Message::Headers(_)) => {
+            None
+        }
+        Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Some(Effort::Sure),
+        Delivery::Seconded => Some(Effort::Light),
+        Delivery::Fleeting | Delivery::Parity | Delivery::Gossip => Some(Effort::Once),
+        Delivery::Bulk => None,
+    }
 }
 
 pub fn class(delivery: Delivery) -> Class {

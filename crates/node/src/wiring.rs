@@ -24,6 +24,7 @@ use crate::{
     driver::{Builder, Command, Driver, Outlets},
     environment::Clocks,
     inbound::Inbound,
+    linking::LinkReader,
     locator::Locator,
     metrics::{self, Metrics},
     outlets::{Audience, Journal, StoredLog},
@@ -93,6 +94,7 @@ impl Unconnected {
             peers: Peers::default(),
             names: parts.names,
             network: OnceLock::new(),
+            links: OnceLock::new(),
             protocol: Pump::new(runtime),
             relay: Pump::new(runtime),
             log: parts.log.into(),
@@ -135,8 +137,12 @@ impl Unconnected {
     pub fn connect(self, socket: Arc<dyn Socket>) -> Result<Core> {
         let shared = &self.core.shared;
         let inbound = Arc::new(Inbound::new(shared));
+        let reader = LinkReader::new(shared.clone(), inbound.clone());
         let network = Network::start(self.network, socket, move |messages| inbound.receive(messages))?;
+        let waker = shared.protocol.waker();
+        shared.links.get_or_init(|| network.links(move || waker.wake_by_ref()).into());
         shared.network.get_or_init(|| Arc::new(network));
+        shared.protocol.attend(Box::new(reader));
         self.core.locate_peers();
         shared.protocol.start("loop", self.driver)?;
         let relay = Relay::new(self.relay, (*shared.schedule()).clone(), shared.clocks.now());

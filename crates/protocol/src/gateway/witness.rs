@@ -123,7 +123,7 @@ fn send_receipt(base: &mut Base, id: FragmentId, receipt: Unsynced, mut to: Vec<
     }
     // The next receipt vouches for this fragment too, unless there is none.
     let is_last = chain.connected(&id.hash).is_some_and(|header| header.closing);
-    let delivery = if is_last { Delivery::Urgent } else { Delivery::Fleeting };
+    let delivery = if is_last { Delivery::Urgent } else { Delivery::Seconded };
     ctx.send_when_synced(to, delivery, receipt);
 }
 

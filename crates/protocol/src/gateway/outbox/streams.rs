@@ -225,7 +225,7 @@ impl Outbox {
         };
         ctx.send(ctx.leader(slot), delivery, message.clone());
         if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
-            ctx.send(duty.witnesses, Delivery::Fleeting, message);
+            ctx.send(duty.witnesses, Delivery::Seconded, message);
         }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
