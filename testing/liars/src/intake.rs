@@ -37,6 +37,12 @@ impl Intake {
             self.censored.push(input);
             return None;
         }
+        if stage.is_on(Lie::OldHeights) {
+            if stage.leads(stage.running) {
+                stage.report(Lie::OldHeights, stage.running, Vec::new());
+            }
+            input = Some(input).filter(|input| !matches!(input, Input::Block(_)))?;
+        }
         crate::misorder::forward_alone(stage, &input);
         if stage.is_on(Lie::Overtake)
             && let Input::Message(checked) = &input

@@ -69,6 +69,8 @@ pub enum Lie {
     Misorder,
     /// Beside [`Lie::Lie`]: its seals claim no sign-off. Three such claims make a takeover wait for the ledger.
     ClaimNoSignOff,
+    /// As leader, names no newer block of the ledger than it had when it began to lie.
+    OldHeights,
 }
 
 /// Something that the honest node did not sign.

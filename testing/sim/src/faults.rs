@@ -81,6 +81,7 @@ impl World<'_> {
             Action::LedgerDown => self.ledger.outages += 1,
             Action::LedgerCut => hosts.iter().for_each(|host| self.hosts[*host].is_cut_from_ledger = true),
             Action::Leave => self.order(hosts[0], tidewater_inbox::Action::Leave),
+            Action::Enqueue => self.enqueue(),
             Action::Adopt => self.vote_for_rules(&hosts),
             Action::OldProgram => hosts.iter().for_each(|host| {
                 self.strike(*host, action, for_ms);

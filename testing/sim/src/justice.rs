@@ -97,6 +97,7 @@ impl World<'_> {
             (Lie::Misorder, None) => "successor forwarded alone",
             (Lie::Misorder, Some(_)) => "successor put early",
             (Lie::Overtake, _) => "copy passed off as its own",
+            (Lie::OldHeights, _) => "old height",
             (Lie::Junk, _) => "junk",
             (Lie::FloodProposals, _) => "flood of proposals",
             (Lie::FloodHeaders, _) => "flood of headers",

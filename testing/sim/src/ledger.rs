@@ -68,6 +68,10 @@ impl Ledger {
         self.state.apply(request.check(&self.schedule)?, unix_ms)
     }
 
+    pub fn blocks(&self) -> impl Iterator<Item = &tidewater_rules::Block> {
+        self.blocks.iter().map(|(_, block, _)| &block.value)
+    }
+
     pub fn latest(&self) -> Option<Arc<SignedBlock>> {
         self.blocks.last().map(|(_, block, _)| block.clone())
     }

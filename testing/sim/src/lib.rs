@@ -17,6 +17,7 @@ mod justice;
 mod ledger;
 mod letter;
 mod limits;
+mod messages;
 mod oracle;
 mod plan;
 mod receipts;
@@ -129,6 +130,8 @@ pub struct Outcome {
     pub most_reported: usize,
     /// The most fragments that the log has of one slot.
     pub most_fragments: u32,
+    /// For each block that has queued messages, the time until a slot brought them into the log.
+    pub message_waits_ms: Vec<u64>,
     /// Two runs of one plan have the same digest.
     pub digest: Option<Hash>,
 }

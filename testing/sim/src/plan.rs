@@ -98,6 +98,8 @@ pub enum Action {
     Leave,
     /// Their operators vote for the newest rules.
     Adopt,
+    /// A message is queued on the ledger. The plan needs a spare gateway, whose operator pays.
+    Enqueue,
     /// Its program runs only the rules of the genesis.
     OldProgram,
     /// A spare gateway registers.

@@ -220,6 +220,7 @@ impl<'a> World<'a> {
         self.judge_log(due);
         self.count_takeovers();
         self.judge_times();
+        self.time_messages();
         let lengths = self.ledger.log.iter().map(|fragment| fragment.header().sequence + 1);
         self.oracle.outcome.most_fragments = lengths.max().unwrap_or(0);
         self.judge_service();

@@ -4,9 +4,12 @@
 //! since its successor would meet the same load and a backlog besides. No promise rests on these timers: a wrong verdict
 //! needs a quorum, and costs one takeover.
 
+mod inclusion;
+
 use tidewater_rules::Slot;
 use tidewater_safety::Chain;
 
+use self::inclusion::Inclusion;
 use super::candidate::CONTESTED_WAIT;
 use crate::{Headroom, Hindrance, Moment, Span, context::Context, node::Base};
 
@@ -109,6 +112,7 @@ pub(super) struct Detector {
     overdue_since: Option<Moment>,
     polled_at: Moment,
     woke_at: Moment,
+    inclusion: Inclusion,
 }
 
 impl Detector {
@@ -131,6 +135,7 @@ impl Detector {
             (self.running, self.running_since) = (chain.running(), ctx.now);
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
         }
+        self.inclusion.observe(ctx, chain.best().header.ledger_height);
         self.crossing = ctx.line.crossing();
         self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > DOUBT_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
@@ -206,6 +211,8 @@ impl Detector {
             Some("its leader is convicted")
         } else if health.passed_over {
             Some("a transaction is being left out")
+        } else if self.inclusion.is_overdue(ctx) {
+            Some("the ledger's messages are being left out")
         } else if ctx.since(chain.progress_at) > limit {
             Some("saving has stopped")
         } else if health.starved_for.min(self.age(ctx)) > serving_limit {

@@ -71,6 +71,7 @@ pub enum Action {
     Lie,
     Straddle,
     Censor,
+    OldHeights,
     Junk,
     DropShards,
     SpoilShards,
@@ -116,6 +117,7 @@ impl Action {
             Action::Fork => Lie::Fork,
             Action::Lie | Action::Straddle => Lie::Lie,
             Action::Censor => Lie::Censor,
+            Action::OldHeights => Lie::OldHeights,
             Action::Junk => Lie::Junk,
             _ => return None,
         })

@@ -9,6 +9,7 @@ mod crashes;
 mod dealing;
 mod hostile;
 mod liars;
+mod messages;
 mod nuisances;
 mod readiness;
 mod schedules;
