@@ -115,9 +115,6 @@ impl Shared {
         let mut seated_as = None;
         loop {
             caller.source = self.limits.members.source(caller.address);
-            if caller.source.is_member {
-                link.connection().widen();
-            }
             if seated_as.replace(caller.source) != Some(caller.source) {
                 *place = None;
                 let seat = self.limits.clients.enter(caller.source, &caller.occupant, 1);
@@ -137,6 +134,9 @@ impl Shared {
             // Any other request is a few bytes, once it is decoded.
             let _seat = matches!(request, Request::Post(_)).then_some(seat);
             caller.occupant.touch();
+            if let Request::Time(Some(report)) = &request {
+                self.meet_gateway(report, caller.address, link.connection());
+            }
             let reply = match request {
                 Request::Submit => match self.read(link, caller, lengths.body).await? {
                     Some((body, seat)) => link.busy(self.submit_in_turn(body, seat)).await?.map(Reply::plain),
@@ -216,9 +216,6 @@ impl Shared {
             | Request::EpochAt(_) => Some(turn(&self.limits.lookups, source, "look-ups").await?),
             _ => None,
         };
-        if let Request::Time(Some(report)) = request {
-            self.meet_gateway(report, address);
-        }
         let (response, body) = self.answer(request).await?;
         if is_paced && !body.is_empty() {
             let time = Duration::from_secs_f64(body.len() as f64 / self.settings.follower_read_bytes_per_s as f64);

@@ -103,7 +103,7 @@ impl Dial {
                 _ = socket.refusal() => watched.close(VarInt::from_u32(0), b""),
             }
         });
-        Ok(Connection::new(quic, false))
+        Ok(Connection::new(quic))
     }
 }
 

@@ -84,6 +84,6 @@ impl Incoming {
 
     /// Finishes the handshake, which proves the address.
     pub async fn connect(self) -> io::Result<Connection> {
-        Ok(Connection::new(self.0.await?, true))
+        Ok(Connection::new(self.0.await?))
     }
 }

@@ -10,7 +10,7 @@ use std::{
     io,
     net::IpAddr,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -23,7 +23,7 @@ pub use quinn::AsyncUdpSocket;
 use quinn::{AckFrequencyConfig, TransportConfig, VarInt};
 use tidewater_rules::PublicKey;
 use tokio::{
-    sync::{Mutex, MutexGuard, Notify},
+    sync::{Mutex, MutexGuard, Notify, OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 
@@ -77,8 +77,8 @@ struct Shared {
     bulk: Mutex<()>,
     /// A link has waited on it in vain, so it gets no new ones.
     is_retired: AtomicBool,
-    /// The other end is not trusted with this one's memory.
-    is_narrow: AtomicBool,
+    /// Set once the other end is trusted with this one's memory. QUIC cannot take a window back, so it is paid for to the end.
+    width: OnceLock<Option<OwnedSemaphorePermit>>,
 }
 
 impl Drop for Shared {
@@ -88,7 +88,7 @@ impl Drop for Shared {
 }
 
 impl Connection {
-    fn new(quic: quinn::Connection, is_narrow: bool) -> Connection {
+    fn new(quic: quinn::Connection) -> Connection {
         let window = quic.congestion_state().into_any().downcast::<Window>();
         let (flow, written) = (window.map(|window| window.flow).unwrap_or_default(), Arc::<Notify>::default());
         let (probed, probes) = (quic.clone(), probe(quic.clone(), flow.clone(), written.clone()));
@@ -98,8 +98,8 @@ impl Connection {
                 () = async { while probed.read_datagram().await.is_ok() {} } => {}
             }
         });
-        let (carried, bulk, is_retired) = Default::default();
-        Connection(Arc::new(Shared { quic, flow, written, carried, bulk, is_retired, is_narrow: is_narrow.into() }))
+        let (carried, bulk, is_retired, width) = Default::default();
+        Connection(Arc::new(Shared { quic, flow, written, carried, bulk, is_retired, width }))
     }
 
     /// The other end learns of the link with its first frame.
@@ -121,10 +121,23 @@ impl Connection {
         tls::proven_key(&self.0.quic)
     }
 
-    /// Lets a replica or a gateway have as much on its way as a long line holds.
+    /// Lets a replica have as much on its way as a long line holds.
     pub fn widen(&self) {
-        if self.0.is_narrow.swap(false, Relaxed) {
-            self.0.quic.set_receive_window(WIDE_WINDOW.into());
+        self.widen_to(WIDE_WINDOW, None);
+    }
+
+    /// Lets the other end have `bytes` on its way, if `allowance` has that many left.
+    pub fn widen_within(&self, allowance: Arc<Semaphore>, bytes: u32) {
+        if self.0.width.get().is_none()
+            && let Ok(permit) = allowance.try_acquire_many_owned(bytes)
+        {
+            self.widen_to(bytes, Some(permit));
+        }
+    }
+
+    fn widen_to(&self, bytes: u32, permit: Option<OwnedSemaphorePermit>) {
+        if self.0.width.set(permit).is_ok() {
+            self.0.quic.set_receive_window(bytes.into());
             self.0.quic.set_max_concurrent_bi_streams(WIDE_STREAMS.into());
         }
     }

@@ -117,7 +117,7 @@ impl Shared {
             Ok(admitted) => admitted,
             Err(failure) => return Ok(Err(failure)),
         };
-        link.connection().widen();
+        self.widen(offer.gateway, link.connection());
         let bytes = tokio::select! {
             bytes = link.read_telling(length) => bytes?,
             () = self.tip_reaches(offer.span.first) => return Ok(Err(Rejection::AlreadySettled.into())),

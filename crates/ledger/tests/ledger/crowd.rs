@@ -216,13 +216,16 @@ async fn an_order_without_an_id_is_refused() {
     assert_eq!(cluster.client.nonce(key(0).public()).await.unwrap(), 0);
 }
 
-/// A known issue: every connection from a gateway's address is widened, and only `max_clients` bounds their number.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "that it has not read")]
 async fn one_gateway_cannot_fill_a_replicas_memory_with_requests_that_wait() {
+    tokio::join!(fill_connections(|_| 1), fill_connections(|n| 1 + n));
+}
+
+/// Each connection brings a clock report with the time that `wall_ms` gives it.
+async fn fill_connections(wall_ms: fn(u64) -> u64) {
     let (cluster, mut links) = (Cluster::plan(1, 1, |_| {}).started().await, Vec::new());
-    let report = Request::Time(Some(ClockReport::sign(&cluster.genesis.chain(), &key(0), 1)));
-    for _ in 0..50 {
+    for n in 0..50 {
+        let report = Request::Time(Some(ClockReport::sign(&cluster.genesis.chain(), &key(0), wall_ms(n))));
         let mut link = cluster.seated(address(1), None).await;
         ask(&mut link, &report).await.unwrap();
         links.push(link);
