@@ -69,6 +69,9 @@ pub struct Window {
     least: Option<Duration>,
     /// Whether the window has held anything back in this round.
     was_full: bool,
+    /// Whether half the window has been free at once in this round. A queue keeps it full, since each packet that leaves
+    /// makes room for one more. So the delay was that of a process which waited for a core, and the line was idle.
+    has_drained: bool,
     bases: [Duration; 2],
     bases_moved: Instant,
     /// The window when this sample of loss began.
@@ -92,6 +95,7 @@ impl Window {
             round_bytes: FIRST_WINDOW,
             least: None,
             was_full: false,
+            has_drained: false,
             bases: [Duration::MAX; 2],
             bases_moved: now,
             sample_bytes: FIRST_WINDOW,
@@ -125,11 +129,12 @@ impl Window {
         }
     }
 
-    fn end_round(&mut self, now: Instant) {
+    fn end_round(&mut self, now: Instant, in_flight: u64) {
+        self.has_drained |= 2 * in_flight < self.bytes.min(self.round_bytes);
         let base = self.bases[0].min(self.bases[1]);
         let Some(least) = self.least.take_if(|_| now >= self.round_began + QUEUE.max(base / 2)) else { return };
-        let was_full = std::mem::take(&mut self.was_full);
-        if least > base + base / 8 + QUEUE && was_full {
+        let (was_full, has_drained) = (std::mem::take(&mut self.was_full), std::mem::take(&mut self.has_drained));
+        if least > base + base / 8 + QUEUE && was_full && !has_drained {
             // Enough to empty the queue, so that the path's own delay shows again.
             self.bytes = self.round_bytes;
             self.cut(now, (0.8 * base.div_duration_f64(least)).max(0.5));
@@ -184,7 +189,7 @@ impl Controller for Window {
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
-        self.end_round(now);
+        self.end_round(now, in_flight);
         self.flow.window.store(self.bytes, Relaxed);
         self.flow.acks.fetch_add(1, Relaxed);
         self.flow.is_unacknowledged.store(in_flight > 0, Relaxed);
@@ -240,7 +245,7 @@ mod tests {
             let arrived = taken * (1.0 - random_loss);
             window.acknowledge(now, sent, arrived as u64, true);
             window.on_congestion_event(now, sent, false, (bytes - arrived) as u64);
-            window.end_round(now + TRIP);
+            window.end_round(now + TRIP, bytes as u64);
             window.cut_at = window.cut_at.min(now);
             if round >= 100 {
                 let figures = [taken / CAPACITY / trips, bytes / CAPACITY / trips, trips - 1.0];
@@ -256,6 +261,20 @@ mod tests {
             let [filled, _, queue] = run(loss, 4.0);
             assert!(filled > 0.85 && queue < 0.2, "{loss}: {filled} {queue}");
         }
+    }
+
+    #[test]
+    fn a_wait_for_a_core_is_not_taken_for_a_queue() {
+        let mut now = Instant::now();
+        let mut window = Window::new(now);
+        for wait_ms in [0, 40, 25, 80, 30, 60].repeat(20) {
+            let sent = now;
+            now += Duration::from_millis(wait_ms);
+            window.acknowledge(now, sent, window.bytes, true);
+            now += QUEUE;
+            window.end_round(now, 0);
+        }
+        assert!(window.bytes >= FIRST_WINDOW, "{}", window.bytes);
     }
 
     #[test]
