@@ -109,6 +109,44 @@ tests:
           - exp_labels: { severity: warning, peer: oslo, peer_id: 3 }
             exp_annotations: { summary: A round trip to oslo takes 200 ms or more. }
 
+  - name: an archive fails, and a replica's disk fills
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_ledger_disk_free_bytes{instance="a"}', values: 100000x60 100000-100x90 }
+      - { series: 'tidewater_ledger_failing_archives{instance="a"}', values: 0x60 1x90 }
+      - { series: 'tidewater_ledger_archives_lacking_files{instance="a"}', values: 0x60 2x90 }
+      - { series: 'tidewater_ledger_height{instance="a"}', values: 1+5x150 }
+      - { series: 'tidewater_ledger_archived_height{instance="a"}', values: 0+5x60 300x90 }
+    alert_rule_test:
+      - { eval_time: 55m, alertname: TidewaterLedgerDiskWillFill, exp_alerts: [] }
+      - eval_time: 140m
+        alertname: TidewaterLedgerDiskWillFill
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "The disk of a will be full within three days; it needs a working archive, or more room."
+      - { eval_time: 55m, alertname: TidewaterArchiveFailing, exp_alerts: [] }
+      - eval_time: 140m
+        alertname: TidewaterArchiveFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "a cannot use an archive; `tidewater status` says why."
+      - { eval_time: 55m, alertname: TidewaterArchiveBehind, exp_alerts: [] }
+      - eval_time: 140m
+        alertname: TidewaterArchiveBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "An archive of a is over 100 blocks behind."
+      - { eval_time: 55m, alertname: TidewaterArchiveLostFiles, exp_alerts: [] }
+      - eval_time: 140m
+        alertname: TidewaterArchiveLostFiles
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: "An archive of a has lost files, and no copy has replaced them."
+
   - name: rules are ordered that a node lacks
     interval: 5s
     input_series:

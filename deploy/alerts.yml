@@ -177,3 +177,27 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The base ledger makes no blocks."
+      - alert: TidewaterLedgerDiskWillFill
+        expr: predict_linear(tidewater_ledger_disk_free_bytes[1h], 3 * 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within three days; it needs a working archive, or more room."
+      - alert: TidewaterArchiveFailing
+        expr: tidewater_ledger_failing_archives > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use an archive; `tidewater status` says why."
+      - alert: TidewaterArchiveBehind
+        expr: tidewater_ledger_height - tidewater_ledger_archived_height > 100
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "An archive of {{ $labels.instance }} is over 100 blocks behind."
+      - alert: TidewaterArchiveLostFiles
+        expr: tidewater_ledger_archives_lacking_files > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "An archive of {{ $labels.instance }} has lost files, and no copy has replaced them."

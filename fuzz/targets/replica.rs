@@ -8,8 +8,6 @@
 mod admission;
 #[path = "../../crates/ledger/src/answer.rs"]
 mod answer;
-#[path = "../../crates/ledger/src/archive.rs"]
-mod archive;
 #[path = "../../crates/ledger/src/clock.rs"]
 mod clock;
 #[path = "../../crates/ledger/src/copied.rs"]
@@ -18,6 +16,8 @@ mod copied;
 mod damage;
 #[path = "../../crates/ledger/src/evidence.rs"]
 mod evidence;
+#[path = "../../crates/ledger/src/files.rs"]
+mod files;
 #[path = "../../crates/ledger/src/forward.rs"]
 mod forward;
 #[path = "../../crates/ledger/src/frame.rs"]
@@ -26,6 +26,8 @@ mod frame;
 mod gateway_clocks;
 #[path = "../../crates/ledger/src/heal/mod.rs"]
 mod heal;
+#[path = "../../crates/ledger/src/history/mod.rs"]
+mod history;
 #[path = "../../crates/ledger/src/lead.rs"]
 mod lead;
 #[path = "../../crates/ledger/src/lookup.rs"]

@@ -168,6 +168,27 @@ pub struct Status {
     pub healed: u64,
     /// Why it is not ready.
     pub waiting_for: Option<String>,
+    /// `None` if it has no archive.
+    pub history: Option<HistoryStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The blocks up to this one have left its disk.
+    pub pruned_height: u64,
+    /// What the later ones count for.
+    pub kept_bytes: u64,
+    pub archives: Vec<ArchiveStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub name: String,
+    /// It has been given the blocks up to this one.
+    pub height: u64,
+    /// Files that it has lost or damaged, and that no other copy has replaced yet.
+    pub lacking_files: u64,
+    pub fault: Option<String>,
 }
 
 #[cfg(test)]

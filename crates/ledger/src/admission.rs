@@ -50,7 +50,9 @@ pub struct Limits {
     pub reads: Turns,
     /// The same for followers' pages, which also wait for their pace.
     pub follower_pages: Turns,
-    /// When the next of those may go.
+    /// For all that needs an archive, so that one which hangs holds up nothing else.
+    pub archived: Turns,
+    /// When the next follower's page may go.
     next_follower_page: Mutex<Instant>,
     pub postings: Turns,
     /// Small answers, for which the leader may have to confirm its majority.
@@ -100,6 +102,7 @@ impl Limits {
             large_answers: Room::patient(192 << 20, STALL_TIME),
             reads: Turns::new(32, 16),
             follower_pages: Turns::new(16, 8),
+            archived: Turns::new(24, 12),
             next_follower_page: Mutex::new(Instant::now()),
             postings: Turns::new(32, 16),
             lookups: Turns::new(512, 256),

@@ -104,17 +104,17 @@ impl Shared {
             Request::Posted(ref wanted) => Some(Response::Posted(self.views.state.borrow().inbox.posted(wanted))),
             Request::Query(query) => self.query(&query).await?,
             _ => {
-                if let Some(reply) = self.archived(request).await? {
+                if let Some(reply) = self.filed(request).await? {
                     return Ok(reply);
                 }
                 self.confirm().await?;
-                return Ok(self.archived(request).await?.unwrap_or((Response::Missing, Bytes::new())));
+                return Ok(self.filed(request).await?.unwrap_or((Response::Missing, Bytes::new())));
             }
         };
         Ok((response.unwrap_or(Response::Missing), Bytes::new()))
     }
 
-    async fn archived(&self, request: &Request) -> io::Result<Option<Reply>> {
+    async fn filed(&self, request: &Request) -> io::Result<Option<Reply>> {
         let response = match *request {
             Request::Block(height) => self.block(height).await?.map(|record| Response::Block(record.head.clone())),
             Request::Messages(height) => {

@@ -12,7 +12,7 @@ pub fn sync_file_system(dir: &Path) -> io::Result<()> {
     Ok(rustix::fs::syncfs(File::open(dir)?)?)
 }
 
-/// Calls `sync` if the folder has files of an archive.
+/// Calls `sync` if the folder has blocks or pieces.
 pub fn adopt(disk: &dyn Disk, dir: &Path, sync: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
     let has_files = disk.list(dir)?.iter().any(|name| ["blocks", "pieces"].contains(&name.as_str()));
     if has_files { sync(dir) } else { Ok(()) }

@@ -18,8 +18,8 @@ use tidewater_rules::{Genesis, Hash, Member, Position, SecretKey, encode};
 use tidewater_store::OsDisk;
 
 use crate::{
-    archive::{Key, PieceId, Record},
     clock::LedgerClock,
+    files::{Key, PieceId, Record},
     frame,
     peer::{Message, Pulse},
     raft::{

@@ -1,4 +1,4 @@
-//! Checking a request against the schedule, which for a late proof or claim includes epochs from the archive.
+//! Checking a request against the schedule, which for a late proof or claim includes epochs from their files.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::{
     answer::{Failure, QUEUE_TIMEOUT, unavailable},
-    archive::blocking,
+    files::blocking,
     replica::Shared,
 };
 
@@ -30,7 +30,7 @@ fn unknown_slots(verdict: &Result<Command, Rejection>) -> BTreeSet<Slot> {
 
 impl Shared {
     /// The state of a chain without late windows forgets epochs by their slots, so the block that settles a takeover after a
-    /// long wait forgets the slot that it has lost. The archive says where the log ended while that evidence is still taken.
+    /// long wait forgets the slot that it has lost. An old block says where the log ended while that evidence is still taken.
     async fn recently_settled_from(&self) -> Result<Slot, Failure> {
         let Some(blocks) = short_evidence_blocks(self.base.genesis()) else { return Ok(Slot::MAX) };
         let then = self.block(self.height().saturating_sub(blocks)).await?;
@@ -70,8 +70,8 @@ impl Shared {
             let read_before = epochs_read;
             for &slot in unknown.range(oldest..schedule.end_slot()) {
                 if epochs_read < most && schedule.epoch(slot).is_err() {
-                    let archived = self.epoch_at(slot).await?;
-                    schedule.insert(archived.map_or_else(|| schedule.genesis().first_epoch(), |epoch| epoch.value));
+                    let filed = self.epoch_at(slot).await?;
+                    schedule.insert(filed.map_or_else(|| schedule.genesis().first_epoch(), |epoch| epoch.value));
                     epochs_read += 1;
                 }
             }

@@ -1,4 +1,4 @@
-//! Finding blocks, epochs and pages in the archive, by binary search over its files.
+//! Finding blocks, epochs and pages, by binary search over their files.
 //!
 //! `None` means that the head known here has not reached it.
 
@@ -10,7 +10,7 @@ use tidewater_ledger_client::{Cursor, link::invalid, wire::PageHead};
 use tidewater_rules::{Hash, SignedEpoch, Slot, merkle::Tree};
 
 use crate::{
-    archive::{Key, Record, blocking},
+    files::{Key, Record, blocking},
     replica::Shared,
 };
 
@@ -22,6 +22,12 @@ pub struct Trees(Mutex<VecDeque<(Arc<Record>, Arc<Tree>)>>);
 
 fn has(record: &Record, cursor: Cursor) -> bool {
     cursor.is_within(record.block().tip.position, record.block().settled)
+}
+
+/// The roundest number of `low..end`. Unlike their middle it stays the same as the chain grows, so a cache has it.
+fn pivot(low: u64, end: u64) -> u64 {
+    let differing = (low - 1) ^ (end - 1);
+    (end - 1) >> differing.ilog2() << differing.ilog2()
 }
 
 impl Shared {
@@ -40,14 +46,17 @@ impl Shared {
     }
 
     pub async fn block_for(&self, cursor: Cursor) -> io::Result<Option<Arc<Record>>> {
-        let Some(mut found) = self.head().filter(|head| has(head, cursor)) else { return Ok(None) };
-        let mut low = 1;
-        while low < found.block().height {
-            let middle = low.midpoint(found.block().height);
-            let record: Arc<Record> = self.decoded(Key::Block(middle)).await?;
-            if has(&record, cursor) { found = record } else { low = middle + 1 }
+        let Some(head) = self.head().filter(|head| has(head, cursor)) else { return Ok(None) };
+        let floor = self.history.floor();
+        let (mut low, mut high) = match cursor.is_within(floor.tip, floor.settled) {
+            true => (1, floor.height),
+            false => (floor.height + 1, head.block().height),
+        };
+        while low < high {
+            let middle = pivot(low, high);
+            if has(&self.decoded(Key::Block(middle)).await?, cursor) { high = middle } else { low = middle + 1 }
         }
-        Ok(Some(found))
+        self.block(high).await
     }
 
     pub async fn epoch(&self, number: u64) -> io::Result<Option<SignedEpoch>> {
@@ -58,9 +67,10 @@ impl Shared {
     }
 
     pub async fn epoch_at(&self, slot: Slot) -> io::Result<Option<SignedEpoch>> {
-        let mut numbers = 1..self.head().map_or(0, |head| head.head.epoch) + 1;
+        let (floor, newest) = (self.history.floor(), self.head().map_or(0, |head| head.head.epoch));
+        let mut numbers = if slot < floor.epochs_end { 1..floor.epoch + 1 } else { floor.epoch + 1..newest + 1 };
         while !numbers.is_empty() {
-            let middle = numbers.start.midpoint(numbers.end);
+            let middle = pivot(numbers.start, numbers.end);
             match self.decoded::<SignedEpoch>(Key::Epoch(middle)).await? {
                 epoch if slot < epoch.value.first_slot => numbers.end = middle,
                 epoch if slot >= epoch.value.end_slot => numbers.start = middle + 1,
@@ -85,7 +95,7 @@ impl Shared {
         let leaves: Vec<Hash> = self.decoded(Key::Leaves(record.block().height)).await?;
         let tree = Arc::new(blocking(move || Tree::new(&leaves)).await);
         if tree.root() != record.block().fragments_root {
-            return Err(invalid("the archive's fragment hashes do not match their block"));
+            return Err(invalid("the stored fragment hashes do not match their block"));
         }
         let mut trees = self.trees.0.lock();
         trees.truncate(CACHED_BLOCKS - 1);

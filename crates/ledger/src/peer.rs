@@ -22,7 +22,7 @@ use tidewater_rules::{Position, PublicKey, Schedule, SecretKey, encode};
 use tokio::time::timeout;
 
 use crate::{
-    archive::{Key, PieceId},
+    files::{Key, PieceId},
     raft::{Snapshot, SnapshotMeta, Types, Vote, rejoin::OTHER_RULES},
     replica::Shared,
     state::RULES,
@@ -226,9 +226,9 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             let answer = raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot: body }).await;
             reply(answer.map_err(io::Error::other)?)
         }
-        Message::Store(id) => reply(shared.archive.store(Key::Piece(id), body).await?),
+        Message::Store(id) => reply(shared.files.store(Key::Piece(id), body).await?),
         Message::PiecesAfter(tip) => reply(shared.pieces_after(tip).await),
-        Message::Fetch(key) => Ok((reply(())?.0, shared.own_file(key).await.ok_or(io::ErrorKind::NotFound)?)),
+        Message::Fetch(key) => Ok((reply(())?.0, shared.file_for_peer(key).await?)),
         Message::Endorse(height) => {
             let mut state = shared.views.state.subscribe();
             let applied = timeout(PATIENCE, state.wait_for(|state| state.inbox.height() >= height)).await?;

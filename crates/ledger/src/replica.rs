@@ -16,6 +16,7 @@ use borsh::BorshDeserialize;
 use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewater_archive::Location;
 use tidewater_ledger_client::{
     Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, quic::Listener, wire::Response,
 };
@@ -30,11 +31,12 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    archive::{Archive, Key, Record, blocking},
     clock::LedgerClock,
     copied,
+    files::{Files, Key, Record, blocking},
     gateway_clocks::GatewayClocks,
     heal::{self, Healing},
+    history::{self, History},
     lead,
     lookup::Trees,
     peer::{Message, Peers, Pulse},
@@ -69,12 +71,17 @@ pub struct Settings {
     pub max_clients: usize,
     /// Raft entries between snapshots, which bounds the journal's size and the time that a restart takes.
     pub snapshot_entries: u64,
-    /// How fast the archive is read back to find damage, after each start and then weekly.
+    /// How fast the files and each archive are read back to find damage, after each start and then weekly.
     pub scrub_bytes_per_s: u64,
     /// How fast all followers may read the log together.
     pub follower_read_bytes_per_s: u64,
     /// How much each gateway may have uploaded that is in no batch.
     pub unposted_bytes: u64,
+    /// How much of the newest history stays on the disk, if there is an archive.
+    pub keep_bytes: u64,
+    /// Each gets all history. With none, nothing leaves the disk.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<Location>,
 }
 
 impl Settings {
@@ -84,6 +91,7 @@ impl Settings {
     }
 
     pub fn validate(&self) -> io::Result<()> {
+        self.archives.iter().try_for_each(Location::validate).map_err(|e| invalid(format!("ledger.archives: {e}")))?;
         let values = [
             ("max_clients", self.max_clients as u64),
             ("snapshot_entries", self.snapshot_entries),
@@ -104,6 +112,8 @@ impl Default for Settings {
             scrub_bytes_per_s: 32 << 20,
             follower_read_bytes_per_s: 128 << 20,
             unposted_bytes: 512 << 20,
+            keep_bytes: 16 << 30,
+            archives: Vec::new(),
         }
     }
 }
@@ -137,13 +147,14 @@ pub(crate) struct Shared {
     pub gate: Option<Arc<dyn Gate>>,
     pub settings: Settings,
     pub journal: Journal,
-    pub archive: Archive,
+    pub files: Files,
     pub views: Views,
     pub peers: Arc<Peers>,
     pub limits: Limits,
     pub uploads: Uploads,
     pub trees: Trees,
     pub healing: Healing,
+    pub history: History,
     wall: Clock,
     clock: Mutex<LedgerClock>,
     gateway_clocks: Mutex<GatewayClocks>,
@@ -208,6 +219,7 @@ impl Replica {
         shared.spawn(heal::fill_pending(shared.clone()));
         shared.spawn(heal::patrol(shared.clone()));
         shared.spawn(heal::scrub(shared.clone()));
+        history::start(&shared);
         shared.tasks.spawn(shared.clone().supervise());
         Ok(Replica { shared, released: Some(released) })
     }
@@ -225,6 +237,10 @@ impl Replica {
 
     pub fn disk_is_stalled(&self) -> bool {
         self.shared.stuck.load(Relaxed) || self.shared.stalled.load(Relaxed) || self.shared.journal.hangs()
+    }
+
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.shared.files.free_bytes()
     }
 
     pub fn clock_offsets(&self) -> ClockOffsets {
@@ -261,6 +277,9 @@ impl Shared {
         let Config { genesis, key, dir, clock: wall, gate, names, settings, .. } = config;
         genesis.validate()?;
         settings.validate()?;
+        if settings.archives.iter().any(|archive| archive.folder.as_ref().is_some_and(|it| it.starts_with(&dir))) {
+            return Err(invalid("an archive lies inside the data folder, and would be lost with it"));
+        }
         let (me, owner) = identify(&genesis, key.public())?;
         let (replicas, base) = (genesis.ledger.len(), Schedule::new(genesis.clone()));
         let lock = claim_folder(&*disk, &dir).map_err(io::Error::other)?;
@@ -272,9 +291,10 @@ impl Shared {
         if let Err(error) = copied::adopt(&*disk, &dir, copied::sync_file_system) {
             tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }
-        let archive = Archive::open(disk, &dir, claim)?;
-        let found_height = archive.highest_block();
-        let head: Option<Arc<Record>> = archive.decode(Key::Block(found_height));
+        let files = Files::open(disk, &dir, claim)?;
+        let history = History::open(&settings.archives, base.chain().hash, &files)?;
+        let found_height = files.highest_block().max(history.floor().height);
+        let head: Option<Arc<Record>> = files.decode(Key::Block(found_height));
         let last_block_ms = head.as_ref().map_or(genesis.time_ms, |head| head.block().time_ms);
         Ok(Shared {
             peers: Arc::new(Peers::new(base.clone(), key.clone(), me, gate.clone(), names)),
@@ -282,7 +302,8 @@ impl Shared {
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
-            healing: Healing::new(),
+            healing: Healing::new(history.floor().extent()),
+            history,
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
             gateway_clocks: Mutex::default(),
             stuck: false.into(),
@@ -298,7 +319,7 @@ impl Shared {
             gate,
             settings,
             journal,
-            archive,
+            files,
             wall,
             owner,
             found_height,
@@ -353,7 +374,7 @@ impl Shared {
             .or(self.why_stale())
             .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()))
             .map(|why| if self.journal.hangs() { "its disk does not answer".into() } else { why });
-        Status { ready: waiting_for.is_none(), waiting_for, ..status }
+        Status { ready: waiting_for.is_none(), waiting_for, history: self.history.status(), ..status }
     }
 
     /// Here `ready` says only that it takes part in Raft, as it must to lead and seal. See [`Shared::report`].
@@ -395,7 +416,7 @@ impl Shared {
         Response::try_from_slice(&written.map_err(io::Error::other)?.data.0)
     }
 
-    /// Names what hangs: the journal, or the folder if it is one of the archive's files.
+    /// Names what hangs: the journal, or the folder if it is another of its files.
     async fn log_hangs(self: Arc<Self>, dir: PathBuf) {
         let mut was_hung = false;
         loop {
@@ -473,7 +494,7 @@ impl Shared {
     /// Returns `Ok` when the replica stops.
     async fn run_raft(self: &Arc<Self>, first_boot: bool, alive: Alive) -> io::Result<()> {
         let machine =
-            Machine::new(self.base.genesis(), self.views.clone(), self.journal.clone(), self.archive.clone(), alive)?;
+            Machine::new(self.base.genesis(), self.views.clone(), self.journal.clone(), self.files.clone(), alive)?;
         let config = Arc::new(raft::config(self.settings.snapshot_entries));
         let raft = Raft::new(self.me as u64, config, Network(self.peers.clone()), self.journal.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
@@ -513,7 +534,7 @@ impl Shared {
                     && patience.wants_probe(self.journal.idle_time(), Instant::now())
                     && self.status().leader.is_none()
                 {
-                    probe.spawn(probe_disk(self.archive.clone(), self.journal.clone()));
+                    probe.spawn(probe_disk(self.files.clone(), self.journal.clone()));
                 }
                 sleep(WATCH_EVERY).await;
             }

@@ -199,6 +199,9 @@ impl Shared {
         let is_gateway = |key| self.is_gateway(&key) && self.limits.members.calls_from(&key, address);
         let is_paced = matches!(request, Request::Read(_)) && !key.is_some_and(is_gateway);
         let _turn = match request {
+            _ if self.history.floor().answers(request) => {
+                Some(turn(&self.limits.archived, source, "reads from its archives").await?)
+            }
             _ if is_paced => Some(turn(&self.limits.follower_pages, source, "followers' pages").await?),
             Request::Read(_)
             | Request::Query(_)

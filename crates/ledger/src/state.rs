@@ -11,7 +11,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    archive::{Piece, Record},
+    files::{Piece, Record},
     raft::replay::Mismatch,
 };
 
@@ -53,7 +53,7 @@ impl Unsigned {
     }
 }
 
-/// What a newly signed block adds to the archive.
+/// What a newly signed block adds to the files.
 pub struct Published {
     pub record: Arc<Record>,
     pub leaves: Vec<Hash>,

@@ -163,9 +163,8 @@ impl Config {
         let mut config: Config = read_toml(path)?;
         config.validate().with_context(|| format!("bad file {}", path.display()))?;
         let folder = std::path::absolute(path)?.with_file_name("");
-        for path in
-            [&mut config.genesis, &mut config.key, &mut config.data_dir].into_iter().chain(&mut config.log.marks_file)
-        {
+        let others = config.ledger.archives.iter_mut().flat_map(|it| it.paths()).chain(&mut config.log.marks_file);
+        for path in [&mut config.genesis, &mut config.key, &mut config.data_dir].into_iter().chain(others) {
             *path = folder.join(&*path);
         }
         Ok(config)
@@ -257,6 +256,7 @@ mod tests {
             ("[api]\nlisten = 'localhost'", "listen = 'localhost'"),
             ("[network]\ndatagram_bytes = 70000", "network.datagram_bytes is 70000"),
             ("[api.limits]\nconnections = 0", "api.limits.connections is 0"),
+            ("[[ledger.archives]]\nbucket = \"http://127.0.0.1:1/old\"", "`bucket` with `credentials`"),
             ("[ledger]\nsnapshot_entries = 0", "ledger.snapshot_entries is 0"),
             ("[gateway]\ndirect_bytes = 400", "delete that line"),
             ("[log]\nfilter = 'loud'", "`loud`"),

@@ -10,7 +10,7 @@ use tidewater_api::replica::Monitor;
 use tidewater_client::wire::{RulesStatus, SlotDuty};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_ledger::{Replica, Status};
-use tidewater_ledger_client::Client;
+use tidewater_ledger_client::{Client, wire::HistoryStatus};
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, SecretKey, Slot};
 
@@ -139,7 +139,22 @@ impl Monitor for Service {
         sheet.gauge("ledger_posted_entries", "Length of the log that the next block will settle", status.posted);
         sheet.gauge("settled_entries", "Length of the settled log", status.settled);
         sheet.counter("ledger_healed_files", "Files fetched from other replicas", status.healed);
+        if let Some(bytes) = self.replica.free_bytes() {
+            sheet.gauge("ledger_disk_free_bytes", "Room on the data folder's file system", bytes);
+        }
+        status.history.iter().for_each(|history| add_history(&mut sheet, history));
         sheet.surroundings(&self.hosts, self.replica.clock_offsets());
         sheet.finish()
     }
+}
+
+fn add_history(sheet: &mut Sheet, HistoryStatus { pruned_height, kept_bytes, archives }: &HistoryStatus) {
+    sheet.gauge("ledger_pruned_height", "The last block that has left this disk", *pruned_height);
+    sheet.gauge("ledger_kept_bytes", "What the later blocks count for", *kept_bytes);
+    let height = archives.iter().map(|archive| archive.height).min().unwrap_or(0);
+    sheet.gauge("ledger_archived_height", "Every archive has the blocks up to this one", height);
+    let failing = archives.iter().filter(|archive| archive.fault.is_some()).count() as u64;
+    sheet.gauge("ledger_failing_archives", "Archives whose last use failed", failing);
+    let lacking: u64 = archives.iter().map(|archive| archive.lacking_files).sum();
+    sheet.gauge("ledger_archives_lacking_files", "Files that archives have lost, and no copy has replaced", lacking);
 }

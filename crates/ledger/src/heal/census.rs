@@ -1,38 +1,16 @@
-//! What a replica knows of its own archive. Nothing of it is stored: each start counts the files anew.
+//! What a replica knows of its own files. Nothing of it is stored: each start counts the files anew.
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::Position;
-
-use crate::archive::{Key, Record};
+use crate::files::{Extent, Key};
 
 /// The blocks that are examined at once.
 const ROUND: usize = 4;
 
-/// The end of a run of blocks from the first.
-#[derive(Clone, Copy, Default)]
-pub struct Extent {
-    height: u64,
-    pub epoch: u64,
-    pub tip: Position,
-}
-
-impl Extent {
-    pub fn of(record: &Record) -> Extent {
-        Extent { height: record.block().height, epoch: record.head.epoch, tip: record.block().tip.position }
-    }
-
-    fn has(&self, key: Key) -> bool {
-        match key {
-            Key::Block(height) | Key::Leaves(height) => height <= self.height,
-            Key::Epoch(number) => number <= self.epoch,
-            Key::Piece(piece) => piece.first <= self.tip,
-        }
-    }
-}
-
 #[derive(Default)]
 pub struct Census {
+    /// What has left for the archives.
+    floor: Extent,
     examined: Extent,
     /// The blocks that were found to lack a file, until they have it.
     incomplete: BTreeSet<u64>,
@@ -47,10 +25,10 @@ pub struct Census {
 }
 
 impl Census {
-    /// The height up to which every file is here.
+    /// The height up to which every file is here, or has left for the archives.
     pub fn whole(&self) -> u64 {
         match self.incomplete.first() {
-            _ if self.in_doubt => 0,
+            _ if self.in_doubt => self.floor.height,
             Some(first) => self.examined.height.min(first - 1),
             None => self.examined.height,
         }
@@ -65,7 +43,7 @@ impl Census {
     /// The blocks to examine next. One that cannot be completed holds up no other.
     pub fn next_round(&mut self, height: u64) -> Vec<u64> {
         if self.in_doubt && self.examined.height >= height {
-            (self.in_doubt, self.examined, self.owed) = (false, Extent::default(), self.owed.map(|_| height));
+            (self.in_doubt, self.examined, self.owed) = (false, self.floor, self.owed.map(|_| height));
         }
         if self.examined.height < height {
             return (self.examined.height + 1..=height).take(ROUND).collect();
@@ -76,8 +54,16 @@ impl Census {
         round
     }
 
+    pub fn raise_floor(&mut self, floor: Extent) {
+        if self.whole() < floor.height {
+            self.examined = floor;
+        }
+        self.floor = floor;
+        self.incomplete.retain(|height| *height > floor.height);
+    }
+
     pub fn note_incomplete(&mut self, height: u64) {
-        self.incomplete.insert(height);
+        self.incomplete.extend((height > self.floor.height).then_some(height));
     }
 
     /// Takes the blocks of a round in their order, each with its extent if it is complete.
@@ -85,16 +71,16 @@ impl Census {
         if complete.is_some() {
             self.incomplete.remove(&height);
         } else {
-            self.incomplete.insert(height);
+            self.note_incomplete(height);
         }
-        if height > self.examined.height {
+        if height == self.examined.height + 1 {
             self.examined = complete.unwrap_or(Extent { height, ..self.examined });
         }
     }
 
     /// A file that is missing above what was examined is merely late. A damaged one can pass for whole at any height.
     pub fn note_unreadable(&mut self, key: Key, damaged: bool) {
-        self.in_doubt |= damaged || self.examined.has(key);
+        self.in_doubt |= (damaged || self.examined.has(key)) && !self.floor.has(key);
     }
 
     /// `height` is that of the last block before the pieces that were looked for.

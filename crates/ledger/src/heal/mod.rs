@@ -1,4 +1,4 @@
-//! Keeping the archive whole: whatever file is missing or damaged is fetched from another replica.
+//! Keeping the files whole: whatever file is missing or damaged is fetched from another replica.
 
 mod census;
 
@@ -19,25 +19,27 @@ use parking_lot::Mutex;
 use tidewater_rules::LedgerStatement;
 use tokio::{
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use self::census::{Census, Extent};
+use self::census::Census;
 use crate::{
-    archive::{Key, Record, blocking},
+    files::{Extent, Key, Record, blocking},
     peer::Message,
     raft::replay::Mismatch,
     replica::Shared,
 };
 
-const PARALLEL_FETCHES: usize = 4;
+const PARALLEL_FETCHES: usize = 8;
 const RETRY: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 /// How long an accepted piece may still be on its way from the leader.
 const DELIVERY_TIME: Duration = Duration::from_secs(1);
 /// The patrol's time for each file.
 const PATROL_PACE: Duration = Duration::from_millis(10);
-const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3_600);
+/// How often a replica that lacks much looks for an archive to go on from.
+const SKIP_EVERY: Duration = Duration::from_secs(5);
+pub const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3_600);
 
 pub struct Healing {
     pub census: Mutex<Census>,
@@ -48,9 +50,10 @@ pub struct Healing {
 }
 
 impl Healing {
-    pub fn new() -> Healing {
-        let fetches = Semaphore::new(PARALLEL_FETCHES);
-        Healing { census: Mutex::default(), healed: 0.into(), source: 0.into(), fetches }
+    pub fn new(floor: Extent) -> Healing {
+        let (fetches, mut census) = (Semaphore::new(PARALLEL_FETCHES), Census::default());
+        census.raise_floor(floor);
+        Healing { census: Mutex::new(census), healed: 0.into(), source: 0.into(), fetches }
     }
 
     pub fn whole(&self) -> u64 {
@@ -63,34 +66,55 @@ impl Healing {
 }
 
 impl Shared {
-    /// Fetches a file that should exist, and says how storing it went.
-    pub async fn fetch(&self, key: Key) -> io::Result<(Bytes, io::Result<()>)> {
+    async fn ask_others(&self, key: Key) -> io::Result<Bytes> {
         let mut sources: Vec<usize> = self.peers.others().collect();
         sources.sort_by_key(|&replica| replica != self.healing.source.load(Relaxed));
         for replica in sources {
             if let Ok(((), bytes)) = self.peers.call(replica, &Message::Fetch(key), &[]).await {
                 self.healing.source.store(replica, Relaxed);
-                let stored = self.archive.store(key, bytes.clone()).await;
-                self.healing.healed.fetch_add(stored.is_ok().into(), Relaxed);
-                return Ok((bytes, stored));
+                return Ok(bytes);
             }
         }
         Err(io::Error::other(format!("no replica in reach has {key:?}")))
     }
 
+    /// Fetches a file that should be here, and says how storing it went.
+    pub async fn fetch(&self, key: Key) -> io::Result<(Bytes, io::Result<()>)> {
+        let is_settled = self.head().is_some_and(|head| Extent::of(&head).has(key));
+        let bytes = match self.ask_others(key).await {
+            Err(error) if is_settled => self.archived(key).await.map_err(|_| error)?,
+            bytes => bytes?,
+        };
+        let stored = self.files.store(key, bytes.clone()).await;
+        self.healing.healed.fetch_add(stored.is_ok().into(), Relaxed);
+        Ok((bytes, stored))
+    }
+
+    /// A file for another replica, which may have no archive or another.
+    pub async fn file_for_peer(&self, key: Key) -> io::Result<Bytes> {
+        match self.own_file(key).await {
+            None if self.history.floor().has(key) => self.archived(key).await,
+            bytes => Ok(bytes.ok_or(io::ErrorKind::NotFound)?),
+        }
+    }
+
     /// A file that should exist, from here alone.
     pub async fn own_file(&self, key: Key) -> Option<Bytes> {
-        let bytes = self.archive.load(key).await;
+        let bytes = self.files.load(key).await;
         if bytes.is_none() {
-            self.healing.census.lock().note_unreadable(key, self.archive.doubts(key));
+            self.healing.census.lock().note_unreadable(key, self.files.doubts(key));
         }
         bytes
     }
 
-    /// A file that should exist, from here or from another replica.
+    /// A file that should exist, from wherever it is.
     pub async fn file(&self, key: Key) -> io::Result<Bytes> {
         match self.own_file(key).await {
             Some(bytes) => Ok(bytes),
+            None if self.history.floor().has(key) => match self.archived(key).await {
+                Err(error) => self.ask_others(key).await.map_err(|_| error),
+                bytes => bytes,
+            },
             None => Ok(self.fetch(key).await?.0),
         }
     }
@@ -100,9 +124,9 @@ impl Shared {
     }
 
     async fn absent(&self, mut keys: Vec<Key>) -> Vec<Key> {
-        let archive = self.archive.clone();
+        let files = self.files.clone();
         blocking(move || {
-            keys.retain(|key| !archive.holds(*key));
+            keys.retain(|key| !files.holds(*key));
             keys
         })
         .await
@@ -112,9 +136,9 @@ impl Shared {
     async fn mend(&self, keys: Vec<Key>) -> io::Result<()> {
         let mend = async |key| {
             let _turn = self.healing.fetches.acquire().await;
-            match self.archive.load(key).await {
-                Some(_) if !self.archive.doubts(key) => Ok(Ok(())),
-                Some(bytes) => Ok(self.archive.store(key, bytes).await),
+            match self.files.load(key).await {
+                Some(_) if !self.files.doubts(key) => Ok(Ok(())),
+                Some(bytes) => Ok(self.files.store(key, bytes).await),
                 None => self.fetch(key).await.map(|(_, stored)| stored),
             }
         };
@@ -132,36 +156,46 @@ impl Shared {
     /// Reads a record without telling the census, which would begin again for each one that it has to fetch itself.
     async fn record(&self, height: u64) -> io::Result<Record> {
         let key = Key::Block(height);
-        match self.archive.load(key).await {
+        match self.files.load(key).await {
             Some(bytes) => Record::try_from_slice(&bytes),
             None => Record::try_from_slice(&self.fetch(key).await?.0),
         }
     }
 
     async fn complete(&self, height: u64) -> io::Result<Extent> {
+        let floor = self.history.floor();
+        let (before, parent) = match height - 1 {
+            below if below < floor.height => return Ok(floor.extent()),
+            below if below == floor.height => (floor.extent(), floor.hash),
+            below => self.record(below).await.map(|parent| (Extent::of(&parent), parent.block().hash()))?,
+        };
         let record = self.record(height).await?;
-        let parent = if height > 1 { Some(self.record(height - 1).await?) } else { None };
-        if parent.as_ref().is_some_and(|parent| parent.block().hash() != record.block().parent) {
-            let mismatch = Mismatch(format!("the archive's block {height} does not follow its block {}", height - 1));
+        if parent != record.block().parent {
+            let mismatch =
+                Mismatch(format!("the data folder's block {height} does not follow its block {}", height - 1));
             self.views.mismatch.send_replace(Some(mismatch.clone()));
             return Err(mismatch.into());
         }
-        let before = parent.as_ref().map(Extent::of).unwrap_or_default();
-        let (extent, missing) = (Extent::of(&record), self.absent(files(before, &record)).await);
+        let (extent, missing) = (Extent::of(&record), self.absent(record.files(before.epoch)).await);
         if !missing.is_empty() {
             self.healing.census.lock().note_incomplete(height);
         }
-        let archive = self.archive.clone();
+        let files = self.files.clone();
         // What cannot be removed takes room until the next start, and harms nothing else.
-        blocking(move || archive.sweep(before.tip, &record)).await.ok();
+        blocking(move || files.sweep(before.tip, &record)).await.ok();
         self.mend(missing).await.map(|()| extent)
     }
 
     /// The files of a block, as far as the records here tell.
     async fn own_files(&self, height: u64) -> Option<Vec<Key>> {
         let read = async |height| Record::try_from_slice(&self.own_file(Key::Block(height)).await?).ok();
-        let before = if height > 1 { Extent::of(&read(height - 1).await?) } else { Extent::default() };
-        Some(files(before, &read(height).await?))
+        let floor = self.history.floor();
+        let epoch = match height - 1 {
+            below if below < floor.height => return Some(Vec::new()),
+            below if below == floor.height => floor.epoch,
+            below => read(below).await?.head.epoch,
+        };
+        Some(read(height).await?.files(epoch))
     }
 
     /// The last signed block's height, and the pieces that have been accepted since.
@@ -170,15 +204,6 @@ impl Shared {
         let height = state.latest.as_ref().map_or(0, |record| record.block().height);
         (height, state.pending_pieces().map(|piece| Key::Piece(piece.id)).collect())
     }
-}
-
-fn files(before: Extent, record: &Record) -> Vec<Key> {
-    let height = record.block().height;
-    let mut keys = vec![Key::Block(height)];
-    keys.extend((before.epoch + 1..=record.head.epoch).map(Key::Epoch));
-    keys.extend((!record.pieces.is_empty()).then_some(Key::Leaves(height)));
-    keys.extend(record.pieces.iter().map(|piece| Key::Piece(piece.id)));
-    keys
 }
 
 /// Makes sure of the pieces that the ledger has accepted and not sealed yet.
@@ -207,12 +232,16 @@ pub async fn fill_pending(shared: Arc<Shared>) {
     }
 }
 
-/// Goes through the blocks from the first, then follows the head, and makes sure that each has all its files.
+/// Goes through the blocks from the floor, then follows the head, and makes sure that each has all its files.
 pub async fn fill(shared: Arc<Shared>) {
-    let (mut head, mut warned) = (shared.views.head.subscribe(), false);
+    let (mut head, mut warned, mut next_skip) = (shared.views.head.subscribe(), false, Instant::now());
     loop {
         head.mark_unchanged();
         let height = shared.height();
+        if Instant::now() >= next_skip && shared.may_skip().await {
+            shared.skip_archived().await.ok();
+            next_skip = Instant::now() + SKIP_EVERY;
+        }
         let round = shared.healing.census.lock().next_round(height);
         if round.is_empty() {
             warned = false;
@@ -241,8 +270,8 @@ pub async fn patrol(shared: Arc<Shared>) {
     let mut height = 0;
     loop {
         let (whole, mut looked_at) = (shared.healing.whole(), 2);
-        height = if height < whole { height + 1 } else { whole.min(1) };
-        if height > 0
+        height = (if height < whole { height } else { 0 }).max(shared.history.floor().height) + 1;
+        if height <= whole
             && let Some(keys) = shared.own_files(height).await
         {
             looked_at += keys.len() as u32;
@@ -254,12 +283,12 @@ pub async fn patrol(shared: Arc<Shared>) {
     }
 }
 
-/// Reads the archive back from the newest block to the oldest. What is damaged becomes the census's to replace.
+/// Reads the files back from the newest block to the oldest. What is damaged becomes the census's to replace.
 pub async fn scrub(shared: Arc<Shared>) {
     let mut top = shared.standing().height;
     loop {
         let mut skipped = None;
-        for height in (1..=top).rev() {
+        for height in (1..=top).rev().take_while(|height| *height > shared.history.floor().height) {
             let keys = shared.own_files(height).await;
             skipped = skipped.or(keys.is_none().then_some(height));
             for key in keys.unwrap_or_default() {

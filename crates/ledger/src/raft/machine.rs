@@ -20,7 +20,7 @@ use super::{
     replay::{Mismatch, store},
 };
 use crate::{
-    archive::{Archive, Record, blocking},
+    files::{Files, Record, blocking},
     state::{Command, State},
 };
 
@@ -58,7 +58,7 @@ impl Views {
 pub struct Machine {
     views: Views,
     journal: Journal,
-    archive: Archive,
+    files: Files,
     applied: SnapshotMeta,
     alive: Alive,
 }
@@ -68,15 +68,9 @@ pub type Alive = mpsc::Sender<()>;
 
 impl Machine {
     /// Sets the state to the journal's snapshot, or to the genesis.
-    pub fn new(
-        genesis: &Genesis,
-        views: Views,
-        journal: Journal,
-        archive: Archive,
-        alive: Alive,
-    ) -> io::Result<Machine> {
+    pub fn new(genesis: &Genesis, views: Views, journal: Journal, files: Files, alive: Alive) -> io::Result<Machine> {
         let snapshot = journal.image().snapshot.clone();
-        let mut machine = Machine { views, journal, archive, applied: SnapshotMeta::default(), alive };
+        let mut machine = Machine { views, journal, files, applied: SnapshotMeta::default(), alive };
         match snapshot {
             Some((meta, bytes)) => machine.restore(meta, State::try_from_slice(&bytes)?),
             None => machine.restore(SnapshotMeta::default(), State::new(genesis.clone())),
@@ -96,9 +90,9 @@ impl Machine {
         self.views.state.send_modify(|state| result = Some(state.apply(command)));
         let (response, published) = result.expect("the closure has run")?;
         if let Some(published) = published {
-            let (archive, record) = (self.archive.clone(), published.record.clone());
+            let (files, record) = (self.files.clone(), published.record.clone());
             // Before any snapshot that leaves this block out.
-            blocking(move || store(&archive, published)).await?;
+            blocking(move || store(&files, published)).await?;
             self.views.announce(Some(record));
         }
         Ok(Encoded(encode(&response).into()))
@@ -194,8 +188,8 @@ mod tests {
             let journal = Journal::open(Arc::new(OsDisk), dir.path().join("raft"), ()).unwrap();
             journal.rewrite(|_| {}).await.unwrap();
             let views = Views::new(&genesis, None);
-            let archive = Archive::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();
-            Ok((dir, journal.clone(), Machine::new(&genesis, views, journal, archive, mpsc::channel(1).0).unwrap()))
+            let files = Files::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();
+            Ok((dir, journal.clone(), Machine::new(&genesis, views, journal, files, mpsc::channel(1).0).unwrap()))
         }
     }
 

@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 
 use super::{LogId, Vote, journal::Journal};
-use crate::archive::{Archive, blocking};
+use crate::files::{Files, blocking};
 
 /// About Raft's own timeout.
 const LEAST: Duration = Duration::from_secs(1);
@@ -61,8 +61,8 @@ impl Patience {
 
 /// Renews [`Journal::sync_time`] for a replica that writes nothing while it waits. It is no write to the journal, since a vote
 /// would queue behind that.
-pub async fn probe_disk(archive: Archive, journal: Journal) {
-    if let Ok(time) = blocking(move || archive.time_a_sync()).await {
+pub async fn probe_disk(files: Files, journal: Journal) {
+    if let Ok(time) = blocking(move || files.time_a_sync()).await {
         journal.note_write(time);
     }
     tokio::time::sleep(LEAST).await;
@@ -107,7 +107,7 @@ mod tests {
     async fn the_wait_for_a_slow_disk_ends_once_a_probe_finds_it_sound() {
         let (dir, disk) = (tempfile::tempdir().unwrap(), Arc::new(OsDisk));
         let journal = Journal::open(disk.clone(), dir.path().join("raft"), ()).unwrap();
-        let archive = Archive::open(disk, dir.path(), Arc::new(())).unwrap();
+        let files = Files::open(disk, dir.path(), Arc::new(())).unwrap();
         let (hour, start, mut patience) = (Duration::from_secs(3_600), Instant::now(), Patience::new(None));
         let mut stands_and_probes = |now| {
             patience.sync_time = journal.sync_time();
@@ -115,7 +115,7 @@ mod tests {
         };
         (0..2).for_each(|_| journal.note_write(hour));
         assert_eq!([start, start + hour].map(&mut stands_and_probes), [(false, false), (false, true)]);
-        probe_disk(archive, journal.clone()).await;
+        probe_disk(files, journal.clone()).await;
         assert_eq!(stands_and_probes(start + hour), (true, false));
     }
 

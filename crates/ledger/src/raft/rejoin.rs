@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use super::{Entry, LogId, Vote, higher, image::Image};
 use crate::{
-    archive::blocking,
+    files::blocking,
     peer::Message,
     replica::Shared,
     state::{Command, RULES, State},
@@ -42,7 +42,7 @@ pub struct Standing {
     pub vote: Option<Vote>,
     /// The highest entry that it holds.
     pub reach: Option<LogId>,
-    /// The highest block in its archive.
+    /// The highest block that it has a file of.
     pub height: u64,
     /// Whether it has a journal, if only the empty one that `init` writes.
     pub has_journal: bool,
@@ -128,10 +128,10 @@ impl Shared {
         }
         let highest = if image.reach().is_some() { image.clone() } else { self.journal.image().clone() };
         let logged = blocking(move || signed_height(&highest)).await;
-        let archived = others.iter().fold(own.height, |height, other| height.max(other.height));
-        if logged < archived {
+        let filed = others.iter().fold(own.height, |height, other| height.max(other.height));
+        if logged < filed {
             return Err(format!(
-                "no Raft journal goes beyond block {logged}, and going on from there would fork the blocks up to {archived}"
+                "no Raft journal goes beyond block {logged}, and going on from there would fork the blocks up to {filed}"
             ));
         }
         image.vote = higher(image.vote, vote);

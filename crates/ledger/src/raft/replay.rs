@@ -5,7 +5,7 @@ use std::{fmt, io, thread};
 use tidewater_rules::encode;
 
 use crate::{
-    archive::{Archive, Key},
+    files::{Files, Key},
     state::Published,
 };
 
@@ -29,26 +29,26 @@ impl From<Mismatch> for io::Error {
     }
 }
 
-/// Writes the files of a signed block that the archive lacks. If it holds one of them with other contents, it writes none.
-pub fn store(archive: &Archive, Published { record, leaves, epochs }: Published) -> io::Result<()> {
+/// Writes the files of a signed block that the folder lacks. If it holds one of them with other contents, it writes none.
+pub fn store(files: &Files, Published { record, leaves, epochs }: Published) -> io::Result<()> {
     let height = record.block().height;
-    let mut files: Vec<_> = epochs.iter().map(|epoch| (Key::Epoch(epoch.value.number), encode(epoch))).collect();
-    files.extend((!leaves.is_empty()).then(|| (Key::Leaves(height), encode(&leaves))));
-    files.push((Key::Block(height), encode(&record)));
+    let mut all: Vec<_> = epochs.iter().map(|epoch| (Key::Epoch(epoch.value.number), encode(epoch))).collect();
+    all.extend((!leaves.is_empty()).then(|| (Key::Leaves(height), encode(&leaves))));
+    all.push((Key::Block(height), encode(&record)));
     let mut missing = Vec::new();
-    for (key, bytes) in files {
-        match archive.read(key) {
+    for (key, bytes) in all {
+        match files.read(key) {
             None => missing.push((key, bytes)),
             Some(stored) if stored == bytes => {}
-            Some(_) => return Err(Mismatch(format!("the archive holds another {key:?}")).into()),
+            Some(_) => return Err(Mismatch(format!("the data folder holds another {key:?}")).into()),
         }
     }
     // One after another, a slow disk would take so long that the next block had more epochs still. The block's file comes last.
     let (others, block) = missing.split_at(missing.partition_point(|(key, _)| *key != Key::Block(height)));
-    others.chunks(PARALLEL_WRITES).chain([block]).try_for_each(|files| {
+    others.chunks(PARALLEL_WRITES).chain([block]).try_for_each(|some| {
         thread::scope(|scope| {
-            let write = |(key, bytes): &(Key, Vec<u8>)| archive.write(*key, bytes);
-            let threads = files.iter().map(|file| thread::Builder::new().spawn_scoped(scope, move || write(file)));
+            let write = |(key, bytes): &(Key, Vec<u8>)| files.write(*key, bytes);
+            let threads = some.iter().map(|file| thread::Builder::new().spawn_scoped(scope, move || write(file)));
             Vec::from_iter(threads).into_iter().try_for_each(|thread| thread?.join().expect("a write does not panic"))
         })
     })
@@ -82,9 +82,8 @@ mod tests {
 
     fn unpack(release: &str) -> (TempDir, Genesis) {
         let dir = tempfile::tempdir().unwrap();
-        let archive =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../tidewater/tests/releases/{release}.tar.xz"));
-        assert!(process::Command::new("tar").current_dir(&dir).arg("-xmJf").arg(archive).status().unwrap().success());
+        let files = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../tidewater/tests/releases/{release}.tar.xz"));
+        assert!(process::Command::new("tar").current_dir(&dir).arg("-xmJf").arg(files).status().unwrap().success());
         let genesis = serde_json::from_slice(&fs::read(dir.path().join("genesis.json")).unwrap()).unwrap();
         (dir, genesis)
     }
@@ -92,9 +91,8 @@ mod tests {
     /// Applies a folder's journal, with each command as `edit` leaves it. Gives the height reached, and why it stopped.
     async fn replay(data: &Path, genesis: &Genesis, edit: impl Fn(&mut Vec<u8>)) -> (u64, Option<Mismatch>) {
         let journal = Journal::open(Arc::new(OsDisk), data.join("raft"), ()).unwrap();
-        let (archive, views) =
-            (Archive::open(Arc::new(OsDisk), data, Arc::new(())).unwrap(), Views::new(genesis, None));
-        let mut machine = Machine::new(genesis, views.clone(), journal.clone(), archive, mpsc::channel(1).0).unwrap();
+        let (files, views) = (Files::open(Arc::new(OsDisk), data, Arc::new(())).unwrap(), Views::new(genesis, None));
+        let mut machine = Machine::new(genesis, views.clone(), journal.clone(), files, mpsc::channel(1).0).unwrap();
         let applied = machine.applied_state().await.unwrap().0;
         let mut entries: Vec<_> = journal.image().entries.values().cloned().collect();
         entries.retain(|entry| Some(entry.log_id) > applied);
@@ -189,7 +187,7 @@ mod tests {
         let [data, other] = [&dir, &other].map(|dir| dir.path().join("nodes/ledger-0/data"));
         fs::copy(other.join("blocks/0/5"), data.join("blocks/0/5")).unwrap();
         let held = blocks(&data);
-        let expected = Mismatch("the archive holds another Block(5)".into());
+        let expected = Mismatch("the data folder holds another Block(5)".into());
         assert_eq!(replay(&data, &genesis, |_| {}).await, (4, Some(expected)));
         assert!(blocks(&data) == held);
     }

@@ -19,7 +19,7 @@ use tokio::{
 use super::{SETTLING_TIME, stage::Part};
 use crate::{
     answer::Failure,
-    archive::{Key, blocking},
+    files::{Key, blocking},
     replica::Shared,
     state::Command,
 };

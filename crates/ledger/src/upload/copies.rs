@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::stage::Part;
-use crate::{archive::Key, peer::Message, replica::Shared};
+use crate::{files::Key, peer::Message, replica::Shared};
 
 /// The pieces on their way to one replica. One that falls further behind fetches them later.
 const WRITES_PER_REPLICA: usize = 48;
@@ -130,7 +130,7 @@ impl Shared {
     async fn write_to(&self, replica: usize, part: &Part, bytes: &Bytes) -> io::Result<()> {
         let (id, starts) = (part.piece.id, self.starts_of(replica));
         if replica == self.me {
-            self.archive.store(Key::Piece(id), bytes.clone()).await?;
+            self.files.store(Key::Piece(id), bytes.clone()).await?;
         } else {
             // It shows that it is alive, and sending the piece again would make its disk no faster.
             self.peers.call_within::<()>(Duration::MAX, replica, &Message::Store(id), bytes).await?;

@@ -29,7 +29,7 @@ use self::{
 pub use self::{commit::commit_batches, restore::restore_stage};
 use crate::{
     answer::{Failure, unavailable},
-    archive::{Piece, PieceId, blocking},
+    files::{Piece, PieceId, blocking},
     replica::Shared,
 };
 

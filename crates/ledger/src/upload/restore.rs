@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{decode, describe, stage::Part};
 use crate::{
-    archive::{Key, PieceId, blocking},
+    files::{Key, PieceId, blocking},
     peer::Message,
     replica::Shared,
 };
@@ -40,8 +40,8 @@ pub async fn restore_stage(shared: Arc<Shared>) {
 impl Shared {
     /// The pieces on this replica's disk that begin after `tip`.
     pub async fn pieces_after(&self, tip: Position) -> Vec<PieceId> {
-        let (archive, end) = (self.archive.clone(), self.views.state.borrow().inbox.schedule().end_slot());
-        blocking(move || archive.synced_pieces(tip, end).take(MAX_LISTED).collect()).await
+        let (files, end) = (self.files.clone(), self.views.state.borrow().inbox.schedule().end_slot());
+        blocking(move || files.synced_pieces(tip, end).take(MAX_LISTED).collect()).await
     }
 
     /// Each piece beyond `tip`, with its holders as [`Part::holders`] has them. Any majority has all that a majority has synced.
@@ -94,7 +94,7 @@ impl Shared {
     }
 
     async fn read_part(&self, id: PieceId, schedule: Schedule) -> io::Result<Part> {
-        let bytes = match self.archive.load(Key::Piece(id)).await {
+        let bytes = match self.files.load(Key::Piece(id)).await {
             Some(bytes) => bytes,
             None => self.fetch(Key::Piece(id)).await?.0,
         };

@@ -17,7 +17,7 @@ use tidewater_inbox::BatchSummary;
 use tidewater_ledger_client::{Run, Span};
 use tidewater_rules::{Certificate, GatewayId, Hash, Header, Position};
 
-use crate::archive::{Piece, PieceId};
+use crate::files::{Piece, PieceId};
 
 /// The least that a piece and a fragment cost, which bounds the files and the memory that a quota can take.
 const PIECE_COST: u64 = 64 << 10;

@@ -54,7 +54,7 @@ async fn replicas_on_empty_folders_found_no_second_ledger() {
 
 /// Replay does not notice it, since the block lies below the snapshot.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_archive_with_a_block_of_a_second_ledger_stops_its_replica() {
+async fn a_folder_with_a_block_of_a_second_ledger_stops_its_replica() {
     let mut cluster = Cluster::running(1).await;
     cluster.stop(0).await;
     let path = cluster.data(0).join("blocks/0/1");
@@ -67,7 +67,7 @@ async fn an_archive_with_a_block_of_a_second_ledger_stops_its_replica() {
     fs::write(&path, foreign).unwrap();
     cluster.start(0).await;
     let mismatch = within(cluster.nodes[0].replica.as_ref().unwrap().mismatch()).await;
-    assert_eq!(mismatch.0, "the archive's block 2 does not follow its block 1");
+    assert_eq!(mismatch.0, "the data folder's block 2 does not follow its block 1");
     assert!(!cluster.status(0).ready);
 }
 

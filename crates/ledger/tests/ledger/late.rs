@@ -1,4 +1,4 @@
-//! Evidence about slots whose epochs are only in the archive.
+//! Evidence about slots whose epochs are only in files.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -99,7 +99,7 @@ fn denied_receipt(chain: &Chain, slot: Slot) -> Offence {
 
 /// Checking the proof repeats the takeover's walk, which needs every epoch of the wait.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_proof_is_taken_though_its_takeover_spans_dozens_of_archived_epochs() {
+async fn a_proof_is_taken_though_its_takeover_spans_dozens_of_old_epochs() {
     const AGE_SLOTS: u64 = 9_000;
     const TAKEOVER: Slot = Slot(600);
     let edit = |genesis: &mut Genesis| {
@@ -119,7 +119,7 @@ async fn a_proof_is_taken_though_its_takeover_spans_dozens_of_archived_epochs() 
     }
     assert!(cluster.chain.schedule.epoch(TAKEOVER).unwrap().number > 24);
     let offence = Arc::new(denied_receipt(&cluster.chain, TAKEOVER));
-    // Once this has settled, those epochs are only in the archive.
+    // Once this has settled, those epochs are only in files.
     let batch = cluster.chain.small(Slot(AGE_SLOTS));
     cluster.chain.post(&client, &batch).await;
     seal_after(&mut cluster, BLOCK_MS).await;

@@ -5,6 +5,7 @@ mod elections;
 mod faults;
 mod files;
 mod founding;
+mod history;
 mod late;
 mod network;
 mod partitions;

@@ -1,4 +1,4 @@
-//! The files that a replica keeps for good. Each is one checksummed frame, the same on every replica.
+//! The immutable files in a replica's data folder. Each is one checksummed frame, the same on every replica.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -75,9 +75,19 @@ impl Record {
     pub fn block(&self) -> &Block {
         &self.head.block.value
     }
+
+    /// Its own, and those of the epochs above `epoch` that were published by then.
+    pub fn files(&self, epoch: u64) -> Vec<Key> {
+        let height = self.block().height;
+        let mut keys = vec![Key::Block(height)];
+        keys.extend((epoch + 1..=self.head.epoch).map(Key::Epoch));
+        keys.extend((!self.pieces.is_empty()).then_some(Key::Leaves(height)));
+        keys.extend(self.pieces.iter().map(|piece| Key::Piece(piece.id)));
+        keys
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
     /// A [`Record`], by height.
     Block(u64),
@@ -87,12 +97,60 @@ pub enum Key {
     Epoch(u64),
     /// A segment.
     Piece(PieceId),
+    /// The [`Mark`](crate::history::Mark) of what has left this disk.
+    Floor,
+    /// In an archive, the mark of what the replica at this place has found whole there.
+    Mark(usize),
+}
+
+fn piece_folder(folder: u64) -> String {
+    format!("pieces/{}/{folder}", folder / NUMBERS_PER_FOLDER)
+}
+
+impl Key {
+    /// Its path in a data folder, and in an archive.
+    pub fn name(self) -> String {
+        let numbered = |kind: &str, n: u64| format!("{kind}/{}/{n}", n / NUMBERS_PER_FOLDER);
+        match self {
+            Key::Block(height) => numbered("blocks", height),
+            Key::Leaves(height) => numbered("leaves", height),
+            Key::Epoch(number) => numbered("epochs", number),
+            Key::Piece(PieceId { first: Position { slot, sequence }, digest }) => {
+                format!("{}/{slot}-{sequence}-{digest}", piece_folder(slot.0 / SLOTS_PER_FOLDER))
+            }
+            Key::Floor => "floor".into(),
+            Key::Mark(replica) => format!("marks/{replica}"),
+        }
+    }
+}
+
+/// The end of a run of blocks from the first.
+#[derive(Clone, Copy, Default)]
+pub struct Extent {
+    pub height: u64,
+    pub epoch: u64,
+    pub tip: Position,
+}
+
+impl Extent {
+    pub fn of(record: &Record) -> Extent {
+        Extent { height: record.block().height, epoch: record.head.epoch, tip: record.block().tip.position }
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        match key {
+            Key::Block(height) | Key::Leaves(height) => height <= self.height,
+            Key::Epoch(number) => number <= self.epoch,
+            Key::Piece(piece) => piece.first <= self.tip,
+            Key::Floor | Key::Mark(_) => false,
+        }
+    }
 }
 
 type Lock = Arc<Mutex<()>>;
 
 #[derive(Clone)]
-pub struct Archive {
+pub struct Files {
     disk: Arc<dyn Disk>,
     dir: Arc<Path>,
     temporaries: Arc<AtomicU64>,
@@ -100,7 +158,7 @@ pub struct Archive {
     writing: Lock,
     /// Held while a folder is made for this kind of file, which takes syncs.
     making: Arc<Mutex<HashMap<Discriminant<Key>, Lock>>>,
-    /// See [`Archive::doubts`]. Each is a file on the disk, which bounds them.
+    /// See [`Files::doubts`]. Each is a file on the disk, which bounds them.
     doubtful: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// Keeps the folder locked until the last write has ended.
     _claim: Arc<dyn Send + Sync>,
@@ -116,29 +174,17 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     }
 }
 
-impl Archive {
-    pub fn open(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>) -> io::Result<Archive> {
+impl Files {
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>) -> io::Result<Files> {
         let temporary = dir.join("tmp");
         disk.create_dir(&temporary)?;
         disk.list(&temporary)?.iter().try_for_each(|name| disk.remove(&temporary.join(name)))?;
         let (temporaries, writing, making, doubtful) = Default::default();
-        Ok(Archive { disk, dir: dir.into(), temporaries, writing, making, doubtful, _claim: claim })
-    }
-
-    fn piece_folder(&self, folder: u64) -> PathBuf {
-        self.dir.join(format!("pieces/{}/{folder}", folder / NUMBERS_PER_FOLDER))
+        Ok(Files { disk, dir: dir.into(), temporaries, writing, making, doubtful, _claim: claim })
     }
 
     fn path(&self, key: Key) -> PathBuf {
-        let numbered = |kind: &str, n: u64| self.dir.join(format!("{kind}/{}/{n}", n / NUMBERS_PER_FOLDER));
-        match key {
-            Key::Block(height) => numbered("blocks", height),
-            Key::Leaves(height) => numbered("leaves", height),
-            Key::Epoch(number) => numbered("epochs", number),
-            Key::Piece(PieceId { first: Position { slot, sequence }, digest }) => {
-                self.piece_folder(slot.0 / SLOTS_PER_FOLDER).join(format!("{slot}-{sequence}-{digest}"))
-            }
-        }
+        self.dir.join(key.name())
     }
 
     /// `None` if the file is missing, damaged or unreadable.
@@ -171,6 +217,15 @@ impl Archive {
         is_complete() == Some(true) && !self.doubts(key)
     }
 
+    pub fn size(&self, key: Key) -> io::Result<u64> {
+        self.disk.open(&self.path(key), Mode::Read)?.size()
+    }
+
+    /// What the file system has left.
+    pub fn free_bytes(&self) -> Option<u64> {
+        rustix::fs::statvfs(&*self.dir).ok().map(|room| room.f_bavail.saturating_mul(room.f_frsize))
+    }
+
     /// Atomic and durable. It bypasses the page cache, so that no pile of dirty pages delays others' syncs.
     pub fn write(&self, key: Key, payload: &[u8]) -> io::Result<()> {
         let mut blocks = Blocks::default();
@@ -179,7 +234,7 @@ impl Archive {
         blocks[frame::HEADER_BYTES..][..payload.len()].copy_from_slice(payload);
         let (path, temporary) =
             (self.path(key), self.dir.join(format!("tmp/{}", self.temporaries.fetch_add(1, Relaxed))));
-        let folder = path.parent().expect("every path is inside the archive");
+        let folder = path.parent().expect("every path is inside the data folder");
         let write = || {
             {
                 // A folder that another write has just made must be durable before this one relies on it.
@@ -211,22 +266,24 @@ impl Archive {
     }
 
     pub async fn load(&self, key: Key) -> Option<Bytes> {
-        let archive = self.clone();
-        blocking(move || archive.read(key)).await
+        let files = self.clone();
+        blocking(move || files.read(key)).await
     }
 
     pub async fn store(&self, key: Key, payload: Bytes) -> io::Result<()> {
-        let archive = self.clone();
-        blocking(move || archive.write(key, &payload)).await
+        let files = self.clone();
+        blocking(move || files.write(key, &payload)).await
+    }
+
+    fn numbers(&self, folder: &str) -> BTreeSet<u64> {
+        let names = self.disk.list(&self.dir.join(folder)).unwrap_or_default();
+        names.iter().filter_map(|name| name.parse().ok()).collect()
     }
 
     /// The highest block that has a file, readable or not.
     pub fn highest_block(&self) -> u64 {
-        let numbers = |dir: PathBuf| -> BTreeSet<u64> {
-            self.disk.list(&dir).unwrap_or_default().iter().filter_map(|name| name.parse().ok()).collect()
-        };
-        let mut folders = numbers(self.dir.join("blocks")).into_iter().rev();
-        folders.find_map(|folder| numbers(self.dir.join(format!("blocks/{folder}"))).pop_last()).unwrap_or(0)
+        let mut folders = self.numbers("blocks").into_iter().rev();
+        folders.find_map(|folder| self.numbers(&format!("blocks/{folder}")).pop_last()).unwrap_or(0)
     }
 
     fn piece_folders(&self, first: Slot, last: Slot) -> impl Iterator<Item = (PathBuf, Vec<PieceId>)> {
@@ -236,7 +293,7 @@ impl Archive {
             Some(PieceId { first, digest: parts.next()?.parse().ok()? })
         };
         (first.0 / SLOTS_PER_FOLDER..=last.0 / SLOTS_PER_FOLDER).map(move |number| {
-            let folder = self.piece_folder(number);
+            let folder = self.dir.join(piece_folder(number));
             let ids = self.disk.list(&folder).unwrap_or_default().iter().filter_map(id).collect();
             (folder, ids)
         })
@@ -257,11 +314,40 @@ impl Archive {
         let kept: BTreeSet<_> = record.pieces.iter().map(|piece| piece.id).collect();
         for id in self.piece_folders(before.slot, tip.slot).flat_map(|(_, ids)| ids) {
             if before < id.first && id.first <= tip && !kept.contains(&id) {
-                let path = self.path(Key::Piece(id));
-                self.disk.remove(&path)?;
-                self.doubtful.lock().remove(&path);
+                self.remove(Key::Piece(id))?;
             }
         }
         Ok(())
+    }
+
+    pub fn remove(&self, key: Key) -> io::Result<()> {
+        let path = self.path(key);
+        self.disk.remove(&path).inspect(|()| _ = self.doubtful.lock().remove(&path))
+    }
+
+    /// Removes every file of `extent`, and the folders that can get no other.
+    pub fn remove_all(&self, extent: Extent) -> io::Result<()> {
+        let remove_if = |is_past: bool, folder: String| _ = is_past.then(|| std::fs::remove_dir(self.dir.join(folder)));
+        let numbered = |kind: &str, key: fn(u64) -> Key, last: u64| {
+            self.numbers(kind).range(..=last / NUMBERS_PER_FOLDER).try_for_each(|&number| {
+                let folder = format!("{kind}/{number}");
+                self.numbers(&folder).range(..=last).try_for_each(|&n| self.remove(key(n)))?;
+                remove_if(number < last / NUMBERS_PER_FOLDER, folder);
+                io::Result::Ok(())
+            })
+        };
+        let last = extent.tip.slot.0 / SLOTS_PER_FOLDER;
+        for &outer in self.numbers("pieces").range(..=last / NUMBERS_PER_FOLDER) {
+            for &number in self.numbers(&format!("pieces/{outer}")).range(..=last) {
+                let slot = Slot(number * SLOTS_PER_FOLDER);
+                let keys = self.piece_folders(slot, slot).flat_map(|(_, ids)| ids).map(Key::Piece);
+                keys.filter(|key| extent.has(*key)).try_for_each(|key| self.remove(key))?;
+                remove_if(number < last, piece_folder(number));
+            }
+            remove_if(outer < last / NUMBERS_PER_FOLDER, format!("pieces/{outer}"));
+        }
+        numbered("leaves", Key::Leaves, extent.height)?;
+        numbered("epochs", Key::Epoch, extent.epoch)?;
+        numbered("blocks", Key::Block, extent.height)
     }
 }

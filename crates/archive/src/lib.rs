@@ -1,0 +1,81 @@
+//! A folder or an S3 bucket, in which the base ledger's replicas keep their old files.
+
+mod location;
+
+use std::{future::Future, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+pub use location::Location;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
+use tokio::{runtime::Runtime, sync::Semaphore, time::timeout};
+
+/// The calls that run at once.
+const PLACES: usize = 32;
+/// For a call and its wait for a place.
+const CALL_TIME: Duration = Duration::from_secs(60);
+
+/// It has threads of its own, so that a folder that hangs takes none from the replica's disk.
+pub struct Archive {
+    name: String,
+    store: Arc<dyn ObjectStore>,
+    places: Arc<Semaphore>,
+    runtime: Option<Runtime>,
+}
+
+impl Archive {
+    /// All objects lie under `prefix`. It makes no call, so an archive that is down opens too.
+    pub fn open(location: &Location, prefix: &str) -> io::Result<Archive> {
+        let name = location.to_string();
+        let store = location.store(prefix).map_err(|error| naming(&name, error))?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = Some(builder.worker_threads(1).thread_name("archive").enable_all().build()?);
+        Ok(Archive { name, store, places: Semaphore::new(PLACES).into(), runtime })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// `None` if there is no such object, or if it has over `max_bytes`.
+    pub async fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
+        let (store, path) = (self.store.clone(), Path::from(name));
+        self.call(async move {
+            match store.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Ok(found) if found.meta.size > max_bytes => Ok(None),
+                found => found?.bytes().await.map(Some),
+            }
+        })
+        .await
+    }
+
+    /// Atomic and durable.
+    pub async fn put(&self, name: &str, parts: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
+        let (store, path, payload) = (self.store.clone(), Path::from(name), PutPayload::from_iter(parts));
+        self.call(async move { store.put(&path, payload).await.map(drop) }).await
+    }
+
+    /// A call keeps its place until it has ended, also if its caller has given up.
+    async fn call<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let call = async {
+            let (place, runtime) = (self.places.clone().acquire_owned().await, self.runtime.as_ref());
+            let task = runtime.expect("only a drop takes it").spawn(async move { (work.await, place).0 });
+            io::Result::Ok(task.await??)
+        };
+        let overdue = |_| Err(io::Error::new(io::ErrorKind::TimedOut, "it does not answer"));
+        timeout(CALL_TIME, call).await.unwrap_or_else(overdue).map_err(|error| naming(&self.name, error))
+    }
+}
+
+fn naming(name: &str, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("the archive {name}: {error}"))
+}
+
+impl Drop for Archive {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
