@@ -3,6 +3,7 @@
 //!
 //! A node implements [`Backend`], calls [`serve`], and passes the protocol's outputs to [`Answers`].
 
+pub mod admission;
 mod answers;
 mod backend;
 mod buffer;

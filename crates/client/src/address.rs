@@ -115,7 +115,7 @@ pub(crate) fn dropped_upgrade(kind: &str) -> String {
 }
 
 /// The HTTP library wraps an error in layers that say little.
-pub(crate) fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
+pub fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
     std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error).to_string()
 }
 

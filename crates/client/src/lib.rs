@@ -45,6 +45,8 @@ pub mod wire;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+#[doc(hidden)]
+pub use address::root_cause;
 pub use claims::hand_in;
 pub use client::Client;
 pub use error::Error;
