@@ -12,11 +12,11 @@ pub static TAPE: LazyLock<Tape> = LazyLock::new(|| {
     Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
 });
 
-/// Views in which copies are lost, mended, lent and offered, and leaders deal.
+/// Views in which copies are lost, and leaders deal.
 static LOSSY_TAPES: LazyLock<[Tape; 3]> = LazyLock::new(|| {
     [2, 3, 7].map(|seed| {
         let plan = Plan { bursts_per_s: 50, heal_ms: 900, ..Plan::calm(seed, 8) };
-        let plan = Plan { loss: 0.05, thin_lines: 0.5, headroom: true, payload_bytes: 1_000, ..plan };
+        let plan = Plan { loss: 0.05, thin_lines: 0.5, is_nearby: seed == 7, payload_bytes: 1_000, ..plan };
         Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
     })
 });

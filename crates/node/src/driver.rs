@@ -282,9 +282,11 @@ impl Turns for Driver {
                     limit_bytes_per_s: self.shared.network().limit_bytes_per_s(),
                 },
             );
-            let UsualLoss { datagrams, run, fleeting } = self.shared.network().usual_loss();
-            self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
-            self.shared.network().set_sends_are_dear(!self.machine.status(started).has_headroom);
+            let UsualLoss { datagrams, run, .. } = self.shared.network().usual_loss();
+            self.machine.handle(started, Input::Loss(Loss { datagrams, run }));
+            if let Some(round_trip) = self.shared.links().usual_round_trip() {
+                self.machine.handle(started, Input::Distance(Span::from_micros(round_trip)));
+            }
         }
         if self.shared.gateway {
             self.machine.handle(started, Input::Unrelayed(self.shared.unrelayed_bytes.load(Relaxed)));

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_net::{Bucket, Class};
-use tidewater_protocol::{Input, Message};
+use tidewater_protocol::Message;
 use tidewater_rules::PublicKey;
 use tidewater_runtime::{
     Allowance,
@@ -126,11 +126,6 @@ impl Inbound {
             && let Some(delay) = self.starvation.lock().look(shared.runtime)
         {
             shared.read_delay.store(delay, Relaxed);
-        }
-        if shared.gateway
-            && let Some(percent) = self.starvation.lock().percent_waited(shared.runtime)
-        {
-            _ = shared.offer([Input::CoreWait { percent }], 0);
         }
         self.take(messages, &self.allowance);
     }

@@ -1,8 +1,7 @@
 //! Notices that a node is short of processor time.
 //!
-//! A gateway then saves messages. What a follower waits for is then more likely unread than lost, and asking for it again would give it more to read.
+//! What a follower waits for is then more likely unread than lost, and asking for it again would give it more to read.
 
-use tidewater_protocol::CORE_WAIT_PERIOD;
 use tidewater_runtime::Runtime;
 
 const LOOK_EVERY_MICROS: u64 = 100_000;
@@ -28,16 +27,6 @@ impl Starvation {
         }
         let waited = runtime.waited_for_core().unwrap_or(self.waited);
         Some(self.note(now, waited))
-    }
-
-    /// The same for a gateway: the share of the last period for which the thread has waited.
-    pub fn percent_waited(&mut self, runtime: Runtime) -> Option<u8> {
-        let now = runtime.micros();
-        let span = Some(now - self.looked_at).filter(|span| *span >= CORE_WAIT_PERIOD.micros())?;
-        self.looked_at = now;
-        let waited_in_all = runtime.waited_for_core()?;
-        let waited = waited_in_all.saturating_sub(std::mem::replace(&mut self.waited, waited_in_all));
-        Some((100 * waited / span).min(100) as u8)
     }
 
     fn note(&mut self, now: u64, waited_in_all: u64) -> u64 {

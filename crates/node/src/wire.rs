@@ -32,13 +32,9 @@ impl Channel {
             | Message::Appeal { .. }
             | Message::Propose { .. }
             | Message::Outline(_)
-            | Message::Lend { .. }
-            | Message::Offer { .. }
             | Message::Supply { .. } => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
             Message::Presence(_)
-            | Message::Parity { .. }
-            | Message::Borrow { .. }
             | Message::Armed { .. }
             | Message::Working { .. }
             | Message::Ping { .. }
@@ -78,7 +74,7 @@ pub fn effort(delivery: Delivery, message: &Message) -> Option<Effort> {
         }
         Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Some(Effort::Sure),
         Delivery::Seconded => Some(Effort::Light),
-        Delivery::Fleeting | Delivery::Parity | Delivery::Gossip => Some(Effort::Once),
+        Delivery::Fleeting | Delivery::Gossip => Some(Effort::Once),
         Delivery::Bulk => None,
     }
 }
@@ -88,7 +84,6 @@ pub fn class(delivery: Delivery) -> Class {
         Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Class::Urgent,
         Delivery::Fleeting => Class::Fleeting,
         Delivery::Seconded => Class::Seconded,
-        Delivery::Parity => Class::Parity,
         Delivery::Bulk => Class::Bulk,
         Delivery::Gossip => Class::Gossip,
     }

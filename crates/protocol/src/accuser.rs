@@ -148,10 +148,6 @@ impl Accuser {
             | Message::Echo { .. }
             | Message::Behind { .. }
             | Message::Appeal { .. }
-            | Message::Parity { .. }
-            | Message::Borrow { .. }
-            | Message::Lend { .. }
-            | Message::Offer { .. }
             | Message::Deal { .. }
             | Message::Pass { .. }
             | Message::WantEpoch { .. }

@@ -9,7 +9,7 @@ use std::{
 use tidewater_rules::{Duty, Errand, GatewayId, PublicKey, Schedule, SecretKey, SignedBlock, Slot};
 use tidewater_safety::{Core, Effect, Statement, Unsynced};
 
-use crate::{Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span, line::Line};
+use crate::{Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span, distance::Distance, line::Line};
 
 pub(crate) use crate::time::MS;
 
@@ -34,8 +34,7 @@ pub(crate) struct Context {
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
     pub loss: Loss,
-    /// The machines on duty have cores to spare, so messages need not be saved.
-    pub has_headroom: bool,
+    pub distance: Distance,
     pub line: Line,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
@@ -89,7 +88,7 @@ impl Context {
             outputs,
             loopback,
             loss: Loss::default(),
-            has_headroom: false,
+            distance: Distance::default(),
             line: Line::default(),
             synced_wish: Slot(0),
             synced_record_from: None,

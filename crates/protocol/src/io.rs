@@ -11,9 +11,6 @@ use tidewater_safety::Dropped;
 
 use crate::{Checked, Message, Moment, Span};
 
-/// How often a driver gives [`Input::CoreWait`].
-pub const CORE_WAIT_PERIOD: Span = Span::from_ms(400);
-
 /// Names one submission. The driver chooses it.
 pub type Ticket = u64;
 
@@ -99,10 +96,8 @@ pub enum Input {
     },
     /// How many bytes of the relay's parcels for gateways wait for room on this node's line.
     Unrelayed(usize),
-    /// For this share of the last [`CORE_WAIT_PERIOD`], the thread that receives has waited for a core.
-    CoreWait {
-        percent: u8,
-    },
+    /// The least round trip on a typical link to another gateway.
+    Distance(Span),
     /// What the links to other gateways lose.
     Loss(Loss),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
@@ -138,22 +133,11 @@ pub struct Loss {
     /// The share of datagrams, and the mean number that are lost in a row: of sends, where those are lost whole.
     pub datagrams: f32,
     pub run: f32,
-    /// The share of short [`Delivery::Fleeting`] messages that are lost. `None` if losses take whole sends.
-    pub fleeting: Option<f32>,
 }
 
 impl Loss {
-    fn is_heavy(&self) -> bool {
-        self.datagrams >= 0.05
-    }
-
-    pub(crate) fn takes_whole_sends(&self) -> bool {
-        self.is_heavy() && self.fleeting.is_none()
-    }
-
-    /// Short batches then gain nothing, since each of them has to wait a run out.
     pub(crate) fn is_heavy_in_runs(&self) -> bool {
-        self.is_heavy() && self.run >= 2.0
+        self.datagrams >= 0.05 && self.run >= 2.0
     }
 }
 
@@ -169,8 +153,6 @@ pub enum Delivery {
     Fleeting,
     /// Repaired, but with the copies of `Fleeting`, since it has a second way to its receiver.
     Seconded,
-    /// Sent once and at once, if the line has room.
-    Parity,
     Bulk,
     Gossip,
 }
@@ -376,8 +358,6 @@ pub struct Status {
     pub declining: Vec<GatewayId>,
     /// Those whose own users fill much of their lines.
     pub busiest: Vec<GatewayId>,
-    /// Leaders have shown that their machines have cores to spare.
-    pub has_headroom: bool,
     /// What keeps a takeover from succeeding. A slot that it names is the one to sign off if the missing gateways are gone.
     pub waiting_for: Option<String>,
     /// After [`Input::Drain`]: it has no duty and no transaction left.

@@ -8,6 +8,7 @@ mod accuser;
 mod board;
 mod context;
 mod dealing;
+mod distance;
 mod epochs;
 mod gateway;
 mod hindrance;
@@ -18,25 +19,19 @@ mod message;
 mod node;
 mod outline;
 mod pace;
-mod parity;
 mod repair;
-mod stretch;
 mod time;
 
 pub use dealing::{ShardList, deal};
-pub use gateway::{
-    attendance::{Attendance, Attendee, Condition},
-    headroom::Headroom,
-};
+pub use gateway::attendance::{Attendance, Attendee, Condition};
 pub use hindrance::Hindrance;
 pub use io::{
-    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised,
-    Status, Submission, Ticket,
+    Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised, Status,
+    Submission, Ticket,
 };
 pub use keeper::Keeper;
 pub use message::{Checked, MAX_POOLED_RECEIPTS, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
-pub use stretch::{Stretch, Vouched};
 pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, Testimony};
 pub use time::{Moment, Span};

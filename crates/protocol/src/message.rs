@@ -9,14 +9,12 @@ use tidewater_rules::{
     SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
 };
 
-use crate::{Headroom, Outline, ShardList, Stretch, Testimony, Vouched, parity};
+use crate::{Outline, ShardList, Testimony};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
 /// The most transaction bytes in a [`Message::Appeal`], unless it has only one.
 pub(crate) const APPEAL_BYTES: usize = 8 << 10;
-/// The most pieces in a [`Message::Lend`] or a [`Message::Offer`].
-pub(crate) const MAX_PASSED_PIECES: usize = 256;
 /// More transactions than a fragment can have.
 const MAX_SKIPPED: usize = MAX_FRAGMENT_BYTES / 100;
 /// The most headers in one [`Message::Headers`] or [`Message::Placed`].
@@ -54,7 +52,6 @@ pub struct Presence {
     pub forwarded_bytes_per_s: u32,
     /// The rate of its line, or 0 if it knows of no limit.
     pub line_bytes_per_s: u64,
-    pub headroom: Headroom,
 }
 
 impl Presence {
@@ -100,8 +97,6 @@ pub enum Message {
         relies_on: Vec<FragmentId>,
         signed: bool,
         copied: bool,
-        /// On lossy links, so that a witness can pass its copy to the leader.
-        voucher: Option<Signature>,
     },
     /// Leader or collector to gateway: the fragment has these ids from offset `first`, and the gateway's stream has been
     /// taken up to `taken`. A collector adds the receipts, which are for the last of the `later` fragments if there are any.
@@ -197,27 +192,6 @@ pub enum Message {
         slot: Slot,
         entries: Entries,
     },
-    /// Leader to witnesses, with an outline: one row of parity over its copied shares.
-    Parity {
-        position: Position,
-        number: u8,
-        row: Vec<u8>,
-    },
-    /// Witness to the witnesses in its zone: it lacks the copies of these parts of an outline.
-    Borrow {
-        slot: Slot,
-        stretches: Vec<Stretch>,
-    },
-    /// The answer: those of them that the sender has.
-    Lend {
-        slot: Slot,
-        pieces: Vec<(Stretch, Entries)>,
-    },
-    /// Witness to leader: its copies of pieces that should have been in the last outline.
-    Offer {
-        slot: Slot,
-        pieces: Vec<Vouched>,
-    },
     /// Leader to witness: its shard of a message for all witnesses.
     Deal {
         slot: Slot,
@@ -262,17 +236,11 @@ impl Message {
             Message::Query { slot, .. } => Some(*slot),
             Message::Taken { header, .. } => Some(header.slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
-            Message::Appeal { slot, .. }
-            | Message::Deal { slot, .. }
-            | Message::Pass { slot, .. }
-            | Message::Borrow { slot, .. }
-            | Message::Lend { slot, .. }
-            | Message::Offer { slot, .. } => Some(*slot),
+            Message::Appeal { slot, .. } | Message::Deal { slot, .. } | Message::Pass { slot, .. } => Some(*slot),
             Message::Placed { header, .. } => Some(header.slot),
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
             Message::Outline(outline) => Some(outline.header.slot),
             Message::Lacking { position, .. } | Message::Supply { position, .. } => Some(position.slot),
-            Message::Parity { position, .. } => Some(position.slot),
             Message::Vote(vote) => Some(vote.fragment.position.slot),
             Message::Certified { certificate, .. } => Some(certificate.header.slot),
             _ => None,
@@ -315,16 +283,6 @@ fn bounded(fits: bool) -> Result<(), Invalid> {
     if fits { Ok(()) } else { Err(Invalid::Malformed("the message is too large")) }
 }
 
-fn collect_pieces<'a>(
-    mut pieces: impl ExactSizeIterator<Item = &'a Entries> + Clone,
-    schedule: &Schedule,
-    batch: &mut Batch,
-) -> Result<(), Invalid> {
-    let bytes: usize = pieces.clone().map(|entries| entries.bytes().len()).sum();
-    bounded(pieces.len() <= MAX_PASSED_PIECES && bytes <= MAX_PIECE_BYTES)?;
-    pieces.try_for_each(|entries| entries.collect(schedule.chain(), batch))
-}
-
 impl Verify for Message {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         match self {
@@ -340,11 +298,7 @@ impl Verify for Message {
                 bounded(later.len() <= MAX_HEADERS)?;
                 self.placed_backing().collect(header, schedule, batch)
             }
-            Message::Borrow { stretches, .. } => bounded(stretches.len() <= MAX_GATEWAYS),
-            Message::Lend { pieces, .. } => collect_pieces(pieces.iter().map(|(_, entries)| entries), schedule, batch),
-            Message::Offer { pieces, .. } => collect_pieces(pieces.iter().map(|piece| &piece.entries), schedule, batch),
             Message::Receipts(receipts) => bounded(receipts.len() <= MAX_POOLED_RECEIPTS),
-            Message::Parity { row, .. } => bounded(row.len() <= parity::MAX_ROW_BYTES),
             Message::Lacking { shares, .. } => bounded(shares.len() <= MAX_GATEWAYS),
             Message::Supply { shares, entries: supplied, .. } => {
                 bounded(shares.len() <= MAX_GATEWAYS && supplied.bytes().len() <= MAX_FRAGMENT_BYTES)?;

@@ -233,7 +233,6 @@ impl Machine for Node {
             known: chain.best().header.end_index(),
             held: chain.held().header.end_index(),
             idle_ms: idle.ms(),
-            has_headroom: ctx.has_headroom,
             safe_to_stop: true,
             ..Status::default()
         };
@@ -254,7 +253,7 @@ impl Machine for Node {
     }
 
     fn gather_period(&self) -> Span {
-        self.gateway.as_ref().map_or(Span::ZERO, |gateway| gateway.gather_period(&self.base.ctx))
+        self.base.ctx.distance.piece_period()
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

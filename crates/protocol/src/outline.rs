@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Entries, Fragment, GatewayId, Hash, Header, SignedHeader, Transaction};
 
-use crate::{Origin, Stretch, parity::Grid};
+use crate::Origin;
 
 /// The entries that one gateway has in a fragment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,8 +20,6 @@ pub struct Share {
     pub taken: u64,
     /// The entries are the copies of this much of the stream before `taken`. With 0, the outline carries them.
     pub copied: u64,
-    /// The size of the entries, if they are copied.
-    pub bytes: u32,
     /// Tells a witness whether its copies are the ones that the leader took. See [`checksum`].
     pub checksum: [u8; 2],
     /// The places in those copies of the transactions that the leader left out, rising.
@@ -34,9 +32,9 @@ impl Share {
         self.taken.checked_sub(self.copied)
     }
 
-    /// Whether its copies include this stretch.
-    pub(crate) fn covers(&self, stretch: Stretch) -> bool {
-        self.gateway == stretch.gateway && self.start() <= Some(stretch.from) && stretch.to <= self.taken
+    /// Whether its copies include this piece.
+    pub(crate) fn covers(&self, gateway: GatewayId, offsets: &Range<u64>) -> bool {
+        self.gateway == gateway && self.start() <= Some(offsets.start) && offsets.end <= self.taken
     }
 }
 
@@ -89,7 +87,6 @@ impl Outline {
             if share.copied == 0 {
                 rest.extend(own);
             } else {
-                share.bytes = own.iter().map(|entry| entry.bytes().len() as u32).sum();
                 share.checksum = checksum(fragment.header(), &own);
             }
         }
@@ -98,31 +95,6 @@ impl Outline {
 
     pub fn origins(&self) -> Vec<Origin> {
         origins(&self.shares)
-    }
-
-    /// The place of each copied share, and where it lies when those are laid end to end.
-    pub(crate) fn copied_spans(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
-        let copied = self.shares.iter().enumerate().filter(|(_, share)| share.copied > 0);
-        copied.scan(0, |end, (place, share)| {
-            let start = std::mem::replace(end, *end + share.bytes as usize);
-            Some((place, start..*end))
-        })
-    }
-
-    /// How parity is made over the copied shares.
-    pub(crate) fn grid(&self) -> Option<Grid> {
-        Grid::of(self.copied_spans().last()?.1.end)
-    }
-
-    /// The copied shares of `fragment`, which this outlines, end to end.
-    pub(crate) fn copied_bytes(&self, fragment: &Fragment) -> Vec<u8> {
-        let mut entries = fragment.entries().transactions();
-        let mut bytes = Vec::with_capacity(fragment.entries().bytes().len());
-        for share in &self.shares {
-            let own = entries.by_ref().take(share.count as usize);
-            own.filter(|_| share.copied > 0).for_each(|entry| bytes.extend_from_slice(entry.bytes()));
-        }
-        bytes
     }
 
     /// The fragment, if the entries that were `found` for the copied shares, by their places, make up what the header commits to.

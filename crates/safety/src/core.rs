@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Board, Duty, FragmentId, GatewayId, Position, Post, PublicKey, Purpose, Record, Schedule, SecretKey,
-    Signature, SignedSeal, Slot, Vote, VoteKind,
+    ArmVote, Board, Duty, FragmentId, GatewayId, Position, Post, PublicKey, Record, Schedule, SecretKey, SignedSeal,
+    Slot, Vote, VoteKind,
 };
 use tidewater_time::Moment;
 
@@ -101,11 +101,6 @@ impl Core {
 
     pub fn public_key(&self) -> PublicKey {
         self.key.public()
-    }
-
-    /// A piece of a stream binds its signer to no position, and its signature passes for no vote.
-    pub fn sign_piece(&self, digest: &[u8; 32]) -> Signature {
-        self.key.sign(Purpose::Piece, self.schedule.chain(), digest)
     }
 
     pub(crate) fn sign_vote(&self, signer: GatewayId, kind: VoteKind, fragment: FragmentId) -> Vote {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Message, Outline, Share, Stretch};
+use tidewater_protocol::{Message, Outline, Share};
 use tidewater_rules::{Entries, Fragment, Header, PublicKey, SignedHeader, Slot, Transaction, merkle};
 
 use crate::{junk::forged_transaction, stage::Stage};
@@ -18,7 +18,7 @@ fn contraband(stage: &mut Stage, slot: Slot) -> Vec<Transaction> {
     }
 }
 
-/// As leader, offers `to` a fragment of contraband in the place of `model`: whole, outlined, as parity, or by way of a copy.
+/// As leader, offers `to` a fragment of contraband in the place of `model`: whole, outlined, or by way of a copy.
 pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Message> {
     let (me, slot) = (stage.me().filter(|_| model.opening.is_none())?, model.slot);
     let entries: Entries = contraband(stage, slot).iter().collect();
@@ -26,31 +26,19 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
     let header = Header { count, entries_root: merkle::root(entries.ids()), ..*model };
     let header = SignedHeader::sign(stage.chain(), &stage.key, header);
     let checksum = tidewater_protocol::checksum(&header, &Vec::from_iter(entries.transactions()));
-    let bytes = entries.bytes().len() as u32;
     let outline = |copied, rest| {
-        let shares =
-            vec![Share { gateway: me, collector: me, count, taken: 1, copied, bytes, checksum, skipped: Vec::new() }];
+        let shares = vec![Share { gateway: me, collector: me, count, taken: 1, copied, checksum, skipped: Vec::new() }];
         Message::Outline(Arc::new(Outline { header, shares, rest }))
     };
-    Some(match stage.rng.u32(..6) {
+    Some(match stage.rng.u32(..4) {
         0 => Message::Propose { fragment: Arc::new(Fragment::assemble(header, None, entries).ok()?), origins: vec![] },
         1 => outline(0, entries),
         2 => {
             stage.send(to.to_vec(), outline(1, Entries::default()));
             Message::Supply { position: header.position(), shares: vec![0], entries }
         }
-        3 => {
-            // The first row of parity over one row of data is that row.
-            stage.send(to.to_vec(), outline(1, Entries::default()));
-            Message::Parity { position: header.position(), number: 0, row: entries.bytes().to_vec() }
-        }
-        4 => {
-            stage.send(to.to_vec(), outline(1, Entries::default()));
-            Message::Lend { slot, pieces: vec![(Stretch { gateway: me, from: 0, to: 1 }, entries)] }
-        }
         _ => {
             let copy = Message::Forward {
-                voucher: None,
                 slot,
                 stream: 0,
                 from: 0,

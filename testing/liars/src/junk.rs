@@ -110,7 +110,6 @@ fn forged(stage: &mut Stage) -> Message {
     let id = FragmentId { position: Position { slot, sequence: stage.rng.u32(..) }, hash: Hash::ZERO };
     match stage.rng.u32(..7) {
         0 => Message::Forward {
-            voucher: None,
             slot,
             stream: 0,
             from: 0,
@@ -142,7 +141,6 @@ fn oversized(stage: &mut Stage) -> Message {
         let payloads = [MAX_PAYLOAD_BYTES; MAX_FRAGMENT_BYTES / MAX_PAYLOAD_BYTES + 1];
         let entries = forged_fragment(stage, &payloads).entries().clone();
         return Message::Forward {
-            voucher: None,
             slot: stage.running,
             stream: 0,
             from: 0,

@@ -25,7 +25,6 @@ pub fn forward_alone(stage: &mut Stage, input: &Input) {
             relies_on: Vec::new(),
             signed: false,
             copied: false,
-            voucher: None,
         };
         stage.send(stage.keys(stage.duty(*slot).map(|duty| duty.leader)), forward);
     }

@@ -115,7 +115,6 @@ fn send_oversized_piece(stage: &mut Stage) {
     let sign = |nonce| Transaction::sign(stage.chain(), &stage.key, nonce as u64, slot + 1, &payload).ok();
     let transactions: Vec<Transaction> = (0..count).filter_map(sign).collect();
     let piece = Message::Forward {
-        voucher: None,
         slot,
         stream: 0,
         from: 0,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Message, Output, Stretch, deal};
+use tidewater_protocol::{Message, Output, deal};
 use tidewater_rules::{ArmVote, Fragment, Header, Position, Report, Segment, SignedHeader, Vote};
 
 use crate::{Lie, contraband, damage, stage::Stage};
@@ -91,11 +91,6 @@ fn twist_position(stage: &mut Stage, position: &mut Position) {
     twist_short(stage, &mut position.sequence);
 }
 
-fn twist_stretch(stage: &mut Stage, stretch: &mut Stretch) {
-    twist_short(stage, &mut stretch.gateway);
-    twist_all(stage, [&mut stretch.from, &mut stretch.to]);
-}
-
 /// A header like `model` in a slot of its own, whether that is running, past or to come.
 fn own_header(stage: &mut Stage, model: &Header) -> SignedHeader {
     let first = model.slot.saturating_sub(stage.rng.u64(..3));
@@ -122,18 +117,11 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
             outline.shares.extend_from_within(..stage.rng.usize(..=outline.shares.len()));
             for share in &mut outline.shares {
                 share.skipped.extend(stage.rng.bool().then(|| stage.rng.u32(..4)));
-                for number in [&mut share.gateway, &mut share.count, &mut share.collector, &mut share.bytes] {
+                for number in [&mut share.gateway, &mut share.count, &mut share.collector] {
                     twist_short(stage, number);
                 }
                 twist_all(stage, [&mut share.taken, &mut share.copied]);
             }
-        }
-        Message::Borrow { stretches, .. } => stretches.iter_mut().for_each(|stretch| twist_stretch(stage, stretch)),
-        Message::Lend { pieces, .. } if stage.rng.bool() => {
-            // Sound transactions in the wrong places.
-            pieces
-                .iter_mut()
-                .for_each(|(_, piece)| *piece = Vec::from_iter(piece.transactions()).iter().rev().collect());
         }
         Message::Deal { list, shard, .. } => {
             twist_short(stage, &mut list.message_bytes);
@@ -146,14 +134,6 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         Message::Pass { slot, shard } => {
             twist(stage, &mut slot.0);
             damage(&mut stage.rng, shard);
-        }
-        Message::Lend { pieces, .. } => pieces.iter_mut().for_each(|(stretch, _)| twist_stretch(stage, stretch)),
-        Message::Offer { pieces, .. } => pieces.iter_mut().for_each(|piece| twist_stretch(stage, &mut piece.stretch)),
-        Message::Parity { position, number, row } => {
-            twist_position(stage, position);
-            *number = stage.rng.u8(..16);
-            row.iter_mut().take(stage.rng.usize(..2)).for_each(|byte| *byte ^= 1);
-            row.truncate(row.len().saturating_sub(stage.rng.usize(..2)));
         }
         Message::Lacking { position, .. } => twist_position(stage, position),
         Message::Gap { slot, from, to } => twist_all(stage, [&mut slot.0, from, to]),

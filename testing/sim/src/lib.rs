@@ -67,10 +67,6 @@ const RARE_PATHS: &[&str] = &[
     "fetch from disk",
     "outline",
     "copy lacking",
-    "copy lent",
-    "copy mirrored",
-    "piece offered",
-    "parity",
     "dealt message",
 ];
 

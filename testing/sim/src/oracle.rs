@@ -87,10 +87,6 @@ impl Oracle {
         let vote = match message {
             Message::Vote(vote) => vote,
             Message::Outline(_) => return self.count("outline"),
-            Message::Borrow { .. } => return self.count("copy borrowed"),
-            Message::Lend { .. } => return self.count("copy lent"),
-            Message::Offer { .. } => return self.count("piece offered"),
-            Message::Parity { .. } => return self.count("parity"),
             Message::Lacking { .. } => return self.count("copy lacking"),
             other => return self.handoffs.sent(other),
         };

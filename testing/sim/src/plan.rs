@@ -166,8 +166,8 @@ pub struct Plan {
     pub turn_us: u64,
     /// The share of hosts that are told of a line too slow for copies, so that they deal as leaders. No line is really slow.
     pub thin_lines: f64,
-    /// Hosts are told that they have cores to spare, and every other one that losses take whole sends. Those mirror their copies.
-    pub headroom: bool,
+    /// Hosts are told that they are near each other, so batches are short, and leaders carry and collect.
+    pub is_nearby: bool,
     /// The longest payload of a transaction.
     pub payload_bytes: usize,
     pub epoch_slots: u64,
@@ -202,7 +202,7 @@ impl Plan {
             skew_ms: 0,
             turn_us: 0,
             thin_lines: 0.0,
-            headroom: false,
+            is_nearby: false,
             payload_bytes: 0,
             epoch_slots: 32,
             lookahead_slots: 150,

@@ -57,12 +57,12 @@ pub fn add(mut plan: Plan, mix: Mix, version: Option<u32>) -> Plan {
     plan
 }
 
-/// In a third of the plans some or all leaders deal, and payloads are long enough for that. A quarter have headroom.
+/// In a third of the plans some or all leaders deal, and payloads are long enough for that. A quarter are nearby.
 fn vary_machines(plan: &mut Plan, rng: &mut Rng) {
     if rng.u32(..3) == 0 {
         (plan.thin_lines, plan.payload_bytes) = (pick(rng, [0.3, 0.6, 1.0]), pick(rng, [1_000, 3_000]));
     }
-    plan.headroom = rng.u32(..4) == 0;
+    plan.is_nearby = rng.u32(..4) == 0;
 }
 
 /// Loses up to all of ten witnesses. Some sign-offs meet a lying witness, or a change of size.

@@ -203,18 +203,8 @@ mod tests {
             let own = Chance { id: sent.id(), ..chance(host, 2..3) };
             let mut lose = |to: usize| {
                 let entries = [&sent].into_iter().collect();
-                let (stream, from, relies_on, signed, copied, voucher) = Default::default();
-                let piece = Message::Forward {
-                    slot: Slot(2),
-                    stream,
-                    from,
-                    to: 1,
-                    entries,
-                    relies_on,
-                    signed,
-                    copied,
-                    voucher,
-                };
+                let (stream, from, relies_on, signed, copied) = Default::default();
+                let piece = Message::Forward { slot: Slot(2), stream, from, to: 1, entries, relies_on, signed, copied };
                 let piece = Happening::Message(host, to, Letter::new(piece));
                 world.oracle.obstacles.note_loss(&world.ledger.schedule, 4_150_000, &world.hosts[to], piece);
                 [&own, &chance(host, 2..3)].map(|chance| world.had(chance))

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use foldhash::HashMap;
 use tidewater_inbox::Request;
-use tidewater_protocol::{Delivery, Event, Input, Loss, Machine, Message, Output, deal};
+use tidewater_protocol::{Delivery, Event, Input, Machine, Message, Output, deal};
 use tidewater_rules::{Genesis, Hash, Member, PublicKey, Record, Replica, SecretKey, Transaction, encode};
 
 use crate::{
@@ -312,10 +312,8 @@ impl<'a> World<'a> {
             process.told_relay_at = self.time;
             process.relay.set_slot(process.machine.status(now).slot);
             process.relay.set_alive(&process.machine.alive(now));
-            if self.plan.headroom {
-                let fleeting = index.is_multiple_of(2).then_some(0.1);
-                process.machine.handle(now, Input::Loss(Loss { datagrams: 0.2, run: 4.0, fleeting }));
-                process.machine.handle(now, Input::CoreWait { percent: 0 });
+            if self.plan.is_nearby {
+                process.machine.handle(now, Input::Distance(tidewater_protocol::Span::ZERO));
             }
         }
         for output in process.machine.poll(now) {
@@ -389,9 +387,6 @@ impl<'a> World<'a> {
                     *most_armed = seal.armed.len().max(*most_armed);
                     *most_reported =
                         seal.reports.iter().flat_map(|report| report.headers()).count().max(*most_reported);
-                }
-                if delivery == Delivery::Parity && matches!(message, Message::Lend { .. }) {
-                    self.oracle.count("copy mirrored");
                 }
                 match (delivery == Delivery::Dealt).then(|| deal(&host.schedule, &message)).flatten() {
                     Some(deals) => deals.into_iter().for_each(|(to, deal)| self.send(index, &[to], deal)),

@@ -12,9 +12,8 @@ use crate::{Moment, Span, context::Context, pace::Fading};
 
 /// What is assumed of a line while nobody has met a limit.
 const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
-/// In a set up to this size copies are few, and not worth the risk of that assumption, unless trips are this short.
+/// In a set up to this size copies are few, and not worth the risk of that assumption, unless they are near each other.
 const FEW_GATEWAYS: usize = 16;
-const SHORT_TRIP: Span = Span::from_ms(8);
 /// A gateway that exceeds its allowance by this much of it, or by a few transactions, copies until the surge is over.
 const BURST: Span = Span::from_ms(30);
 const BURST_BYTES: u64 = 4 << 10;
@@ -49,11 +48,11 @@ impl Carriage {
         self.forwarded.within(now, Span::from_ms(1_000)).try_into().unwrap_or(u32::MAX)
     }
 
-    /// Works out its allowance for the running `slot`. `base_trip` is the least that its transactions take.
-    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, base_trip: Span, log_bytes_per_s: u64) {
-        let saves_messages = (roster.audience.len() > FEW_GATEWAYS && !ctx.has_headroom) || base_trip < SHORT_TRIP;
-        // Copies are what the gateways on duty mend each other's losses from.
-        let is_worthwhile = saves_messages && !ctx.loss.is_heavy_in_runs() && !ctx.loss.takes_whole_sends();
+    /// Works out its allowance for the running `slot`.
+    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) {
+        let saves_messages = roster.audience.len() > FEW_GATEWAYS || ctx.distance.is_short();
+        // Loss in runs calls for more parity than the leader's line has room for.
+        let is_worthwhile = saves_messages && !ctx.loss.is_heavy_in_runs();
         self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?))).flatten();
     }
 

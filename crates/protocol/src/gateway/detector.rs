@@ -11,7 +11,7 @@ use tidewater_safety::Chain;
 
 use self::inclusion::Inclusion;
 use super::candidate::CONTESTED_WAIT;
-use crate::{Headroom, Hindrance, Moment, Span, context::Context, node::Base};
+use crate::{Hindrance, Moment, Span, context::Context, node::Base};
 
 /// The bounds on how long a leader may be silent. Its signs of life come in a steady stream, so distance adds nothing.
 const LEAST_SILENCE: Span = Span::from_ms(70);
@@ -52,7 +52,6 @@ pub(super) struct Health {
     /// What its users send, and the rate of its line if it knows a limit.
     pub forwarded_bytes_per_s: u32,
     pub line_bytes_per_s: Option<u64>,
-    pub headroom: Headroom,
 }
 
 /// When the leader of a slot was last heard.

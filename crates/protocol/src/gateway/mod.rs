@@ -13,7 +13,6 @@ mod contest;
 mod credit;
 mod detector;
 mod fitness;
-pub(crate) mod headroom;
 mod impasse;
 mod inquest;
 mod lagging;
@@ -63,7 +62,7 @@ use self::{
     witness::ReceiptSender,
 };
 use crate::{
-    CORE_WAIT_PERIOD, Config, Event, Input, Message, Moment, Output, Span,
+    Config, Event, Input, Message, Moment, Output, Span,
     context::{Context, MS},
     node::Base,
     pace::Fading,
@@ -103,7 +102,6 @@ pub(crate) struct Gateway {
     inquest: Inquest,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
-    headroom: headroom::Verdict,
     arrears: Arrears,
     refused: Refused,
     outbox: Outbox,
@@ -150,7 +148,6 @@ impl Gateway {
             candidate: Candidate::default(),
             inquest: Inquest::default(),
             logged: Fading::default(),
-            headroom: headroom::Verdict::default(),
             arrears: Arrears::default(),
             refused: Refused::default(),
             outbox: Outbox::new(ctx.random()),
@@ -207,10 +204,6 @@ impl Gateway {
         self.roster.clock_ms(ctx)
     }
 
-    pub fn gather_period(&self, ctx: &Context) -> Span {
-        self.outbox.flush_interval(ctx)
-    }
-
     pub fn alive(&self, now: Moment) -> Vec<GatewayId> {
         self.roster.alive(now).map(|(id, _)| id).collect()
     }
@@ -258,7 +251,7 @@ impl Gateway {
             }
             (Input::Unrelayed(bytes), _) => base.ctx.line.unrelayed_bytes = bytes,
             (Input::Loss(loss), _) => base.ctx.loss = loss,
-            (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
+            (Input::Distance(round_trip), _) => base.ctx.distance.0 = round_trip,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
@@ -335,10 +328,9 @@ impl Gateway {
 
     /// The outlines that have become whole, as the proposals that their leaders would have sent.
     pub fn fill_outlines(&mut self, Base { ctx, chain, .. }: &mut Base) -> Vec<(PublicKey, Message)> {
-        let filled = Vec::from_iter(
-            self.rounds.iter_mut().flat_map(|(slot, round)| round.copies.poll(ctx, chain, slot, &round.duty)),
-        )
-        .into_iter();
+        let filled =
+            Vec::from_iter(self.rounds.iter_mut().flat_map(|(_, round)| round.copies.poll(ctx, chain, &round.duty)))
+                .into_iter();
         filled.filter_map(|(leader, proposal)| Some((ctx.schedule.key(leader).ok()?, proposal))).collect()
     }
 
@@ -375,13 +367,10 @@ impl Gateway {
                 lateness: self.strain.lateness(),
                 forwarded_bytes_per_s: self.outbox.carriage.bytes_per_s(ctx.now),
                 line_bytes_per_s: ctx.line.bytes_per_s,
-                headroom: self.headroom.get(ctx.now),
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
             let log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
-            base.ctx.has_headroom = headroom::is_ample(&base.ctx, &self.roster, log_bytes_per_s);
-            let base_trip = self.outbox.credit.base_trip();
-            self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running(), base_trip, log_bytes_per_s);
+            self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running(), log_bytes_per_s);
             if let Some(tip) = self.receipts.witness.receipts().get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }
@@ -439,14 +428,6 @@ impl Gateway {
         let working = self.working_on(base);
         self.pulse.poll(&mut base.ctx, working, is_abandoned, &self.roster.audience);
         self.tick_due_at = self.next_tick(base).max(base.ctx.now);
-    }
-
-    fn note_core_wait(&mut self, Base { ctx, chain, .. }: &Base, percent: u8) {
-        let slot = chain.running();
-        if self.pacemaker.detector.age(ctx) >= CORE_WAIT_PERIOD && (ctx.leads(slot) || ctx.witnesses(slot)) {
-            let led_bytes_per_s = ctx.leads(slot).then(|| self.logged.within(ctx.now, 1_000 * MS) as u64);
-            self.headroom.note(ctx.now, percent, led_bytes_per_s);
-        }
     }
 
     /// Judges whether it is strong enough to lead.

@@ -28,7 +28,6 @@ use super::{
     carriage::Carriage,
     clients::{Clients, Windows},
     credit::{Credit, Terms},
-    headroom::SHORT_BATCH,
 };
 use crate::{
     Client, Message, Moment, Output, Promised, Span, Submission, Ticket,
@@ -206,14 +205,6 @@ impl Outbox {
 
     pub fn deadline(&self) -> Moment {
         self.next_flush.unwrap_or(Moment::NEVER).min(self.clients.deadline())
-    }
-
-    /// Each piece is a message to the leader, and perhaps to each witness. Waiting a share of the whole trip lets a busy
-    /// gateway send far fewer, and a busy leader lengthens the trip.
-    pub fn flush_interval(&self, ctx: &Context) -> Span {
-        let sparing = (self.save_time / 6).min(10 * MS);
-        let parts = if ctx.loss.is_heavy_in_runs() { 10 } else { 16 };
-        if ctx.has_headroom { (self.save_time / parts).max(SHORT_BATCH).min(sparing) } else { sparing }
     }
 
     fn end(&self) -> u64 {

@@ -191,7 +191,6 @@ impl Pacemaker {
             lateness_us: u16::try_from(health.lateness.micros()).unwrap_or(u16::MAX),
             forwarded_bytes_per_s: health.forwarded_bytes_per_s,
             line_bytes_per_s: health.line_bytes_per_s.unwrap_or(0),
-            headroom: health.headroom,
         };
         // Wishes for slots that have begun no longer matter, so their going away is no news.
         let open = |said: &Presence| {

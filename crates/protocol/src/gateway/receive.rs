@@ -7,11 +7,8 @@ use std::sync::Arc;
 use tidewater_rules::{Certificate, GatewayId, PublicKey, Slot, VoteKind};
 use tidewater_safety::{Chain, Voter};
 
-use super::{
-    Gateway, Standing,
-    round::{intake::Piece, pieces::Voucher},
-};
-use crate::{Delivery, Message, Presence, Stretch, context::Context, node::Base};
+use super::{Gateway, Standing, round::intake::Piece};
+use crate::{Delivery, Message, Presence, context::Context, node::Base};
 
 impl Gateway {
     pub fn receive(&mut self, base: &mut Base, from: &PublicKey, message: Message) {
@@ -69,28 +66,11 @@ impl Gateway {
                     }
                 }
             }
-            Message::Forward { from: start, to, entries, copied: true, stream, voucher, .. }
-                if is_open && ctx.witnesses(slot) =>
-            {
-                let voucher = voucher.map(|signature| Voucher { stream, signature, came_at: ctx.now });
-                round.copies.add(ctx, &round.duty, Stretch { gateway: from, from: start, to }, entries, voucher);
+            Message::Forward { from: start, to, entries, copied: true, .. } if is_open && ctx.witnesses(slot) => {
+                round.copies.add(from, start..to, entries);
             }
             Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.expect(ctx, outline)
-            }
-            Message::Parity { position, number, row } if is_open && from_leader && ctx.witnesses(slot) => {
-                round.copies.add_parity(position.sequence, number, row)
-            }
-            Message::Offer { pieces, .. } if is_open && ctx.leads(slot) && round.duty.involves(from) => {
-                pieces.into_iter().for_each(|piece| round.intake.add_offered(ctx, slot, from, piece))
-            }
-            Message::Borrow { stretches, .. } if round.duty.involves(from) => {
-                round.copies.lend(ctx, slot, from, &stretches)
-            }
-            // A leader that could answer for its own outlines could make a witness keep or search anything.
-            Message::Lend { pieces, .. } if round.duty.witnesses.contains(&from) => {
-                let real = pieces.into_iter().filter(|(stretch, _)| ctx.schedule.key(stretch.gateway).is_ok());
-                real.for_each(|(stretch, piece)| round.copies.add_lent(stretch, piece))
             }
             Message::Lacking { position, shares } if round.duty.involves(from) => {
                 if let Some(leader) = &mut round.leader {

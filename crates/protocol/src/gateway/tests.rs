@@ -15,6 +15,7 @@ mod carrying;
 mod clients;
 mod clocks;
 mod contests;
+mod copies;
 mod dealing;
 mod dropping;
 mod epochs;
@@ -26,7 +27,6 @@ mod proofs;
 mod rounds;
 mod seals;
 mod settled;
-mod standing_in;
 mod streams;
 mod successors;
 mod takeovers;
@@ -301,7 +301,6 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
         count,
         taken,
         copied,
-        bytes: 0,
         checksum: [0; 2],
         skipped,
     };
@@ -319,7 +318,6 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
             relies_on: Vec::new(),
             signed: false,
             copied: true,
-            voucher: None,
         }
     };
     let outcome = |rig: &mut Rig| {
@@ -328,7 +326,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     };
 
     rig.hear(rig.leader, Message::Outline(outline.clone()));
-    assert!(matches!(&outcome(&mut rig)[..], [Message::Borrow { .. }]));
+    assert!(outcome(&mut rig).is_empty());
     rig.base.ctx.now = rig.gateway.rounds.deadline();
     assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
     rig.hear(user, copy(3));
@@ -338,7 +336,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
 
     rig.hear(user, copy(5));
     rig.hear(rig.leader, Message::Outline(outline));
-    assert!(matches!(&outcome(&mut rig)[..], [Message::Borrow { .. }]));
+    assert!(outcome(&mut rig).is_empty());
     rig.base.ctx.now = rig.gateway.rounds.deadline();
     assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
     let supply = |last: usize| {
@@ -364,16 +362,8 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
         let leader = schedule.duty(slot).unwrap().leader;
         let header = Header { slot, sequence: 1, opening: None, ..opening.header().header };
         let header = tidewater_rules::SignedHeader::sign(schedule.chain(), &key(leader), header);
-        let share = Share {
-            gateway: leader,
-            collector: 0,
-            count: 1,
-            taken: 1,
-            copied: 1,
-            bytes: 0,
-            checksum: [0; 2],
-            skipped: vec![],
-        };
+        let share =
+            Share { gateway: leader, collector: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] };
         let outline = Outline { header, shares: vec![share; shares], rest: Default::default() };
         (leader, Message::Outline(Arc::new(outline)))
     };

@@ -96,10 +96,8 @@ fn no_witness_signs_for_contraband_and_false_copies_only_cost_time() {
     // Witnesses copy nothing, so the liars must be among the others.
     let copier =
         |seed| Plan { bursts_per_s: 400, ..busy(seed, 20) }.with(2_100, Gateways(2), Lie(L::Wild), Some(4_000));
-    // A missing copy is borrowed from another witness, so only a false one is asked of the leader.
-    let outcomes = each_seed(9, copier);
-    let counts = ["copy borrowed", "copy lacking"].map(|path| count(&outcomes, path));
-    assert!(counts.iter().all(|count| *count >= 10), "{counts:?}");
+    let asked = count(&each_seed(9, copier), "copy lacking");
+    assert!(asked >= 10, "{asked}");
 }
 
 #[test]

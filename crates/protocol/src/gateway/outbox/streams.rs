@@ -6,7 +6,7 @@ use tidewater_rules::{Hash, Header, Position, Slot};
 
 use super::{Outbox, State};
 use crate::{
-    Delivery, Message, Moment, Span, Stretch,
+    Delivery, Message, Moment, Span,
     context::{Context, MS},
 };
 
@@ -19,8 +19,6 @@ const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
 const PIECE_BYTES: usize = 32 * 1024;
-/// From this much loss on, a piece is signed, so that the witnesses near the leader can offer it their copies.
-const VOUCH_FROM_LOSS: f32 = 0.02;
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -99,7 +97,8 @@ impl Outbox {
         if self.is_idle() {
             return;
         }
-        let flush_at = self.flushed_at + self.flush_interval(ctx);
+        // A driver gathers for a whole period, and what it brings must not wait a moment more.
+        let flush_at = self.flushed_at + ctx.distance.piece_period() * 3 / 4;
         for slot in running.into_iter().chain(next) {
             let small_window = (ctx.line.is_in_doubt && Some(slot) == running).then_some(SMALL_FIRST_BYTES);
             let mut stream = self.streams.remove(&slot).unwrap_or(Stream { small_window, ..Stream::default() });
@@ -207,22 +206,8 @@ impl Outbox {
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
-        let may_be_offered = copied
-            && relies_on.is_empty()
-            && ctx.loss.datagrams >= VOUCH_FROM_LOSS
-            && ctx.duty(slot).is_some_and(|duty| duty.witnesses.iter().any(|id| ctx.share_a_zone(*id, duty.leader)));
-        let voucher = ctx.me.filter(|_| may_be_offered).map(|gateway| {
-            let signed = Stretch { gateway, from, to }.vouched_bytes(slot, stream, &entries);
-            ctx.sign_piece(&signed)
-        });
-        let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied, voucher };
-        let delivery = if matches!(copying, Copying::Repeat) {
-            Delivery::Repeat
-        } else if may_be_offered {
-            Delivery::Seconded
-        } else {
-            Delivery::Urgent
-        };
+        let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
+        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
         ctx.send(ctx.leader(slot), delivery, message.clone());
         if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
             ctx.send(duty.witnesses, Delivery::Seconded, message);

@@ -14,8 +14,6 @@ use tidewater_safety::Chain;
 
 use crate::{Delivery, Message, Moment, Origin, Span, context::Context, message::MAX_HEADERS};
 
-/// Where a fragment is saved this fast, a further leg costs less than the messages that it saves.
-const NEARBY: Span = Span::from_ms(4);
 /// A witness whose receipts trail the others' by this long is not made a collector.
 const TRAILING: Span = Span::from_ms(40);
 /// One that has sent none for this long, since another answered a fragment that it has not, is taken for lost.
@@ -70,10 +68,10 @@ impl Routes {
         self.answers.values().filter(is_sound).count() < self.receipts_needed
     }
 
-    pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: Span) -> GatewayId {
+    pub fn collector(&self, ctx: &Context, gateway: GatewayId) -> GatewayId {
         let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
-        if save_time < NEARBY || gateway == self.leader {
+        if ctx.distance.is_short() || gateway == self.leader {
             return self.leader;
         }
         let sound = || working().filter(|id| !self.weak.contains(id));

@@ -5,21 +5,16 @@ use std::{
     ops::Range,
 };
 
-use tidewater_rules::{Entries, FragmentId, GatewayId, Slot};
+use tidewater_rules::{Entries, FragmentId, GatewayId};
 use tidewater_safety::Seen;
 
-use crate::{
-    Moment, Span, Stretch, Vouched, context::Context, gateway::outbox::WINDOW_BYTES, message::MAX_PIECE_BYTES,
-};
+use crate::{gateway::outbox::WINDOW_BYTES, message::MAX_PIECE_BYTES};
 
 /// Charged for each piece, so that empty ones fill a queue too.
 const PIECE_OVERHEAD: usize = 64;
 /// A coming leader holds a gateway's window, and what the running one has saved of its stream meanwhile.
 const MAX_STREAM_BYTES: usize = 2 * WINDOW_BYTES;
 const MAX_GAPS: usize = 8;
-/// A voucher is checked in the leader's turn. So each gateway gets one check in this time, and may be this far ahead.
-const CHECK_EVERY: Span = Span::from_ms(1);
-const CHECKS_AHEAD: Span = Span::from_ms(32);
 
 pub(in crate::gateway) struct Piece {
     pub entries: Entries,
@@ -48,8 +43,6 @@ struct Stream {
     ready_bytes: usize,
     /// What has been taken from its gateway in this slot.
     served: usize,
-    /// The witnesses that have offered a piece of it with a bad signature. Either party may be to blame.
-    distrusted: Vec<GatewayId>,
 }
 
 fn cost(piece: &Piece) -> usize {
@@ -69,8 +62,6 @@ pub(in crate::gateway) struct Intake {
     streams: BTreeMap<GatewayId, Stream>,
     /// The gateway that comes first in the next fragment.
     turn: GatewayId,
-    /// When the checks of each gateway's vouchers will be within its allowance, whatever streams they were for.
-    checks_paid_at: BTreeMap<GatewayId, Moment>,
 }
 
 impl Intake {
@@ -100,27 +91,6 @@ impl Intake {
             stream.ready_bytes += piece.entries.bytes().len();
             stream.queue.push_back((from..stream.received, piece));
         }
-    }
-
-    /// Takes a piece that `witness` has brought, if it is missing and its gateway has signed it. It may be an old one, so it
-    /// never starts a stream.
-    pub fn add_offered(&mut self, ctx: &Context, slot: Slot, witness: GatewayId, offered: Vouched) {
-        let Stretch { gateway, from, to } = offered.stretch;
-        let Some(stream) = self.streams.get_mut(&gateway).filter(|stream| stream.id == offered.stream) else { return };
-        if from < stream.received || stream.early.contains_key(&from) || stream.distrusted.contains(&witness) {
-            return;
-        }
-        let paid_at = self.checks_paid_at.entry(gateway).or_default();
-        if *paid_at >= ctx.now + CHECKS_AHEAD {
-            return;
-        }
-        *paid_at = ctx.now.max(*paid_at) + CHECK_EVERY;
-        if !offered.is_signed(&ctx.schedule, slot) {
-            return stream.distrusted.push(witness);
-        }
-        let (piece, signed) =
-            (Piece { entries: offered.entries, relies_on: Vec::new(), copied: true }, stream.wants_signed);
-        self.add(gateway, offered.stream, (from, to), piece, signed);
     }
 
     /// The first parts of a stream below `sent` that have not arrived.

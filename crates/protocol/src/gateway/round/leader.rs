@@ -21,7 +21,6 @@ use crate::{
     Delivery, Message, Moment, Origin, Share, Span,
     context::{Context, Every, MS},
     dealing::send_to_witnesses,
-    gateway::headroom::SHORT_BATCH,
     node::Base,
     outline,
     repair::segment,
@@ -44,7 +43,6 @@ const FULL_BYTES: usize = 64 * 1024;
 /// With this much unsaved, the leader's line may have a queue, and every gateway gets every beat. Collectors' answers bypass
 /// that queue, so a gateway that heard only those would meet it all at once when saving stalls, and take it for silence.
 const BUSY_BYTES: usize = 256 * 1024;
-const THIN_BYTES: usize = 4 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
@@ -54,15 +52,9 @@ pub(in crate::gateway) const SUCCESSOR_LEAD_MS: u64 = 120;
 /// copy of more for each would overflow the link.
 const TAIL_BYTES: usize = 64 * 1024;
 
-/// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
-/// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
-/// or where so little is ready that the fragment would be mostly cost.
-///
-/// With headroom it is half of that, unless the loss is such that longer fragments need less parity.
-fn cut_period(ctx: &Context, save_time: Span, ready_bytes: usize) -> Span {
-    let (parts, least) = if ctx.has_headroom && !ctx.loss.is_heavy_in_runs() { (10, SHORT_BATCH) } else { (5, 3 * MS) };
-    let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { least });
-    (save_time / parts).max(half).clamp(Span::from_micros(400), BEAT)
+/// The time between fragments. It doubles for each eighth of the window that is unsaved, so that slow disks do not fill that.
+fn cut_period(ctx: &Context, unsaved: usize) -> Span {
+    ctx.distance.cut_period().doubled((8 * unsaved / MAX_UNSAVED_FRAGMENTS) as u32).min(BEAT)
 }
 
 /// Lets the opening raise the ledger height, which brings the ledger's new messages into the chain.
@@ -245,7 +237,7 @@ impl Leader {
         let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
-        let period = if full { Span::ZERO } else { cut_period(ctx, self.save_time, ready_bytes) };
+        let period = if full { Span::ZERO } else { cut_period(ctx, self.unsaved.len()) };
         let due_at = if busy { self.cut_at + period } else { self.next_beat(ctx, chain) };
         if !(closing || self.proposer.is_opening() || ctx.now >= due_at) {
             self.next_cut = due_at;
@@ -306,11 +298,10 @@ impl Leader {
                 && self.outliner.relies_on(gateway);
             shares.push(Share {
                 gateway,
-                collector: self.routes.collector(ctx, gateway, self.save_time),
+                collector: self.routes.collector(ctx, gateway),
                 count: (draft.entries().len() - start) as u32,
                 taken: span.end,
                 copied: if is_copied { span.end - span.start } else { 0 },
-                bytes: 0,
                 checksum: [0; 2],
                 skipped: if is_copied { skipped } else { Vec::new() },
             });

@@ -14,9 +14,8 @@ pub(super) mod copies;
 pub(super) mod grant;
 pub(super) mod intake;
 pub(super) mod leader;
-mod mirror;
 mod outliner;
-pub(super) mod pieces;
+mod pieces;
 mod publisher;
 mod waiting;
 

@@ -37,7 +37,7 @@ impl Outliner {
         !self.carried.contains(&gateway)
     }
 
-    /// Sends the witnesses the outline of a fragment, and as much parity as the loss calls for.
+    /// Sends the witnesses the outline of a fragment.
     pub fn send(&mut self, ctx: &mut Context, duty: &Duty, fragment: &Arc<Fragment>, shares: Vec<Share>) {
         if self.recent.len() == MAX_REPORT_HEADERS {
             self.recent.pop_front();
@@ -45,17 +45,7 @@ impl Outliner {
         let outline = Arc::new(Outline::new(fragment, shares));
         let (replies, lacked) = Default::default();
         self.recent.push_back(Sent { fragment: fragment.clone(), outline: outline.clone(), replies, lacked });
-        send_to_witnesses(ctx, duty, Message::Outline(outline.clone()));
-
-        let Some(grid) = outline.grid() else { return };
-        let rows = grid.rows_to_send(outline.copied_spans().map(|(_, span)| span.len()), ctx.loss);
-        if rows > 0 {
-            let (position, data) = (fragment.id().position, outline.copied_bytes(fragment));
-            for number in 0..rows as u8 {
-                let row = grid.parity(&data, number);
-                ctx.send(duty.witnesses, Delivery::Parity, Message::Parity { position, number, row });
-            }
-        }
+        send_to_witnesses(ctx, duty, Message::Outline(outline));
     }
 
     /// The outline of the newest fragment again, if it had one.

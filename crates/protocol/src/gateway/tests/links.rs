@@ -23,16 +23,7 @@ fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (G
     let fragment = Fragment::sign(schedule.chain(), &key(leader), &parent, None, [piece].into_iter().collect(), false);
     let outline = Outline::new(
         &fragment,
-        vec![Share {
-            gateway,
-            collector: 0,
-            count: 1,
-            taken: 1,
-            copied: 1,
-            bytes: 0,
-            checksum: [0; 2],
-            skipped: vec![],
-        }],
+        vec![Share { gateway, collector: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] }],
     );
     (leader, Message::Outline(Arc::new(outline)))
 }
@@ -133,7 +124,7 @@ fn another_leader_cannot_use_up_the_running_one_s_pieces() {
         Slot(2).until(Slot(100)).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap(),
     );
     rig.gateway.rounds.begin(&rig.base.ctx, later);
-    rig.hear(3, standing_in::copy(0, &piece, None));
+    rig.hear(3, copies::copy(0, &piece));
     for (slot, filled) in [(later, 0), (Slot(1), 1)] {
         let (leader, message) = outline(&rig, slot, 3, &piece);
         rig.hear(leader, message);

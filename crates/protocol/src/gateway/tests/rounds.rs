@@ -101,7 +101,6 @@ fn no_piece_that_a_leader_cannot_take_counts_as_ready() {
         relies_on: Vec::new(),
         signed: false,
         copied: false,
-        voucher: None,
     };
     assert_eq!([2, 3].map(|count| forward(piece(count)).verify(&rig.base.ctx.schedule).is_ok()), [true, false]);
 

@@ -315,9 +315,9 @@ fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log()
 fn a_witness_that_is_known_to_be_down_never_collects() {
     let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
     let mut routes = round::collector::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
-    assert_eq!(routes.collector(&ctx, me, 20 * MS), me);
+    assert_eq!(routes.collector(&ctx, me), me);
     routes.pass_over(|id| id == me);
-    assert!((0..8).all(|gateway| routes.collector(&ctx, gateway, 20 * MS) != me));
+    assert!((0..8).all(|gateway| routes.collector(&ctx, gateway) != me));
 }
 
 #[test]

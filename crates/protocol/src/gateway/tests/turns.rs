@@ -174,7 +174,7 @@ fn a_weak_witness_collects_only_for_its_own_users() {
     let mut routes = round::collector::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
     routes.weak = (0..8).collect();
     let leader = ctx.leader(Slot(1)).unwrap();
-    assert_eq!([me, 99].map(|gateway| routes.collector(&ctx, gateway, 20 * MS)), [me, leader]);
+    assert_eq!([me, 99].map(|gateway| routes.collector(&ctx, gateway)), [me, leader]);
 }
 
 #[test]
