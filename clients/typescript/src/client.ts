@@ -4,6 +4,8 @@ import { Clock, EXPIRY_SLOTS, TOLERANCE_SLOTS } from "./clock.js";
 import { bool, bytes32, option, plainHex, u64 } from "./codec.js";
 import { type Key, toHex } from "./crypto.js";
 import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
+import { type FeedOptions, FeedReader } from "./feed/reader.js";
+import type { FeedEvent } from "./feed/track.js";
 import {
   Evidence,
   type Item,
@@ -314,6 +316,12 @@ export class Client {
   subscribe(options: SubscribeOptions = {}): AsyncGenerator<Update, void> {
     const [from, level] = [u64.read(options.from ?? 0), Level.read(options.level ?? "saved")];
     return new Reader(this.#nodes.fork(), from, level).updates(options);
+  }
+
+  /** The log as an execution engine takes it: blocks with their time, the ledger's messages, and how firm each part is. */
+  feed(options: FeedOptions = {}): AsyncGenerator<FeedEvent, void> {
+    const level = Level.read(options.level ?? "saved");
+    return new FeedReader(this.#nodes.fork(), this.verifier, options.after, level).events(options);
   }
 
   /** What became of a promise, as of the block at `height`. */

@@ -1,5 +1,7 @@
 /** The structures of docs/formats.md. Hashes, keys and signatures are lower-case hex. */
 
+import { concatBytes } from "@noble/hashes/utils.js";
+
 import {
   amount,
   bool,
@@ -12,14 +14,16 @@ import {
   marked,
   option,
   pair,
+  raw,
   struct,
   text,
   u32,
   u64,
   variants,
 } from "./codec.js";
-import type { Value } from "./codec.js";
+import type { Codec, Value } from "./codec.js";
 import { check } from "./errors.js";
+import { splitTransactions } from "./transaction.js";
 
 export const Level = variants({ signed: null, saved: null, final: null, settled: null });
 export type Level = Value<typeof Level>;
@@ -83,7 +87,7 @@ export const SignedHeader = struct({ header: Header, signature: bytes64 });
 export type SignedHeader = Value<typeof SignedHeader>;
 export const FragmentId = struct({ position: struct({ slot: u64, sequence: u32 }), hash: bytes32 });
 
-const Certificate = struct({
+export const Certificate = struct({
   kind: variants({ receipt: null, checkpoint: null }),
   header: SignedHeader,
   signatures: Signatures,
@@ -136,8 +140,15 @@ export type StageTime = Value<typeof StageTime>;
 /** The times in an answer to `tw_outcome`. */
 export const Stages = struct({ stages: list(StageTime) }, "ignore");
 
+/** A list in JSON, and one string of bytes in Borsh. */
+const Transactions: Codec<Uint8Array[]> = {
+  ...list(raw),
+  write: (all, out) => raw.write(concatBytes(...all), out),
+  take: (input) => splitTransactions(raw.take(input)),
+};
+
 export const Page = struct({
-  fragments: list(struct({ fragment: SignedHeader, transactions: list(hex) })),
+  fragments: list(struct({ fragment: SignedHeader, transactions: Transactions })),
   backing: Backing,
 });
 export type Page = Value<typeof Page>;

@@ -9,6 +9,9 @@ export {
   UnconfirmedError,
   UnknownRulesError,
 } from "./errors.js";
+export { LostCursorError } from "./feed/lost.js";
+export type { FeedOptions } from "./feed/reader.js";
+export type { FeedEvent } from "./feed/track.js";
 export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, StageTime, Status } from "./formats.js";
 export type { Fate } from "./ledger.js";
 export type { OrderedSender } from "./ordered.js";

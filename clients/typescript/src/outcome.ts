@@ -5,9 +5,8 @@
  * it was valid. The client reads those itself, from any nodes, which fetch from the ledger what they no longer hold.
  */
 
-import { option } from "./codec.js";
 import { NodeError } from "./errors.js";
-import { type Evidence, Page, Progress } from "./formats.js";
+import { type Evidence, Progress } from "./formats.js";
 import { endOf, reaches } from "./fragment.js";
 import type { Nodes, Patience } from "./nodes.js";
 import type { Peer } from "./peer.js";
@@ -96,7 +95,7 @@ async function finalPromise(peer: Peer, index: number): Promise<Evidence> {
 }
 
 async function finalEntries(peer: Peer, index: number): Promise<Entry[]> {
-  const page = await peer.call("tw_read", { index, level: "final" }, option(Page));
+  const page = await peer.pageAt(index, "final");
   if (!page) notYet("its final log is behind");
   return peer.verify((verifier) => verifier.page(page, index, "final"));
 }

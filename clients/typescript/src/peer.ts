@@ -1,12 +1,12 @@
 import { target } from "./address.js";
-import { type Codec, isObject, option, parseJson, struct, text, u64 } from "./codec.js";
+import { type Codec, decode, isObject, option, parseJson, struct, text, u64 } from "./codec.js";
 import { check, NodeError, UnknownSlotError } from "./errors.js";
-import { Evidence, type Level, SignedEpoch } from "./formats.js";
+import { Evidence, type Level, Page, SignedEpoch } from "./formats.js";
 import { reaches } from "./fragment.js";
 import { promptly, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
-const MAX_RESPONSE_CHARS = 64 << 20;
+const MAX_RESPONSE_BYTES = 64 << 20;
 /** How long a node may be silent, beyond any wait that a call asks for. */
 export const SILENCE_MS = 5000;
 export const SLOW_LINE_BYTES_PER_MS = 24;
@@ -22,16 +22,20 @@ const Failure = struct(
 );
 
 /** Node.js 20 can lose the link from a fetch's signal to its body, so the reading heeds the signal itself. */
-async function readText({ body }: Response, signal: AbortSignal, heard?: (bytes: number) => void): Promise<string> {
+async function readBody({ body }: Response, signal: AbortSignal, heard?: (bytes: number) => void): Promise<Uint8Array> {
   check(body, "the response is empty");
-  const [reader, decoder] = [body.getReader(), new TextDecoder()];
+  const [reader, chunks] = [body.getReader(), [] as Uint8Array[]];
   try {
-    for (let all = ""; ;) {
+    for (let length = 0; ;) {
       const chunk = await promptly(reader.read(), SILENCE_MS, signal);
-      if (chunk.done) return all;
+      if (chunk.done) {
+        const all = new Uint8Array(length);
+        chunks.reduce((at, part) => (all.set(part, at), at + part.length), 0);
+        return all;
+      }
       heard?.(chunk.value.length);
-      all += decoder.decode(chunk.value, { stream: true });
-      check(all.length <= MAX_RESPONSE_CHARS, "the response is over 64 MiB");
+      chunks.push(chunk.value);
+      check((length += chunk.value.length) <= MAX_RESPONSE_BYTES, "the response is over 64 MiB");
     }
   } finally {
     reader.cancel().catch(() => undefined);
@@ -68,12 +72,29 @@ export class Peer {
     return (place) => resultOf(byId.get(place), result);
   }
 
-  #post(request: unknown, { timeout_ms = 0 }: Record<string, unknown> = {}, path = ""): Promise<unknown> {
+  /** Reads a value in binary. It has the right shape, and is not verified. */
+  async get<T>(path: string, query: Record<string, string | number | boolean>, result: Codec<T>): Promise<T> {
+    const pairs = Object.entries(query).map(([name, value]) => `${name}=${String(value)}`);
+    const { isOk, bytes } = await this.#exchange(`${path}?${pairs.join("&")}`, Number(query.timeout_ms ?? 0));
+    return isOk ? decode(result, bytes) : resultOf(parseJson(new TextDecoder().decode(bytes)), result);
+  }
+
+  /** The page that holds entry `index`, not verified, or null if the node has none at that level in time. */
+  pageAt(index: number, level: Level, waitMs = 0): Promise<Page | null> {
+    return this.get("log", { index, level, timeout_ms: waitMs, linked: true }, option(Page));
+  }
+
+  async #post(request: unknown, { timeout_ms = 0 }: Record<string, unknown> = {}, path = ""): Promise<unknown> {
+    const { bytes } = await this.#exchange(path, Number(timeout_ms), JSON.stringify(request));
+    return parseJson(new TextDecoder().decode(bytes));
+  }
+
+  #exchange(path: string, waitMs: number, body?: string): Promise<{ isOk: boolean; bytes: Uint8Array }> {
     return within(Infinity, this.signal, async (signal) => {
-      const [body, { url, headers }] = [JSON.stringify(request), target(this.url, path)];
-      const head = fetch(url, { method: "POST", headers, body, signal, redirect: "error" });
-      const answer = await promptly(head, SILENCE_MS + uploadMs(body.length) + Number(timeout_ms), signal);
-      return parseJson(await readText(answer, signal, this.heard));
+      const { url, headers } = target(this.url, path);
+      const head = fetch(url, { method: body ? "POST" : "GET", headers, body, signal, redirect: "error" });
+      const answer = await promptly(head, SILENCE_MS + uploadMs(body?.length ?? 0) + waitMs, signal);
+      return { isOk: answer.ok, bytes: await readBody(answer, signal, this.heard) };
     });
   }
 

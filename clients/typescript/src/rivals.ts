@@ -1,6 +1,5 @@
-import { option } from "./codec.js";
 import { check } from "./errors.js";
-import { type Level, Page } from "./formats.js";
+import type { Level, Page } from "./formats.js";
 import type { Nodes } from "./nodes.js";
 import { Peer } from "./peer.js";
 import { sleep, within } from "./time.js";
@@ -135,7 +134,7 @@ export class Rivals {
         }
       };
       const rival = new Peer(url, verifier, signal, (bytes) => (own.bytes += bytes));
-      return Promise.race([rival.call("tw_read", { index, level, linked: true }, option(Page)), compare()]);
+      return Promise.race([rival.pageAt(index, level), compare()]);
     });
   }
 }

@@ -1,6 +1,5 @@
-import { option } from "./codec.js";
 import { check, NoAnswerError, NodeError } from "./errors.js";
-import { Lengths, type Level, Page } from "./formats.js";
+import { Lengths, type Level, type Page } from "./formats.js";
 import { levelOf, reaches } from "./fragment.js";
 import type { Nodes } from "./nodes.js";
 import { Peer } from "./peer.js";
@@ -190,8 +189,7 @@ export class Reader {
     if (this.#trail.length >= MAX_TRAIL) return undefined;
 
     const [index, level] = [this.#next, this.#level];
-    const page =
-      ahead ?? (await peer.call("tw_read", { index, level, timeout_ms: POLL_MS, linked: true }, option(Page)));
+    const page = ahead ?? (await peer.pageAt(index, level, POLL_MS));
     if (!page) return this.#final > this.#reported ? this.#report([]) : undefined;
     const entries = await peer.verify((verifier) => verifier.page(page, index, level));
     const headers = page.fragments.map(({ fragment }) => fragment.header);

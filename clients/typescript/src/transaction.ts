@@ -51,6 +51,21 @@ export function signTransaction(
   return parseTransaction(concatBytes(body, key.sign("transaction", chain, body)));
 }
 
+/** Cuts transactions that lie end to end apart, for `parseTransaction` to check. */
+export function splitTransactions(bytes: Uint8Array): Uint8Array[] {
+  const [view, all] = [new DataView(bytes.buffer, bytes.byteOffset, bytes.length), [] as Uint8Array[]];
+  for (let at = 0; at < bytes.length;) {
+    check(at + HEAD_BYTES <= bytes.length, "the transaction is too short");
+    const length = payloadStart(bytes[at]) + view.getUint32(at + 57, true) + SIGNATURE_BYTES;
+    all.push(bytes.subarray(at, (at += length)));
+  }
+  return all;
+}
+
+function payloadStart(version?: number): number {
+  return version === 2 ? HEAD_BYTES + PREDECESSOR_BYTES : HEAD_BYTES;
+}
+
 /** Splits the bytes into fields. It does not check the signature, which witnesses have done for any saved entry. */
 export function parseTransaction(bytes: Uint8Array): Transaction {
   check(bytes.length >= HEAD_BYTES + SIGNATURE_BYTES, "the transaction is too short");
@@ -58,7 +73,7 @@ export function parseTransaction(bytes: Uint8Array): Transaction {
   const view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
   const length = view.getUint32(57, true);
   check(length <= MAX_PAYLOAD_BYTES, "the transaction's payload is too large");
-  const start = bytes[0] === 2 ? HEAD_BYTES + PREDECESSOR_BYTES : HEAD_BYTES;
+  const start = payloadStart(bytes[0]);
   check(bytes.length === start + length + SIGNATURE_BYTES, "the transaction's length is wrong");
   return {
     id: hash(bytes),

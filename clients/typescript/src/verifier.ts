@@ -4,7 +4,7 @@ import { parseJson } from "./codec.js";
 import { isSignedBy, type Purpose, signedBytes, tagged } from "./crypto.js";
 import { check, UnknownSlotError } from "./errors.js";
 import { Block, Epoch, Genesis } from "./formats.js";
-import type { Backing, Certificate, Evidence, Level, Page } from "./formats.js";
+import type { Backing, Certificate, Evidence, Header, Level, Page } from "./formats.js";
 import type { Signatures, SignedBlock, SignedEpoch, SignedHeader } from "./formats.js";
 import { certificateOf, covers, endOf, fragmentId, headerHash, isChain, levelOf, reaches } from "./fragment.js";
 import { merkleRoot, rootOfRun } from "./merkle.js";
@@ -15,6 +15,12 @@ import { parseTransaction, type Transaction } from "./transaction.js";
 export interface Entry extends Transaction {
   index: number;
   slot: number;
+}
+
+export interface Fragment {
+  header: Header;
+  hash: string;
+  entries: Entry[];
 }
 
 /** Checks evidence against a genesis file, with no network. Each check throws `InvalidError`. */
@@ -81,26 +87,30 @@ export class Verifier {
   }
 
   /** Returns the entries from `index` on, if the page answers a read of that index at that level. */
-  page({ fragments, backing }: Page, index: number, level: Level): Entry[] {
-    const [first, last] = [
-      fragments.find(({ fragment }) => fragment.header.count > 0)?.fragment.header,
-      fragments.at(-1)?.fragment,
-    ];
-    check(first && last && first.first_index <= index && index < endOf(first), "the page starts at another entry");
+  page(page: Page, index: number, level: Level): Entry[] {
+    const first = page.fragments.find(({ fragment }) => fragment.header.count > 0)?.fragment.header;
+    check(first && first.first_index <= index && index < endOf(first), "the page starts at another entry");
+    const all = this.fragments(page, level, first).map(({ entries }) => entries);
+    return all.flat().slice(index - first.first_index);
+  }
+
+  /** Returns a page's fragments, if its evidence shows that level from the fragment `first` on. */
+  fragments({ fragments, backing }: Page, level: Level, first = fragments[0]?.fragment.header): Fragment[] {
+    const last = fragments.at(-1)?.fragment;
+    check(first && last, "the page is empty");
     check(isChain(fragments.map(({ fragment }) => fragment.header)), "the page's fragments are not one chain");
     check(backing !== "none" && reaches(levelOf(backing), level), "the page's level is too low");
     const certificate = certificateOf(backing);
     check(!certificate || covers(certificate, first), "the certificate does not cover the whole page");
     this.#backed(last, backing);
-    return fragments.flatMap(({ fragment: { header }, transactions }) => {
-      const entries = transactions.map((bytes, place) => ({
-        index: header.first_index + place,
-        slot: header.slot,
-        ...parseTransaction(hexToBytes(bytes)),
-      }));
+    return fragments.map(({ fragment: { header }, transactions }, number) => {
+      const { slot, first_index } = header;
+      const entries = transactions.map((bytes, place) =>
+        Object.assign(parseTransaction(bytes), { index: first_index + place, slot }),
+      );
       const whole = entries.length === header.count && merkleRoot(entries.map(({ id }) => id)) === header.entries_root;
       check(whole, "the transactions are not the fragment's");
-      return entries.filter((entry) => entry.index >= index);
+      return { header, hash: fragments[number + 1]?.fragment.header.parent ?? headerHash(header), entries };
     });
   }
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer } from "node:http";
+import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
@@ -20,9 +20,9 @@ import {
 } from "@tidewater/client";
 import { vectorText } from "@tidewater/testing";
 
-import { bool, struct, u32 } from "#internal/codec";
+import { bool, encode, option, struct, u32 } from "#internal/codec";
 import { tagged } from "#internal/crypto";
-import type { Backing, Certificate, Page, Signatures, SignedHeader } from "#internal/formats";
+import { type Backing, type Certificate, Page, type Signatures, type SignedHeader } from "#internal/formats";
 import { endOf, fragmentId, headerHash } from "#internal/fragment";
 import { merkleRoot } from "#internal/merkle";
 
@@ -142,7 +142,7 @@ export class Branch {
     return {
       fragments: [
         ...(linked && level !== "final" ? entry.empty : []).map((fragment) => ({ fragment, transactions: [] })),
-        { fragment: entry.fragment, transactions: entry.all.map(({ bytes }) => bytesToHex(bytes)) },
+        { fragment: entry.fragment, transactions: entry.all.map(({ bytes }) => bytes) },
       ],
       backing: promise.backing,
     };
@@ -187,24 +187,31 @@ export function reads(current: () => Branch): Methods {
   };
 }
 
-/** Serves JSON-RPC on loopback until the test ends, and returns the URL. A method refuses by throwing `NodeError`. */
+/** The status and body of the answer. `GET /log` is a call of `tw_read`, and a method refuses by throwing `NodeError`. */
+export async function answer(methods: Methods, request: IncomingMessage): Promise<[number, Uint8Array]> {
+  const query = Object.fromEntries(new URLSearchParams(request.url?.split("?")[1]));
+  const read = { method: "tw_read", params: { ...query, index: Number(query.index), linked: query.linked === "true" } };
+  const call = request.method === "GET" ? read : await json(request).catch(() => undefined);
+  if (!call) return [200, new Uint8Array()];
+  const { method, params } = call as { method: string; params: Params };
+  try {
+    const result = await (methods[method] ?? assert.fail(`unexpected call of ${method}`))(params);
+    return [200, call === read ? encode(option(Page), result as Page | null) : utf8ToBytes(JSON.stringify({ result }))];
+  } catch (thrown) {
+    if (!(thrown instanceof NodeError)) throw thrown;
+    const error = {
+      code: 1,
+      message: thrown.message,
+      data: { cause: thrown.reason, retry_after_ms: thrown.retryAfterMs },
+    };
+    return [call === read ? 503 : 200, utf8ToBytes(JSON.stringify({ error }))];
+  }
+}
+
+/** Serves the methods on loopback until the test ends, and returns the URL. */
 export async function serve(context: TestContext, methods: Methods): Promise<string> {
-  const answer = async (call: unknown) => {
-    const { method, params } = call as { method: string; params: Params };
-    try {
-      return { result: await (methods[method] ?? assert.fail(`unexpected call of ${method}`))(params) };
-    } catch (error) {
-      if (!(error instanceof NodeError)) throw error;
-      return {
-        error: { code: 1, message: error.message, data: { cause: error.reason, retry_after_ms: error.retryAfterMs } },
-      };
-    }
-  };
   const server = createServer((request, response) => {
-    void json(request).then(
-      async (call) => response.end(JSON.stringify(await answer(call))),
-      () => response.end(),
-    );
+    void answer(methods, request).then(([status, body]) => response.writeHead(status).end(body));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());

@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
@@ -15,7 +14,7 @@ import { Nodes } from "#internal/nodes";
 import { Rivals } from "#internal/rivals";
 import { Reader } from "#internal/subscription";
 
-import { Branch, genesis, type Methods, type Params, reads, refuse, serve } from "./mock.js";
+import { answer, Branch, genesis, type Methods, type Params, reads, refuse, serve } from "./mock.js";
 
 /** Keeps a copy of the log as an application would, and checks each update against the contract. */
 function follow(context: TestContext, urls: string[], options: SubscribeOptions = {}) {
@@ -306,9 +305,7 @@ test("whatever mix of true, stale and lost pages the nodes serve, a reader ends 
 /** A node that sends each answer in `parts`, and calls `between` after each one but the last. */
 async function dribbling(context: TestContext, methods: Methods, parts: number, between: () => Promise<unknown>) {
   const server = createServer((request, response) => {
-    void json(request).then(async (call) => {
-      const { method, params } = call as { method: string; params: Params };
-      const text = JSON.stringify({ result: methods[method]?.(params) });
+    void answer(methods, request).then(async ([, text]) => {
       const size = Math.ceil(text.length / parts);
       for (let sent = 0; sent < text.length; sent += size) {
         if (sent > 0) await between();
@@ -395,8 +392,8 @@ test("a slow line is learnt once for all nodes, with short tries between the lon
 
 test("a rival that sends no faster than the node in use is dropped before its page is whole", async (context) => {
   const [full, stop, seen] = [finalized("a"), new AbortController(), { isDropped: false }];
-  context.mock.method(globalThis, "fetch", (_: string, { body, signal }: { body: string; signal: AbortSignal }) => {
-    if (!body.includes("tw_read")) return Promise.resolve(Response.json({ result: full.promise(0, "saved") }));
+  context.mock.method(globalThis, "fetch", (url: string, { signal }: { signal: AbortSignal }) => {
+    if (!url.includes("/log?")) return Promise.resolve(Response.json({ result: full.promise(0, "saved") }));
     const pull = async (page: ReadableStreamDefaultController) => {
       await sleep(50);
       rivals.heard(8192);
