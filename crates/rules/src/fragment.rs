@@ -8,8 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Certificate, ChainId, Entries, FragmentId, Header, Invalid, Opening, Schedule, SecretKey, SignedHeader,
-    Slot, Verify, error::require, merkle,
+    Batch, Certificate, ChainId, Entries, FragmentId, Hash, Header, Invalid, Opening, Schedule, SecretKey,
+    SignedHeader, Slot, Verify, error::require, merkle,
 };
 
 /// The most transaction bytes in one fragment.
@@ -70,10 +70,23 @@ impl Fragment {
         Fragment { header, opening, entries, id, tree: tree.into(), verdict: OnceLock::new() }
     }
 
+    /// It keeps the tree that it builds for the check, since whoever assembles a fragment will answer from it.
     pub fn assemble(header: SignedHeader, opening: Option<Opening>, entries: Entries) -> Result<Fragment, Invalid> {
+        let tree = Arc::new(merkle::Tree::new(entries.ids()));
+        let fragment = Fragment::with_root(header, opening, tree.root(), entries)?;
+        Ok(Fragment { tree: tree.into(), ..fragment })
+    }
+
+    /// `root` is that of the entries.
+    fn with_root(
+        header: SignedHeader,
+        opening: Option<Opening>,
+        root: Hash,
+        entries: Entries,
+    ) -> Result<Fragment, Invalid> {
         require(entries.bytes().len() <= MAX_FRAGMENT_BYTES, "the fragment is too large")?;
         require(header.opening == opening.as_ref().map(Opening::hash), "the opening does not match the header")?;
-        let matches = header.count as usize == entries.len() && header.entries_root == merkle::root(entries.ids());
+        let matches = header.count as usize == entries.len() && header.entries_root == root;
         require(matches, "the entries do not match the header")?;
         Ok(Fragment { id: header.id(), header, opening, entries, tree: OnceLock::new(), verdict: OnceLock::new() })
     }
@@ -158,8 +171,8 @@ impl BorshSerialize for Fragment {
 
 impl BorshDeserialize for Fragment {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Fragment> {
-        let (header, opening, entries) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Fragment::assemble(header, opening, entries)?)
+        let (header, opening, entries): (_, _, Entries) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Fragment::with_root(header, opening, merkle::root(entries.ids()), entries)?)
     }
 }
 

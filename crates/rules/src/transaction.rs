@@ -4,12 +4,15 @@
 //! the sender's signature of all that (64). Integers are little-endian. The id is the SHA-256 of the whole.
 //! In version 2 the id (32) and the expiry slot (8) of a predecessor come before the payload.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Batch, ChainId, Hash, Invalid, PublicKey, Purpose, Refusal, SecretKey, Signature, Slot, error::require};
+use crate::{
+    Batch, ChainId, Hash, Invalid, MAX_FRAGMENT_BYTES, PublicKey, Purpose, Refusal, SecretKey, Signature, Slot,
+    error::require,
+};
 
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 /// How far ahead of the current slot a gateway lets an expiry lie: 60 s.
@@ -287,7 +290,12 @@ impl BorshSerialize for Entries {
 
 impl BorshDeserialize for Entries {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Entries> {
-        let bytes = Vec::<u8>::deserialize_reader(reader)?;
+        // Borsh would clear the buffer before it fills it.
+        let length = u32::deserialize_reader(reader)? as usize;
+        let mut bytes = Vec::with_capacity(length.min(MAX_FRAGMENT_BYTES));
+        if reader.take(length as u64).read_to_end(&mut bytes)? < length {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the entries are cut short"));
+        }
         Entries::parse(bytes.into()).map_err(|refusal| io::Error::new(io::ErrorKind::InvalidData, refusal))
     }
 }
