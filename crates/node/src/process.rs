@@ -39,6 +39,7 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
     if config.role == Role::Gateway {
         Priority::Brief.apply();
     }
+    tidewater_rules::remember_valid_signatures();
     let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?);
     // A node that has lost a thread must not stay half alive.
     let report = std::panic::take_hook();

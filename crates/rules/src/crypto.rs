@@ -9,7 +9,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::{Hash, Invalid, Schedule, hash::hex_bytes};
+use crate::{Hash, Invalid, Schedule, hash::hex_bytes, verified};
 
 hex_bytes!(
     /// An Ed25519 public key: the identity of a user or a node.
@@ -227,7 +227,8 @@ impl Batch {
     }
 
     pub fn verify(&self, chain: &ChainId) -> Result<(), Invalid> {
-        if chain.scheme.verify(&chain.hash, &self.0) { Ok(()) } else { Err(Invalid::Signature) }
+        let verify = |checks: &[SignatureCheck]| chain.scheme.verify(&chain.hash, checks);
+        if verified::all_pass(&chain.hash, &self.0, verify) { Ok(()) } else { Err(Invalid::Signature) }
     }
 }
 

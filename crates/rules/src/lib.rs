@@ -34,6 +34,7 @@ mod seats;
 mod slot;
 mod terms;
 mod transaction;
+mod verified;
 pub mod walk;
 
 pub use arming::ArmVote;
@@ -64,6 +65,7 @@ pub use transaction::{
     Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Predecessor, SUCCESSOR_RULES, Transaction, TransactionRef,
     VALIDITY_SLOTS, first_valid_slot,
 };
+pub use verified::remember_valid_signatures;
 
 /// Length of a slot.
 pub const SLOT_MS: u64 = 2_000;
