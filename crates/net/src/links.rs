@@ -9,7 +9,7 @@ pub(crate) mod format;
 pub(crate) mod handover;
 mod link;
 pub(crate) mod mesh;
-mod protection;
+pub(crate) mod protection;
 mod reassembly;
 mod receiver;
 mod sender;

@@ -3,6 +3,8 @@
 //! ```sh
 //! cargo test --release -p tidewater-net saving_path -- --ignored --nocapture
 //! ```
+//!
+//! `ROWS=singly` runs only the rows with that text.
 
 mod traffic;
 
@@ -14,7 +16,7 @@ use crate::{MS, Micros, PROMPT_KIND, SECOND, endpoint::Endpoint, message::Outgoi
 
 const ROUND_TRIPS_MS: [[Micros; ZONES]; ZONES] = [[0, 10, 16, 12], [10, 0, 10, 14], [16, 10, 0, 12], [12, 14, 12, 0]];
 const WARM_UP: Micros = 3 * SECOND;
-const MEASURED: Micros = 10 * SECOND;
+const MEASURED: Micros = 5 * SECOND;
 
 struct Run {
     world: World,
@@ -142,19 +144,23 @@ fn measure(has_links: bool, (unit, rate, burst): (LossUnit, f64, f64)) -> String
 #[ignore = "a benchmark"]
 fn saving_path() {
     println!("| Loss | In | p50, ms | p99 | p99.9 | 1,000 sends/s | Mbit/s | the leader's | its ms/s | a witness's |");
-    for (name, loss) in [
+    let kinds = [
         ("None", (LossUnit::Datagram, 0.0, 1.0)),
         ("1% in runs of 4", (LossUnit::Datagram, 0.01, 4.0)),
-        ("20%", (LossUnit::Datagram, 0.2, 1.0)),
+        ("5% singly", (LossUnit::Datagram, 0.05, 1.0)),
+        ("20% singly", (LossUnit::Datagram, 0.2, 1.0)),
         ("20% in runs of 4", (LossUnit::Datagram, 0.2, 4.0)),
+        ("1% of sends", (LossUnit::Send, 0.01, 1.0)),
         ("20% of sends", (LossUnit::Send, 0.2, 1.0)),
         ("20% in spells of 4 ms", (LossUnit::Millisecond, 0.2, 4.0)),
-    ] {
-        let rows = std::thread::scope(|scope| {
-            [false, true].map(|has_links| scope.spawn(move || measure(has_links, loss))).map(|row| row.join())
-        });
-        for (way, row) in ["blocks", "streams"].into_iter().zip(rows) {
-            println!("| {name} | {way} | {} |", row.unwrap_or("stalled".into()));
+    ];
+    let only = std::env::var("ROWS").unwrap_or_default();
+    for (kind, loss) in kinds {
+        for (way, has_links) in [("blocks", false), ("streams", true)] {
+            let name = format!("{kind} | {way}");
+            if name.contains(&only) {
+                println!("| {name} | {} |", measure(has_links, loss));
+            }
         }
     }
 }
