@@ -9,7 +9,7 @@ pub(crate) mod format;
 pub(crate) mod handover;
 mod link;
 pub(crate) mod mesh;
-pub(crate) mod protection;
+mod protection;
 mod reassembly;
 mod receiver;
 mod sender;

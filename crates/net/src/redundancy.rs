@@ -157,8 +157,8 @@ impl Loss {
                     .unwrap_or(needed),
                 Aim::Likely => within(1.0 / 50.0, 2 * needed + 2),
                 Aim::Cheap => within(1.0 / 20.0, 2 * needed + 2),
-                Aim::FirstSend => within(crate::links::protection::knob(0), 3 * needed + 9),
-                Aim::LightFirstSend => within(crate::links::protection::knob(1), 3 * needed + 5),
+                Aim::FirstSend => within(0.01, 3 * needed + 9),
+                Aim::LightFirstSend => within(0.03, 3 * needed + 5),
             };
             sent as u16
         })

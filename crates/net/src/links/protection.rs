@@ -1,63 +1,46 @@
 //! How much parity a send gets, which symbols that covers, and when more follows in a pause.
+//!
+//! A send costs far more than a datagram. So where datagrams are lost one by one, even in runs, parity leaves with the
+//! symbols. Where a loss takes a whole send, each of the next few sends *echoes* it with enough parity to stand in for it.
+//! journal/streams.md has the figures for these constants.
 
 use std::ops::Range;
 
 use crate::{
     MS, Micros, NEVER,
     code::sliding::MAX_SPAN,
-    redundancy::{Aim, HEAVY_RATE, Loss},
+    redundancy::{Aim, Loss},
 };
 
-/// Parity covers the unacknowledged symbols of this many earlier sends.
-const COVERED_SENDS: usize = 16;
+/// Parity also covers what is unacknowledged of this many earlier sends: where single datagrams are lost, and whole sends.
+const COVERED_SENDS: (usize, usize) = (2, 8);
+/// From this loss on, every send has some parity.
+const NOTABLE_RATE: f32 = 0.001;
+/// A send is echoed until it and its echoes would all be lost this rarely, but no more often than that.
+const ECHO_AIM: f32 = 0.002;
+const MAX_ECHOES: i32 = 4;
+/// The most earlier sends for which one stands in.
+const MAX_ECHOED_SENDS: usize = 3;
+/// An echo that finds no ride leaves by itself, as a top-up.
 const TOP_UP_AFTER: Micros = 3 * MS;
-/// On a link whose sends follow each other within this time, a top-up waits until the next is late by `LATE_BY`.
+/// A link is steady while its sends follow each other within this time. A top-up then waits until the next is late.
 const STEADY_GAP: Micros = 6 * MS;
 const LATE_BY: Micros = MS;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Sent {
-    first: u32,
-    symbols: usize,
-    /// How many more sends must each be able to stand in for it.
-    echoes: usize,
+    symbols: Range<u32>,
+    echoes_left: usize,
 }
 
 #[derive(Default)]
 pub struct Protection {
     /// Newest first.
-    recent: [Sent; COVERED_SENDS],
+    recent: [Sent; COVERED_SENDS.1],
     /// When new symbols last left, and how long after those before.
     news_at: Micros,
     gap: Micros,
     sent_at: Micros,
-}
-
-pub fn knob(at: usize) -> f64 {
-    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("K").unwrap_or_default();
-        [
-            ("sure", 0.01),
-            ("light", 0.03),
-            ("cover", 3.0),
-            ("top", 1.0),
-            ("least", 0.0),
-            ("lone", 0.0),
-            ("echo", 0.01),
-            ("lecho", 0.03),
-            ("again", 0.0),
-            ("rerep", 0.0),
-            ("sum", 3.0),
-            ("most", 3.0),
-            ("widen", 0.0),
-        ]
-        .iter()
-        .map(|(n, d)| {
-            all.split(',').filter_map(|p| p.split_once('=')).find(|p| p.0 == *n).map_or(*d, |p| p.1.parse().unwrap())
-        })
-        .collect()
-    });
-    K[at]
 }
 
 pub fn aim(is_sure: bool) -> Aim {
@@ -72,52 +55,35 @@ pub fn parity_beside(loss: Loss, aim: Aim, symbols: usize) -> usize {
 impl Protection {
     /// Plans a send whose `new` symbols end the `window`, or a top-up if there are none. Returns its parity's span and count.
     pub fn plan(&mut self, now: Micros, loss: Loss, aim: Aim, window: Range<u32>, new: usize) -> (Range<u32>, usize) {
-        let oldest = self.recent[knob(2) as usize - 1].first;
-        let span = oldest.max(window.start).max(window.end.saturating_sub(MAX_SPAN))..window.end;
-        let mut echoed = 0;
-        for (n, sent) in self.recent.iter_mut().filter(|sent| sent.echoes > 0).enumerate() {
-            sent.echoes -= 1;
-            if n as f64 >= knob(10) {
-                continue;
-            }
-            echoed += (sent.first.max(span.start)..sent.first + sent.symbols as u32).len();
-        }
-        let count = match loss.is_by_datagram {
-            true if new > 0 => {
-                parity_beside(loss, if knob(5) > 0.0 && now - self.news_at > STEADY_GAP { Aim::Sure } else { aim }, new)
-                    .max(parity_beside(loss, aim, new))
-                    .max(if loss.rate > 0.001 { (knob(4) / (1.0 - loss.stay as f64)).round() as usize } else { 0 })
-            }
-            true => loss.shards(aim, echoed.div_ceil(4)),
-            false => echoed,
-        };
+        let covered = if loss.is_by_datagram { COVERED_SENDS.0 } else { COVERED_SENDS.1 };
+        let start = self.recent[covered - 1].symbols.start.max(window.start).max(window.end.saturating_sub(MAX_SPAN));
+        let echoed = self.recent.iter().filter(|sent| sent.echoes_left > 0).take(MAX_ECHOED_SENDS);
+        let mut count = echoed.map(|sent| (sent.symbols.start.max(start)..sent.symbols.end).len()).sum();
+        self.recent.iter_mut().for_each(|sent| sent.echoes_left = sent.echoes_left.saturating_sub(1));
         self.sent_at = now;
         if new > 0 {
-            let echoes = match loss.is_by_datagram {
-                true => {
-                    usize::from(loss.rate > HEAVY_RATE || knob(3) > 1.0 && loss.rate > 0.001)
-                        * knob(3).min(1.0) as usize
-                }
-                false => (0..knob(11) as i32)
-                    .take_while(|n| {
-                        (loss.rate * loss.send_stay.powi(*n)) as f64
-                            > knob(if matches!(aim, Aim::FirstSend) { 6 } else { 7 })
-                    })
-                    .count(),
-            };
-            self.recent.rotate_right(1);
-            self.recent[0] = Sent { first: window.end - new as u32, symbols: new, echoes };
             self.gap = now - std::mem::replace(&mut self.news_at, now);
+            let mut echoes_left = 0;
+            if loss.is_by_datagram {
+                // After a pause, a next send that would mend this one is not to be counted on.
+                let least = if self.gap > STEADY_GAP { parity_beside(loss, Aim::Sure, new) } else { 0 };
+                count = parity_beside(loss, aim, new).max(least).max(usize::from(loss.rate > NOTABLE_RATE));
+            } else {
+                let is_needed = |echoes: &i32| loss.rate * loss.send_stay.powi(*echoes) > ECHO_AIM;
+                echoes_left = (0..MAX_ECHOES).take_while(is_needed).count();
+            }
+            self.recent.rotate_right(1);
+            self.recent[0] = Sent { symbols: window.end - new as u32..window.end, echoes_left };
         }
-        (span, count)
+        (start..window.end, count)
     }
 
     /// When parity should leave by itself, if the peer lacks anything from `floor` on.
     pub fn top_up_at(&self, floor: u32) -> Micros {
-        if !self.recent.iter().any(|sent| sent.echoes > 0 && sent.first + sent.symbols as u32 > floor) {
+        if !self.recent.iter().any(|sent| sent.echoes_left > 0 && sent.symbols.end > floor) {
             return NEVER;
         }
         let next_is_late_at = if self.gap <= STEADY_GAP { self.news_at + self.gap + LATE_BY } else { 0 };
-        next_is_late_at.max(self.sent_at + TOP_UP_AFTER.max(((self.sent_at - self.news_at) as f64 * knob(12)) as u64))
+        next_is_late_at.max(self.sent_at + TOP_UP_AFTER)
     }
 }

@@ -37,7 +37,6 @@ pub struct Receiver {
     ripening: Option<(u32, Micros)>,
     report_holes_at: Micros,
     reported_holes_at: Micros,
-    echoes: u8,
 }
 
 impl Receiver {
@@ -54,7 +53,6 @@ impl Receiver {
             ripening: None,
             report_holes_at: NEVER,
             reported_holes_at: 0,
-            echoes: 0,
         }
     }
 
@@ -132,14 +130,12 @@ impl Receiver {
         if let Some((end, _)) = self.ripening.take_if(|(_, at)| now >= *at) {
             if self.decoder.missing(self.ripe..end).next().is_some() {
                 self.report_holes_at = now;
-                self.echoes = super::protection::knob(9) as u8;
             }
             self.ripe = end;
             self.watch_new_holes(now);
         }
         if now >= self.report_holes_at {
-            (self.report_holes_at, self.reported_holes_at) = (if self.echoes > 0 { now + 3 * MS } else { NEVER }, now);
-            self.echoes = self.echoes.saturating_sub(1);
+            (self.report_holes_at, self.reported_holes_at) = (NEVER, now);
             encode_holes(self.decoder.known(), self.decoder.missing(0..self.ripe), out);
         }
     }

@@ -102,7 +102,6 @@ impl Sender {
 
     fn plan_repairs(&mut self, step: &mut Step, plan: &mut Plan) -> usize {
         let mut repairs = 0;
-        self.window.take_due_echoes(step.now);
         while let Some(&first) = self.window.lost.first() {
             let near = first..(first + MAX_SPAN).min(self.window.span().end);
             let bytes = self.window.longest(near.clone());
@@ -116,7 +115,7 @@ impl Sender {
             }
             let mut span = first..first;
             for _ in 0..count {
-                let index = self.window.pop_lost(step.now + 3 * MS).expect("these were counted");
+                let index = self.window.lost.pop_first().expect("these were counted");
                 span.end = index + 1;
                 plan.add([Content::Symbol(index)], self.window.longest(index..span.end));
             }
@@ -195,12 +194,7 @@ impl Sender {
     pub fn on_acknowledgement(&mut self, step: &mut Step, acknowledgement: &Acknowledgement, holes: &[u8]) {
         let Acknowledgement { known, seen, .. } = *acknowledgement;
         let freed = self.window.advance(known);
-        let echoes = if holes.is_empty() || step.path.loss(step.now, step.shared).is_by_datagram {
-            0
-        } else {
-            super::protection::knob(8) as u8
-        };
-        decode_holes(known, holes).for_each(|hole| self.window.on_hole(hole, seen, echoes));
+        decode_holes(known, holes).for_each(|hole| self.window.on_hole(hole, seen));
         let has_lost = !holes.is_empty() && !self.window.lost.is_empty();
         if freed > 0 || has_lost {
             self.timeouts = 0;
@@ -219,9 +213,6 @@ impl Sender {
     }
 
     pub fn deadline(&self, loss_delay: Micros) -> Micros {
-        self.resume_at
-            .min(self.window.echo_at().unwrap_or(NEVER))
-            .min(self.protection.top_up_at(self.window.span().start))
-            .min(self.timeout_at(loss_delay))
+        self.resume_at.min(self.protection.top_up_at(self.window.span().start)).min(self.timeout_at(loss_delay))
     }
 }

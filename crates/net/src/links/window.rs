@@ -22,8 +22,6 @@ struct Symbol {
     /// The datagram that last carried it.
     number: u32,
     repairs: u8,
-    /// How often its latest repair is still to be repeated.
-    echoes: u8,
 }
 
 #[derive(Default)]
@@ -33,8 +31,6 @@ pub struct Window {
     bytes: usize,
     /// Reported missing, and not yet sent again.
     pub lost: BTreeSet<u32>,
-    /// Repairs that are to be repeated, and when.
-    echoes: VecDeque<(Micros, u32)>,
     pub spares: Spares,
 }
 
@@ -54,7 +50,7 @@ impl Window {
 
     pub fn push(&mut self, now: Micros, bytes: Vec<u8>) {
         self.bytes += bytes.len();
-        self.symbols.push_back(Symbol { bytes, cut_at: now, number: u32::MAX, repairs: 0, echoes: 0 });
+        self.symbols.push_back(Symbol { bytes, cut_at: now, number: u32::MAX, repairs: 0 });
     }
 
     fn within(&self, span: Range<u32>) -> impl Iterator<Item = &[u8]> {
@@ -93,27 +89,6 @@ impl Window {
         before - self.bytes
     }
 
-    /// The next symbol to repair. If that is to be repeated, it counts as lost again from `echo_at`.
-    pub fn pop_lost(&mut self, echo_at: Micros) -> Option<u32> {
-        let index = self.lost.pop_first()?;
-        let symbol = &mut self.symbols[(index - self.floor) as usize];
-        if let Some(left) = symbol.echoes.checked_sub(1) {
-            symbol.echoes = left;
-            self.echoes.push_back((echo_at, index));
-        }
-        Some(index)
-    }
-
-    pub fn echo_at(&self) -> Option<Micros> {
-        self.echoes.front().map(|(at, _)| *at)
-    }
-
-    pub fn take_due_echoes(&mut self, now: Micros) {
-        while let Some((_, index)) = self.echoes.pop_front_if(|(at, _)| now >= *at) {
-            self.lost.extend((index >= self.floor).then_some(index));
-        }
-    }
-
     /// Gives up what is too old, and returns whether there was any.
     pub fn expire(&mut self, now: Micros) -> bool {
         let old = self.symbols.iter().take_while(|symbol| now > symbol.cut_at + GIVE_UP_AFTER).count();
@@ -122,11 +97,11 @@ impl Window {
     }
 
     /// Takes a hole that the peer had when it had `seen` so many datagrams. Later ones may still fill it.
-    pub fn on_hole(&mut self, hole: Range<u32>, seen: u32, echoes: u8) {
+    pub fn on_hole(&mut self, hole: Range<u32>, seen: u32) {
         for index in hole.start.max(self.floor)..hole.end.min(self.span().end) {
             let symbol = &mut self.symbols[(index - self.floor) as usize];
             if symbol.number < seen && symbol.repairs < MAX_REPAIRS {
-                (symbol.number, symbol.repairs, symbol.echoes) = (u32::MAX, symbol.repairs + 1, echoes);
+                (symbol.number, symbol.repairs) = (u32::MAX, symbol.repairs + 1);
                 self.lost.insert(index);
             }
         }

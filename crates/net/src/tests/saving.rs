@@ -16,7 +16,7 @@ use crate::{MS, Micros, PROMPT_KIND, SECOND, endpoint::Endpoint, message::Outgoi
 
 const ROUND_TRIPS_MS: [[Micros; ZONES]; ZONES] = [[0, 10, 16, 12], [10, 0, 10, 14], [16, 10, 0, 12], [12, 14, 12, 0]];
 const WARM_UP: Micros = 3 * SECOND;
-const MEASURED: Micros = 5 * SECOND;
+const MEASURED: Micros = 10 * SECOND;
 
 struct Run {
     world: World,
