@@ -42,6 +42,7 @@ mod spacer;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod transit;
 mod transmissions;
 mod version;

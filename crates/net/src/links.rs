@@ -1,7 +1,7 @@
 //! One stream on each link between peers that give each other priority. The caller's loop drives all of them.
 //!
 //! Messages are cut into numbered *symbols*, one to a datagram. Under loss each send also has parity, which covers the
-//! last few sends, so that a later one mends an earlier one without a round trip. Then come top-ups in a pause, repairs
+//! last few sends, so that a later one mends an earlier one without a round trip. Then come repairs
 //! of reported holes, and a timeout. The sessions lend their keys and routes, and deal with silence and restarts.
 
 mod backlog;
@@ -110,6 +110,12 @@ impl Links {
     pub fn is_backed_up(&self, key: &PublicKey) -> bool {
         let now = self.driver.now();
         self.mesh.is_backed_up(now, key).unwrap_or_else(|| self.driver.endpoint.is_backed_up(now, key, Class::Urgent))
+    }
+
+    /// The owner's periods for sending should be no shorter than this many microseconds. It is zero unless the line is
+    /// slow, or drops packets beyond some rate.
+    pub fn shortest_tick(&self) -> u64 {
+        self.mesh.shortest_tick
     }
 
     /// The distance to the peers, in microseconds: two thirds of the links have had a round trip as short as this lately.

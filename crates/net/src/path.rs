@@ -14,6 +14,7 @@ use crate::{
     message::Shape,
     plan::Plan,
     redundancy::{Loss, Tally},
+    throttle::Throttle,
 };
 
 /// For `Urgent` and `Bulk`.
@@ -85,6 +86,7 @@ pub struct Path {
     /// The start of the budget's period in which this link last gave evidence.
     heard_in: Option<Micros>,
     pub pace: Bucket,
+    pub throttle: Throttle,
 }
 
 impl Path {
@@ -113,6 +115,7 @@ impl Path {
             halve_at: 0,
             heard_in: None,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
+            throttle: Throttle::default(),
         }
     }
 
@@ -255,6 +258,9 @@ impl Path {
         if new.datagrams < QUIET_DATAGRAMS && shared.budget.lock().was_full(new.at) {
             return;
         }
+        if self.priority {
+            self.throttle.on_counts(new, self.round_trip);
+        }
         self.own.add(new);
         self.unshared.add(new);
         self.estimate_at = 0;
@@ -272,7 +278,7 @@ impl Path {
         if now >= self.estimate_at {
             let prior = *shared.prior_loss.lock();
             let own = self.own.aged(now);
-            self.loss = Loss::estimate(own, prior.aged(now));
+            self.loss = Loss::estimate(own, prior.aged(now)).at_most(self.throttle.most_loss().unwrap_or(1.0));
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss

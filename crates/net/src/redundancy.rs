@@ -68,7 +68,7 @@ impl Tally {
         Self { at: self.at.max(now), ..self.scaled((-half_lives).exp2()) }
     }
 
-    fn plus(self, other: Self) -> Self {
+    pub fn plus(self, other: Self) -> Self {
         let (datagrams, lost) = (self.datagrams + other.datagrams, self.lost + other.lost);
         Self {
             datagrams,
@@ -127,6 +127,12 @@ impl Loss {
         let send_stay = 1.0 - all.bursts / all.lost_sends;
         let is_by_datagram = all.ended_inside > SPARING_SHARE * all.inside_by_chance;
         Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_by_datagram }
+    }
+
+    /// With no more than this rate, and runs that are shorter to match.
+    pub fn at_most(self, rate: f32) -> Self {
+        let share = if rate < self.rate { rate / self.rate } else { 1.0 };
+        Self { rate: self.rate * share, stay: self.stay * share, send_stay: self.send_stay * share, ..self }
     }
 
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_rules::PublicKey;
 
 use super::{
+    Effort,
     backlog::Backlog,
     handover::{Standing, Way},
     receiver::MAX_ACKNOWLEDGEMENT_DELAY,
@@ -40,6 +42,10 @@ pub struct Link {
     /// As the sessions have measured it, for a link that has carried nothing yet.
     first_round_trip: Option<Micros>,
     alert_at: Micros,
+    /// The throttle lets nothing leave before this.
+    free_at: Micros,
+    /// Since the last [`Link::take_load`].
+    messages: usize,
 }
 
 impl Link {
@@ -47,7 +53,19 @@ impl Link {
         let mut path = Path::new(&shared.config);
         path.priority = true;
         let (way, backlog, streams) = Default::default();
-        Self { key, way, way_since: 0, backlog, is_held_up: false, streams, path, first_round_trip: None, alert_at: 0 }
+        Self {
+            key,
+            way,
+            way_since: 0,
+            backlog,
+            is_held_up: false,
+            streams,
+            path,
+            first_round_trip: None,
+            alert_at: 0,
+            free_at: 0,
+            messages: 0,
+        }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = u32> {
@@ -82,19 +100,36 @@ impl Link {
         self.current().and(self.path.least_round_trip().or(self.first_round_trip))
     }
 
+    /// The gap that it keeps between sends, and how many messages it was given since the last call.
+    pub fn take_load(&mut self, now: Micros) -> (Micros, usize) {
+        (self.path.throttle.gap(now), std::mem::take(&mut self.messages))
+    }
+
+    /// Returns false if too much waits.
+    pub fn push(&mut self, now: Micros, effort: Effort, message: Bytes) -> bool {
+        self.messages += 1;
+        self.backlog.push(now, effort, message)
+    }
+
     pub fn is_backed_up(&self, now: Micros) -> bool {
         let since = self.current().and_then(|stream| stream.sender.window.since());
         let patience = self.path.calm_timeout(Class::Urgent) + MAX_ACKNOWLEDGEMENT_DELAY;
         self.is_held_up || self.way == Way::Down || since.is_some_and(|since| now > since + patience)
     }
 
-    pub fn flush(&mut self, now: Micros, endpoint: &Endpoint, scratch: &mut Scratch, out: &mut Output) {
+    /// Returns when to flush again.
+    pub fn flush(&mut self, now: Micros, endpoint: &Endpoint, scratch: &mut Scratch, out: &mut Output) -> Micros {
+        if now < self.free_at {
+            return self.free_at;
+        }
         let is_down = self.way == Way::Down && now > self.way_since + DOWN_AFTER;
         endpoint.shared.counters.messages_dropped.add(self.backlog.expire(now, is_down));
         for stream in &mut self.streams {
             let is_current = self.way == Way::Stream(stream.lease.id);
             let mut step = Step { now, shared: &endpoint.shared, path: &mut self.path, out };
-            stream.flush(&mut step, is_current.then_some(&mut self.backlog), scratch);
+            if stream.flush(&mut step, is_current.then_some(&mut self.backlog), scratch) {
+                self.free_at = now + self.path.throttle.gap(now);
+            }
 
             let is_worn = stream.next_number >= REKEY_AFTER;
             let is_suspect = stream.sender.window.since().is_some_and(|since| now > since + SUSPECT_AFTER);
@@ -104,6 +139,7 @@ impl Link {
             }
         }
         self.is_held_up = !self.backlog.is_empty();
+        self.deadline(now)
     }
 
     /// Returns whether messages wait that may now find room.
@@ -126,7 +162,15 @@ impl Link {
     }
 
     pub fn deadline(&self, now: Micros) -> Micros {
-        let sweep_at = if self.is_held_up { (now + 1).next_multiple_of(SWEEP_EVERY) } else { NEVER };
-        self.streams.iter().map(|stream| stream.deadline(self.path.loss_delay())).fold(sweep_at, Micros::min)
+        let sweep_at = match self.backlog.is_empty() {
+            true => NEVER,
+            false if self.is_held_up && now >= self.free_at => (now + 1).next_multiple_of(SWEEP_EVERY),
+            false => now,
+        };
+        self.streams
+            .iter()
+            .map(|stream| stream.deadline(self.path.loss_delay()))
+            .fold(sweep_at, Micros::min)
+            .max(self.free_at)
     }
 }

@@ -7,7 +7,7 @@ use tidewater_rules::PublicKey;
 
 use super::{Effort, handover::Way, link::Link, stream::Scratch};
 use crate::{
-    Arrival, Bucket, MAX_MESSAGE_BYTES, MS, Micros, NEVER,
+    Arrival, Bucket, MAX_MESSAGE_BYTES, MS, Micros, NEVER, SECOND,
     endpoint::{Endpoint, Shared},
     output::Output,
     wire::{self, Kind},
@@ -17,7 +17,10 @@ use crate::{
 const LONE_ACKNOWLEDGEMENTS: usize = 8;
 /// The answers to datagrams of unknown sessions: in a second, and at once.
 const RESETS: (u64, u64) = (1000, 256);
-const ROUND_TRIP_EVERY: Micros = 100 * MS;
+const SURVEY_EVERY: Micros = 100 * MS;
+/// A tick lasts as long as the line takes for this much, four times what a node on duty sends in it whatever the load.
+const TICK_BYTES: u64 = 20_000;
+const LONGEST_TICK: Micros = 100 * MS;
 /// In place of the deadline of a link that is in line to be flushed.
 const IN_LINE: Micros = 0;
 
@@ -32,7 +35,8 @@ pub struct Mesh {
     /// Messages for peers without a link, which the owner sends in blocks.
     pub unlinked: Vec<(Vec<PublicKey>, Effort, Bytes)>,
     pub usual_round_trip: Option<Micros>,
-    round_trip_at: Micros,
+    pub shortest_tick: Micros,
+    survey_at: Micros,
     resets: Bucket,
     scratch: Scratch,
 }
@@ -41,7 +45,19 @@ impl Mesh {
     pub fn new() -> Self {
         let (links, deadlines, by_key, by_id, line, unlinked, scratch) = Default::default();
         let (usual_round_trip, resets) = (None, Bucket::new(RESETS.0, RESETS.1));
-        Self { links, deadlines, by_key, by_id, line, unlinked, usual_round_trip, round_trip_at: 0, resets, scratch }
+        Self {
+            links,
+            deadlines,
+            by_key,
+            by_id,
+            line,
+            unlinked,
+            usual_round_trip,
+            shortest_tick: 0,
+            survey_at: 0,
+            resets,
+            scratch,
+        }
     }
 
     /// Follows what has become of the sessions.
@@ -70,7 +86,7 @@ impl Mesh {
         for key in named {
             self.by_key.get(&key).copied().into_iter().for_each(|at| self.line_up(at));
         }
-        self.round_trip_at = 0;
+        self.survey_at = 0;
     }
 
     fn line_up(&mut self, at: usize) {
@@ -97,7 +113,7 @@ impl Mesh {
         let mut unlinked = Vec::new();
         for key in to.iter().filter(|key| **key != shared.config.identity.key) {
             match self.linked(key) {
-                Some(at) if self.links[at].backlog.push(now, effort, message.clone()) => self.line_up(at),
+                Some(at) if self.links[at].push(now, effort, message.clone()) => self.line_up(at),
                 Some(_) => shared.counters.messages_dropped.add(1),
                 None => unlinked.push(*key),
             }
@@ -116,19 +132,33 @@ impl Mesh {
                 self.line_up(at);
             }
         }
-        if now >= self.round_trip_at {
-            let mut trips: Vec<_> = self.links.iter().filter_map(Link::least_round_trip).collect();
-            trips.sort_unstable();
-            self.usual_round_trip = trips.get(trips.len().saturating_sub(1) * 2 / 3).copied();
-            self.round_trip_at = now + ROUND_TRIP_EVERY;
+        if now >= self.survey_at {
+            self.survey_at = now + SURVEY_EVERY;
+            self.survey(now, shared);
         }
+    }
+
+    fn survey(&mut self, now: Micros, shared: &Shared) {
+        let mut trips: Vec<_> = self.links.iter().filter_map(Link::least_round_trip).collect();
+        trips.sort_unstable();
+        self.usual_round_trip = trips.get(trips.len().saturating_sub(1) * 2 / 3).copied();
+
+        // The gap that the median message meets, so that a few congested peers slow down no others.
+        let mut loads: Vec<_> = self.links.iter_mut().map(|link| link.take_load(now)).collect();
+        loads.sort_unstable();
+        let (messages, mut below) = (loads.iter().map(|(_, messages)| messages).sum(), 0);
+        let median = loads.into_iter().find(|(_, more)| {
+            below += more;
+            2 * below >= messages
+        });
+        let for_line = shared.budget.lock().limit_bytes_per_s(now).map_or(0, |rate| TICK_BYTES * SECOND / rate.max(1));
+        self.shortest_tick = median.map_or(0, |(gap, _)| gap).max(for_line).min(LONGEST_TICK);
     }
 
     /// Makes the send of the next link in line, if there is one.
     pub fn flush_next(&mut self, now: Micros, endpoint: &Endpoint, out: &mut Output) -> bool {
         let Some(at) = self.line.pop_front() else { return false };
-        self.links[at].flush(now, endpoint, &mut self.scratch, out);
-        self.deadlines[at] = self.links[at].deadline(now).max(IN_LINE + 1);
+        self.deadlines[at] = self.links[at].flush(now, endpoint, &mut self.scratch, out).max(IN_LINE + 1);
         true
     }
 

@@ -51,8 +51,8 @@ impl Stream {
         self.sender.deadline(loss_delay).min(self.receiver.holes_due_at()).min(self.receiver.acknowledge_at())
     }
 
-    /// Makes one send of all that is due, and of what it may take from the `backlog`.
-    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) {
+    /// Makes one send of all that is due, and of what it may take from the `backlog`. False if there is nothing.
+    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) -> bool {
         let Scratch { plan, holes, loose, lone_acknowledgements } = scratch;
         let (now, room) = (step.now, step.shared.config.datagram_bytes - OVERHEAD_BYTES);
         let loss = step.path.loss(now, step.shared);
@@ -72,14 +72,17 @@ impl Stream {
             plan.add(repeat_n(Content::Holes, copies(false).max(2)), holes.len());
         } else if plan.contents.is_empty() && now >= self.receiver.acknowledge_at() {
             let Some(left) = lone_acknowledgements.checked_sub(1) else {
-                return self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
+                self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
+                return false;
             };
             *lone_acknowledgements = left;
             plan.add(repeat_n(Content::Holes, copies(false)), 0);
         }
-        if !plan.contents.is_empty() && self.next_number < LAST_NUMBER {
+        let is_sent = !plan.contents.is_empty() && self.next_number < LAST_NUMBER;
+        if is_sent {
             self.send(step, scratch);
         }
+        is_sent
     }
 
     fn send(&mut self, step: &mut Step, Scratch { plan, holes, loose, .. }: &Scratch) {

@@ -7,6 +7,7 @@ mod followers;
 mod formats;
 mod guards;
 mod handshakes;
+mod limited;
 mod links;
 mod queues;
 mod routes;
@@ -116,6 +117,8 @@ struct World {
     jitter: Micros,
     /// A line that all of node 0's datagrams share, if set.
     line: Option<Line>,
+    /// For some nodes a bucket that lets datagrams in at once or drops them, and the time that each takes from it.
+    packet_limits: HashMap<usize, (Line, Micros)>,
     /// By time of arrival and order of sending: from, to and the datagram.
     in_flight: BTreeMap<(Micros, usize), (usize, usize, Vec<u8>)>,
     sends: usize,
@@ -142,6 +145,7 @@ impl World {
             distance: |_, _| 0,
             jitter: 0,
             line: None,
+            packet_limits: HashMap::new(),
             in_flight: BTreeMap::new(),
             sends: 0,
             datagrams: 0,
@@ -285,7 +289,9 @@ impl World {
     }
 
     fn arrive(&mut self, from: usize, to: usize, mut datagram: Vec<u8>) {
-        if self.nodes.get(to).is_some_and(|node| node.running) {
+        let limit = self.packet_limits.get_mut(&to);
+        let is_let_in = limit.is_none_or(|(bucket, each)| bucket.wait(self.now, *each as usize).is_some());
+        if is_let_in && self.nodes.get(to).is_some_and(|node| node.running) {
             let segment = datagram.len();
             let (arrival, mut mesh) = (address(from).into(), self.nodes[to].mesh.take());
             self.step(to, |endpoint, now, out| {

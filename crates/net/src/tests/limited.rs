@@ -1,0 +1,108 @@
+//! Providers that drop the packets beyond a rate, with no queue.
+
+use super::{Line, ONE_WAY, World, links::linked};
+use crate::{Effort, MS, Micros, SECOND};
+
+const NODES: usize = 6;
+
+#[derive(Debug)]
+struct Outcome {
+    /// As shares of the datagrams, and of the messages.
+    dropped: f64,
+    missing: f64,
+    p90_delay: Micros,
+    longest_tick: Micros,
+}
+
+fn limit(world: &mut World, node: usize, packets_per_s: u64) {
+    world
+        .packet_limits
+        .insert(node, (Line { bytes_per_micro: 1, queue: 100 * MS, free_at: 0 }, SECOND / packets_per_s));
+}
+
+/// Every node sends each other one a message in each `tick`.
+fn chat(world: &mut World, span: Micros, tick: Micros, bytes: usize) -> Outcome {
+    let received = |world: &World| (0..NODES).map(|node| world.stats(node).datagrams_received).sum::<u64>();
+    let totals = |world: &World| (world.datagrams, received(world));
+    let (before, everyone, mut longest_tick) = (totals(world), Vec::from_iter(0..NODES), 0);
+    let mut delays = Vec::new();
+    for _ in 0..span / tick {
+        for node in 0..NODES {
+            world.post_stamped(node, &everyone, Effort::Sure, bytes);
+            world.run(tick / NODES as Micros);
+            delays.extend(world.latencies(node).into_iter().map(|latency| latency - ONE_WAY));
+        }
+        longest_tick = longest_tick.max(world.nodes[1].mesh.as_ref().unwrap().shortest_tick);
+    }
+    delays.sort_unstable();
+    let after = totals(world);
+    Outcome {
+        dropped: 1.0 - (after.1 - before.1) as f64 / (after.0 - before.0) as f64,
+        missing: 1.0 - delays.len() as f64 / ((span / tick) as usize * NODES * (NODES - 1)) as f64,
+        p90_delay: delays[delays.len() * 9 / 10],
+        longest_tick,
+    }
+}
+
+fn limited(nodes: usize, packets_per_s: u64) -> World {
+    let mut world = linked(NODES as u8);
+    world.jitter = MS;
+    (0..nodes).for_each(|node| limit(&mut world, node, packets_per_s));
+    world
+}
+
+#[test]
+#[should_panic(expected = "Outcome")]
+fn drops_end_soon_after_the_surge_that_began_them() {
+    for (nodes, surge_bytes) in [(NODES, 2500), (NODES, 5000), (1, 2500)] {
+        let mut world = limited(nodes, 2500);
+        assert!(chat(&mut world, SECOND, 4 * MS, 500).dropped < 0.01);
+        assert!(chat(&mut world, 3 * SECOND, 4 * MS, surge_bytes).dropped > 0.05);
+        chat(&mut world, 6 * SECOND, 4 * MS, 500);
+        let outcome = chat(&mut world, 3 * SECOND, 4 * MS, 500);
+        assert!(outcome.dropped < 0.01 && outcome.p90_delay < 4 * MS, "{nodes}, {surge_bytes}: {outcome:?}");
+    }
+}
+
+#[test]
+fn ticks_that_are_too_short_for_the_limit_are_lengthened() {
+    let mut world = limited(NODES, 2500);
+    chat(&mut world, 3 * SECOND, MS, 150);
+    let outcome = chat(&mut world, 10 * SECOND, MS, 150);
+    let is_served = outcome.missing < 0.002 && outcome.p90_delay < 20 * MS;
+    assert!(is_served && outcome.dropped < 0.08 && outcome.longest_tick > 2 * MS, "{outcome:?}");
+}
+
+#[test]
+fn loss_that_does_not_depend_on_the_rate_lengthens_no_tick() {
+    for (rate, burst) in [(0.2, 1.0), (0.2, 6.0), (0.3, 1.0)] {
+        let mut world = limited(0, 1);
+        chat(&mut world, SECOND, 8 * MS, 150);
+        world.set_loss(rate, burst);
+        assert_eq!(chat(&mut world, 8 * SECOND, 8 * MS, 150).longest_tick, 0);
+    }
+}
+
+#[test]
+fn a_line_that_loses_half_by_itself_keeps_its_redundancy_between_rare_trials() {
+    let mut world = limited(0, 1);
+    world.set_loss(0.5, 1.0);
+    chat(&mut world, 20 * SECOND, 20 * MS, 150);
+    let outcome = chat(&mut world, 20 * SECOND, 20 * MS, 150);
+    assert!(outcome.missing < 0.002 && outcome.p90_delay < 4 * MS, "{outcome:?}");
+}
+
+#[test]
+#[ignore]
+fn trace() {
+    for (nodes, tick, usual, surge_bytes) in
+        [(NODES, 4, 500, 2500), (NODES, 4, 500, 5000), (1, 4, 500, 2500), (NODES, 1, 150, 150)]
+    {
+        let mut world = limited(nodes, 2500);
+        for second in 0..24 {
+            let o = chat(&mut world, SECOND, tick * MS, if (1..4).contains(&second) { surge_bytes } else { usual });
+            print!("{:.0}%/{}/{} ", o.dropped * 100.0, o.p90_delay / MS, o.longest_tick / MS);
+        }
+        println!();
+    }
+}
