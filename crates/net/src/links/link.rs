@@ -100,9 +100,9 @@ impl Link {
         self.current().and(self.path.least_round_trip().or(self.first_round_trip))
     }
 
-    /// The gap that it keeps between sends, and how many messages it was given since the last call.
+    /// The least gap between its sends, and how many messages it was given since the last call.
     pub fn take_load(&mut self, now: Micros) -> (Micros, usize) {
-        (self.path.throttle.gap(now), std::mem::take(&mut self.messages))
+        (self.path.throttle.free_at(now, 1) - now, std::mem::take(&mut self.messages))
     }
 
     /// Returns false if too much waits.
@@ -124,12 +124,11 @@ impl Link {
         }
         let is_down = self.way == Way::Down && now > self.way_since + DOWN_AFTER;
         endpoint.shared.counters.messages_dropped.add(self.backlog.expire(now, is_down));
+        let mut datagrams = 0;
         for stream in &mut self.streams {
             let is_current = self.way == Way::Stream(stream.lease.id);
             let mut step = Step { now, shared: &endpoint.shared, path: &mut self.path, out };
-            if stream.flush(&mut step, is_current.then_some(&mut self.backlog), scratch) {
-                self.free_at = now + self.path.throttle.gap(now);
-            }
+            datagrams += stream.flush(&mut step, is_current.then_some(&mut self.backlog), scratch);
 
             let is_worn = stream.next_number >= REKEY_AFTER;
             let is_suspect = stream.sender.window.since().is_some_and(|since| now > since + SUSPECT_AFTER);
@@ -138,6 +137,7 @@ impl Link {
                 endpoint.check_session(now, stream.lease.id, is_worn, out);
             }
         }
+        self.free_at = self.path.throttle.free_at(now, datagrams);
         self.is_held_up = !self.backlog.is_empty();
         self.deadline(now)
     }

@@ -21,6 +21,8 @@ use crate::{
 /// The most new symbols and the most repairs in one send, and the bytes of each. More would make the caller's turn long.
 const SEND_SYMBOLS: usize = 48;
 const SEND_BYTES: usize = 128 << 10;
+/// On a throttled link they take no longer than this, since a short message may have to wait for that.
+const THROTTLED_SEND: f32 = 16_000.0;
 /// How soon what the budget has held up tries again.
 const BUDGET_WAIT: Micros = MS;
 const MAX_TIMEOUT: Micros = 400 * MS;
@@ -91,7 +93,9 @@ impl Sender {
         if new > 0 || now >= self.protection.top_up_at(self.window.span().start) {
             let loss = step.path.loss(now, step.shared);
             let (span, count) = self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new);
-            self.plan_parity(step, span, count, plan);
+            // Where the throttle holds up data, parity would only take its place.
+            let is_displacing = self.resume_at == now && step.path.throttle.spacing(now).is_some();
+            self.plan_parity(step, span, if is_displacing { 0 } else { count }, plan);
         }
         if repairs + new > 0 {
             self.sent_at = now;
@@ -105,7 +109,7 @@ impl Sender {
         while let Some(&first) = self.window.lost.first() {
             let near = first..(first + MAX_SPAN).min(self.window.span().end);
             let bytes = self.window.longest(near.clone());
-            let most = SEND_SYMBOLS.min(SEND_BYTES / bytes).saturating_sub(repairs);
+            let most = most_symbols(step).min(SEND_BYTES / bytes).saturating_sub(repairs);
             let wanted = self.window.lost.range(near).count().min(most);
             let tier = if self.window.lost.len() * bytes <= SMALL_BYTES { Tier::Small } else { Tier::Urgent };
             let count = plan.pay(step, tier, step.now - self.sent_at, wanted, bytes);
@@ -134,7 +138,7 @@ impl Sender {
         let [small, medium, long] = self.admissible(step, backlog.frame_bytes());
         let waiting = small + medium + long;
         let room = step.shared.datagram_bytes(now, waiting) - OVERHEAD_BYTES - PART_HEADER_BYTES;
-        let most = SEND_BYTES.min(SEND_SYMBOLS * room);
+        let most = SEND_BYTES.min(most_symbols(step) * room + PART_HEADER_BYTES);
         let (free, wanted) = (small.min(most), waiting.min(most));
         let units = (wanted - free).div_ceil(room);
         let unit_bytes = (wanted - free).div_ceil(units.max(1));
@@ -215,4 +219,9 @@ impl Sender {
     pub fn deadline(&self, loss_delay: Micros) -> Micros {
         self.resume_at.min(self.protection.top_up_at(self.window.span().start)).min(self.timeout_at(loss_delay))
     }
+}
+
+fn most_symbols(step: &Step) -> usize {
+    let allowed = |spacing: f32| (THROTTLED_SEND / spacing).ceil() as usize;
+    step.path.throttle.spacing(step.now).map_or(SEND_SYMBOLS, |spacing| allowed(spacing).min(SEND_SYMBOLS))
 }

@@ -51,8 +51,8 @@ impl Stream {
         self.sender.deadline(loss_delay).min(self.receiver.holes_due_at()).min(self.receiver.acknowledge_at())
     }
 
-    /// Makes one send of all that is due, and of what it may take from the `backlog`. False if there is nothing.
-    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) -> bool {
+    /// Makes one send of all that is due, and of what it may take from the `backlog`. Returns its datagrams.
+    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) -> usize {
         let Scratch { plan, holes, loose, lone_acknowledgements } = scratch;
         let (now, room) = (step.now, step.shared.config.datagram_bytes - OVERHEAD_BYTES);
         let loss = step.path.loss(now, step.shared);
@@ -69,20 +69,21 @@ impl Stream {
         holes.clear();
         self.receiver.report_holes(now, holes);
         if !holes.is_empty() {
-            plan.add(repeat_n(Content::Holes, copies(false).max(2)), holes.len());
+            let least = if step.path.throttle.spacing(now).is_some() { 1 } else { 2 };
+            plan.add(repeat_n(Content::Holes, copies(false).max(least)), holes.len());
         } else if plan.contents.is_empty() && now >= self.receiver.acknowledge_at() {
             let Some(left) = lone_acknowledgements.checked_sub(1) else {
                 self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
-                return false;
+                return 0;
             };
             *lone_acknowledgements = left;
             plan.add(repeat_n(Content::Holes, copies(false)), 0);
         }
-        let is_sent = !plan.contents.is_empty() && self.next_number < LAST_NUMBER;
-        if is_sent {
-            self.send(step, scratch);
+        if plan.contents.is_empty() || self.next_number >= LAST_NUMBER {
+            return 0;
         }
-        is_sent
+        self.send(step, scratch);
+        scratch.plan.contents.len()
     }
 
     fn send(&mut self, step: &mut Step, Scratch { plan, holes, loose, .. }: &Scratch) {
