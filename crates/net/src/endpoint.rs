@@ -32,6 +32,7 @@ use crate::{
     redundancy::{HEAVY_RATE, Loss, Tally},
     route::{Arrival, Route},
     stats::Counters,
+    throttle::Call,
     wire::{self, Kind, PREFIX_BYTES, SHARD_OVERHEAD_BYTES},
 };
 
@@ -55,6 +56,7 @@ pub struct Shared {
     /// See [`Network::set_sends_are_dear`](crate::Network::set_sends_are_dear).
     pub sends_are_dear: AtomicBool,
     pub handover: Handover,
+    pub call_for_lull: Call,
 }
 
 impl Shared {
@@ -70,6 +72,7 @@ impl Shared {
             feeders: RwLock::default(),
             sends_are_dear: AtomicBool::new(false),
             handover: Handover::default(),
+            call_for_lull: Call::default(),
         }
     }
 

@@ -258,12 +258,17 @@ impl Path {
         if new.datagrams < QUIET_DATAGRAMS && shared.budget.lock().was_full(new.at) {
             return;
         }
+        self.estimate_at = 0;
         if self.priority {
-            self.throttle.on_counts(new, self.round_trip);
+            self.throttle.on_counts(new, self.round_trip, &shared.call_for_lull);
+        }
+        // What a higher rate has lost would bring back the redundancy that has caused it.
+        if self.throttle.is_settling(new.at) {
+            (self.own, self.unshared) = Default::default();
+            return;
         }
         self.own.add(new);
         self.unshared.add(new);
-        self.estimate_at = 0;
     }
 
     /// Adds this link's news to the node's prior. Only for peers that the node chose.

@@ -21,6 +21,7 @@ pub const TIME_STEP: Micros = 32;
 
 const ASK: u8 = 1;
 const FOLLOWS: u8 = 2;
+const LULL: u8 = 4;
 const WHOLE: u8 = 1;
 const PART: u8 = 2;
 
@@ -58,6 +59,8 @@ pub struct Header {
     pub ask: bool,
     /// It is not the first datagram of its send.
     pub follows: bool,
+    /// See [`Call`](crate::throttle::Call).
+    pub calls_for_lull: bool,
     pub stamp: Stamp,
     pub acknowledgement: Acknowledgement,
     /// The sender holds no symbol below this.
@@ -74,7 +77,12 @@ impl Header {
             Content::Loose { copy, copies } => (3, u32::from(*copy), *copies),
         };
         let Acknowledgement { known, seen, held, queueing, bytes, counts } = self.acknowledgement;
-        out.put_u8((u8::from(self.ask) * ASK) | (u8::from(self.follows) * FOLLOWS) | kind << 4);
+        out.put_u8(
+            (u8::from(self.ask) * ASK)
+                | (u8::from(self.follows) * FOLLOWS)
+                | (u8::from(self.calls_for_lull) * LULL)
+                | kind << 4,
+        );
         self.stamp.encode(out);
         [known, seen, bytes, self.floor].into_iter().for_each(|word| out.extend_from_slice(&word.to_le_bytes()));
         for half in [held, queueing].into_iter().chain(counts).chain([place as u16]) {
@@ -98,7 +106,8 @@ impl Header {
             _ => return None,
         };
         let acknowledgement = Acknowledgement { known, seen, held, queueing, bytes, counts };
-        Some(Self { ask: flags & ASK != 0, follows: flags & FOLLOWS != 0, stamp, acknowledgement, floor, content })
+        let [ask, follows, calls_for_lull] = [ASK, FOLLOWS, LULL].map(|flag| flags & flag != 0);
+        Some(Self { ask, follows, calls_for_lull, stamp, acknowledgement, floor, content })
     }
 }
 

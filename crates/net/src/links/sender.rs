@@ -21,8 +21,8 @@ use crate::{
 /// The most new symbols and the most repairs in one send, and the bytes of each. More would make the caller's turn long.
 const SEND_SYMBOLS: usize = 48;
 const SEND_BYTES: usize = 128 << 10;
-/// On a throttled link they take no longer than this, since a short message may have to wait for that.
-const THROTTLED_SEND: f32 = 16_000.0;
+/// On a throttled link they take no longer than this, since a limit that is used up drops the end of any burst.
+const THROTTLED_SEND: f32 = 2_000.0;
 /// How soon what the budget has held up tries again.
 const BUDGET_WAIT: Micros = MS;
 const MAX_TIMEOUT: Micros = 400 * MS;

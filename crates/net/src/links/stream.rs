@@ -89,10 +89,12 @@ impl Stream {
     fn send(&mut self, step: &mut Step, Scratch { plan, holes, loose, .. }: &Scratch) {
         let (now, window, Lease { id, route, cipher }) = (step.now, &mut self.sender.window, &self.lease);
         let (acknowledgement, floor, stamp) = (self.receiver.acknowledge(now), window.span().start, Stamp::at(now));
+        let (ask, calls_for_lull) = (plan.ask, step.shared.call_for_lull.is_out(now));
         for (number, content) in (self.next_number..).zip(&plan.contents) {
             let follows = number > self.next_number;
             let write = |body: &mut Vec<u8>| {
-                Header { ask: plan.ask, follows, stamp, acknowledgement, floor, content: content.clone() }.encode(body);
+                Header { ask, follows, calls_for_lull, stamp, acknowledgement, floor, content: content.clone() }
+                    .encode(body);
                 let start = body.len();
                 body.extend_from_slice(match content {
                     Content::Holes => holes,
@@ -147,6 +149,9 @@ impl Stream {
             });
             has_symbols |= matches!(header.content, Content::Symbol(_) | Content::Parity(_));
             is_asked |= header.ask;
+            if header.calls_for_lull {
+                step.shared.call_for_lull.raise(now);
+            }
         }
         if has_symbols {
             self.receiver.after_symbols(now, is_asked, step.path.round_trip);

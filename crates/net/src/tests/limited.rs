@@ -39,7 +39,7 @@ fn chat(world: &mut World, span: Micros, tick: Micros, bytes: usize) -> Outcome 
     Outcome {
         dropped: 1.0 - (after.1 - before.1) as f64 / (after.0 - before.0) as f64,
         missing: 1.0 - delays.len() as f64 / ((span / tick) as usize * NODES * (NODES - 1)) as f64,
-        p90_delay: delays[delays.len() * 9 / 10],
+        p90_delay: delays.get(delays.len() * 9 / 10).copied().unwrap_or(Micros::MAX),
         longest_tick,
     }
 }
@@ -52,7 +52,6 @@ fn limited(nodes: usize, packets_per_s: u64) -> World {
 }
 
 #[test]
-#[should_panic(expected = "Outcome")]
 fn drops_end_soon_after_the_surge_that_began_them() {
     for (nodes, surge_bytes) in [(NODES, 2500), (NODES, 5000), (1, 2500)] {
         let mut world = limited(nodes, 2500);
@@ -65,7 +64,6 @@ fn drops_end_soon_after_the_surge_that_began_them() {
 }
 
 #[test]
-#[should_panic(expected = "Outcome")]
 fn ticks_that_are_too_short_for_the_limit_are_lengthened() {
     let mut world = limited(NODES, 2500);
     chat(&mut world, 3 * SECOND, MS, 150);
@@ -85,28 +83,23 @@ fn loss_that_does_not_depend_on_the_rate_lengthens_no_tick() {
 }
 
 #[test]
+fn a_spell_of_heavy_loss_or_an_outage_leaves_no_lasting_throttle() {
+    for (usual, spell, span) in [(0.2, 0.6, 2 * SECOND), (0.0, 0.6, SECOND), (0.2, 0.999, SECOND / 4)] {
+        let mut world = limited(0, 1);
+        for (rate, span) in [(usual, SECOND), (spell, span), (usual, 6 * SECOND)] {
+            world.set_loss(rate, 3.0);
+            chat(&mut world, span, 8 * MS, 150);
+        }
+        let outcome = chat(&mut world, 6 * SECOND, 8 * MS, 3000);
+        assert!(outcome.longest_tick == 0 && outcome.p90_delay <= MS, "{usual}, {spell}: {outcome:?}");
+    }
+}
+
+#[test]
 fn a_line_that_loses_half_by_itself_keeps_its_redundancy_between_rare_trials() {
     let mut world = limited(0, 1);
     world.set_loss(0.5, 1.0);
     chat(&mut world, 20 * SECOND, 20 * MS, 150);
     let outcome = chat(&mut world, 20 * SECOND, 20 * MS, 150);
     assert!(outcome.missing < 0.002 && outcome.p90_delay < 4 * MS, "{outcome:?}");
-}
-
-#[test]
-#[ignore]
-fn trace() {
-    for (nodes, tick, usual, surge_bytes) in
-        [(NODES, 4, 500, 2500), (NODES, 4, 500, 5000), (1, 4, 500, 2500), (NODES, 1, 150, 150), (NODES, 2, 100, 100)]
-    {
-        let mut world = limited(nodes, 2500);
-        if tick == 2 {
-            world.set_loss(0.2, 1.0);
-        }
-        for second in 0..40 {
-            let o = chat(&mut world, SECOND, tick * MS, if (1..4).contains(&second) { surge_bytes } else { usual });
-            print!("{:.0}%/{}/{} ", o.dropped * 100.0, o.p90_delay / MS, o.longest_tick / MS);
-        }
-        println!();
-    }
 }
