@@ -117,10 +117,6 @@ impl Decoder {
         self.base + self.slots.len() as u32
     }
 
-    pub fn held_bytes(&self) -> usize {
-        self.held_bytes
-    }
-
     /// The symbols in a range that must still come. The others that are unknown would follow from them.
     pub fn missing(&self, among: Range<u32>) -> impl Iterator<Item = u32> {
         (among.start.max(self.known)..among.end.min(self.end())).filter(|at| matches!(self.slot(*at), Slot::Missing))
@@ -142,12 +138,11 @@ impl Decoder {
         }
         each(symbol);
         let copy = self.spares.copy_of(symbol);
-        if let Slot::Pivot(displaced) = self.replace(index, Slot::Known(copy))
-            && let Some(pivot) = self.eliminate(index, displaced)
-        {
-            self.substitute(pivot, each);
-        }
-        self.substitute(index, each);
+        let pivot = match self.replace(index, Slot::Known(copy)) {
+            Slot::Pivot(displaced) => self.eliminate(index, displaced),
+            _ => None,
+        };
+        self.substitute(pivot.unwrap_or(index), index.saturating_sub(MAX_SPAN - 1), each);
         self.advance();
     }
 
@@ -161,7 +156,7 @@ impl Decoder {
         let mut equation = Equation { weights: [0; _], end: span.end, sum: self.spares.copy_of(parity) };
         span.clone().for_each(|index| equation.weights[column(index)] = weight(row, index));
         if let Some(pivot) = self.eliminate(span.start, equation) {
-            self.substitute(pivot, each);
+            self.substitute(pivot, span.start, each);
             self.advance();
         }
     }
@@ -209,6 +204,7 @@ impl Decoder {
                 Slot::Pivot(pivot) => {
                     // The shorter one stays, so that no symbol waits for later ones that it does not need.
                     if equation.end < pivot.end {
+                        self.held_bytes = self.held_bytes + equation.sum.len() - pivot.sum.len();
                         mem::swap(pivot, &mut equation);
                     }
                     let factor = div(equation.weights[at], pivot.weights[at]);
@@ -224,17 +220,13 @@ impl Decoder {
         None
     }
 
-    /// Solves what a change of one slot allows: that slot, and then earlier ones.
-    fn substitute(&mut self, changed: u32, each: &mut impl FnMut(&[u8])) {
-        if !self.is_known(changed) && !self.solve(changed, each) {
-            return;
-        }
-        let mut lowest_solved = changed;
-        for index in (self.known..changed).rev() {
-            if lowest_solved - index >= MAX_SPAN {
+    /// Solves what it can from `highest` down to `lowest`, and further for as long as that brings symbols.
+    fn substitute(&mut self, highest: u32, mut lowest: u32, each: &mut impl FnMut(&[u8])) {
+        for index in (self.known..=highest).rev() {
+            if index < lowest {
                 break;
             } else if self.solve(index, each) {
-                lowest_solved = index;
+                lowest = lowest.min(index.saturating_sub(MAX_SPAN - 1));
             }
         }
     }
@@ -283,4 +275,58 @@ impl Decoder {
 fn subtract(factor: u8, symbol: &[u8], sum: &mut [u8]) {
     let bytes = symbol.len().min(sum.len());
     mul_slice_xor(factor, &symbol[..bytes], &mut sum[..bytes]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn symbol(index: u32) -> Vec<u8> {
+        vec![index as u8 + 1; 10 + 7 * index as usize]
+    }
+
+    /// Returns the indices of the symbols that the parity has brought.
+    fn add_parity(decoder: &mut Decoder, row: u32, span: Range<u32>) -> Vec<u32> {
+        let (mut parity, mut brought) = (vec![0; symbol(span.end - 1).len()], Vec::new());
+        span.clone().for_each(|index| encode(row, index, &symbol(index), &mut parity));
+        decoder.add_parity(row, span, &parity, &mut |rebuilt| {
+            let index = u32::from(rebuilt[0] - 1);
+            assert!(rebuilt.strip_prefix(&symbol(index)[..]).unwrap().iter().all(|padding| *padding == 0));
+            brought.push(index);
+        });
+        brought
+    }
+
+    #[test]
+    fn overlapping_spans_rebuild_each_symbol_as_soon_as_it_follows() {
+        let mut decoder = Decoder::default();
+        decoder.add_symbol(1, &symbol(1), &mut |_| {});
+        assert_eq!(add_parity(&mut decoder, 0, 0..5), []);
+        assert_eq!(add_parity(&mut decoder, 1, 0..2), [0]);
+        assert_eq!(add_parity(&mut decoder, 2, 2..5), []);
+        assert!(decoder.missing(0..5).eq([4]));
+        assert_eq!(add_parity(&mut decoder, 3, 3..5), [4, 3, 2]);
+        assert_eq!((add_parity(&mut decoder, 4, 0..5), decoder.known()), (vec![], 5));
+    }
+
+    #[test]
+    fn parity_that_never_resolves_takes_bounded_memory() {
+        let mut decoder = Decoder::default();
+        for start in 1..WINDOW_SYMBOLS {
+            decoder.add_parity(start, start..start + 2, &[1; 60_000], &mut |_| {});
+        }
+        assert!((ROOM_FOR_PARITY..ROOM_FOR_PARITY + 60_000).contains(&decoder.slots.iter().map(Slot::bytes).sum()));
+    }
+
+    #[test]
+    fn short_parity_over_long_symbols_buys_little_work() {
+        let mut decoder = Decoder::default();
+        for start in 0..64 {
+            decoder.add_parity(start, start..start + 2, &[1; 60_000], &mut |_| {});
+        }
+        // Each of these would be reduced by all of those.
+        (0..100).for_each(|row| decoder.add_parity(row, 0..MAX_SPAN, &[1], &mut |_| {}));
+        assert!((-MAX_SAVED_WORK..0).contains(&decoder.saved_work), "{}", decoder.saved_work);
+        decoder.add_parity(0, 70..71, &[1], &mut |_| panic!("it was not paid for"));
+    }
 }

@@ -11,8 +11,8 @@ use crate::{MAX_MESSAGE_BYTES, code::sliding::WINDOW_BYTES};
 const MAX_HELD_BYTES: usize = 2 * (MAX_MESSAGE_BYTES + WINDOW_BYTES);
 /// A message takes memory as its parts arrive: at first this many times the size of one.
 const FIRST_PARTS: usize = 8;
-/// Charged for each part on top of its bytes.
-const PART_BYTES: usize = 64;
+/// Charged for each run of parts on top of its bytes.
+const PART_BYTES: usize = 256;
 
 struct Unfinished {
     message_bytes: usize,
@@ -99,5 +99,22 @@ impl Reassembly {
         while let Some(first) = self.unfinished.first_entry().filter(|first| *first.key() < floor) {
             self.held_bytes -= first.remove().weight();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_that_never_end_take_bounded_memory_and_make_way() {
+        let mut reassembly = Reassembly::default();
+        for first_symbol in 0..10_000 {
+            reassembly.add(Place { first_symbol, message_bytes: MAX_MESSAGE_BYTES, offset: 0 }, &[1; 1000]);
+        }
+        let held: usize = reassembly.unfinished.values().map(|message| message.data.capacity()).sum();
+        assert!(held < MAX_HELD_BYTES + 10_000);
+        let mut add = |offset, part| reassembly.add(Place { first_symbol: 10_000, message_bytes: 2, offset }, part);
+        assert_eq!([add(1, b"b"), add(0, b"a")], [None, Some("ab".into())]);
     }
 }

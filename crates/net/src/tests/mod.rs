@@ -8,6 +8,7 @@ mod formats;
 mod guards;
 mod handshakes;
 mod limited;
+mod link_guards;
 mod links;
 mod queues;
 mod routes;
