@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer, type IncomingMessage } from "node:http";
+import { createServer, type IncomingMessage, type Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
@@ -26,7 +26,7 @@ import { type Backing, type Certificate, Page, type Signatures, type SignedHeade
 import { endOf, fragmentId, headerHash } from "#internal/fragment";
 import { merkleRoot } from "#internal/merkle";
 
-const keyOf = (id: number) => new Key(new Uint8Array(32).fill(id));
+export const keyOf = (id: number) => new Key(new Uint8Array(32).fill(id));
 const template = JSON.parse(vectorText("genesis")) as { gateways: { id: number }[] };
 const gateways = template.gateways.slice(0, 8).map((member) => ({ ...member, key: keyOf(member.id).public }));
 export const genesis = JSON.stringify({ ...template, version: 3, time_ms: Date.now(), lookahead_slots: 60, gateways });
@@ -154,6 +154,8 @@ export interface Params {
   level: Level;
   transaction: string;
   linked?: boolean;
+  height?: number;
+  number?: number;
 }
 export type Methods = Record<string, (params: Params) => unknown>;
 
@@ -209,10 +211,14 @@ export async function answer(methods: Methods, request: IncomingMessage): Promis
 }
 
 /** Serves the methods on loopback until the test ends, and returns the URL. */
-export async function serve(context: TestContext, methods: Methods): Promise<string> {
+export function serve(context: TestContext, methods: Methods): Promise<string> {
   const server = createServer((request, response) => {
     void answer(methods, request).then(([status, body]) => response.writeHead(status).end(body));
   });
+  return listen(context, server);
+}
+
+export async function listen(context: TestContext, server: Server): Promise<string> {
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;

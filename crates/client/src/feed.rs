@@ -106,6 +106,13 @@ impl Drop for Feed {
     }
 }
 
+impl Rpc {
+    /// `GET /feed`.
+    pub async fn feed(&self, read: FeedRead) -> Result<FeedPage, Error> {
+        self.get(&format!("feed?{read}"), CALL_TIME + std::time::Duration::from_millis(read.timeout_ms)).await
+    }
+}
+
 impl Client {
     /// Starts reading, a few pages ahead of the caller. Must be called within a Tokio runtime.
     pub fn feed(&self, options: FeedOptions) -> Feed {
@@ -129,7 +136,7 @@ impl Client {
 
     /// One verified answer. That its page leaves nothing out shows only in its first fragment's parent.
     async fn feed_page(&self, node: &Rpc, read: FeedRead) -> Result<FeedPage, Error> {
-        let answer: FeedPage = node.get(&format!("feed?{read}"), CALL_TIME).await?;
+        let answer = node.feed(read).await?;
         self.verify(&answer).await?;
         let fits = answer.page.as_ref().is_none_or(|page| {
             page.level() >= read.level.max(Level::Saved) && page.fragments[0].fragment.position() >= read.from

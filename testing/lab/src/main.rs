@@ -14,6 +14,7 @@ mod observe;
 mod packed;
 mod record;
 mod report;
+mod rewinds;
 mod run;
 mod scenario;
 mod simulate;
@@ -84,6 +85,8 @@ enum Command {
     },
     /// Carry the ledger's links between QUIC and plain TCP, for scripts that speak to a replica or stand before one.
     Bridge(bridge::Args),
+    /// Serve a devnet's feed with branches that lose, to test how an engine rewinds. Prints the URL to read from.
+    Rewinds(rewinds::Args),
     /// Run the nodes' logic under simulated time, network and disks, with random faults. Fails if a promise was broken.
     Sim {
         /// The faults: `crashes`, `liars` for every lie among crashes, or `losses` for many lost disks and a sign-off.
@@ -234,6 +237,7 @@ fn execute(command: Command) -> Result<()> {
         }
         Command::Costs { peer, dir } => simulate::benchmark::measure(peer, &dir).map(|costs| print!("{costs}")),
         Command::Bridge(args) => bridge::run(args),
+        Command::Rewinds(args) => rewinds::run(args),
         Command::Echo { listen } => simulate::benchmark::echo(listen),
         Command::Sim { mix, seed, runs, trace, pinned } => campaign(mix, seed, runs, trace, pinned),
         Command::Cluster { common, linger } => {
