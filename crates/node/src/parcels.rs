@@ -1,7 +1,7 @@
-//! The thread that codes the relay's parcels and sends them.
+//! Codes the relay's parcels and sends them.
 //!
-//! A gateway's votes must not wait behind them, on its cores or on its line. So they leave as the line has room, and those
-//! for followers only once none for a gateway is left.
+//! A gateway's votes must not wait behind them, on its cores or on its line. So a thread sends them as the line has room,
+//! and those for followers only once none for a gateway is left. A follower has nothing more urgent, and sends them at once.
 
 use std::{
     collections::VecDeque,
@@ -35,29 +35,38 @@ type Queues = [Mutex<Queue>; 2];
 const FOR_GATEWAYS: usize = 0;
 
 pub struct ParcelSender {
+    shared: Arc<Shared>,
     queues: Arc<Queues>,
-    thread: Arc<dyn Thread>,
+    /// Only a gateway has one.
+    thread: Option<Arc<dyn Thread>>,
 }
 
 impl ParcelSender {
     pub fn start(shared: Arc<Shared>) -> io::Result<ParcelSender> {
         let (queues, runtime) = (Arc::new(Queues::default()), shared.runtime);
-        let mut worker = Worker { shared, queues: queues.clone(), coded: Default::default() };
-        Ok(ParcelSender { queues, thread: runtime.spawn("parcels", Priority::Lengthy, move || worker.step())? })
+        let mut worker = Worker { shared: shared.clone(), queues: queues.clone(), coded: Default::default() };
+        let thread = shared.gateway.then(|| runtime.spawn("parcels", Priority::Lengthy, move || worker.step()));
+        Ok(ParcelSender { shared, queues, thread: thread.transpose()? })
     }
 
     /// Never waits. Returns whether there was room.
     #[must_use]
-    pub fn push(&self, now: Micros, parcel: Parcel) -> bool {
+    pub fn send(&self, parcel: Parcel) -> bool {
+        let Some(thread) = &self.thread else {
+            for Datagrams { to, contents, each_bytes } in parcel.code() {
+                self.shared.network().send_plain(&to, &contents, each_bytes);
+            }
+            return true;
+        };
         let mut queue = self.queues[usize::from(!parcel.for_gateways)].lock();
         if queue.bytes >= MAX_WAITING_BYTES {
             return false;
         }
         queue.bytes += parcel.message.len();
         queue.coded_bytes += parcel.coded_bytes();
-        queue.parcels.push_back((now, parcel));
+        queue.parcels.push_back((self.shared.runtime.micros(), parcel));
         drop(queue);
-        self.thread.wake();
+        thread.wake();
         true
     }
 }
@@ -78,8 +87,7 @@ impl Worker {
         let (network, (came_at, coded)) = (self.shared.network(), &mut self.coded[queue]);
         // Without the gateways' parcels the log would never become final. Only they are assured of a share of the line.
         let waited = if queue == FOR_GATEWAYS { now.saturating_sub(*came_at) } else { 0 };
-        let has_room =
-            |next: &mut Datagrams| !self.shared.gateway || network.has_room_for_plain(next.contents.len(), waited);
+        let has_room = |next: &mut Datagrams| network.has_room_for_plain(next.contents.len(), waited);
         let Some(Datagrams { to, contents, each_bytes }) = coded.pop_front_if(has_room) else {
             return Next::At(now + LOOK_AGAIN_MICROS);
         };

@@ -9,25 +9,15 @@ use std::{
 use bytes::Bytes;
 use tidewater_protocol::{Input, Message, Now};
 use tidewater_relay::{Datagrams, Output, Relay};
-use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot, encode};
-use tidewater_runtime::{Priority, Work};
+use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot};
+use tidewater_runtime::Work;
 
-use crate::{
-    DecodeBundle, WrapRelayed,
-    connectivity::Look,
-    lane::{Lane, Spec},
-    parcels::ParcelSender,
-    pump::Turns,
-    queue::Bounds,
-    shared::Shared,
-    wire,
-};
+use crate::{DecodeBundle, WrapRelayed, connectivity::Look, parcels::ParcelSender, pump::Turns, shared::Shared, wire};
 
 /// How often the relay is told what the protocol knows.
 const REFRESH_MICROS: u64 = 200_000;
 /// 15 s of the peak. By the time that a follower has fetched more, the relay has brought more than it can keep.
 const FAR_BEHIND_ENTRIES: u64 = 600_000;
-const MAX_UNREAD_BYTES: usize = 24 << 20;
 
 pub enum Job {
     Receive(PublicKey, Bytes),
@@ -41,8 +31,7 @@ pub struct Relayer {
     relay: Relay,
     wrap: WrapRelayed,
     refresh_at: u64,
-    /// Most turns are taken on the receiving thread, where reading a bundle would hold up votes, shards and proofs.
-    unread: Arc<Lane<Bytes>>,
+    decode: DecodeBundle,
     parcels: ParcelSender,
 }
 
@@ -50,12 +39,8 @@ impl Relayer {
     pub fn new(shared: Arc<Shared>, mut relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> io::Result<Relayer> {
         let runtime = shared.runtime;
         relay.set_interner(move |bytes| runtime.intern(bytes));
-        let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
-        let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
-        let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, priority };
-        let unread = Lane::new(shared.runtime, spec, move |bundles| read(&reader, &decode, bundles));
         let parcels = ParcelSender::start(shared.clone())?;
-        Ok(Relayer { shared, relay, wrap, refresh_at: 0, unread, parcels })
+        Ok(Relayer { shared, relay, wrap, refresh_at: 0, decode, parcels })
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -72,6 +57,7 @@ impl Relayer {
             self.relay.set_slot(status.slot);
             if self.shared.gateway {
                 self.relay.set_alive(&alive);
+                self.relay.set_line(self.shared.network().line_bytes_per_s());
                 self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
                 self.relay.set_far_behind(status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
@@ -104,7 +90,9 @@ impl Relayer {
             Job::Publish { slot, segment, holders, alive } => {
                 self.shared.runtime.note(Work::Publish, segment.size());
                 self.relay.set_alive(&alive);
-                if let Err(error) = self.relay.publish(now, slot, encode(&segment).into(), &holders) {
+                let mut bytes = Vec::with_capacity(borsh::object_length(&segment).unwrap_or(0));
+                borsh::to_writer(&mut bytes, &segment).expect("writing to memory cannot fail");
+                if let Err(error) = self.relay.publish(now, slot, bytes.into(), &holders) {
                     tracing::warn!(slot = slot.0, %error, "cannot relay");
                 }
             }
@@ -126,7 +114,7 @@ impl Relayer {
                 Output::Parcel(mut parcel) => {
                     let Some(message) = (self.wrap)(parcel.message) else { continue };
                     parcel.message = message;
-                    if !self.parcels.push(shared.runtime.micros(), parcel) {
+                    if !self.parcels.send(parcel) {
                         shared.metrics.overflowed("parcels");
                     }
                 }
@@ -138,21 +126,18 @@ impl Relayer {
                 Output::Deliver(bundle) => bundles.push(bundle),
             }
         }
-        for bundle in bundles {
-            if !self.unread.push(shared.me, bundle.clone(), bundle.len()) {
-                shared.metrics.overflowed(self.unread.name());
-            }
-        }
+        read(shared, &self.decode, bundles);
     }
 }
 
-fn read(shared: &Shared, decode: &DecodeBundle, bundles: Vec<(PublicKey, Bytes)>) {
+/// Decodes and checks bundles while they are still in this core's cache.
+fn read(shared: &Shared, decode: &DecodeBundle, bundles: Vec<Bytes>) {
     let (mut messages, mut bytes) = (Vec::new(), 0);
-    for (me, bundle) in bundles {
+    for bundle in bundles {
         bytes += bundle.len();
         shared.runtime.note(Work::Decode, bundle.len());
         match decode(&bundle) {
-            Some(segment) => messages.push((me, Message::Log(segment))),
+            Some(segment) => messages.push((shared.me, Message::Log(segment))),
             None => shared.metrics.dropped("malformed"),
         }
     }
