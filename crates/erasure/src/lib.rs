@@ -30,15 +30,22 @@ pub fn decode(indices: &[u8], shards: Vec<u8>) -> Vec<u8> {
         return shards;
     }
     let size = shards.len() / indices.len();
-    let (mut data, mut present, mut parity) = (vec![0; shards.len()], 0, Vec::new());
-    for (&index, shard) in indices.iter().zip(shards.chunks(size)) {
-        if usize::from(index) < indices.len() {
-            data[usize::from(index) * size..][..size].copy_from_slice(shard);
-            present |= 1 << index;
-        } else {
-            parity.push((index, shard.to_vec()));
+    assemble(&Vec::from_iter(indices.iter().copied().zip(shards.chunks(size))))
+}
+
+/// The same for shards that lie apart, each after its index. It writes each byte of a data shard once.
+pub fn assemble(shards: &[(u8, &[u8])]) -> Vec<u8> {
+    let size = shards.first().map_or(0, |(_, shard)| shard.len());
+    let (mut data, mut present) = (Vec::with_capacity(shards.len() * size), 0);
+    for column in 0..shards.len() {
+        if let Some((_, shard)) = shards.iter().find(|(index, _)| usize::from(*index) == column) {
+            data.extend_from_slice(shard);
+            present |= 1 << column;
         }
+        data.resize((column + 1) * size, 0);
     }
+    let parity = shards.iter().filter(|(index, _)| usize::from(*index) >= shards.len());
+    let mut parity = Vec::from_iter(parity.map(|(index, shard)| (*index, shard.to_vec())));
     rebuild(&mut data, present, &mut parity);
     data
 }

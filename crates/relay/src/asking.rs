@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// How long after a bundle's first shard a gateway and a follower ask for the rest, and how long between tries.
-const GATEWAY_WAIT: u64 = 28 * MS;
+pub(crate) const GATEWAY_WAIT: u64 = 28 * MS;
 const FOLLOWER_WAIT: u64 = 60 * MS;
 /// A spreader has its first shard a leg earlier than the others.
 pub(crate) const HEAD_START: u64 = 10 * MS;
@@ -85,6 +85,7 @@ impl Relay {
     /// A gateway asks others for one shard each. Most have the whole bundle by now, and can make any. If none has, the
     /// spreaders are short too, and they are the first to tell the leader.
     fn gateway_wishes(&mut self, at: usize) -> Vec<(PublicKey, Vec<u8>)> {
+        self.note_late_shard();
         let count = self.bundles.path_loss.enough_for(self.lacking(at), ASK_MARGIN);
         let (passing, only_stripe) = (&self.bundles.passing[at], self.only_stripe(at));
         let (bundle, leader) = (&passing.bundle, self.leader(passing.bundle.manifest.slot));

@@ -16,6 +16,8 @@ const MAX_WHOLE_BYTES: usize = 3_000;
 const MAX_HALVED_BYTES: usize = 64 << 10;
 /// A larger one is cut into shards of about this size. Each is one send, and a gateway can soon pass it to all the rest.
 const SHARD_BYTES: usize = 28 << 10;
+/// With its manifest and no parity, a shard of this size fills one send.
+const FULL_SHARD_BYTES: usize = 59 << 10;
 const MAX_DATA_SHARDS: usize = 32;
 /// Even a bundle of two data shards has this many in all, so that it outlives the sudden death of many gateways.
 const LEAST_SHARDS: usize = 8;
@@ -46,6 +48,11 @@ pub(crate) fn data_shards_for(length: usize, spreaders: usize) -> usize {
             (wanted - wanted % DATA_STRIPES).clamp(DATA_STRIPES, MAX_DATA_SHARDS)
         }
     }
+}
+
+/// The fewest data shards of which each still leaves in one send, and no more than the `usual` number.
+pub(crate) fn fewest_data_shards(length: usize, usual: usize) -> usize {
+    length.div_ceil(FULL_SHARD_BYTES).next_multiple_of(DATA_STRIPES).min(usual)
 }
 
 /// The start of a shard's hash. Only the leader could gain by a collision, and it may sign what it likes anyway.
@@ -189,11 +196,10 @@ impl Bundle {
         self.shards[usize::from(index)] = Some(shard);
         if self.needs() == 0 {
             let held = self.shards.iter().zip(0..).filter_map(|(shard, index)| Some((index, &shard.as_ref()?[..])));
-            let (indices, shards): (Vec<u8>, Vec<&[u8]>) = held.unzip();
-            let data = intern(tidewater_erasure::decode(&indices, shards.concat()).into());
+            let data = intern(tidewater_erasure::assemble(&Vec::from_iter(held)).into());
             // The data shards then take no memory of their own.
-            for index in indices.into_iter().filter(|index| *index < self.manifest.data_shards).map(usize::from) {
-                self.shards[index] = Some(make_shard(&self.manifest, &data, index));
+            for (index, shard) in self.shards.iter_mut().enumerate().take(self.manifest.data_shards.into()) {
+                *shard = shard.is_some().then(|| make_shard(&self.manifest, &data, index));
             }
             self.data = Some(data);
         }

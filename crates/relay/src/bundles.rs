@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_rules::{Hash, PublicKey, Slot};
 use tidewater_time::{Moment, RateLimiter, Span};
 
-use crate::{MS, bundle::Bundle, io::Io, loss::Loss, parcel::Topic};
+use crate::{MS, bundle::Bundle, io::Io, loss::Loss, parcel::Topic, spreading::Reserve};
 
 /// How long shards are kept for repair. The protocol has fetched what is missing by then.
 const KEEP: u64 = 1_000 * MS;
@@ -37,6 +37,8 @@ pub(crate) struct Passing {
     pub pushed: u8,
     /// Sent on to the other gateways, or by the leader to a further spreader.
     pub spread: u64,
+    /// A spare shard that this node was given to spread, and has held back.
+    pub reserve: Option<Reserve>,
     /// Came without being asked for.
     arrived: u64,
     /// The parent sent its shard in time.
@@ -59,6 +61,11 @@ impl Passing {
     /// `base`, plus the time that the bundle takes at 200 Mbit/s, plus what a slow network calls for.
     pub fn allow(&self, base: u64) -> u64 {
         base + u64::from(self.bundle.manifest.length) / 25 + self.slack
+    }
+
+    /// How many of the data shards have not come by themselves.
+    pub fn absent_data_shards(&self) -> usize {
+        (0..self.bundle.manifest.data_shards).filter(|index| self.arrived & 1 << index == 0).count()
     }
 }
 
@@ -120,6 +127,9 @@ impl Bundles {
         }
         let (before, half) = (passing.arrived.count_ones(), u32::from(passing.bundle.manifest.data_shards / 2).max(2));
         passing.arrived |= indices.iter().fold(0, |mask, index| mask | 1 << index);
+        if passing.absent_data_shards() == 0 {
+            passing.reserve = None;
+        }
         if before < half && passing.arrived.count_ones() >= half {
             self.usual_wait = (7 * self.usual_wait + io.now - passing.first_seen) / 8;
         }
@@ -153,6 +163,7 @@ impl Bundles {
             delivered: false,
             pushed: 0,
             spread: 0,
+            reserve: None,
             arrived: 0,
             punctual: 0,
             judged: false,
@@ -174,9 +185,9 @@ impl Bundles {
         {
             io.stats.incomplete += u64::from(!oldest.delivered);
             if !oldest.held && !oldest.bundle.manifest.is_whole() {
-                let spread = oldest.bundle.manifest.spread_shards;
-                let lost = (0..spread).filter(|index| oldest.arrived & 1 << index == 0).count();
-                self.path_loss.add(spread.into(), lost, lost);
+                // Spare shards may have been held back.
+                let lost = oldest.absent_data_shards();
+                self.path_loss.add(oldest.bundle.manifest.data_shards.into(), lost, lost);
             }
             let manifest = &oldest.bundle.manifest;
             let short = usize::from(manifest.data_shards).saturating_sub(oldest.arrived.count_ones() as usize);

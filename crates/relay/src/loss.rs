@@ -5,6 +5,7 @@ const MEMORY: f32 = 4_000.0;
 /// Runs of loss count as no longer than this correlation makes them. Parity cannot mend longer ones.
 const MAX_CORRELATION: f32 = 0.85;
 const THRIFTY_DEVIATIONS: f32 = 1.2;
+const SLIGHT: f32 = 0.01;
 
 /// How many standard deviations of bad luck a transmission is to survive.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,6 +35,11 @@ impl Loss {
 
     fn share(&self) -> f32 {
         (self.lost / self.sent).min(0.5)
+    }
+
+    /// Whether so little is lost that a top-up now and then is cheaper than spare sends.
+    pub fn is_slight(&self) -> bool {
+        self.share() < SLIGHT
     }
 
     /// How many times more the number of losses varies than if they were independent.

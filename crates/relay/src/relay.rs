@@ -156,6 +156,11 @@ impl Relay {
         self.gateways.weak = ids;
     }
 
+    /// The rate of this gateway's line, if it knows of a limit.
+    pub fn set_line(&mut self, bytes_per_s: Option<u64>) {
+        self.gateways.line_bytes_per_s = bytes_per_s;
+    }
+
     /// As leader of `slot`, sends `bytes` to every node but `holders`, the gateways that have them already.
     pub fn publish(&mut self, now: Now, slot: Slot, bytes: Bytes, holders: &[GatewayId]) -> Result<(), Invalid> {
         self.advance(now);
@@ -285,7 +290,8 @@ impl Relay {
         let asks = self.bundles.passing.iter().filter_map(|passing| passing.ask_at);
         // While bundles pass, their shards bring calls enough, and a review needs no wake-up of its own.
         let review_at = self.review_at + if self.bundles.passing.is_empty() { 0 } else { REVIEW };
-        let asks = asks.chain(self.inbox.deadline());
+        let reserves = self.bundles.passing.iter().filter_map(|passing| Some(passing.reserve.as_ref()?.due_at));
+        let asks = asks.chain(reserves).chain(self.inbox.deadline());
         let overdue = asks.map(|due| due + self.io.read_delay);
         overdue.chain(self.search_at()).fold(review_at, u64::min).max(self.io.now)
     }
@@ -297,6 +303,7 @@ impl Relay {
             self.review_at = self.io.now + REVIEW;
             self.review();
         }
+        self.release_reserves();
         self.ask_for_missing();
         self.inbox.ask_for_top_ups(&mut self.io, |topic| self.bundles.is_complete(topic));
         if self.search_at().is_some_and(|due| due <= self.io.now) {
@@ -311,7 +318,7 @@ impl Relay {
     }
 
     fn review(&mut self) {
-        self.judge_parents();
+        self.judge_sources();
         let (io, present) = (&mut self.io, self.present);
         self.banned.expire(io.now);
         self.bundles.expire(io);
@@ -341,18 +348,23 @@ impl Relay {
         }
     }
 
-    /// Scores the parents on each bundle whose shards should all have come.
-    fn judge_parents(&mut self) {
+    /// Scores the parents and the spreaders on each bundle whose shards should all have come.
+    fn judge_sources(&mut self) {
+        let mut has_missed = false;
         for passing in &mut self.bundles.passing {
             if passing.judged || self.io.read_until() <= passing.first_seen + passing.allow(LATE) {
                 continue;
             }
             passing.judged = true;
+            has_missed |= !passing.held && passing.absent_data_shards() > 0;
             for stripe in (0..STRIPES).filter(|stripe| !passing.bundle.on_stripe(*stripe).is_empty()) {
                 if !passing.bundle.manifest.is_large() || self.parents.is_pushing(stripe, passing.first_seen) {
                     self.parents.judge(stripe, passing.first_seen, passing.punctual & 1 << stripe != 0);
                 }
             }
+        }
+        if has_missed {
+            self.note_late_shard();
         }
     }
 

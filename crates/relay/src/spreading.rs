@@ -2,6 +2,9 @@
 //!
 //! Any so many shards will do, and each takes a path of its own. So it does not matter which sends are lost, or which
 //! gateways are slow or dead, and the leader sends each shard only once.
+//!
+//! Every send costs both ends far more than its bytes. So while links are clean the shards are as large as a send, and the
+//! spreader of a spare one holds it in *reserve* until it misses another itself.
 
 use std::collections::BTreeSet;
 
@@ -9,9 +12,9 @@ use tidewater_protocol::Delivery;
 use tidewater_rules::{GatewayId, PublicKey, Slot};
 
 use crate::{
-    Relay,
-    asking::HEAD_START,
-    bundle::{Bundle, Cut, DATA_STRIPES, STRIPES, data_shards_for},
+    MS, Relay,
+    asking::{GATEWAY_WAIT, HEAD_START},
+    bundle::{Bundle, Cut, DATA_STRIPES, STRIPES, data_shards_for, fewest_data_shards},
     gateways::stripe_of,
     loss::Margin,
     parcel::Recipient,
@@ -25,14 +28,30 @@ const SPREAD_MARGIN: Margin = Margin(1.7);
 const PATHS_MARGIN: Margin = Margin(1.5);
 /// So many shards are spread however small the bundle, since many gateways may have died unnoticed.
 const LEAST_PATHS: usize = 6;
+/// A slower line would take more than a beat to spread a large shard among 64 gateways.
+const WIDE_LINE_BYTES_PER_S: u64 = 110_000_000;
+/// A gateway that has seen a shard come late holds none in reserve for this long.
+const WARY_FOR: u64 = 3_000 * MS;
+
+/// A spare shard, and the gateways that have yet to get it.
+pub(crate) struct Reserve {
+    index: u8,
+    to: Vec<Recipient>,
+    /// It leaves then, unless all the data shards have come.
+    pub due_at: u64,
+}
 
 impl Relay {
     /// Cuts a bundle, sends it on its way, and gives its place among those passing.
     pub(crate) fn launch(&mut self, slot: Slot, bytes: &[u8], holders: &[GatewayId], targets: Vec<GatewayId>) -> usize {
         let spreaders = self.choose_spreaders(holders, &targets);
-        let data_shards = data_shards_for(bytes.len(), spreaders.len());
+        let usual = data_shards_for(bytes.len(), spreaders.len());
+        let is_wide = self.gateways.line_bytes_per_s.is_none_or(|rate| rate >= WIDE_LINE_BYTES_PER_S);
+        let data_shards =
+            if is_wide && self.inbox.loss.is_slight() { fewest_data_shards(bytes.len(), usual) } else { usual };
+        let paths = if data_shards == usual { LEAST_PATHS.min(spreaders.len()) } else { 0 };
         // Every stripe's shards are spread, for the holders that feed it.
-        let least = LEAST_PATHS.min(spreaders.len()).max(data_shards + data_shards.div_ceil(DATA_STRIPES));
+        let least = paths.max(data_shards + data_shards.div_ceil(DATA_STRIPES));
         let spread_shards = self.bundles.path_loss.enough_for(data_shards, PATHS_MARGIN).max(least);
         let cut = Cut { slot, data_shards, spread_shards, holders };
         let at = self.admit(Bundle::cut(&self.config.key, self.schedule.chain(), bytes, cut));
@@ -83,29 +102,59 @@ impl Relay {
 
     /// As a spreader, sends a shard on, but only once.
     pub(crate) fn spread(&mut self, at: usize, index: u8, to: &[GatewayId]) {
-        let passing = &mut self.bundles.passing[at];
-        if passing.spread & 1 << index == 0
-            && let Some(message) = Message::shards(&mut passing.bundle, vec![index], Errand::Push)
-        {
-            passing.ask_at = passing.ask_at.map(|due| due + if passing.spread == 0 { HEAD_START } else { 0 });
-            passing.spread |= 1 << index;
-            let (mut seen, holders) = (BTreeSet::new(), &passing.bundle.manifest.holders);
-            let (mut exact, mut spare) = (Vec::new(), Vec::new());
-            for (id, key) in
-                to.iter().filter(|id| seen.insert(**id)).filter_map(|id| Some((id, self.gateways.key(*id)?)))
-            {
-                // Among many, a holder gets no shard to spare, and followers wait for each of their gateway's stripe.
-                // Those gateways come first, since sending to all takes most of a beat.
-                let feeds_it = passing.bundle.on_stripe(stripe_of(*id)).contains(&index)
-                    && self.gateways.has_followers(self.io.now, &key);
-                match self.gateways.many && (holders.contains(id) || feeds_it) {
-                    true => exact.push(Recipient { key, margin: RELAY_MARGIN }),
-                    false => spare.push(Recipient { key, margin: SPREAD_MARGIN }),
-                }
-            }
-            self.send_parcel(at, message.clone(), &exact, false);
-            self.send_parcel(at, message, &spare, true);
+        let (passing, now, many) = (&mut self.bundles.passing[at], self.io.now, self.gateways.many);
+        if passing.spread & 1 << index != 0 {
+            return;
         }
+        passing.ask_at = passing.ask_at.map(|due| due + if passing.spread == 0 { HEAD_START } else { 0 });
+        passing.spread |= 1 << index;
+        let (mut seen, manifest) = (BTreeSet::new(), &passing.bundle.manifest);
+        let holds_back = (manifest.data_shards..manifest.spread_shards).contains(&index)
+            && passing.reserve.is_none()
+            && now >= self.gateways.wary_until
+            && self.inbox.loss.is_slight();
+        let (mut exact, mut spare, mut later) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, key) in to.iter().filter(|id| seen.insert(**id)).filter_map(|id| Some((id, self.gateways.key(*id)?))) {
+            let feeds =
+                |stripe| (!many || stripe == stripe_of(*id)) && passing.bundle.on_stripe(stripe).contains(&index);
+            let feeds_it = (0..STRIPES).any(feeds) && self.gateways.has_followers(now, &key);
+            // Among many, a holder gets no shard to spare, and followers wait for each of their gateway's stripe.
+            // Those gateways come first, since sending to all takes most of a beat.
+            if many && (manifest.holders.contains(id) || feeds_it) {
+                exact.push(Recipient { key, margin: RELAY_MARGIN });
+            } else {
+                if holds_back && !feeds_it { &mut later } else { &mut spare }
+                    .push(Recipient { key, margin: SPREAD_MARGIN });
+            }
+        }
+        if !later.is_empty() && passing.absent_data_shards() > 0 {
+            passing.reserve = Some(Reserve { index, to: later, due_at: now + passing.allow(GATEWAY_WAIT) });
+        }
+        self.push_shard(at, index, &exact, &spare);
+    }
+
+    fn push_shard(&mut self, at: usize, index: u8, exact: &[Recipient], spare: &[Recipient]) {
+        if exact.len() + spare.len() > 0
+            && let Some(message) = Message::shards(&mut self.bundles.passing[at].bundle, vec![index], Errand::Push)
+        {
+            self.send_parcel(at, message.clone(), exact, false);
+            self.send_parcel(at, message, spare, true);
+        }
+    }
+
+    /// Spreads the reserves of the bundles whose data shards are late.
+    pub(crate) fn release_reserves(&mut self) {
+        for at in 0..self.bundles.passing.len() {
+            let is_due = |reserve: &mut Reserve| reserve.due_at <= self.io.read_until();
+            if let Some(Reserve { index, to, .. }) = self.bundles.passing[at].reserve.take_if(is_due) {
+                self.note_late_shard();
+                self.push_shard(at, index, &[], &to);
+            }
+        }
+    }
+
+    pub(crate) fn note_late_shard(&mut self) {
+        self.gateways.wary_until = self.io.now + WARY_FOR;
     }
 
     /// As leader, answers a gateway that lacks the shards with these indices. If it has had to ask here, so do others, and

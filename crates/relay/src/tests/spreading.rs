@@ -152,3 +152,55 @@ fn among_many_a_spreader_serves_first_those_whose_followers_wait_for_its_shard()
     others.sort_by_key(|id| *id != first);
     assert_eq!(seen.shards(), Vec::from_iter(others.iter().map(|id| (key(*id).public(), index))));
 }
+
+/// Makes a relay believe that its links lose nothing.
+fn on_clean_links(mut bench: Bench) -> Bench {
+    bench.relay.inbox.loss.add(4_000, 0, 0);
+    bench
+}
+
+#[test]
+fn on_clean_and_wide_lines_each_shard_fills_one_send() {
+    let (leader, holders) = leader_among(64);
+    let mut leader = on_clean_links(leader);
+    leader.relay.publish(leader.now, SLOT, payload(1, 236 << 10), &holders).unwrap();
+    let sends = std::iter::from_fn(|| leader.relay.poll()).flat_map(|output| match output {
+        Output::Parcel(parcel) => parcel.code(),
+        _ => Vec::new(),
+    });
+    assert_eq!(Vec::from_iter(sends.map(|send| send.contents.len() / send.each_bytes)), [54; 5]);
+    leader.relay.set_line(Some(30_000_000));
+    assert_eq!(publish(&mut leader, payload(2, 236 << 10), &holders).spreaders().len(), 10);
+}
+
+/// Gives a gateway the spare shard of a bundle to spread to `to`. Returns whom it sends that at once, and the data shards.
+fn give_spare(bench: &mut Bench, seed: u64, to: &[u32]) -> (Vec<(PublicKey, u8)>, Vec<Bytes>) {
+    let mut bundle = bundle(leader(SLOT), SLOT, &payload(seed, 120_000), &[], 8);
+    let errand = Message::shards(&mut bundle, vec![4], Errand::Spread { to: to.to_vec() }).unwrap();
+    (bench.give(key(leader(SLOT)).public(), [&errand]).shards(), messages(bundle)[..4].to_vec())
+}
+
+#[test]
+fn a_spare_shard_goes_only_to_feeders_until_another_is_late() {
+    let [me, feeder, plain] = [1, 2, 3].map(|n| (leader(SLOT) + n) % 8);
+    let [to_feeder, to_plain] = [feeder, plain].map(|id| (key(id).public(), 4));
+    let mut bench = on_clean_links(Bench::new(me));
+    bench.tell(to_feeder.0, Message::Feeding);
+
+    let (sent, data) = give_spare(&mut bench, 1, &[feeder, plain]);
+    assert_eq!((sent, bench.give(to_plain.0, &data).delivered.len()), (vec![to_feeder], 1));
+    assert_eq!(bench.wait(200).shards(), []);
+
+    let (sent, data) = give_spare(&mut bench, 2, &[feeder, plain]);
+    assert_eq!((sent, bench.give(to_plain.0, &data[1..]).delivered.len()), (vec![to_feeder], 1));
+    assert!(bench.relay.deadline() < bench.now.at.micros() + 35 * MS);
+    assert_eq!(bench.wait(35).shards(), [to_plain]);
+
+    assert_eq!(give_spare(&mut bench, 3, &[feeder, plain]).0, [to_feeder, to_plain]);
+}
+
+#[test]
+fn on_lossy_links_a_spare_shard_goes_to_all_at_once() {
+    let [me, plain] = [1, 2].map(|n| (leader(SLOT) + n) % 8);
+    assert_eq!(give_spare(&mut Bench::new(me), 1, &[plain]).0, [(key(plain).public(), 4)]);
+}
