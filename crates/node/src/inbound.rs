@@ -36,8 +36,8 @@ const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 
 /// A round's messages for one lane, up to this much in all, are cheaper to handle than to pass to a thread that is asleep.
 const INLINE_BYTES: usize = 32 << 10;
-/// So are shards up to this much, which only have to be hashed.
-const INLINE_SHARD_BYTES: usize = 96 << 10;
+/// So are shards up to this much, which is more than a bundle at the peak.
+const INLINE_SHARD_BYTES: usize = 384 << 10;
 
 /// Where a message is decoded and checked.
 enum Route<'a> {
@@ -77,7 +77,6 @@ pub struct Inbound {
     strangers_proofs: Mutex<Bucket>,
     /// Everything else from nodes that are not gateways.
     strangers: Arc<Lane<Bytes>>,
-    allowance: Allowance,
     starvation: Mutex<Starvation>,
 }
 
@@ -110,7 +109,6 @@ impl Inbound {
             strangers: Lane::paced(shared.runtime, strangers, STRANGERS_MESSAGES_PER_S, move |batch| {
                 process_strangers(&own, batch)
             }),
-            allowance: Allowance::default(),
             starvation: Mutex::default(),
         }
     }
@@ -127,7 +125,8 @@ impl Inbound {
         {
             shared.read_delay.store(delay, Relaxed);
         }
-        self.take(messages, &self.allowance);
+        // No vote waits for this thread, so only the size of a round limits what it does itself.
+        self.take(messages, &Allowance::default());
     }
 
     /// Checks what is light on this thread, within its `allowance`, and leaves the rest to the lanes.
