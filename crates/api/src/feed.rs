@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_client::wire::{FeedPage, FeedRead, Page, PageFragment, RpcError};
+use tidewater_ledger_client::Cursor;
 use tidewater_rules::{Position, encode};
 use tidewater_store::{Ends, Log, ReadError, Stretch};
 
@@ -73,7 +74,7 @@ impl Peer {
             (self.quota.clone(), FeedPage { end: ends.borrow().at(read.level), ..FeedPage::default() });
         let from_ledger = async {
             quota.expect_room(PAGE_ROOM_BYTES)?;
-            let stretch = self.backend.ledger().stretch(read.from, max_bytes).await?;
+            let stretch = self.ledger_for(Cursor::At(read.from)).await.stretch(read.from, max_bytes).await?;
             self.blocking_in_turn(move |_| finish(&quota, answer, stretch)).await
         };
         self.remote(from_ledger).await

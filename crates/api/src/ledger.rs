@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use tidewater_client::wire::{Cause, LedgerState, Page, RpcError};
 use tidewater_inbox::{Outcome, Query, Rejection, Request};
-use tidewater_ledger_client::{Client, Cursor, Error};
+use tidewater_ledger_client::{Cursor, Error, PageCache};
 use tidewater_rules::{
     Backing, Block, Fragment, Position, Promise, Queue, QueuedMessage, SignedBlock, SignedEpoch, Slot,
 };
@@ -13,7 +13,7 @@ use tidewater_store::Stretch;
 
 use crate::reads::{about, cut};
 
-/// Implemented by the ledger's [`Client`].
+/// Implemented by the ledger client's [`PageCache`].
 #[async_trait]
 pub trait Ledger: Send + Sync {
     /// The block at `height`, or the latest.
@@ -29,6 +29,9 @@ pub trait Ledger: Send + Sync {
     async fn messages(&self, before: Option<Queue>, block: &Block) -> Result<Vec<QueuedMessage>, RpcError>;
     /// About `max_bytes` of the settled log, starting with the first fragment at or after `from`.
     async fn stretch(&self, from: Position, max_bytes: usize) -> Result<Option<Stretch>, RpcError>;
+
+    /// Whether a read from `cursor` has to fetch a piece.
+    fn must_fetch(&self, cursor: Cursor) -> bool;
 
     /// The first settled fragment at or after `position`, with its evidence.
     async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError> {
@@ -51,44 +54,51 @@ fn failed(error: Error) -> RpcError {
 }
 
 #[async_trait]
-impl Ledger for Client {
+impl Ledger for PageCache {
     async fn block(&self, height: Option<u64>) -> Result<Option<Arc<SignedBlock>>, RpcError> {
         match height {
-            Some(height) => Client::block(self, height).await.map_err(failed),
-            None => Ok(self.latest().await.map_err(failed)?.map(|head| head.block)),
+            Some(height) => self.client().block(height).await.map_err(failed),
+            None => Ok(self.client().latest().await.map_err(failed)?.map(|head| head.block)),
         }
     }
 
     async fn epoch(&self, slot: Slot) -> Result<Option<Arc<SignedEpoch>>, RpcError> {
-        self.epoch_at(slot).await.map_err(failed)
+        self.client().epoch_at(slot).await.map_err(failed)
     }
 
     async fn query(&self, query: Query) -> Result<LedgerState, RpcError> {
-        let state = self.answer(query).await.map_err(failed)?.map(|(block, answer)| LedgerState { block, answer });
+        let state =
+            self.client().answer(query).await.map_err(failed)?.map(|(block, answer)| LedgerState { block, answer });
         state.ok_or_else(|| RpcError::new(Cause::NoBlockYet, "the ledger has not made its first block yet"))
     }
 
     async fn request(&self, request: Request) -> Result<Outcome, RpcError> {
-        self.submit(&request).await.map_err(failed)
+        self.client().submit(&request).await.map_err(failed)
     }
 
     async fn page(&self, index: u64, max_bytes: usize) -> Result<Option<Page>, RpcError> {
-        let Some(stored) = self.read(Cursor::Index(index)).await.map_err(failed)? else { return Ok(None) };
+        let Some(stored) = self.read_on(Cursor::Index(index)).await.map_err(failed)? else { return Ok(None) };
         let fragments = cut(stored.segment.fragments.iter(), max_bytes);
         Ok(fragments.map(|fragments| Page { backing: stored.backing(fragments.len() - 1), fragments }))
     }
 
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
-        Client::promise(self, index).await.map_err(failed)
+        Ok(self.read(Cursor::Index(index)).await.map_err(failed)?.and_then(|page| page.promise(index)))
     }
 
     async fn messages(&self, before: Option<Queue>, block: &Block) -> Result<Vec<QueuedMessage>, RpcError> {
-        Client::messages(self, before, block).await.map_err(failed)
+        self.client().messages(before, block).await.map_err(failed)
     }
 
     async fn stretch(&self, from: Position, max_bytes: usize) -> Result<Option<Stretch>, RpcError> {
-        let Some(page) = self.read(Cursor::At(from)).await.map_err(failed)? else { return Ok(None) };
+        let cursor = Cursor::At(from);
+        let page = if max_bytes > 0 { self.read_on(cursor).await } else { self.read(cursor).await };
+        let Some(page) = page.map_err(failed)? else { return Ok(None) };
         let fragments = Vec::from_iter(about(page.segment.fragments.iter(), max_bytes).cloned());
         Ok(Some(Stretch { backing: page.backing(fragments.len() - 1), fragments }))
+    }
+
+    fn must_fetch(&self, cursor: Cursor) -> bool {
+        !self.has(cursor)
     }
 }

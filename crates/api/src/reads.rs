@@ -3,10 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_client::wire::{At, Cause, Lengths, Page, PageFragment, Read, RpcError};
+use tidewater_ledger_client::{Cursor, PIECE_BYTES};
 use tidewater_rules::{Fragment, Header, Level, Promise, encode};
 use tidewater_store::{Log, ReadError};
 
 use crate::{
+    Ledger,
     jsonrpc::to_json,
     listener::Peer,
     quota::{HEAVY_CALL_BYTES, Leased, Quota},
@@ -196,7 +198,9 @@ impl Peer {
         });
         let from_ledger = async {
             self.quota.expect_room(PAGE_ROOM_BYTES)?;
-            let Some(page) = self.backend.ledger().page(index, max_bytes).await? else { return Ok(None) };
+            let Some(page) = self.ledger_for(Cursor::Index(index)).await.page(index, max_bytes).await? else {
+                return Ok(None);
+            };
             let quota = self.quota.clone();
             self.blocking_in_turn(move |_| finish(&quota, page)).await
         };
@@ -207,9 +211,22 @@ impl Peer {
         }
     }
 
+    /// The ledger, once the client has paid for the piece that a read from `cursor` fetches. What is fetched ahead of a reader
+    /// is paid for by the pages that it gets.
+    pub async fn ledger_for(&self, cursor: Cursor) -> &dyn Ledger {
+        let ledger = self.backend.ledger();
+        if ledger.must_fetch(cursor) {
+            if let Some(delay) = self.quota.reads.delay() {
+                tokio::time::sleep(delay).await;
+            }
+            self.quota.spend_read(PIECE_BYTES as u64);
+        }
+        ledger
+    }
+
     /// The settled promise of entry `index` as the ledger has it.
     pub async fn ledger_promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
-        self.remote(self.backend.ledger().promise(index)).await
+        self.remote(async { self.ledger_for(Cursor::Index(index)).await.promise(index).await }).await
     }
 
     /// The promise for whichever entry has the index, once it reaches the level.

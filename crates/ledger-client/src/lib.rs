@@ -2,6 +2,7 @@
 
 mod adoption;
 mod board;
+mod cache;
 mod calls;
 mod client;
 mod held;
@@ -19,9 +20,10 @@ use std::{
 };
 
 pub use board::SignedBoard;
+pub use cache::{PageCache, Pages};
 pub use client::{Client, Error, PATIENCE};
 pub use link::{Direction, Gate};
-pub use page::{Page, Pages};
+pub use page::Page;
 pub use time::{CLOCK_TOLERANCE_MS, ClockOffsets, ClockReport, Times};
 pub use upload::{MAX_ARRIVING_BYTES, MAX_ARRIVING_PIECES, Offer, PIECE_BYTES, Run, Span, Staged, piece_digest};
 pub use wire::{Cursor, Head, Status};

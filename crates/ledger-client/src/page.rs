@@ -5,9 +5,9 @@ use std::{io, sync::Arc};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tidewater_rules::{
-    Backing, Certificate, Hash, Header, Promise, Schedule, Segment, SignedBlock, Slot, Verify, merkle::Tree,
+    Backing, Certificate, Hash, Header, Position, Promise, Schedule, Segment, SignedBlock, Slot, Verify, merkle::Tree,
 };
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use crate::{
     Client, Cursor, Error,
@@ -26,25 +26,55 @@ pub struct Page {
     /// It starts with the fragment that was asked for. The last page of each batch ends on its checkpoint.
     pub segment: Segment,
     offset: usize,
-    tree: Tree,
+    tree: Arc<Tree>,
+    ahead: Vec<(Position, u64)>,
 }
 
 impl Page {
     /// Checks that the block settles these fragments, but no signature.
     fn decode(head: PageHead, body: &[u8], cursor: Cursor) -> io::Result<Page> {
-        let (mut segment, block) = (Segment::try_from_slice(body)?, head.block);
+        let (segment, block) = (Segment::try_from_slice(body)?, head.block);
         let leaves: Vec<Hash> = segment.fragments.iter().map(|fragment| fragment.id().hash).collect();
         let tree = Tree::from_run(block.value.fragment_count as usize, head.offset as usize, &leaves, &head.path);
         let tree = tree.filter(|tree| tree.root() == block.value.fragments_root);
         let tree = tree.ok_or_else(|| invalid("the block does not settle the page"))?;
-        let before = segment.fragments.partition_point(|f| !cursor.is_within(f.id().position, f.header().end_index()));
-        segment.fragments.drain(..before);
-        let first = segment.fragments.first().ok_or_else(unexpected)?.header();
-        if matches!(cursor, Cursor::Index(index) if first.first_index > index) {
+        let (first, last) = segment.fragments.first().zip(segment.fragments.last()).ok_or_else(unexpected)?;
+        let is_above = matches!(cursor, Cursor::Index(index) if first.header().first_index > index);
+        if is_above || !cursor.is_within(last.id().position, last.header().end_index()) {
             return Err(unexpected());
         }
-        segment.certificates.retain(|certificate| certificate.position() >= first.position());
-        Ok(Page { block, segment, offset: head.offset as usize + before, tree })
+        Ok(Page { block, segment, offset: head.offset as usize, tree: tree.into(), ahead: head.ahead })
+    }
+
+    /// What is left from `cursor` on, which is not beyond it.
+    pub(crate) fn from(&self, cursor: Cursor) -> Page {
+        let mut page = self.clone();
+        let Segment { fragments, certificates } = &mut page.segment;
+        let before = fragments.partition_point(|f| !cursor.is_within(f.id().position, f.header().end_index()));
+        fragments.drain(..before);
+        certificates.retain(|certificate| certificate.position() >= fragments[0].id().position);
+        Page { offset: page.offset + before, ..page }
+    }
+
+    pub(crate) fn holds(&self, cursor: Cursor) -> bool {
+        match cursor {
+            Cursor::Index(index) => (self.first().first_index..self.last().end_index()).contains(&index),
+            Cursor::At(position) => (self.first().position()..=self.last().position()).contains(&position),
+        }
+    }
+
+    pub(crate) fn is_followed_by(&self, cursor: Cursor) -> bool {
+        self.cursors_ahead(cursor)[0] == cursor
+    }
+
+    /// What a reader with cursors of this kind asks for next, as far as the replica has said.
+    pub(crate) fn cursors_ahead(&self, kind: Cursor) -> Vec<Cursor> {
+        let ends = [(self.last().position(), self.last().end_index())].into_iter().chain(self.ahead.iter().copied());
+        let after =
+            |(last, length)| if let Cursor::Index(_) = kind { Cursor::Index(length) } else { Cursor::after(last) };
+        let mut cursors = Vec::from_iter(ends.map(after));
+        cursors.dedup();
+        cursors
     }
 
     pub fn first(&self) -> &Header {
@@ -81,6 +111,11 @@ impl Client {
     ///
     /// For [`Cursor::At`], that nothing was skipped shows only in the first fragment's parent.
     pub async fn read(&self, cursor: Cursor) -> Result<Option<Page>, Error> {
+        Ok(self.read_piece(cursor).await?.map(|piece| piece.from(cursor)))
+    }
+
+    /// The same with all of the piece's fragments.
+    pub(crate) async fn read_piece(&self, cursor: Cursor) -> Result<Option<Page>, Error> {
         let mut attempts = self.attempts(Route::Any).await?;
         loop {
             let page = match attempts.ask(&Request::Read(cursor), &[]).await? {
@@ -100,15 +135,10 @@ impl Client {
         Ok(self.read(Cursor::Index(index)).await?.and_then(|page| page.promise(index)))
     }
 
-    /// The pages from `cursor` on, each fetched while the one before it is checked.
-    pub fn pages(&self, cursor: Cursor) -> Pages {
-        Pages { client: self.clone(), cursor, last: None, ahead: None }
-    }
-
     /// The last block that ends before `slot`, and the checkpoint that it ends on. `None` if that is the genesis, or
     /// if the settled log has not reached `slot`.
     pub async fn checkpoint_before(&self, slot: Slot) -> Result<Option<(Arc<SignedBlock>, Arc<Certificate>)>, Error> {
-        let cursor = Cursor::At(tidewater_rules::Position { slot, sequence: 0 });
+        let cursor = Cursor::At(Position { slot, sequence: 0 });
         let Some(next) = self.block_for(cursor).await? else { return Ok(None) };
         let block = self.block(next.value.height - 1).await?;
         let Some(block) = block.filter(|block| (Slot(1)..slot).contains(&block.value.tip.position.slot)) else {
@@ -139,52 +169,5 @@ impl Client {
             }
         }
         Ok(schedule)
-    }
-}
-
-/// Reads the settled log in order, with no gap and no repeat. After `None` or an error it can be asked again.
-pub struct Pages {
-    client: Client,
-    cursor: Cursor,
-    last: Option<Header>,
-    ahead: Option<Fetch>,
-}
-
-struct Fetch {
-    cursor: Cursor,
-    task: JoinHandle<Result<(Response, Bytes), Error>>,
-}
-
-impl Drop for Fetch {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
-impl Pages {
-    fn fetch(&self, cursor: Cursor) -> Fetch {
-        let client = self.client.clone();
-        let fetch = async move { client.attempts(Route::Any).await?.ask(&Request::Read(cursor), &[]).await };
-        Fetch { cursor, task: tokio::spawn(fetch) }
-    }
-
-    /// `None` at the end of the settled log.
-    pub async fn next(&mut self) -> Result<Option<Page>, Error> {
-        let ahead = self.ahead.take().filter(|ahead| ahead.cursor == self.cursor);
-        let mut fetch = ahead.unwrap_or_else(|| self.fetch(self.cursor));
-        let mut page = None;
-        if let Ok(Ok((Response::Page(head), body))) = (&mut fetch.task).await {
-            self.ahead = Some(self.fetch(Cursor::after(head.last)));
-            page = self.client.check(head, body, self.cursor).await.ok();
-        }
-        if page.is_none() {
-            page = self.client.read(self.cursor).await?;
-        }
-        let Some(page) = page else { return Ok(None) };
-        if self.last.is_some_and(|last| !page.first().follows(&last)) {
-            return Err(Error::Unavailable("a replica left a gap in the settled log".into()));
-        }
-        (self.cursor, self.last) = (Cursor::after(page.last().position()), Some(*page.last()));
-        Ok(Some(page))
     }
 }

@@ -15,6 +15,8 @@ use crate::{ClockReport, Offer, SignedBoard, Staged, Times};
 pub const VERSION: u32 = 1;
 /// How long a replica waits for a block before it answers [`Request::BlockAbove`] with [`Response::Missing`].
 pub const LONG_POLL: Duration = Duration::from_secs(30);
+/// The most pages that a [`PageHead`] names, and that a reader fetches ahead.
+pub const PAGES_AHEAD: usize = 8;
 
 /// The first frame on a link. It gets no answer of its own.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -142,8 +144,8 @@ pub struct PageHead {
     pub offset: u32,
     /// The Merkle path from the page's fragments to the block's root.
     pub path: Vec<Hash>,
-    /// Where the page ends, so that the next can be asked for before this one is decoded.
-    pub last: Position,
+    /// Where the block's next pages end: each one's last fragment, and the log's length there.
+    pub ahead: Vec<(Position, u64)>,
 }
 
 /// What one replica says of itself.

@@ -6,7 +6,11 @@ use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ledger_client::{Cursor, link::invalid, wire::PageHead};
+use tidewater_ledger_client::{
+    Cursor,
+    link::invalid,
+    wire::{PAGES_AHEAD, PageHead},
+};
 use tidewater_rules::{Hash, SignedEpoch, Slot, merkle::Tree};
 
 use crate::{
@@ -109,7 +113,8 @@ impl Shared {
         let piece = record.pieces.get(at).ok_or_else(|| invalid("the block's pieces end too early"))?;
         let offset: u32 = record.pieces[..at].iter().map(|piece| piece.fragments).sum();
         let path = tree.path(offset as usize..(offset + piece.fragments) as usize);
-        let head = PageHead { block: record.head.block.clone(), offset, path, last: piece.last };
+        let ahead = record.pieces[at + 1..].iter().take(PAGES_AHEAD).map(|next| (next.last, next.end_index)).collect();
+        let head = PageHead { block: record.head.block.clone(), offset, path, ahead };
         Ok(Some((head, self.file(Key::Piece(piece.id)).await?)))
     }
 }

@@ -24,7 +24,7 @@ pub struct NodeBackend {
     pub core: Core,
     pub log: Log,
     pub settler: Settler,
-    pub ledger: tidewater_ledger_client::Client,
+    pub ledger: tidewater_ledger_client::PageCache,
     pub registration: OwnRegistration,
     /// What the ledger's leader first answered.
     pub posted: OnceLock<LedgerWord>,

@@ -36,6 +36,8 @@ use crate::{
 const CLIENT_LEDGER_WAIT: Duration = Duration::from_secs(4);
 /// How many such calls run at once. Each takes a descriptor, here and on a replica.
 const CLIENT_LEDGER_CALLS: usize = 64;
+/// How many of the pieces that clients have read last are kept.
+const CLIENT_LEDGER_PAGES: usize = 16;
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// Lets the last answers and messages leave after a handover.
 const LINGER: Duration = Duration::from_millis(100);
@@ -169,7 +171,10 @@ fn start(
         core: core.clone(),
         log,
         settler,
-        ledger: ledger.clone().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
+        ledger: tidewater_ledger_client::PageCache::new(
+            ledger.clone().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
+            CLIENT_LEDGER_PAGES,
+        ),
         registration,
         posted: Default::default(),
         is_superseded: Default::default(),

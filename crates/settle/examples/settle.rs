@@ -5,17 +5,18 @@
 
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
+mod path;
 
 use std::{
-    pin::Pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use common::*;
-use tidewater_ledger_client::{Client, Direction, Gate, quic::AsyncUdpSocket, system_clock};
-use tidewater_netem::{Conditions, quic::Impaired};
-use tidewater_rules::{PublicKey, Record};
+use path::Path;
+use tidewater_ledger_client::{Client, system_clock};
+use tidewater_netem::Conditions;
+use tidewater_rules::Record;
 use tidewater_settle::{Config, Settler};
 use tidewater_store::{Options, OsDisk, Owner, Store};
 use tokio::{sync::mpsc, time::sleep};
@@ -25,18 +26,6 @@ const PERIOD: Duration = Duration::from_millis(980);
 const BATCHES: usize = 36;
 const BACKLOG_BATCHES: usize = 50;
 const GIVE_UP: Duration = Duration::from_secs(65);
-
-struct Path(Conditions, Duration);
-
-impl Gate for Path {
-    fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
-        Box::pin(async {})
-    }
-
-    fn wrap(&self, _: PublicKey, socket: Arc<dyn AsyncUdpSocket>) -> Arc<dyn AsyncUdpSocket> {
-        Impaired::wrap(socket, Conditions { seed: rand::random(), ..self.0 }, self.1)
-    }
-}
 
 /// Of seconds that are not yet sorted.
 fn percentile(mut values: Vec<f64>, percent: usize) -> f64 {

@@ -94,6 +94,22 @@ async fn a_batch_reads_no_more_pages_than_it_has_room_for_and_small_ones_all_pas
 }
 
 #[tokio::test]
+async fn an_old_promise_costs_the_piece_that_is_fetched_for_it() {
+    let (world, params) = (World::new(), json!([0, "settled"]));
+    let (writer, log, _folder) = open_store(&world.chain);
+    world.save(&world.transactions(1, 8));
+    world.settle();
+    writer.start_from(world.finalize()).unwrap();
+    let node = Node::with(&world, log, Limits { client_read_bytes_per_s: 300_000, ..Limits::default() });
+    for (host, is_cold) in [(2, false), (3, true)] {
+        *world.is_cold.lock().unwrap() = is_cold;
+        assert!(ask(&node, host, &call("tw_promise", params.clone())).await["result"].is_object());
+        let next = ask(&node, host, &call("tw_promise", params.clone())).await;
+        assert_eq!(next["error"]["data"]["cause"] == "rate_limited", is_cold, "{next}");
+    }
+}
+
+#[tokio::test]
 async fn waiting_calls_leave_room_for_small_requests() {
     let world = World::new();
     let node = Node::with(&world, world.log.clone(), Limits { in_flight_bytes: 8 * MIB as u64, ..patient() });

@@ -76,6 +76,8 @@ pub struct World {
     pub log: Log,
     /// How many pages have been read from it as a ledger.
     pub pages_read: Mutex<usize>,
+    /// Whether each of those reads stands for the fetching of a piece.
+    pub is_cold: Mutex<bool>,
     /// The ledger answers no query while this is locked for writing.
     pub outage: tokio::sync::RwLock<()>,
     /// Whether its nodes have restarted since they saw any arming votes.
@@ -108,11 +110,12 @@ impl World {
             epochs,
             messages,
         };
-        let (pages_read, outage, arms_are_forgotten, is_witness) = Default::default();
+        let (pages_read, is_cold, outage, arms_are_forgotten, is_witness) = Default::default();
         Arc::new(World {
             chain,
             log,
             pages_read,
+            is_cold,
             outage,
             arms_are_forgotten,
             is_witness,
@@ -299,6 +302,10 @@ impl Ledger for World {
 
     async fn request(&self, request: Request) -> Result<Outcome, RpcError> {
         self.apply(request).map_err(|rejection| RpcError::new(Cause::LedgerRejected, rejection))
+    }
+
+    fn must_fetch(&self, _: tidewater_ledger_client::Cursor) -> bool {
+        *self.is_cold.lock().unwrap()
     }
 
     async fn page(&self, index: u64, _: usize) -> Result<Option<Page>, RpcError> {

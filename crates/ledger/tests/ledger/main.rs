@@ -10,6 +10,7 @@ mod late;
 mod network;
 mod partitions;
 mod reach;
+mod reads;
 mod rejoining;
 mod service;
 mod uploads;

@@ -69,7 +69,8 @@ async fn a_user_sends_verifies_and_reads_back() {
 
     // What a node serves below its own window.
     let from_ledger = tidewater_ledger_client::Client::new(read_genesis(&bench.cluster.genesis).unwrap());
-    let page = Ledger::page(&from_ledger, 1, 1 << 20).await.unwrap().unwrap();
+    let page =
+        Ledger::page(&tidewater_ledger_client::PageCache::new(from_ledger, 1), 1, 1 << 20).await.unwrap().unwrap();
     page.answers(1, Level::Settled).unwrap();
     gateways(&bench.cluster).verify(&page).await.unwrap();
 
