@@ -13,6 +13,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is behind or cut off."
+      - alert: TidewaterAdmissionFails
+        expr: max_over_time(tidewater_api_admission_fails[30s]) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} turns its users away, since its application fails; /readyz says how."
       - alert: TidewaterCutOff
         expr: tidewater_cut_off == 1
         for: 10s

@@ -44,12 +44,16 @@ test("the stream's frames are those of the vectors, however they are cut", () =>
       placed: frame({}),
       refused: frame({ tag: u64, cause: text }),
       unknown: frame({ tag: u64 }),
+      not_admitted: frame({ tag: u64, reason: text }),
     },
     "ignore",
   ).read(parseJson(vectorText("stream")));
   for (const { frame, tag, transaction } of all.submissions)
     assert.deepEqual(concatBytes(...submission(tag, transaction)), frame);
-  const [bytes, decoder] = [concatBytes(all.placed.frame, all.refused.frame, all.unknown.frame), new AnswerDecoder()];
+  const [bytes, decoder] = [
+    concatBytes(all.placed.frame, all.refused.frame, all.unknown.frame, all.not_admitted.frame),
+    new AnswerDecoder(),
+  ];
   const answers = [...bytes].flatMap((byte) => decoder.feed(Uint8Array.of(byte)));
   assert.deepEqual(answers, decoder.feed(bytes));
   const failures = answers.flatMap((answer) => ("placed" in answer ? [] : [failureOf(answer)]));
@@ -58,8 +62,10 @@ test("the stream's frames are those of the vectors, however they are cut", () =>
     [
       [all.refused.tag, all.refused.cause],
       [all.unknown.tag, "unknown"],
+      [all.not_admitted.tag, "not_admitted"],
     ],
   );
+  assert.equal(failures[2]?.[1].message, `not admitted: ${all.not_admitted.reason}`);
 });
 
 for (const hasStream of [true, false]) {

@@ -7,6 +7,7 @@ mod application;
 mod queue;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 
 use std::{
     io,
@@ -22,6 +23,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub(crate) use self::verdicts::act_on;
 use self::{application::Application, queue::Queue};
 
 /// An application that has been asked nothing for this long is asked about an empty batch.

@@ -48,6 +48,8 @@ pub(crate) enum Reply {
     Placed(Arc<Placement>, Vec<(u32, u32)>),
     Found(u32, u64),
     Refused(u32, Refusal),
+    /// With the application's reason.
+    NotAdmitted(u32, String),
 }
 
 /// Where a session's replies go.
@@ -197,7 +199,7 @@ impl Answers {
     }
 
     /// Answers a submission that the protocol has not taken.
-    fn dismiss(&self, ticket: Ticket, reply: Reply) {
+    pub(crate) fn dismiss(&self, ticket: Ticket, reply: Reply) {
         self.recent.dismissed([ticket]);
         if let Some(sink) = self.sink(ticket, false) {
             sink.post(reply, false);

@@ -28,6 +28,8 @@ pub trait Backend: Send + Sync + 'static {
     fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal>;
     /// The places, in order, of one client's transactions that it is not worth checking, and why they are refused.
     fn screen(&self, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
+    /// See [`tidewater_protocol::Machine::knows`].
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool>;
     fn status(&self) -> Status;
     fn schedule(&self) -> Schedule;
     /// The epoch of `slot`, if the node holds it. Clients need it even while the ledger is down.

@@ -36,7 +36,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tower_service::Service;
 
 use crate::{
-    Answers, Backend, Identity, Limits,
+    Answers, Backend, Identity, Limits, admission,
     connections::Connection,
     http,
     http_socket::{HttpSocket, SlowHead},
@@ -91,10 +91,11 @@ pub fn serve(
     listener: TcpListener,
     identity: Identity,
     limits: Limits,
+    admission: &admission::Settings,
     backend: Arc<dyn Backend>,
     answers: Answers,
-) -> io::Result<impl Future<Output = ()>> {
-    let server = Arc::new(Server::new(identity, limits, backend, answers)?);
+) -> io::Result<impl Future<Output = ()> + use<>> {
+    let server = Arc::new(Server::new(identity, limits, admission, backend, answers)?);
     let relieved = server.clone();
     tokio::spawn(async move { relieved.connections.relieve(&relieved.quotas).await });
     Ok(accept(listener, server))

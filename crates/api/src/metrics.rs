@@ -38,7 +38,7 @@ impl Metrics {
     }
 
     /// Appends them in the Prometheus text format.
-    pub fn render(&self, quotas: &Quotas, out: &mut String) {
+    pub fn render(&self, quotas: &Quotas, admission_fails: bool, out: &mut String) {
         let mut family = |name: &str, kind: &str, help: &str, samples: Vec<(String, u64)>| {
             let _ = writeln!(out, "# HELP tidewater_api_{name} {help}\n# TYPE tidewater_api_{name} {kind}");
             for (labels, value) in samples {
@@ -49,6 +49,8 @@ impl Metrics {
             let help = "What all clients use of the limit of the same name.";
             family(resource.name(), "gauge", help, vec![(String::new(), quotas.used(resource))]);
         }
+        let help = "1 while the application for admission is down, slow or wrong.";
+        family("admission_fails", "gauge", help, vec![(String::new(), admission_fails.into())]);
         let submitted = vec![(String::new(), self.submitted.load(Relaxed))];
         family("submitted_total", "counter", "Transactions that passed the API's checks.", submitted);
         let calls = self.calls.lock().unwrap().iter().map(|(name, n)| (format!("{{method=\"{name}\"}}"), *n)).collect();

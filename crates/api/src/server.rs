@@ -8,6 +8,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
     Answers, Backend, Identity, Limits,
+    admission::{self, Admission},
     connections::Connections,
     gather::Gatherer,
     listener::Peer,
@@ -29,6 +30,7 @@ pub(crate) struct Server {
     pub chain: ChainId,
     pub backend: Arc<dyn Backend>,
     pub answers: Answers,
+    pub admission: Option<Admission>,
     pub gatherer: Gatherer,
     pub quotas: Quotas,
     pub connections: Connections,
@@ -43,7 +45,13 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(identity: Identity, limits: Limits, backend: Arc<dyn Backend>, answers: Answers) -> io::Result<Server> {
+    pub fn new(
+        identity: Identity,
+        limits: Limits,
+        admission: &admission::Settings,
+        backend: Arc<dyn Backend>,
+        answers: Answers,
+    ) -> io::Result<Server> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let readers = (cores / 4).clamp(1, READERS);
         if identity.gateway {
@@ -53,6 +61,8 @@ impl Server {
         let messages = Arc::<KeptMessages>::default();
         let (kept, node) = (messages.clone(), backend.clone());
         tokio::spawn(async move { kept.follow(&*node).await });
+        let (node, routes) = (backend.clone(), answers.clone());
+        let admission = Admission::start(admission, move |judged| admission::act_on(judged, &*node, &routes))?;
         let stall = Duration::from_millis(limits.stall_ms.clamp(1, 3_600_000));
         Ok(Server {
             identity,
@@ -60,6 +70,7 @@ impl Server {
             gatherer: Gatherer::start(&*backend)?,
             backend,
             answers,
+            admission,
             stall,
             connections: Connections::new(stall),
             quotas: Quotas::new(limits),
@@ -70,6 +81,10 @@ impl Server {
             readers: Arc::new(Semaphore::new(readers)),
             checkers: Arc::new(Semaphore::new(cores.min(MAX_CHECKERS))),
         })
+    }
+
+    pub fn admission_trouble(&self) -> Option<String> {
+        self.admission.as_ref()?.trouble().map(|why| format!("its application for admission fails: {why}"))
     }
 
     /// [`Transaction::check_each`] on a thread of its own.

@@ -51,7 +51,7 @@ impl Server {
             key: self.identity.key,
             version: env!("CARGO_PKG_VERSION").into(),
             chain: self.chain.hash,
-            ready: node.ready,
+            ready: node.ready && self.admission_trouble().is_none(),
             slot: node.slot,
             leader,
             witnesses: witnesses.unwrap_or_default(),
@@ -80,6 +80,10 @@ impl Server {
     }
 
     pub fn why_not_ready(&self) -> Option<String> {
+        self.hindrance().or_else(|| self.admission_trouble())
+    }
+
+    fn hindrance(&self) -> Option<String> {
         let node = Some(self.backend.status()).filter(|node| !node.ready)?;
         let (hindrance, lag) = (node.hindrance.unwrap_or(Hindrance::Starting), node.known.saturating_sub(node.held));
         let missing = self.backend.peers(&node).into_iter().filter(|peer| peer.missing);

@@ -372,6 +372,11 @@ impl State {
             Reply::Found(number, index) => self.repeats.push_back((number, Search::At(index))),
             Reply::Refused(number, Refusal::Expired) => self.repeats.push_back((number, Search::Expired)),
             Reply::Refused(number, refusal) => self.conclude(number, Err(Cause::Refused(refusal))),
+            Reply::NotAdmitted(number, reason) => {
+                let Some(tag) = self.finish(number) else { return };
+                self.server.metrics.error(Cause::NotAdmitted);
+                encode_answer(&mut self.output, &Answer::NotAdmitted { tag, reason });
+            }
         }
     }
 

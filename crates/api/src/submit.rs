@@ -59,7 +59,7 @@ impl Server {
         self.answers.recent.received(&passed);
         let tickets: Vec<Ticket> = passed.iter().map(|submission| submission.ticket).collect();
         if !passed.is_empty()
-            && let Err(refusal) = self.backend.submit(passed)
+            && let Err(refusal) = self.submit(passed)
         {
             self.answers.recent.dismissed(tickets);
             let own =
@@ -67,6 +67,13 @@ impl Server {
             return (0..count).map(|place| (place, own(place))).collect();
         }
         refused
+    }
+
+    fn submit(&self, submissions: Vec<Submission>) -> Result<(), Refusal> {
+        match &self.admission {
+            Some(admission) => admission.offer(submissions),
+            None => self.backend.submit(submissions),
+        }
     }
 
     /// Takes out those of one client's submissions that the node has no room for, before anything is spent on them.
@@ -157,6 +164,7 @@ impl Waiting {
                 Box::pin(peer.find_expired(id, self.transaction.fields().last_slot())).await?
             }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
+            Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),
             None => return Err(unknown("the node is stopping")),
         };
         if promise.level() >= self.level {

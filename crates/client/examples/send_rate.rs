@@ -1,6 +1,11 @@
-//! Times verified sends from one process: `send_rate GENESIS URL [send|ordered] [IN_FLIGHT] [SECONDS]`.
+//! Times verified sends from one process: `send_rate GENESIS URL [send|ordered|paced] [COUNT] [SECONDS]`.
+//!
+//! The count is how many are kept in flight, or for `paced` how many are sent each millisecond.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use rustix::time::{ClockId, clock_gettime};
 use tidewater_client::{Client, Level, SecretKey, read_genesis};
@@ -36,6 +41,20 @@ async fn send_in_order(client: Client, in_flight: usize, end: Instant) -> Vec<Du
     waits
 }
 
+async fn send_paced(client: Client, each_ms: usize, end: Instant) -> Vec<Duration> {
+    let (key, mut sends) = (Arc::new(SecretKey::from_seed(rand::random())), JoinSet::new());
+    let mut ticks = tokio::time::interval(Duration::from_millis(1));
+    while ticks.tick().await.into_std() < end {
+        for (client, key, began) in vec![(client.clone(), key.clone(), Instant::now()); each_ms] {
+            sends.spawn(async move {
+                client.send(&key, rand::random(), &PAYLOAD, Level::Saved).await.unwrap();
+                began.elapsed()
+            });
+        }
+    }
+    sends.join_all().await
+}
+
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument = |place: usize, default: &str| std::env::args().nth(place).unwrap_or(default.into());
@@ -44,6 +63,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let end = began + Duration::from_secs(argument(5, "10").parse()?);
     let mut waits = match &*argument(3, "send") {
         "ordered" => send_in_order(client, in_flight, end).await,
+        "paced" => send_paced(client, in_flight, end).await,
         _ => send(client, in_flight, end).await,
     };
     let rate = waits.len() as f64 / began.elapsed().as_secs_f64();

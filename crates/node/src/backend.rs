@@ -96,6 +96,10 @@ impl Backend for NodeBackend {
         self.core.screen(client, transactions)
     }
 
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
+        self.core.shared.protocol.inspect(|driver| driver.machine().knows(transactions)).unwrap_or_default()
+    }
+
     fn status(&self) -> Status {
         let (until, status) = &mut *self.status.lock();
         if self.core.shared.clocks.micros() >= *until {

@@ -46,6 +46,7 @@ pub struct Config {
     pub network: NetworkConfig,
     pub api: ApiConfig,
     pub gateway: GatewayConfig,
+    pub admission: tidewater_api::admission::Settings,
     pub storage: tidewater_store::Options,
     pub settlement: tidewater_settle::Settings,
     pub ledger: tidewater_ledger::Settings,
@@ -118,6 +119,7 @@ impl Default for Config {
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
             gateway: GatewayConfig::default(),
+            admission: Default::default(),
             storage: Default::default(),
             settlement: Default::default(),
             ledger: Default::default(),
@@ -205,6 +207,8 @@ impl Config {
         ] {
             ensure!(value > 0, "{key} is 0, but must be at least 1");
         }
+        self.admission.validate()?;
+        ensure!(self.role == Role::Gateway || self.admission.url.is_empty(), "admission.url is for gateways only");
         self.ledger.validate()?;
         self.log.targets()?;
         Ok(())
@@ -259,6 +263,8 @@ mod tests {
             ("[[ledger.archives]]\nbucket = \"http://127.0.0.1:1/old\"", "`bucket` with `credentials`"),
             ("[ledger]\nsnapshot_entries = 0", "ledger.snapshot_entries is 0"),
             ("[gateway]\ndirect_bytes = 400", "delete that line"),
+            ("[admission]\nurl = 'localhost:9000'", "admission.url must be"),
+            ("[admission]\nurl = 'http://127.0.0.1:9000'", "for gateways only"),
             ("[log]\nfilter = 'loud'", "`loud`"),
         ] {
             let error = format!("{:#}", load(text).unwrap_err());

@@ -74,6 +74,10 @@ mod tests {
         fn screen(&mut self, _: Now, _: Client, _: &[Transaction]) -> Vec<(usize, Refusal)> {
             Vec::new()
         }
+        fn knows(&self, _: &[Transaction]) -> Vec<bool> {
+            Vec::new()
+        }
+
         fn gather_period(&self) -> Span {
             Span::ZERO
         }

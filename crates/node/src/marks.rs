@@ -196,6 +196,10 @@ impl Machine for Marked {
         self.inner.screen(now, client, transactions)
     }
 
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
+        self.inner.knows(transactions)
+    }
+
     fn gather_period(&self) -> Span {
         self.inner.gather_period()
     }

@@ -185,7 +185,14 @@ fn start(
         tokio::spawn(watch_ledger(backend.clone()));
         tokio::spawn(ask_inbox(backend.clone(), ledger));
     }
-    tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);
+    tokio::spawn(tidewater_api::serve(
+        listener,
+        identity,
+        config.api.limits.clone(),
+        &config.admission,
+        backend,
+        answers,
+    )?);
     tracing::info!(peers = %listen, api = %config.api.listen, saved, "listening");
     Ok((core, answered))
 }

@@ -380,6 +380,8 @@ pub trait Machine: Send {
     /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
     /// The others must still be checked and submitted, and may be refused then.
     fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
+    /// For each, whether it is in flight or the log decides it, so that submitting it adds nothing to the log.
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool>;
     /// The least time between two forwardings. Submitting more often than that gains nothing.
     fn gather_period(&self) -> Span;
     /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.

@@ -252,6 +252,11 @@ impl Machine for Node {
         self.gateway.as_mut().map(|gateway| gateway.screen(&self.base, client, transactions)).unwrap_or_default()
     }
 
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
+        let knows = |transaction| self.gateway.as_ref().is_some_and(|gateway| gateway.knows(&self.base, transaction));
+        transactions.iter().map(knows).collect()
+    }
+
     fn gather_period(&self) -> Span {
         self.base.ctx.distance.piece_period()
     }

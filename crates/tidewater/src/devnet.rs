@@ -12,8 +12,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tidewater_client::unix_ms;
 use tidewater_node::{
-    Role,
+    Config, Role,
     cluster::{Cluster, Plan, Ports, Shape},
+    read_toml, write_atomically,
 };
 
 use crate::{
@@ -43,6 +44,10 @@ pub struct Args {
     /// [default: 4]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub zones: Option<u16>,
+    /// An application that all gateways ask about transactions. They are not ready until it answers. It is kept for later
+    /// starts, and "" takes it away.
+    #[arg(long, value_name = "URL")]
+    pub admission: Option<String>,
 }
 
 impl Args {
@@ -96,6 +101,9 @@ impl Devnet {
         lock.try_lock().ok().with_context(|| format!("another devnet is running in {}", dir.display()))?;
         let (cluster, ports) = if dir.join(LAYOUT).exists() { resume(args, &dir)? } else { create(args, &dir).await? };
         _ = fs::remove_file(dir.join(Cluster::FILE));
+        if let Some(url) = &args.admission {
+            cluster.with_role(Role::Gateway).try_for_each(|gateway| set_admission(&gateway.config, url))?;
+        }
         Ok(Devnet { cluster, supervisor: Supervisor::default(), dir, _ports: ports, _lock: lock })
     }
 
@@ -136,6 +144,13 @@ async fn create(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {
     first_boots::mark_nodes(&cluster.nodes).await?;
     cluster.write(&dir.join(LAYOUT))?;
     Ok((cluster, ports))
+}
+
+fn set_admission(file: &Path, url: &str) -> Result<()> {
+    let mut config: Config = read_toml(file)?;
+    config.admission.url = url.into();
+    config.validate()?;
+    write_atomically(file, &config.to_toml()?)
 }
 
 fn resume(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {

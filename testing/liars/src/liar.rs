@@ -150,6 +150,10 @@ impl Machine for Liar {
         self.node.screen(now, client, transactions)
     }
 
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
+        self.node.knows(transactions)
+    }
+
     fn gather_period(&self) -> Span {
         self.node.gather_period()
     }

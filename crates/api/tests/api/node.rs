@@ -119,6 +119,10 @@ impl Backend for StandIn {
         }
     }
 
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
+        transactions.iter().map(|transaction| self.log.find(&transaction.id()).unwrap().is_some()).collect()
+    }
+
     fn status(&self) -> Status {
         let ready = matches!(*self.conduct.lock().unwrap(), Conduct::Honest);
         Status { ready, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
@@ -186,7 +190,12 @@ impl Node {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let identity = Identity { name: "gateway-0".into(), key: gateway_key(0).public(), gateway: true };
         runtime.spawn(
-            (runtime.enter(), tidewater_api::serve(listener, identity, limits, backend.clone(), answers).unwrap()).1,
+            (
+                runtime.enter(),
+                tidewater_api::serve(listener, identity, limits, &Default::default(), backend.clone(), answers)
+                    .unwrap(),
+            )
+                .1,
         );
         Node { url, backend, runtime: Some(runtime) }
     }

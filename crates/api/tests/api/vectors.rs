@@ -478,6 +478,7 @@ fn stream() {
             "submissions": (100..).zip(&transactions).map(submission).collect::<Vec<_>>(),
             "placed": { "frame": frame(Answer::Placed(placed)), "promises": promises },
             "refused": { "frame": frame(Answer::Refused { tag: 100, refusal: Refusal::Overloaded }), "tag": 100, "cause": "overloaded" },
+            "not_admitted": { "frame": frame(Answer::NotAdmitted { tag: 105, reason: "no funds".into() }), "tag": 105, "reason": "no funds" },
             "unknown": { "frame": frame(Answer::Unknown { tag: 104 }), "tag": 104 },
         }),
     );

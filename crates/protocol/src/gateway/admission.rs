@@ -236,6 +236,11 @@ impl Gateway {
         refused
     }
 
+    /// See [`crate::Machine::knows`].
+    pub fn knows(&self, base: &Base, transaction: &Transaction) -> bool {
+        self.outbox.holds(&transaction.id()) || !matches!(self.judge_by_log(base, transaction), Verdict::Take)
+    }
+
     /// Whether its log is near enough to the others' to take transactions.
     fn is_current(&self, base: &Base) -> bool {
         self.hears_quorum && self.is_scheduled(&base.ctx) && self.chase.is_none() && base.repair.lag(&base.ctx) < BEHIND

@@ -1,5 +1,6 @@
 //! The `tidewater` program, run as real processes on loopback.
 
+mod admission;
 mod attendance;
 mod devnet;
 mod disks;

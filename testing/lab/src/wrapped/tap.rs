@@ -155,6 +155,10 @@ impl Machine for Tap {
         self.node.screen(now, client, transactions)
     }
 
+    fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
+        self.node.knows(transactions)
+    }
+
     fn gather_period(&self) -> Span {
         self.node.gather_period()
     }
