@@ -6,7 +6,7 @@ use std::{
     thread,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use tidewater_client::{keys, read_genesis};
 use tidewater_runtime::Priority;
 use tokio::{
@@ -61,8 +61,6 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
     if let Some(path) = &config.log.marks_file {
         environment.machine = marks::marking_in_file(environment.machine, path)?;
     }
-    // TLS seeds its generator on first use, which would hold up the runtime's few threads, and with them signals and clients.
-    aws_lc_rs::rand::fill(&mut [0]).map_err(|_| anyhow!("the system gives no randomness"))?;
     let threads = if config.role == Role::Ledger { REPLICA_THREADS.min(cores()) } else { config.api.threads };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name("api");
