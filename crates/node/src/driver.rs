@@ -116,6 +116,10 @@ impl Driver {
         &mut *self.machine
     }
 
+    pub fn ledger_needs_the_line(&self) -> bool {
+        self.outlets.audience.ledger_needs_the_line()
+    }
+
     pub fn status(&self, now: Now) -> Status {
         let status = self.machine.status(now);
         if status.ready && self.outlets.audience.is_served_slowly() {

@@ -52,15 +52,18 @@ impl Relayer {
         self.shared.network().set_feeders(self.shared.peers.gateways().into_iter().chain(self.relay.parents()));
         self.relay.set_callable(self.shared.network().is_callable());
         self.watch_connectivity(now);
-        let known = self.shared.protocol.inspect(|driver| (driver.machine().status(now), driver.machine().alive(now)));
-        if let Some((status, alive)) = known {
+        let known = self.shared.protocol.inspect(|driver| {
+            (driver.machine().status(now), driver.machine().alive(now), driver.ledger_needs_the_line())
+        });
+        if let Some((status, alive, is_line_taken)) = known {
             self.relay.set_slot(status.slot);
             if self.shared.gateway {
                 self.relay.set_alive(&alive);
                 self.relay.set_line(self.shared.network().line_bytes_per_s());
                 self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
-                self.relay.set_far_behind(status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
+                self.relay
+                    .set_far_behind(is_line_taken || status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
             }
         }
     }
