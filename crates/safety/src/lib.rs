@@ -43,6 +43,6 @@ pub use self::{
     void::Testimony,
     voter::{MAX_ARMED, MAX_REPORTS, Voter},
     watch::Watch,
-    wishes::{Agreed, horizon},
+    wishes::{Agreed, horizon, ranked},
     witness::{Verdict, Witness},
 };

@@ -13,15 +13,15 @@ use crate::Core;
 #[derive(Clone, Copy, Debug)]
 pub struct Agreed(Slot);
 
-/// The wishes of an epoch's members, highest first. Both are in order of id, so no member counts twice.
-fn ranked(epoch: &Epoch, wishes: impl Iterator<Item = (GatewayId, Slot)>) -> Vec<Slot> {
-    let (mut members, mut slots) = (epoch.members.iter().peekable(), Vec::with_capacity(epoch.members.len()));
-    for (id, wish) in wishes {
+/// What an epoch's members have `said`, highest first. Both are in order of id, so no member counts twice.
+pub fn ranked<T: Ord>(epoch: &Epoch, said: impl Iterator<Item = (GatewayId, T)>) -> Vec<T> {
+    let (mut members, mut values) = (epoch.members.iter().peekable(), Vec::with_capacity(epoch.members.len()));
+    for (id, value) in said {
         while members.next_if(|member| member.id < id).is_some() {}
-        slots.extend(members.next_if(|member| member.id == id).map(|_| wish));
+        values.extend(members.next_if(|member| member.id == id).map(|_| value));
     }
-    slots.sort_unstable_by(|a, b| b.cmp(a));
-    slots
+    values.sort_unstable_by(|a, b| b.cmp(a));
+    values
 }
 
 impl Agreed {

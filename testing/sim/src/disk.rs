@@ -187,6 +187,15 @@ impl Disk {
         recovered
     }
 
+    /// Where the saved log ends.
+    pub fn end(&self) -> Position {
+        let certified = self.journal.iter().filter_map(|(_, record)| match record {
+            Record::Certificate(certificate) => Some(certificate.position()),
+            _ => None,
+        });
+        certified.fold(self.checkpoint().position(), Position::max)
+    }
+
     /// The log above `after` as far as the last receipts, which no checkpoint covers yet.
     pub fn read_unfinal(&self, after: Position) -> Option<Segment> {
         let last = self.journal.iter().rev().find_map(|(_, record)| match record {

@@ -3,9 +3,9 @@
 //! It cannot tell from its disk whether the disk is current. But it signed nothing in a slot before a quorum had synced
 //! a wish for that slot or a later one, so enough peers' highest wishes bound everything that it may have forgotten.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
+use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
 use tidewater_safety::{Chain, horizon};
 
 use super::{
@@ -39,11 +39,18 @@ pub(super) fn credible(ctx: &Context, roster: &Roster, mut wishes: Vec<Slot>) ->
     wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(Slot(0)).max(by_the_clock)
 }
 
-/// Whether every quorum that can have wished for a slot from `running` on includes a gateway that `remembers`.
-pub(super) fn is_remembered(ctx: &Context, running: Slot, remembers: impl Fn(GatewayId) -> bool) -> bool {
-    let mut epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > running);
-    ctx.schedule.epoch(running).is_ok()
-        && epochs.all(|epoch| epoch.members.iter().filter(|member| remembers(member.id)).count() >= blocking(epoch))
+/// The sets that run any of `slots`.
+pub(super) fn sets(ctx: &Context, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &Epoch> {
+    ctx.schedule.epochs().filter(move |set| set.end_slot > *slots.start() && set.first_slot <= *slots.end())
+}
+
+/// Whether every quorum that can have wished for a slot from the running one on includes a gateway that `remembers`.
+///
+/// `slots` go from the running one to the highest that those have wished for. Later sets do not matter, since the chain leaves a
+/// set only on the wishes of its quorum.
+pub(super) fn is_remembered(ctx: &Context, slots: RangeInclusive<Slot>, remembers: impl Fn(GatewayId) -> bool) -> bool {
+    ctx.schedule.epoch(*slots.start()).is_ok()
+        && sets(ctx, slots).all(|set| set.members.iter().filter(|member| remembers(member.id)).count() >= blocking(set))
 }
 
 /// A gateway without a record knows its horizon, and has not begun to vote.
@@ -152,7 +159,7 @@ impl Rejoin {
 
     /// A sign-off comes only once the ledger has been read, so no vote lies beyond the schedule as it is then.
     pub fn sign_off(&mut self, ctx: &Context, roster: &Roster, running: Slot) {
-        if !is_remembered(ctx, running, |id| self.has_answer(id)) {
+        if !self.is_remembered(ctx, roster, running) {
             self.at_sign_off = Some(self.furthest(ctx, roster));
         }
     }
@@ -160,18 +167,27 @@ impl Rejoin {
     /// Whether to give a [stand-in](Self::stand_in) after the sign-off of `slot`. One that is higher would bind its peers to a long
     /// wait, though the missing disks may yet answer.
     pub fn may_stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> bool {
-        slot >= self.furthest(ctx, roster) || is_remembered(ctx, running, |id| self.has_answer(id))
+        slot >= self.furthest(ctx, roster) || self.is_remembered(ctx, roster, running)
     }
 
     /// What a gateway with no record gives as its highest wish, once its operator has signed `slot` off. Others take their
     /// horizons from that, so it must bound what was forgotten even if the operator has named too low a slot.
     pub fn stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> Slot {
+        let heard = slot.max(self.heard(ctx, roster, running));
+        if self.is_remembered(ctx, roster, running) { heard } else { heard.max(self.furthest(ctx, roster)) }
+    }
+
+    /// The highest wish that the answers show.
+    fn heard(&self, ctx: &Context, roster: &Roster, running: Slot) -> Slot {
         let credible = credible(ctx, roster, self.wishes());
         // A higher answer may be a peer's stand-in. It counts among those that remember, so it cannot just be left out.
         let furthest = self.furthest(ctx, roster);
         let believed = |wish: Slot| if wish <= credible { wish } else { wish.min(furthest) };
-        let heard = self.wishes().into_iter().map(believed).fold(slot.max(running), Slot::max);
-        if is_remembered(ctx, running, |id| self.has_answer(id)) { heard } else { heard.max(furthest) }
+        self.wishes().into_iter().map(believed).fold(running, Slot::max)
+    }
+
+    fn is_remembered(&self, ctx: &Context, roster: &Roster, running: Slot) -> bool {
+        is_remembered(ctx, running..=self.heard(ctx, roster, running), |id| self.has_answer(id))
     }
 
     /// Compares the answers with the highest wish on its own disk, and with the ledger.

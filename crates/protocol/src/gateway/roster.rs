@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved};
+use tidewater_safety::ranked;
 
 use super::clock::{Clock, Reading};
 use crate::{
@@ -190,16 +191,7 @@ impl Roster {
 
     /// The live members' values of a field, highest first.
     pub fn ranked<T: Ord>(&self, ctx: &Context, epoch: &Epoch, field: impl Fn(&Presence) -> T) -> Vec<T> {
-        let (mut members, mut values) = (epoch.members.iter().peekable(), Vec::with_capacity(epoch.members.len()));
-        // Both are in order of id.
-        for (id, presence) in self.alive(ctx.now) {
-            while members.next_if(|member| member.id < id).is_some() {}
-            if members.next_if(|member| member.id == id).is_some() {
-                values.push(field(presence));
-            }
-        }
-        values.sort_unstable_by(|a, b| b.cmp(a));
-        values
+        ranked(epoch, self.alive(ctx.now).map(|(id, presence)| (id, field(presence))))
     }
 
     /// Whether more live gateways than can lie want `slot` to run next, or are bound to it.

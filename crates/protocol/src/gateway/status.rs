@@ -27,21 +27,18 @@ impl Gateway {
     }
 
     /// If so many gateways are starting without a record that only the schedule bounds their votes, the slot to sign off.
-    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
+    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base, highest_wish: Slot) -> Option<Slot> {
+        let slots = || chain.running()..=highest_wish;
         let (is_remembered, own, signed_off_below) = match &self.standing {
             Standing::Voting(voter) => {
                 let is_up = |id| self.roster.has_record(ctx, id, Slot::MAX) == Some(true);
-                (
-                    self.hears_quorum || rejoin::is_remembered(ctx, chain.running(), is_up),
-                    None,
-                    voter.votes().signed_off_below,
-                )
+                (self.hears_quorum || rejoin::is_remembered(ctx, slots(), is_up), None, voter.votes().signed_off_below)
             }
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 let has_votes = rejoin.believed(ctx, votes.as_ref()).is_some();
                 let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && has_votes);
                 (
-                    rejoin::is_remembered(ctx, chain.running(), remembers),
+                    rejoin::is_remembered(ctx, slots(), remembers),
                     (!has_votes).then(|| rejoin.furthest(ctx, &self.roster)),
                     *signed_off_below,
                 )
@@ -52,9 +49,10 @@ impl Gateway {
         let has_none = |id| {
             if Some(id) == ctx.me { own.is_some() } else { self.roster.has_record(ctx, id, Slot::MAX) == Some(false) }
         };
-        let epoch = ctx.schedule.epoch(chain.running()).ok()?;
+        ctx.schedule.epoch(chain.running()).ok()?;
         let is_sure = signed_off_below > chain.running()
-            || epoch.members.iter().filter(|member| has_none(member.id)).count() >= epoch.quorum();
+            || rejoin::sets(ctx, slots())
+                .any(|set| set.members.iter().filter(|member| has_none(member.id)).count() >= set.quorum());
         let furthest = own.max(self.roster.forgotten()).filter(|_| is_sure && !is_remembered)?;
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
@@ -73,7 +71,7 @@ impl Gateway {
             (Some(id) == ctx.me && votes.is_some_and(|votes| votes.covers_from <= running))
                 || self.roster.alive(ctx.now).any(|(alive, said)| alive == id && said.covers_from <= running)
         };
-        (!rejoin::is_remembered(ctx, running, has_record)).then(|| ctx.schedule.end_slot() - 1)
+        (!rejoin::is_remembered(ctx, running..=Slot::MAX, has_record)).then(|| ctx.schedule.end_slot() - 1)
     }
 
     /// What a chain waits for after the sign-off of a slot that is still far ahead.
@@ -95,9 +93,9 @@ impl Gateway {
     pub fn describe(&self, base: &Base, status: &mut Status) {
         let (ctx, running) = (&base.ctx, base.chain.running());
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
-        let forgotten = self.forgotten_up_to(base);
         let forgettable = self.forgettable(base).unwrap_or_default();
-        status.highest_wish = self.highest_wish(ctx, forgettable).max(running).max(forgotten.unwrap_or_default());
+        let highest_wish = self.highest_wish(ctx, forgettable).max(running);
+        status.highest_wish = highest_wish.max(self.forgotten_up_to(base, highest_wish).unwrap_or_default());
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting();

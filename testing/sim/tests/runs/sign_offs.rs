@@ -174,3 +174,18 @@ fn gateways_that_restart_without_the_ledger_do_not_run_in_slots_that_are_signed_
     });
     assert!(outcomes.iter().all(|run| run.counts["halt posted"] >= 6) && outcomes.iter().any(|run| run.grace_ms > 0));
 }
+
+/// The four that are left block any quorum of the eleven. Without the one that leaves, they do not block one of the ten. The disks are
+/// lost well before that set's time, or as it is about to begin.
+#[test]
+fn one_sign_off_is_enough_though_a_gateway_with_its_disk_is_about_to_leave() {
+    let outcomes = each_seed(4, |seed| {
+        let plan = Plan { epoch_slots: 2, lookahead_slots: 2, bursts_per_s: 1, ..Plan::calm(seed, 11) };
+        let at_ms = 2_500 + 2_000 * seed;
+        Plan { version: LATEST_RULES, heal_ms: at_ms + 10_000, ..plan }
+            .with(100, Hosts(&[0]), Leave, None)
+            .with(at_ms, Hosts(&[4, 5, 6, 7, 8, 9, 10]), Wipe, Some(500))
+            .with(at_ms + 5_000, All, SignOffHighest, None)
+    });
+    assert_eq!(count(&outcomes, "sign-off"), 4);
+}
