@@ -15,7 +15,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Hash, Header, Offence, POST_BYTES, Position, Post,
-    PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind, walk::keeps_reports_without_record,
+    PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind, walk::passes_tails_on,
 };
 
 use self::tails::Tails;
@@ -35,6 +35,8 @@ pub const GRACE_MS: u64 = 4_000;
 const TICK_MS: u64 = 1_000;
 /// The first tick may come at once, so it does not count.
 const GRACE_TICKS: u64 = GRACE_MS / TICK_MS + 1;
+/// The grace period while a tail is on its way. The largest fragment of entries crosses a line of 100 kbit/s in that time.
+const UPLOAD_TICKS: u64 = 60;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Order {
@@ -98,7 +100,10 @@ impl Stall {
                 return Ok(());
             }
             StallRequest::Post(Post::Seal(seal)) => self.take_seal(seal, schedule, tip)?,
-            StallRequest::Post(Post::Tail { anchor, fragments }) => self.take_tail(anchor, fragments, schedule, tip)?,
+            StallRequest::Post(Post::Tail { anchor, fragments }) => {
+                self.take_tail(anchor, Some(fragments), schedule, tip)?
+            }
+            StallRequest::Post(Post::Notice(anchor)) => self.take_tail(anchor, None, schedule, tip)?,
             StallRequest::Post(Post::Halt { slot, signer, .. }) => self.take_halt(signer, slot, schedule)?,
             StallRequest::SignOff { slot, round, signer, .. } => {
                 valid(round == self.round, "the orders of that round have lapsed")?;
@@ -132,8 +137,7 @@ impl Stall {
 
         // Gateways wait for a holder's seal, so it must be one that a leader can use.
         let tail = self.held_by(signer).filter(|_| said.signed_off_below >= self.signed_off_below());
-        let counts = |slot| slot >= said.covers_from || keeps_reports_without_record(schedule, slot) == Ok(true);
-        let reported = said.reports.last().filter(|report| counts(report.tip.slot));
+        let reported = said.reports.last().filter(|report| report.tip.slot >= said.covers_from);
         let keeps = |tail| reported.is_some_and(|report| report.tip.id() == tail) && !self.drops(said.floor.position());
         if tail.is_some_and(|tail| !keeps(tail)) {
             self.tails.receipts.remove(&signer);
@@ -159,15 +163,17 @@ impl Stall {
         self.seals.retain(|(signer, slot), _| Some(*slot) == self.announced || highest[signer] == *slot);
     }
 
+    /// Without `fragments`, it takes notice that they will come.
     fn take_tail(
         &mut self,
         anchor: Anchor,
-        fragments: Vec<Arc<Fragment>>,
+        fragments: Option<Vec<Arc<Fragment>>>,
         schedule: &Schedule,
         tip: &Header,
     ) -> Result<(), Rejection> {
         valid(self.announced.is_some() || self.ordered.is_some(), "no takeover is announced and no sign-off ordered")?;
         let mut tails = self.tails.clone();
+        tails.noticed.extend(anchor.tip().filter(|_| fragments.is_none()));
         match anchor {
             Anchor::Certificate(certificate) => {
                 self.admits(certificate.position())?;
@@ -178,12 +184,13 @@ impl Stall {
                 tails.add_receipts(votes);
             }
         }
-        tails.fragments.extend(fragments.into_iter().map(|fragment| (fragment.id().hash, fragment)));
+        tails.fragments.extend(fragments.into_iter().flatten().map(|fragment| (fragment.id().hash, fragment)));
         for certificate in tails.add_up_receipts(schedule).into_iter().filter(|saved| !self.drops(saved.position())) {
             tails.certificates.entry((certificate.header.id(), certificate.kind)).or_insert_with(|| certificate.into());
         }
         tails.prune(tip);
         let is_same = tails.receipts == self.tails.receipts
+            && tails.noticed == self.tails.noticed
             && tails.certificates.keys().eq(self.tails.certificates.keys())
             && tails.fragments.keys().eq(self.tails.fragments.keys());
         ensure(!is_same, Rejection::NothingNew)?;
@@ -275,23 +282,29 @@ impl Stall {
         let count = |ticks: u64, anew: bool| if anew { 1 } else { ticks + 1 };
         self.quiet_ticks = count(self.quiet_ticks, after_outage || waits_for_room);
         self.announced_ticks = count(self.announced_ticks, after_outage);
-        let is_due = |slot: &Slot| self.quiet_ticks >= GRACE_TICKS && self.has_halted(*slot, schedule, tip);
+        let grace_ticks = if self.tails.awaits_more(tip) { UPLOAD_TICKS } else { GRACE_TICKS };
+        let is_due = |slot: &Slot| self.quiet_ticks >= grace_ticks && self.has_halted(*slot, schedule, tip);
         if let Some(slot) = self.ordered.filter(is_due) {
-            self.sign_off(slot + 1, tip);
+            self.sign_off(slot + 1, schedule, tip);
         } else if let Some(slot) = self.announced.filter(|_| self.announced_ticks >= GRACE_TICKS) {
             self.drop_silent(slot, tip);
         }
     }
 
-    fn sign_off(&mut self, below: Slot, tip: &Header) {
+    fn sign_off(&mut self, below: Slot, schedule: &Schedule, tip: &Header) {
         let sign_off = SignOff { below, floor: self.tails.floor(tip) };
         let (whole, kept) = (self.tails.above(tip.id()), self.tails.above(sign_off.floor));
         let tails = self.tails.receipts.values().filter(|receipt| whole.contains(&receipt.fragment.hash));
         let brought = tails.map(|receipt| (receipt.signer, receipt.fragment.position)).collect();
         self.tails.certificates.retain(|(id, _), _| !sign_off.drops(id.position));
+        self.tails.kept.extend(self.tails.receipts.values().map(|receipt| receipt.fragment));
+        self.tails.kept.retain(|tail| sign_off.drops(tail.position) && kept.contains(&tail.hash));
+        let needs_seal =
+            |tail: FragmentId| kept.contains(&tail.hash) && passes_tails_on(schedule, tail.position.slot) != Ok(true);
         self.tails
             .receipts
-            .retain(|_, receipt| !sign_off.drops(receipt.fragment.position) || kept.contains(&receipt.fragment.hash));
+            .retain(|_, receipt| !sign_off.drops(receipt.fragment.position) || needs_seal(receipt.fragment));
+        self.tails.noticed.clear();
         self.tails.prune(tip);
         self.records.push(Record { sign_off, brought });
         self.orders.clear();
@@ -360,6 +373,8 @@ impl Stall {
             sign_offs: sign_offs.filter(|sign_off| sign_off.below > tip.slot).collect(),
             seals: self.seals.values().cloned().collect(),
             receipts: self.tails.receipts.values().copied().collect(),
+            kept: self.tails.kept.clone(),
+            noticed: self.tails.noticed.clone(),
             certificates: self.tails.certificates.values().cloned().collect(),
             fragments: self.tails.ids(),
         }

@@ -14,8 +14,10 @@ use crate::{
 
 /// About how much of a tail a node reads, or fetches from the board, at a time.
 pub const POST_BYTES: usize = 1 << 20;
-/// About how much it posts in one request. Only a whole request prolongs the grace period, so this must cross a slow line well within that.
+/// About how much it posts in one request.
 const RUN_BYTES: usize = 64 << 10;
+/// Only a whole request prolongs the grace period. So a node gives [notice](Post::Notice) of more than this.
+const UNNOTICED_BYTES: usize = 16 << 10;
 
 /// The ledger's decision to do without the missing witnesses of the slots under `below`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,6 +61,10 @@ pub struct Board {
     pub seals: Vec<Arc<SignedSeal>>,
     /// Each witness's last receipt.
     pub receipts: Vec<Vote>,
+    /// The ends of the witnesses' tails that sign-offs have found above their floors.
+    pub kept: BTreeSet<FragmentId>,
+    /// The ends of the tails that it has had [notice](Post::Notice) of.
+    pub noticed: BTreeSet<FragmentId>,
     /// In order of position.
     pub certificates: Vec<Arc<Certificate>>,
     /// The fragments that it holds, in order.
@@ -89,8 +95,8 @@ impl Board {
         self.ordered.map_or(self.signed_off_below(), |slot| slot + 1)
     }
 
-    /// The receipts for tails above a sign-off's floor. No certificate covers those, so an opening can keep one only with
-    /// its holder's seal.
+    /// The receipts for tails above a sign-off's floor. The board has them only under rules that
+    /// [pass no tail on](crate::walk::passes_tails_on), where an opening needs a witness's seal to keep one.
     pub fn holders(&self) -> impl Iterator<Item = &Vote> {
         self.receipts.iter().filter(|receipt| self.drops(receipt.fragment.position))
     }
@@ -129,11 +135,14 @@ impl Board {
                 }
             }
         }
+        let is_long = runs.iter().flatten().map(|fragment| fragment.size()).sum::<usize>() > UNNOTICED_BYTES;
+        let is_news = anchor.tip().is_some_and(|tip| !self.noticed.contains(&tip));
+        let notice = (is_long && is_news && self.ordered.is_some()).then(|| Post::Notice(anchor.clone()));
         if runs.is_empty() && !is_known {
             runs.push(Vec::new());
         }
         let post = |run: Vec<_>| Post::Tail { anchor: anchor.clone(), fragments: run.into_iter().rev().collect() };
-        runs.into_iter().map(post).collect()
+        notice.into_iter().chain(runs.into_iter().map(post)).collect()
     }
 
     /// The posts that bring the final log on from [`Board::finalized`] to its next checkpoints. `read_after` gives the next
@@ -185,6 +194,30 @@ pub enum Anchor {
     Receipts(Vec<Vote>),
 }
 
+impl Anchor {
+    /// The newest fragment of its tail.
+    pub fn tip(&self) -> Option<FragmentId> {
+        match self {
+            Anchor::Certificate(certificate) => Some(certificate.header.id()),
+            Anchor::Receipts(votes) => votes.first().map(|vote| vote.fragment),
+        }
+    }
+}
+
+impl Verify for Anchor {
+    fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
+        match self {
+            Anchor::Certificate(certificate) => certificate.collect(schedule, batch),
+            Anchor::Receipts(votes) => {
+                require((1..=MAX_REPORT_HEADERS).contains(&votes.len()), "a tail has no receipt, or too many")?;
+                let fits = |vote: &Vote| vote.kind == VoteKind::Receipt && vote.signer == votes[0].signer;
+                require(votes.iter().all(fits), "a tail needs a certificate, or receipts of one witness")?;
+                votes.iter().try_for_each(|vote| vote.collect(schedule, batch))
+            }
+        }
+    }
+}
+
 /// Anyone may bring one, since all of it is signed or vouched for.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Post {
@@ -200,6 +233,8 @@ pub enum Post {
         signer: PublicKey,
         signature: Signature,
     },
+    /// A node is about to post this tail, and its line may be slow. A sign-off waits longer while some of it is missing.
+    Notice(Anchor),
 }
 
 fn halt_digest(slot: Slot) -> [u8; 32] {
@@ -223,16 +258,9 @@ impl Verify for Post {
                 batch.push(Purpose::Ledger, *signer, halt_digest(*slot).to_vec(), *signature);
                 Ok(())
             }
+            Post::Notice(anchor) => anchor.collect(schedule, batch),
             Post::Tail { anchor, fragments } => {
-                match anchor {
-                    Anchor::Certificate(certificate) => certificate.collect(schedule, batch)?,
-                    Anchor::Receipts(votes) => {
-                        require((1..=MAX_REPORT_HEADERS).contains(&votes.len()), "a tail has no receipt, or too many")?;
-                        let fits = |vote: &Vote| vote.kind == VoteKind::Receipt && vote.signer == votes[0].signer;
-                        require(votes.iter().all(fits), "a tail needs a certificate, or receipts of one witness")?;
-                        votes.iter().try_for_each(|vote| vote.collect(schedule, batch))?;
-                    }
-                }
+                anchor.collect(schedule, batch)?;
                 Segment { fragments: fragments.clone(), certificates: Vec::new() }.collect(schedule, batch)
             }
         }

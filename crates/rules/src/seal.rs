@@ -70,9 +70,10 @@ pub struct Seal {
     pub floor: Arc<Certificate>,
     /// The slots that it voted to arm.
     pub armed: Vec<Slot>,
-    /// For each slot in which it gave receipts, the last fragment that it gave one for.
+    /// For each slot in which it gave receipts, the last fragment that it gave one for. A witness of a signed-off slot
+    /// may report a tail on top of that.
     pub reports: Vec<Report>,
-    /// Empty, but in those late seals: chains that others had reported.
+    /// Chains that others hold. The leader of `slot` passes on those that a sign-off has kept, and so did those late seals.
     pub passed_on: Vec<Report>,
 }
 

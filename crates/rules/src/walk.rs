@@ -43,9 +43,12 @@ pub fn walk(schedule: &Schedule, slot: Slot, floor: &Header, seals: &[&Seal]) ->
     Counting::Current.walk(schedule, slot, floor, seals)
 }
 
-/// Whether a sign-off of `slot` keeps what a witness reports that has no record of it, as on a copied folder.
-pub fn keeps_reports_without_record(schedule: &Schedule, slot: Slot) -> Result<bool, Invalid> {
-    Ok(schedule.rules(slot)? >= 5)
+/// The first version of the rules under which a sign-off can keep a tail with no witness's record of it.
+const PASSING_ON_RULES: u32 = 5;
+
+/// Whether a sign-off of `slot` keeps what the next leader passes on, and what a witness on a copied folder reports.
+pub fn passes_tails_on(schedule: &Schedule, slot: Slot) -> Result<bool, Invalid> {
+    Ok(schedule.rules(slot)? >= PASSING_ON_RULES)
 }
 
 /// The slots from `lowest` up to `slot` that the walk must look at. Any other is empty if the one above it was passed,
@@ -138,12 +141,16 @@ impl Counting {
         if !has_witnesses && !counted.signed_off {
             return Err(Unresolved::Witnesses(slot).into());
         }
-        if counted.signed_off && keeps_reports_without_record(schedule, slot)? {
+        heard.signed_off = !(has_quorum && has_witnesses);
+        if counted.signed_off && passes_tails_on(schedule, slot)? {
             let uncounted =
                 seals.iter().filter(|seal| duty.witnesses.contains(&seal.signer) && slot < seal.covers_from);
             heard.passed_on.extend(uncounted.filter_map(|seal| seal.report(slot)));
+            let leads = |seal: &Seal| schedule.duty(seal.slot).is_ok_and(|next| next.leader == seal.signer);
+            let passed_on =
+                seals.iter().filter(|seal| heard.signed_off && leads(seal)).flat_map(|seal| &seal.passed_on);
+            heard.passed_on.extend(passed_on.filter(|report| report.tip.slot == slot));
         }
-        heard.signed_off = !(has_quorum && has_witnesses);
         Ok(Some(heard))
     }
 }

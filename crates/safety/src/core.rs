@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Board, Duty, FragmentId, GatewayId, Position, Post, PublicKey, Record, Schedule, SecretKey, SignedSeal,
-    Slot, Vote, VoteKind,
+    ArmVote, Board, Duty, FragmentId, GatewayId, Position, Post, PublicKey, Record, Report, Schedule, SecretKey,
+    SignedSeal, Slot, Vote, VoteKind,
 };
 use tidewater_time::Moment;
 
@@ -70,6 +70,8 @@ pub struct Core {
     pub board: Arc<Board>,
     /// Its holders, but for those whose tails have turned out to be invalid.
     pub(crate) holders: Vec<Vote>,
+    /// For each slot, the longest valid tail that the board has kept. `None` while it has yet to fetch those.
+    pub(crate) tails: Option<Vec<Report>>,
     /// The orders that it had read before this start.
     recalled_below: Slot,
     pub(crate) disk: Disk,
@@ -82,7 +84,7 @@ pub struct Core {
 
 impl Core {
     pub fn new(key: SecretKey, schedule: Schedule, now: Moment) -> Core {
-        let (board, holders, recalled_below, disk, effects) = Default::default();
+        let (board, holders, tails, recalled_below, disk, effects) = Default::default();
         Core {
             key,
             me: None,
@@ -90,6 +92,7 @@ impl Core {
             now,
             board,
             holders,
+            tails,
             recalled_below,
             disk,
             effects,

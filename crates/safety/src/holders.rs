@@ -1,11 +1,20 @@
 //! Keeps a sign-off from giving up a tail that a witness has brought to the ledger.
 //!
-//! Every seal that names a sign-off carries its floor. But the leader chooses the seals, and above the floor only a holder's own
-//! seal shows its tail. So nobody builds on an opening that leaves out a holder, for as long as the board lists that one.
+//! Every seal that names a sign-off carries its floor. The tails above it stay on the board: the next leader passes them on in
+//! its own seal, and nobody builds on an opening that would come out higher with them. Older rules hear only a slot's witnesses. There
+//! each of those reports the tail as its own, and no opening may leave out a holder for as long as the board lists that one.
 
-use tidewater_rules::{Basis, Fragment, Hash, MAX_LIARS, Opening, Position, Seal, Slot, Vote, walk::walk};
+use std::collections::BTreeSet;
 
-use crate::{Chain, Core, Seen, Validity};
+use tidewater_rules::{
+    Basis, Fragment, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal, Slot, Vote,
+    walk::{passes_tails_on, walk},
+};
+
+use crate::{Chain, Core, MAX_REPORTS, Seen, Validity, voter::report};
+
+/// A seal has room for this many headers beside its own reports: one whole tail, and the openings of failed takeovers on top.
+const MAX_PASSED_ON_HEADERS: usize = MAX_REPORT_HEADERS + 32;
 
 /// What stands in the way of an opening.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +22,7 @@ pub enum Objection {
     /// Its seals name a sign-off that this node has not read.
     Unread,
     LeavesOutHolder,
+    DropsTail,
 }
 
 impl Objection {
@@ -21,6 +31,7 @@ impl Objection {
         match self {
             Objection::Unread => "the ledger to show the sign-off that the seals name",
             Objection::LeavesOutHolder => "the seal of a witness that has brought its tail to the ledger",
+            Objection::DropsTail => "the tails that witnesses have brought to the ledger",
         }
     }
 }
@@ -38,6 +49,53 @@ impl Core {
                 || matches!(seen.validate(self, chain, &tail.fragment.hash), Validity::Valid)
         };
         self.holders = self.board.holders().filter(may_be_valid).copied().collect();
+        self.tails = self.kept_tails(chain, seen);
+    }
+
+    fn kept_tails(&self, chain: &mut Chain, seen: &mut Seen) -> Option<Vec<Report>> {
+        let Some(sign_off) = self.board.sign_offs.last().filter(|_| !self.board.kept.is_empty()) else {
+            return Some(Vec::new());
+        };
+        let floor = sign_off.floor.position.max(chain.root().position);
+        let mut needed = self.board.fragments.iter().filter(|id| id.position > floor && sign_off.drops(id.position));
+        if chain.held().position() < floor || needed.any(|id| chain.link(&id.hash).is_none()) {
+            return None;
+        }
+        let mut tips = BTreeSet::new();
+        for tail in &self.board.kept {
+            if matches!(seen.validate(self, chain, &tail.hash), Validity::Valid) {
+                // A walk may find the tail's last slot empty, and then needs the part in the slot before.
+                let ids = chain.ancestry(&tail.hash).map(|link| link.fragment.id());
+                let mut ends = Vec::from_iter(ids.take_while(|id| id.position > floor));
+                ends.dedup_by_key(|id| id.position.slot);
+                tips.extend(ends);
+            }
+        }
+        let mut reports = Vec::from_iter(tips.iter().rev().filter_map(|tip| report(chain, &tip.hash, floor)));
+        reports.dedup_by_key(|report| report.tip.slot);
+        let mut room = MAX_PASSED_ON_HEADERS;
+        reports.retain(|report| room.checked_sub(report.ancestors.len() + 2).map(|rest| room = rest).is_some());
+        reports.reverse();
+        Some(reports)
+    }
+
+    /// Adds the tails that the board has kept to a seal of its own, where a walk will hear of them.
+    pub(crate) fn add_tails(&self, chain: &Chain, seal: &mut Seal) {
+        let below = self.board.signed_off_below();
+        let is_open = |tail: &&Report| tail.tip.position() > seal.floor.position() && tail.tip.slot < seal.slot;
+        for tail in self.tails.iter().flatten().filter(|_| seal.signed_off_below >= below).filter(is_open) {
+            let (slot, reports) = (tail.tip.slot, &mut seal.reports);
+            if passes_tails_on(&self.schedule, slot) == Ok(true) {
+                seal.passed_on.extend(self.leads(seal.slot).then(|| tail.clone()));
+            } else if self.witnesses(slot) && slot >= seal.covers_from {
+                // It denies no receipt that it has given, and so has given none for a rival.
+                match reports.binary_search_by_key(&slot, |own| own.tip.slot) {
+                    Ok(own) if chain.descends(&tail.tip.hash(), &reports[own].tip.id()) => reports[own] = tail.clone(),
+                    Err(place) if reports.len() < MAX_REPORTS => reports.insert(place, tail.clone()),
+                    _ => {}
+                }
+            }
+        }
     }
 
     /// The first objection to an opening among the unsaved fragments up to `tip`.
@@ -49,7 +107,7 @@ impl Core {
 
     pub fn objection_to(&self, slot: Slot, opening: &Opening) -> Option<Objection> {
         let Basis::Takeover { floor, seals } = &opening.basis else { return None };
-        let seals: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
+        let mut seals: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
         let mut named = Vec::from_iter(seals.iter().map(|seal| seal.signed_off_below));
         named.sort_unstable();
         let below = named.into_iter().nth_back(MAX_LIARS)?;
@@ -62,6 +120,15 @@ impl Core {
         let outcome = walk(&self.schedule, slot, &floor.header, &seals).ok().filter(|outcome| outcome.signed_off)?;
         let mut tails = self.holders.iter().filter(|holder| seals.iter().all(|seal| seal.signer != holder.signer));
         let is_dropped = |tail: Position| tail.slot < below && tail > outcome.parent.position;
-        tails.any(|holder| is_dropped(holder.fragment.position)).then_some(Objection::LeavesOutHolder)
+        if tails.any(|holder| is_dropped(holder.fragment.position)) {
+            return Some(Objection::LeavesOutHolder);
+        }
+        self.board.kept.iter().find(|tail| is_dropped(tail.position))?;
+        let Some(passed_on) = self.tails.clone() else { return Some(Objection::DropsTail) };
+        // It speaks for no slot, so it only adds what the leader could have passed on.
+        let ideal = Seal { passed_on, covers_from: slot, ..Seal::blank(slot, self.leader(slot)?, floor.clone()) };
+        seals.push(&ideal);
+        let best = walk(&self.schedule, slot, &floor.header, &seals).ok()?;
+        (best.parent.position > outcome.parent.position).then_some(Objection::DropsTail)
     }
 }

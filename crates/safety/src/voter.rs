@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    ArmVote, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Opening, Post, Record, Report, Seal,
-    SignedSeal, Slot, VoteKind, Votes,
+    ArmVote, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Opening, Position, Post, Record,
+    Report, Seal, SignedSeal, Slot, VoteKind, Votes,
 };
 
 use crate::{
@@ -243,9 +243,9 @@ impl Voter {
     }
 
     fn signed_seal(&self, core: &Core, chain: &Chain, witness: &Witness, slot: Slot) -> Arc<SignedSeal> {
-        Arc::new(
-            self.make_seal(slot, chain.best.clone(), chain, witness.receipts()).sign(core.schedule.chain(), &core.key),
-        )
+        let mut seal = self.make_seal(slot, chain.best.clone(), chain, witness.receipts());
+        core.add_tails(chain, &mut seal);
+        Arc::new(seal.sign(core.schedule.chain(), &core.key))
     }
 
     fn make_seal(
@@ -260,7 +260,7 @@ impl Voter {
         let mut covers_from = self.votes.covers_from;
         let mut reports: Vec<Report> = Vec::new();
         for tip in receipts.values().rev().filter(|tip| is_open(tip)) {
-            match report(chain, &tip.hash, &floor.header).filter(|_| reports.len() < MAX_REPORTS) {
+            match report(chain, &tip.hash, floor.position()).filter(|_| reports.len() < MAX_REPORTS) {
                 Some(report) => reports.insert(0, report),
                 None => {
                     covers_from = covers_from.max(tip.position.slot + 1);
@@ -287,7 +287,7 @@ impl Voter {
 }
 
 /// The headers of `tip`'s slot from just above `floor` up to `tip`, if they are all here and are few enough.
-fn report(chain: &Chain, tip: &Hash, floor: &Header) -> Option<Report> {
+pub(crate) fn report(chain: &Chain, tip: &Hash, floor: Position) -> Option<Report> {
     let tip_header = *chain.link(tip)?.fragment.header();
     let lowest = if tip_header.slot == floor.slot { floor.sequence + 1 } else { 0 };
     let count = (tip_header.sequence - lowest) as usize;

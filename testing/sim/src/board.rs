@@ -95,7 +95,7 @@ impl World<'_> {
                 for post in posts {
                     let path = match post {
                         Post::Seal(_) => "seal posted",
-                        Post::Tail { .. } => "tail posted",
+                        Post::Tail { .. } | Post::Notice(_) => "tail posted",
                         Post::Halt { .. } => "halt posted",
                     };
                     if !self.ask(StallRequest::Post(post)) {

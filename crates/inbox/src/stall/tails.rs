@@ -24,6 +24,10 @@ pub(super) struct Tails {
     pub receipts: BTreeMap<GatewayId, Vote>,
     /// What came with each of those, itself included.
     all_receipts: BTreeMap<GatewayId, Vec<Vote>>,
+    /// The witnesses' tails that sign-offs have found above their floors. They stay whatever becomes of those witnesses.
+    pub kept: BTreeSet<FragmentId>,
+    /// Those of the certificates and receipts whose tails some node has said that it brings.
+    pub noticed: BTreeSet<FragmentId>,
     pub fragments: BTreeMap<Hash, Arc<Fragment>>,
     /// The room that the certified ones take.
     pub certified_bytes: u64,
@@ -59,6 +63,7 @@ impl Tails {
         left.retain(|_, fragment| fragment.id().position > tip.position());
         self.certificates.retain(|(id, _), _| id.position > tip.position());
         self.receipts.retain(|_, receipt| receipt.fragment.position > tip.position());
+        self.kept.retain(|id| id.position > tip.position());
         self.all_receipts.retain(|witness, _| self.receipts.contains_key(witness));
         let mut keep_chain = |mut hash: Hash, room: &mut usize| {
             while let Some(fragment) = left.get(&hash).cloned()
@@ -71,13 +76,16 @@ impl Tails {
         };
         let mut room = MAX_CERTIFIED_BYTES;
         self.certificates.keys().for_each(|(id, _)| keep_chain(id.hash, &mut room));
-        for receipt in self.receipts.values() {
-            keep_chain(receipt.fragment.hash, &mut { MAX_UNCERTIFIED_BYTES });
+        for tail in self.kept.iter().chain(self.receipts.values().map(|receipt| &receipt.fragment)) {
+            keep_chain(tail.hash, &mut { MAX_UNCERTIFIED_BYTES });
         }
         let bare = self.certificates.keys().filter(|(id, _)| !kept.contains_key(&id.hash));
         if let Some(&last) = bare.rev().nth(MAX_BARE_CERTIFICATES) {
             self.certificates.retain(|key, _| *key > last || kept.contains_key(&key.0.hash));
         }
+        let certified = self.certificates.keys().map(|(id, _)| *id);
+        let anchors = BTreeSet::from_iter(certified.chain(self.receipts.values().map(|receipt| receipt.fragment)));
+        self.noticed.retain(|id| anchors.contains(id));
         (self.fragments, self.certified_bytes) = (kept, (MAX_CERTIFIED_BYTES - room) as u64);
     }
 
@@ -103,6 +111,12 @@ impl Tails {
         let linked = self.above(base);
         let found = self.certificates.keys().rfind(|(id, of)| *of == kind && linked.contains(&id.hash));
         found.map_or(base, |(id, _)| *id)
+    }
+
+    /// Whether part of a tail that it has had notice of is missing.
+    pub fn awaits_more(&self, tip: &Header) -> bool {
+        let whole = self.above(tip.id());
+        self.noticed.iter().any(|id| !whole.contains(&id.hash))
     }
 
     /// What a sign-off keeps: final fragments first, and then saved ones.

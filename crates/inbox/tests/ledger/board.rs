@@ -173,7 +173,9 @@ fn a_sign_off_keeps_what_was_brought_and_what_it_dropped_never_settles() {
         world.wait_out_grace();
         let board = world.board();
         assert_eq!(board.sign_offs, [SignOff { below: Slot(3), floor: tail[1].id() }]);
-        assert_eq!(Vec::from_iter(board.holders().map(|receipt| receipt.fragment)), [tail[2].id()]);
+        assert_eq!(board.kept, [tail[2].id()].into());
+        let needs_seal = Vec::from_iter((version < 5).then(|| tail[2].id()));
+        assert_eq!(Vec::from_iter(board.holders().map(|receipt| receipt.fragment)), needs_seal);
 
         assert!(world.post(&tail).is_err());
         assert!(world.state.wants(&world.posting(&tail[3]), world.time_ms()).is_err());
@@ -194,6 +196,7 @@ fn a_final_fragment_beats_a_longer_saved_rival() {
     world.bring_witnessed(world.witness(0), &tail).unwrap();
     world.wait_out_grace();
     assert_eq!((world.board().sign_offs[0].floor, world.board().holders().count()), (rival.id(), 0));
+    assert!(world.board().kept.is_empty());
 }
 
 #[test]
@@ -214,7 +217,7 @@ fn the_grace_period_starts_anew_when_more_of_the_log_comes_or_the_ledger_was_dow
 
 #[test]
 fn a_holder_is_waited_for_only_while_it_seals_in_time_and_reports_its_tail() {
-    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 2);
+    let (mut world, tail) = World::stalled(4, 2);
     let [honest, silent, denier] = [0, 1, 2].map(|place| world.witness(place));
     world.order_as_quorum(Slot(2));
     [honest, silent, denier].into_iter().for_each(|id| world.bring_witnessed(id, &tail).unwrap());
@@ -232,6 +235,49 @@ fn a_holder_is_waited_for_only_while_it_seals_in_time_and_reports_its_tail() {
     assert_eq!(holders(&world).len(), 2);
     world.wait_out_grace();
     assert_eq!(holders(&world), [honest]);
+}
+
+#[test]
+fn a_tail_stays_on_the_board_when_its_holder_has_died_and_through_a_second_sign_off() {
+    for version in 1..=5 {
+        let (mut world, tail) = World::stalled(version, 2);
+        let holder = world.witness(0);
+        world.order_as_quorum(Slot(2));
+        world.bring_witnessed(holder, &tail).unwrap();
+        world.wait_out_grace();
+        (0..GATEWAYS).filter(|id| *id != holder).for_each(|id| world.seal_for(id, 12, &[]).unwrap());
+        world.wait_out_grace();
+        world.order_as_quorum(Slot(12));
+        world.wait_out_grace();
+        let board = world.board();
+        assert_eq!((board.sign_offs.len(), board.holders().count()), (2, 0));
+        assert_eq!((board.kept, board.fragments), ([tail[1].id()].into(), vec![tail[0].id(), tail[1].id()]));
+    }
+}
+
+/// A fragment of 480 KB takes 40 s at 100 kbit/s. Whoever gives notice and brings nothing costs a minute.
+#[test]
+fn a_sign_off_waits_for_a_large_fragment_that_is_on_its_way() {
+    for (is_final, arrives) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 0);
+        let large = |nonce| Transaction::sign(&world.chain, &key(100), nonce, Slot(9), &[0; 120_000]).unwrap();
+        let fragment = world.extend(&Vec::from_iter((0..4).map(large)));
+        let anchor = match is_final {
+            true => Anchor::Certificate(world.certificate(VoteKind::Checkpoint, &fragment)),
+            false => Anchor::Receipts(vec![world.vote(world.witness(0), VoteKind::Receipt, &fragment)]),
+        };
+        world.order_as_quorum(Slot(2));
+        for post in world.board().posts(anchor, [fragment.clone()]) {
+            let seconds = borsh::object_length(&post).unwrap() as u64 * 8 / 100_000;
+            world.tick(seconds);
+            if arrives || seconds == 0 {
+                world.send(StallRequest::Post(post)).unwrap();
+            }
+        }
+        world.tick(if arrives { 5 } else { 23 });
+        let board = world.board();
+        assert_eq!(board.sign_offs[0].floor == fragment.id() || board.kept.contains(&fragment.id()), arrives);
+    }
 }
 
 #[test]

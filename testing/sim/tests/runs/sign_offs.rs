@@ -189,3 +189,45 @@ fn one_sign_off_is_enough_though_a_gateway_with_its_disk_is_about_to_leave() {
     });
     assert_eq!(count(&outcomes, "sign-off"), 4);
 }
+
+/// All but one of those that saved the last fragments are destroyed. That one has not heard the others' receipts, and reaches
+/// only the ledger.
+fn last_holder(seed: u64, version: u32) -> Plan {
+    Plan { version, bursts_per_s: 20, heal_ms: 11_000, ..Plan::calm(seed, 28) }
+        .with(900, Savers, Partition, None)
+        .with(1_000, Leader, Wipe, None)
+        .with(1_000, Holders(6), Wipe, None)
+        .with(6_000, All, SignOffHighest, None)
+}
+
+fn assert_keeps_tails(outcomes: &[tidewater_sim::Outcome]) {
+    assert_eq!(count(outcomes, "saved fragment signed off") + count(outcomes, "five copies signed off"), 0);
+    assert!(count(outcomes, "adopted tail") > 0 && outcomes.iter().all(|run| run.grace_ms > 0));
+}
+
+/// Under older rules it takes a witness that still has its record, though not the tail.
+#[test]
+fn a_sign_off_keeps_the_tail_of_a_holder_that_posts_it_and_dies() {
+    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, 4).with(8_000, Holders(1), Wipe, None)));
+    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, LATEST_RULES).with(8_000, Witnesses(10), Wipe, None)));
+}
+
+#[test]
+fn a_sign_off_keeps_the_tail_on_a_copied_folder_under_older_rules_too() {
+    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, 4).with(2_000, Holders(1), Copy, Some(100))));
+}
+
+/// The emptied witnesses are back, so takeovers are tried in vain until the sign-off. The last holder's disk is stuck just then.
+#[test]
+fn attempts_that_failed_before_a_sign_off_do_not_use_up_the_wait_for_its_last_holder() {
+    let outcomes = each_seed(3, |seed| {
+        Plan { bursts_per_s: 20, heal_ms: 14_000, ..Plan::calm(seed, 24) }
+            .with(900, Savers, Isolate, Some(110))
+            .with(1_000, Leader, Wipe, Some(500))
+            .with(1_000, Holders(6), Wipe, Some(500))
+            .with(1_001, Holders(1), Mute, Some(8_500))
+            .with(9_490, Holders(1), FullDisk, Some(1_000))
+            .with(9_510, All, SignOffHighest, None)
+    });
+    assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 3), (0, true));
+}

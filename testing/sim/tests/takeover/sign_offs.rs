@@ -86,3 +86,24 @@ fn one_witnesss_seal_keeps_its_tail_and_under_the_latest_rules_it_needs_no_recor
         assert_eq!(cluster.walk_to(Slot(2), &seals) == Some(tail[2].id()), is_kept, "version {version}");
     }
 }
+
+/// Whoever passes on whatever chain, with or without a sign-off.
+#[test]
+fn only_the_leader_passes_a_tail_on_and_only_on_top_of_a_sign_offs_floor() {
+    for (version, size) in (3..=LATEST_RULES).flat_map(|version| [8, 11, 22].map(|size| (version, size))) {
+        let cluster = Cluster::new(version, size);
+        let ([kept, rival], leader) = (cluster.forked(), cluster.schedule.duty(Slot(2)).unwrap().leader);
+        let floor = cluster.saved(kept[1]);
+        for (passer, chain) in cluster.order.iter().flat_map(|id| [(*id, &kept), (*id, &rival)]) {
+            for (signed_off_below, covers_from) in [(0, 0), (2, 0), (2, 2)].map(|(a, b)| (Slot(a), Slot(b))) {
+                let seal = |&id: &GatewayId| {
+                    let passed_on = reports(if id == passer { chain } else { &[] });
+                    Seal { floor: floor.clone(), signed_off_below, covers_from, passed_on, ..cluster.seal(id) }
+                };
+                let counts = version == LATEST_RULES && passer == leader && covers_from == Slot(2) && *chain == kept;
+                let parent = cluster.walk_to(Slot(2), &Vec::from_iter(cluster.order.iter().map(seal)));
+                assert_eq!(parent, Some(kept[1 + usize::from(counts)].id()));
+            }
+        }
+    }
+}

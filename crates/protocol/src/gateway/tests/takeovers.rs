@@ -535,3 +535,30 @@ fn a_slow_clock_does_not_make_forgotten_votes_count_as_remembered() {
     ctx.schedule.insert(tidewater_rules::Epoch { number: 1, first_slot: end, end_slot: end + 32, ..first });
     assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, roster, end + 1, end + 1), end + 31);
 }
+
+/// Its holder has died or witnessed a failed attempt, so the board waits for no seal. The leader picks seals that report nothing.
+#[test]
+fn no_opening_may_drop_a_valid_tail_that_the_board_has_kept() {
+    use tidewater_safety::Objection::DropsTail;
+    for is_valid in [true, false] {
+        let mut rig = Rig::voting();
+        let (floor, entry) = (rig.base.chain.held().clone(), rig.transactions(1, 0).remove(0));
+        let (tail, _) = rig.saved(&floor.header, &vec![entry; if is_valid { 1 } else { 2 }]);
+        let objection = |rig: &Rig, passed_on: &[Report]| {
+            let seal = |signer| {
+                let (passed_on, blank) = (passed_on.to_vec(), Seal::blank(Slot(3), signer, floor.clone()));
+                let seal = Seal { covers_from: Slot(2), signed_off_below: Slot(2), passed_on, ..blank };
+                Arc::new(SignedSeal { seal, signature: Signature([0; 64]) })
+            };
+            let basis = Basis::Takeover { floor: floor.clone(), seals: (0..8).map(seal).collect() };
+            rig.base.ctx.objection_to(Slot(3), &Opening::new(Vec::new(), basis))
+        };
+        let sign_offs = vec![SignOff { below: Slot(2), floor: floor.header.id() }];
+        rig.read(Board { sign_offs, kept: [tail.id()].into(), fragments: vec![tail.id()], ..Board::default() });
+        assert_eq!(objection(&rig, &[]), Some(DropsTail));
+
+        rig.gateway.handle(&mut rig.base, Input::Posted(vec![tail.clone()]));
+        assert_eq!(objection(&rig, &[]), is_valid.then_some(DropsTail));
+        assert_eq!(objection(&rig, &[Report { ancestors: Vec::new(), tip: *tail.header() }]), None);
+    }
+}
