@@ -15,6 +15,7 @@ const STAGES: &str = "tidewater_stage_seconds";
 const SENT: &str = "tidewater_net_bytes_sent_total";
 const PAYLOAD: &str = "tidewater_net_payload_bytes_sent_total";
 const RECEIVED: &str = "tidewater_net_bytes_received_total";
+const FROM_PEERS: &str = "tidewater_fetched_bytes_total";
 const FETCHED: &str = "tidewater_ledger_fetched_bytes_total";
 const DATAGRAMS: [&str; 2] = ["tidewater_net_datagrams_sent_total", "tidewater_net_datagrams_received_total"];
 
@@ -39,10 +40,12 @@ pub struct Stage {
 pub struct Traffic {
     pub sent_mbit_s: f64,
     pub sent_per_payload_byte: Option<f64>,
+    /// Answers to fetches.
+    pub fetched_mbit_s: f64,
 }
 
 pub fn parse_metrics(text: &str) -> Series {
-    let names = [STAGES, SENT, PAYLOAD, RECEIVED, FETCHED, DATAGRAMS[0], DATAGRAMS[1]];
+    let names = [STAGES, SENT, PAYLOAD, RECEIVED, FROM_PEERS, FETCHED, DATAGRAMS[0], DATAGRAMS[1]];
     let lines = text.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
     let series = lines.filter_map(|line| line.rsplit_once(' '));
     series.filter_map(|(series, value)| Some((series.to_owned(), value.parse().ok()?))).collect()
@@ -131,7 +134,9 @@ impl Metrics {
         let traffic = |(role, counters): (&String, &Series)| {
             let (sent, payload) = (counters.get(SENT)?, counters.get(PAYLOAD).filter(|bytes| **bytes > 0.0));
             let sent_per_payload_byte = payload.map(|payload| sent / payload);
-            Some((role.clone(), Traffic { sent_mbit_s: sent * 8.0 / 1e6 / seconds, sent_per_payload_byte }))
+            let [sent_mbit_s, fetched_mbit_s] =
+                [sent, counters.get(FROM_PEERS).unwrap_or(&0.0)].map(|bytes| bytes * 8.0 / 1e6 / seconds);
+            Some((role.clone(), Traffic { sent_mbit_s, sent_per_payload_byte, fetched_mbit_s }))
         };
         self.0.iter().filter_map(traffic).collect()
     }
