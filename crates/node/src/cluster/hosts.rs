@@ -14,7 +14,7 @@ use crate::Role;
 /// How nodes are dealt out over hosts.
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct Deal {
-    /// Where the list names no roles [default: 3]
+    /// Where the list names no roles [default: 5 from 16 hosts on, or else 3]
     #[arg(long, value_name = "N")]
     pub ledger_replicas: Option<u16>,
     /// Where the list names no roles [default: one on each host that is left, at least 8 and at most 64]
@@ -31,6 +31,9 @@ pub struct Deal {
     pub first_port: Option<u16>,
 }
 
+/// Enough for five replicas beside the eleven gateways that give a slot ten witnesses.
+const MANY_HOSTS: usize = 16;
+
 impl Deal {
     /// Each node's role and its host's place in the list.
     fn roles(&self, hosts: &[Host]) -> Result<Vec<(Role, usize)>> {
@@ -46,7 +49,7 @@ impl Deal {
                 .flat_map(|(host, n)| host.roles.iter().map(move |role| (*role, n)))
                 .collect());
         }
-        let replicas = self.ledger_replicas.map_or(3, usize::from);
+        let replicas = self.ledger_replicas.map_or(if hosts.len() >= MANY_HOSTS { 5 } else { 3 }, usize::from);
         let gateways = self.gateways.map_or(hosts.len().saturating_sub(replicas).clamp(8, 64), usize::from);
         let followers = self.followers.map_or(hosts.len().saturating_sub(replicas + gateways), usize::from);
         let roles = [vec![Role::Ledger; replicas], vec![Role::Gateway; gateways], vec![Role::Follower; followers]];
@@ -113,7 +116,7 @@ mod tests {
     fn a_plain_list_keeps_extra_followers_off_the_voting_hosts() {
         let list: String = (0..1000).map(|n| format!("host{n}\n")).collect();
         let placed = Deal { followers: Some(2000), ..Deal::default() }.place(&list).unwrap();
-        assert_eq!(placed.len(), 3 + 64 + 2000);
+        assert_eq!(placed.len(), 5 + 64 + 2000);
         for voter in placed.iter().filter(|node| node.role != Role::Follower) {
             assert_eq!(placed.iter().filter(|node| node.host == voter.host).count(), 1);
         }
