@@ -170,6 +170,8 @@ pub struct Status {
     pub healed: u64,
     /// Why it is not ready.
     pub waiting_for: Option<String>,
+    /// The places of the replicas that have no vote until they are heard again.
+    pub voted_out: Vec<u32>,
     /// `None` if it has no archive.
     pub history: Option<HistoryStatus>,
 }

@@ -49,6 +49,7 @@ use crate::{
         machine::{Alive, Machine, Views},
         network::Network,
         patience::{Patience, probe_disk},
+        quorum,
         replay::Mismatch,
         stall::StallWatch,
     },
@@ -213,6 +214,7 @@ impl Replica {
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(shared.clone().log_hangs(dir));
         shared.spawn(lead::run(shared.clone()));
+        shared.spawn(quorum::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
         shared.spawn(commit_batches(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
@@ -374,7 +376,8 @@ impl Shared {
             .or(self.why_stale())
             .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()))
             .map(|why| if self.journal.hangs() { "its disk does not answer".into() } else { why });
-        Status { ready: waiting_for.is_none(), waiting_for, history: self.history.status(), ..status }
+        let voted_out = self.raft().as_ref().map(quorum::voted_out).unwrap_or_default();
+        Status { ready: waiting_for.is_none(), waiting_for, voted_out, history: self.history.status(), ..status }
     }
 
     /// Here `ready` says only that it takes part in Raft, as it must to lead and seal. See [`Shared::report`].

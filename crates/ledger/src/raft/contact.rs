@@ -8,7 +8,7 @@
 //! reaches a central replica reaches the leader through that one and at most one more.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -19,6 +19,8 @@ pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 pub const PROBE_BYTES: usize = 10 << 10;
 /// How long a probe or a word counts. On a line that loses a fifth of its packets, one of that many probes still arrives.
 pub const MEMORY: Duration = Duration::from_secs(4);
+/// A replica that nobody has heard for this long may be [voted out](super::quorum).
+pub const SILENCE: Duration = Duration::from_secs(30);
 /// Links that come up together are found up to a probe apart.
 const GRACE: Duration = Duration::from_millis(1_500);
 /// How long after another replica this one may get a block.
@@ -28,7 +30,7 @@ const LAG: Duration = Duration::from_secs(2);
 pub type Reign = (u64, u32);
 
 /// What a replica says of itself with each ping and each answer to one.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Word {
     pub from: usize,
     pub height: u64,
@@ -39,6 +41,8 @@ pub struct Word {
     pub leader: Option<Reign>,
     /// The index of the last entry that it has applied.
     pub applied: Option<u64>,
+    /// See [`Contacts::heard`].
+    pub heard: BTreeSet<u64>,
 }
 
 /// Where to send a client that needs the leader. The greatest is the best.
@@ -69,8 +73,8 @@ impl Other {
         is_recent(self.probed_at, now) && is_recent(self.probed_by_at, now)
     }
 
-    fn word(&self, now: Instant) -> Option<Word> {
-        self.word.filter(|(at, _)| is_recent(Some(*at), now)).map(|(_, word)| word)
+    fn word(&self, now: Instant) -> Option<&Word> {
+        self.word.as_ref().filter(|(at, _)| is_recent(Some(*at), now)).map(|(_, word)| word)
     }
 }
 
@@ -97,13 +101,27 @@ impl Contacts {
     }
 
     pub fn hear(&mut self, word: Word, now: Instant) {
-        self.others.get_mut(word.from).into_iter().for_each(|other| other.word = Some((now, word)));
         if self.heights.back().is_none_or(|(_, height)| *height < word.height) {
             self.heights.push_back((now, word.height));
         }
         while self.heights.get(1).is_some_and(|(at, _)| *at + LAG <= now) {
             self.heights.pop_front();
         }
+        if let Some(other) = self.others.get_mut(word.from) {
+            other.word = Some((now, word));
+        }
+    }
+
+    /// The places of those that have not been silent.
+    pub fn heard(&self, now: Instant) -> BTreeSet<u64> {
+        let is_heard = |other: &Other| other.word.as_ref().is_some_and(|(at, _)| now < *at + SILENCE);
+        (0..).zip(&self.others).filter(|(_, other)| is_heard(other)).map(|(place, _)| place).collect()
+    }
+
+    /// The same with those that the others hear.
+    pub fn heard_by_any(&self, now: Instant) -> BTreeSet<u64> {
+        let told = self.others.iter().filter_map(|other| other.word(now)).flat_map(|word| word.heard.iter().copied());
+        told.chain(self.heard(now)).collect()
     }
 
     /// Whether another replica has for some time had a block above `height`.
@@ -143,7 +161,7 @@ mod tests {
     use super::*;
 
     fn word(from: usize, central: bool, leader: Option<Reign>) -> Word {
-        Word { from, height: 0, takes_part: true, central, leader, applied: None }
+        Word { from, height: 0, takes_part: true, central, leader, ..Word::default() }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tidewater_rules::Hash;
 
@@ -64,6 +65,12 @@ impl Image {
         self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id)
     }
 
+    pub(super) fn last_membership(&self) -> Option<LogId> {
+        let last = self.entries.values().rfind(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
+        let compacted = self.snapshot.as_ref().and_then(|(meta, _)| *meta.last_membership.log_id());
+        last.map(|entry| entry.log_id).max(compacted)
+    }
+
     /// The highest entry that it holds, if only in its snapshot.
     pub fn reach(&self) -> Option<LogId> {
         self.last_log_id().max(self.snapshot_id())
@@ -90,8 +97,6 @@ impl Image {
 
 #[cfg(test)]
 mod tests {
-    use openraft::EntryPayload;
-
     use super::*;
 
     /// The log whose entries have these terms, with a snapshot of the first `compacted`.

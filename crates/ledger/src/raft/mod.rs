@@ -6,6 +6,7 @@ pub mod journal;
 pub mod machine;
 pub mod network;
 pub mod patience;
+pub mod quorum;
 pub mod rejoin;
 pub mod replay;
 pub mod stall;

@@ -6,11 +6,12 @@
 //!
 //! A majority's answers are not enough. One that is out of reach may be the only other member of a majority that this replica
 //! has forgotten. Or it may still be counting what this replica told it earlier, and complete that majority after the others
-//! have answered. So it waits for one of two things, however long that takes:
+//! have answered. So it waits for one of three things, however long that takes:
 //!
 //! - Everyone has answered.
 //! - The others have committed an entry without it, which their leader made after this start. That log holds all that it can
 //!   have helped to commit. And the entry's majority refuses every candidate that can have a forgotten vote, whose log is older.
+//! - A replica that runs, and [is in every quorum](super::quorum), has answered.
 //!
 //! Only a replica with the same rules is answered or believed, so none meets a kind of entry that it does not know.
 
@@ -46,6 +47,7 @@ pub struct Standing {
     pub height: u64,
     /// Whether it has a journal, if only the empty one that `init` writes.
     pub has_journal: bool,
+    pub is_in_every_quorum: bool,
 }
 
 /// Each with its replica's place.
@@ -89,8 +91,15 @@ fn signed_height(image: &Image) -> u64 {
 impl Shared {
     pub fn standing(&self) -> Standing {
         let height = self.height().max(self.found_height);
-        let image = self.journal.image();
-        Standing { vote: image.vote, reach: image.reach(), height, has_journal: image.owner.is_some() }
+        let (raft, image) = (self.raft(), self.journal.image());
+        let is_in_every_quorum = raft.is_some_and(|raft| self.is_in_every_quorum(&raft, &image));
+        Standing {
+            vote: image.vote,
+            reach: image.reach(),
+            height,
+            has_journal: image.owner.is_some(),
+            is_in_every_quorum,
+        }
     }
 
     /// Gives the highest vote, with the highest log if that is not its own.
@@ -142,6 +151,7 @@ impl Shared {
     async fn ask_standings(&self) -> Option<Standings> {
         let some = match self.survey().await {
             Ok(all) => return Some(all),
+            Err(some) if some.iter().any(|(_, standing)| standing.is_in_every_quorum) => return Some(some),
             Err(some) => some,
         };
         // The entry may need replicas that are starting too, and so wait for the silent one.
@@ -279,7 +289,13 @@ mod tests {
 
     fn intact(term: u64, index: u64) -> Standing {
         let vote = Vote::new_committed(term, 1);
-        Standing { vote: Some(vote), reach: Some(LogId::new(vote.leader_id, index)), height: 1, has_journal: true }
+        Standing {
+            vote: Some(vote),
+            reach: Some(LogId::new(vote.leader_id, index)),
+            height: 1,
+            has_journal: true,
+            ..blank()
+        }
     }
 
     fn blank() -> Standing {

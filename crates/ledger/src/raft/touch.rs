@@ -28,7 +28,15 @@ impl Shared {
         let callable = contacts.way(reign(&status), now).filter(|way| way.proven && way.direct).map(|way| way.reign);
         let leader = if status.is_leader { reign(&status).filter(|_| status.ready) } else { callable };
         let central = takes_part && contacts.is_central(now);
-        let word = Word { from: self.me, height: status.height, takes_part, central, leader, applied };
+        let word = Word {
+            from: self.me,
+            height: status.height,
+            takes_part,
+            central,
+            leader,
+            applied,
+            heard: contacts.heard(now),
+        };
         postcard::to_stdvec(&word).expect("it has only numbers")
     }
 

@@ -29,6 +29,62 @@ async fn four_of_five_can_restart_and_lose_their_disks_in_turn_while_one_is_dead
     cluster.check().await;
 }
 
+/// They share the wait for the silence.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bare_majority_votes_the_silent_out_and_can_restart_until_they_are_back() {
+    tokio::join!(vote_out_and_in(3), vote_out_and_in(5));
+}
+
+async fn vote_out_and_in(replicas: u32) {
+    let mut cluster = Cluster::running(replicas).await;
+    let ranks = cluster.by_rank().await;
+    let (silent, left) = ranks.split_at(ranks.len() / 2);
+    silent.iter().for_each(|&n| cluster.cut(n, true));
+    until(|| left.iter().all(|&n| cluster.status(n).voted_out.len() == silent.len())).await;
+    let backups = cluster.dir.path().to_owned();
+    let backup = |n: usize| backups.join(format!("backup-{n}"));
+    for &n in left {
+        cluster.settle().await;
+        cluster.stop(n).await;
+        fs::rename(cluster.data(n), backup(n)).unwrap();
+        cluster.start(n).await;
+        mended(&cluster, n).await;
+        cluster.check().await;
+    }
+
+    // Once they are back, they and one more settle a block. That one then returns to the time when they had no vote.
+    silent.iter().for_each(|&n| cluster.cut(n, false));
+    cluster.all_ready().await;
+    until(|| ranks.iter().all(|&n| cluster.status(n).voted_out.is_empty())).await;
+    cluster.settle().await;
+    let (restored, ignorant) = (left[0], &left[1..]);
+    ignorant.iter().for_each(|&n| cluster.cut(n, true));
+    cluster.settle().await;
+    cluster.check().await;
+    for &n in silent.iter().chain([&restored]) {
+        cluster.stop(n).await;
+    }
+    fs::remove_dir_all(cluster.data(restored)).unwrap();
+    copy(&backup(restored), &cluster.data(restored));
+    ignorant.iter().for_each(|&n| cluster.cut(n, false));
+    cluster.start(restored).await;
+    // Nor is it enough that all their disks are of that time.
+    for all_are_old in [false, true] {
+        for &n in ignorant.iter().filter(|_| all_are_old) {
+            cluster.stop(n).await;
+            fs::remove_dir_all(cluster.data(n)).and_then(|()| fs::rename(backup(n), cluster.data(n))).unwrap();
+            cluster.start(n).await;
+        }
+        sleep(SEVERAL_ELECTIONS).await;
+        assert!(cluster.status(restored).waiting_for.unwrap().contains("have not answered"));
+    }
+    for &n in silent {
+        cluster.start(n).await;
+    }
+    cluster.settle().await;
+    cluster.check().await;
+}
+
 /// A block is on three of five. One of those falls silent and two forget it, so the four that answer know nothing of it.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_old_disks_of_five_undo_no_block_while_its_third_holder_is_silent() {
