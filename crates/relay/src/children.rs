@@ -105,8 +105,7 @@ impl Children {
 
     /// Who gets a stripe's shards of a bundle unasked, and whether each passes them on. Those that do come first.
     pub fn to_feed(&self, stripe: Stripe, is_large: bool) -> impl Iterator<Item = (PublicKey, bool)> {
-        let fed =
-            self.0.iter().filter(move |child| child.stripe == stripe && !(is_large && child.part == Part::Standby));
+        let fed = self.0.iter().filter(move |child| child.stripe == stripe && child.part.is_fed(is_large));
         let (feeders, leaves) = (fed.clone().filter(|child| child.feeds()), fed.filter(|child| !child.feeds()));
         feeders.chain(leaves).map(|child| (child.contact.key, child.feeds()))
     }

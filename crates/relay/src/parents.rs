@@ -68,7 +68,7 @@ impl Parent {
     /// Extends the lease when that is due, and at once if this node wants another `part`.
     fn renew(&mut self, io: &mut Io, stripe: Stripe, part: Part) {
         let before = std::mem::replace(&mut self.part, part);
-        if before == Part::Standby {
+        if !before.is_fed(true) {
             self.pushing_since = io.now + WAKING;
         }
         let due = (self.renewed + RENEW).min(self.renewed.max(self.heard) + QUIET + io.read_delay);
@@ -156,7 +156,7 @@ impl Parents {
     /// Whether a stripe's parent owes the shards of a large bundle that was first seen at `seen`.
     pub fn is_pushing(&self, stripe: Stripe, seen: u64) -> bool {
         let parent = self.feeds[usize::from(stripe)].parent.as_ref();
-        parent.is_some_and(|parent| parent.part != Part::Standby && parent.pushing_since < seen)
+        parent.is_some_and(|parent| parent.part.is_fed(true) && parent.pushing_since < seen)
     }
 
     /// What this node wants in a stripe. Four sound stripes are enough, so the fifth then rests.
@@ -168,7 +168,7 @@ impl Parents {
         match () {
             () if is_home && has_children && !is_weak => Part::Feeder,
             () if is_home && has_children => Part::Leaf,
-            () if is_far_behind => Part::Standby,
+            () if is_far_behind => Part::Resting,
             () if is_home && !is_weak && !is_hidden => Part::Reserve,
             () if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) => Part::Standby,
             () => Part::Leaf,
@@ -207,7 +207,11 @@ impl Parents {
 
     /// Scores the parent of `stripe` on a bundle that was first seen at `seen`.
     pub fn judge(&mut self, stripe: Stripe, seen: u64, punctual: bool) {
-        if let Some(parent) = self.feeds[usize::from(stripe)].parent.as_mut().filter(|parent| parent.since < seen) {
+        if let Some(parent) = self.feeds[usize::from(stripe)]
+            .parent
+            .as_mut()
+            .filter(|parent| parent.since < seen && parent.part.is_fed(false))
+        {
             parent.lateness = parent.lateness * 4 / 5 + if punctual { 0 } else { STRIKE };
         }
     }

@@ -58,9 +58,16 @@ pub(crate) enum Part {
     Reserve,
     /// It feeds children.
     Feeder,
+    /// It keeps its place, and wants no shard.
+    Resting,
 }
 
 impl Part {
+    /// Whether it gets a bundle's shards unasked.
+    pub fn is_fed(self, is_large: bool) -> bool {
+        self != Part::Resting && !(is_large && self == Part::Standby)
+    }
+
     pub fn relays(self) -> bool {
         matches!(self, Part::Reserve | Part::Feeder)
     }

@@ -69,7 +69,7 @@ fn a_follower_that_is_far_behind_takes_no_stripe_and_asks_for_none() {
     bench.give(parents[pushed[0]], [&cut(leader(SLOT), SLOT, &payload(1, 100_000))[pushed[0]]]);
     let seen = bench.wait(100);
     assert_eq!(seen.wants(), []);
-    assert_eq!(seen.subscriptions(), Vec::from_iter(pushed.iter().map(|n| (parents[*n], *n as Stripe, Part::Standby))));
+    assert_eq!(seen.subscriptions(), Vec::from_iter((0..5).map(|n| (parents[n], n as Stripe, Part::Resting))));
 }
 
 #[test]
