@@ -129,7 +129,7 @@ fn start(
         names,
         journal: Box::new(writer),
         log: Box::new(log.clone()),
-        recovered: tidewater_rules::Recovered { ordered_below: settler.ordered_below(), ..recovered },
+        recovered: tidewater_rules::Recovered { notes: settler.notes(), ..recovered },
         recent_ids: if gateway { recent_ids(log.clone())? } else { RecentIds::default() },
         audience: Box::new(ApiAndLedger {
             answers: answers.clone(),

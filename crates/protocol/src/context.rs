@@ -67,6 +67,7 @@ impl From<Effect> for Output {
     fn from(effect: Effect) -> Output {
         Output::Event(match effect {
             Effect::Store(record) => return Output::Store(record),
+            Effect::Keep(notes) => return Output::Errand(Errand::Keep(notes)),
             Effect::Handoff { slot, leader, takeover, skipped, adopted } => {
                 Event::Handoff { slot, leader, takeover, skipped, adopted }
             }

@@ -143,6 +143,8 @@ pub enum Message {
         nonce: u64,
         wished: Slot,
         seen: Slot,
+        /// The same from its notes, which outlast a restart.
+        noted: Slot,
         floor: Arc<Certificate>,
     },
     /// Recent headers, to be compared with the receiver's.

@@ -50,7 +50,7 @@ impl Node {
         }
         ctx.outputs().clear();
         let mut votes = recovered.votes.filter(|_| config.gateway);
-        ctx.recall_orders(recovered.ordered_below);
+        ctx.recall_notes(recovered.notes);
         ctx.recall_disk(&mut votes, recovered.ticket.is_some(), &chain, &witnessed);
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
         accuser.follow_schedule(&ctx.schedule);

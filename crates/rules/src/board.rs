@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Batch, Certificate, ChainId, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_REPORT_HEADERS, MAX_SEAL_BYTES,
-    Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature, SignedSeal, Slot, Verify, Vote, VoteKind,
-    error::require,
+    Notes, Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature, SignedSeal, Slot, Verify, Vote,
+    VoteKind, error::require,
 };
 
 /// About how much of a tail a node reads, or fetches from the board, at a time.
@@ -184,6 +184,8 @@ pub enum Errand {
     Post(Vec<Post>),
     /// Bring these fragments.
     Fetch(Vec<Hash>),
+    /// Keep these on disk, also while the ledger is down. No later [`Post::Halt`] may leave until they are there.
+    Keep(Notes),
 }
 
 /// What earns a tail its room on the board.

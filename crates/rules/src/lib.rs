@@ -55,7 +55,7 @@ pub use offence::{Fork, Offence, Statement};
 pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};
 pub use queue::{MAX_BLOCK_MESSAGES, MAX_MESSAGE_BYTES, Queue, QueuedMessage};
-pub use record::{Record, Recovered, Votes};
+pub use record::{Notes, Record, Recovered, Votes};
 pub use refusal::Refusal;
 pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};
 pub use seal::{MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Report, Seal, SignedSeal};

@@ -1,10 +1,10 @@
 //! What a node writes to its disk, and what it gets back after a restart.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, ChainId, Fragment, FragmentId, Hash, Slot};
+use crate::{Certificate, ChainId, Fragment, FragmentId, GatewayId, Hash, Slot};
 
 /// What a gateway must remember of its part in handoffs. Each record replaces the one before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +43,15 @@ pub enum Record {
     Votes(Votes),
 }
 
+/// What a gateway must know after a restart even if the ledger is down. It is kept beside the journal, with or without a record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notes {
+    /// The highest [`crate::Board::ordered_below`] that it has read.
+    pub ordered_below: Slot,
+    /// For each peer, a slot that it has wished for in its latest run.
+    pub wishes: BTreeMap<GatewayId, Slot>,
+}
+
 /// A node's state as its disk has it.
 #[derive(Clone, Debug)]
 pub struct Recovered {
@@ -56,8 +65,7 @@ pub struct Recovered {
     /// The folder was marked for a move, and has had no new votes since. Those that it has count only once this is spent.
     /// See [`crate::Tenure`].
     pub ticket: Option<Hash>,
-    /// The highest [`crate::Board::ordered_below`] that it has read. It is kept beside the journal, with or without a record.
-    pub ordered_below: Slot,
+    pub notes: Notes,
 }
 
 impl Recovered {
@@ -68,7 +76,7 @@ impl Recovered {
             records: Vec::new(),
             votes: None,
             ticket: None,
-            ordered_below: Slot(0),
+            notes: Notes::default(),
         }
     }
 }

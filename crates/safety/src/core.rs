@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Board, Duty, FragmentId, GatewayId, Position, Post, PublicKey, Record, Report, Schedule, SecretKey,
+    ArmVote, Board, Duty, FragmentId, GatewayId, Notes, Position, Post, PublicKey, Record, Report, Schedule, SecretKey,
     SignedSeal, Slot, Vote, VoteKind,
 };
 use tidewater_time::Moment;
@@ -15,6 +15,8 @@ use crate::{Disk, Testimony};
 pub enum Effect {
     /// Append this to the journal.
     Store(Record),
+    /// Put these in place of the last, beside the journal.
+    Keep(Notes),
     /// The log has moved on to `slot`. `adopted` fragments of an earlier slot were kept without being known as saved.
     Handoff {
         slot: Slot,
@@ -72,8 +74,7 @@ pub struct Core {
     pub(crate) holders: Vec<Vote>,
     /// For each slot, the longest valid tail that the board has kept. `None` while it has yet to fetch those.
     pub(crate) tails: Option<Vec<Report>>,
-    /// The orders that it had read before this start.
-    recalled_below: Slot,
+    pub(crate) notes: Notes,
     pub(crate) disk: Disk,
     effects: Vec<Effect>,
     /// The numbers of the last sync that a statement waits for, that was asked for, and that has ended.
@@ -84,7 +85,7 @@ pub struct Core {
 
 impl Core {
     pub fn new(key: SecretKey, schedule: Schedule, now: Moment) -> Core {
-        let (board, holders, tails, recalled_below, disk, effects) = Default::default();
+        let (board, holders, tails, notes, disk, effects) = Default::default();
         Core {
             key,
             me: None,
@@ -93,7 +94,7 @@ impl Core {
             board,
             holders,
             tails,
-            recalled_below,
+            notes,
             disk,
             effects,
             awaited: 0,
@@ -108,15 +109,6 @@ impl Core {
 
     pub(crate) fn sign_vote(&self, signer: GatewayId, kind: VoteKind, fragment: FragmentId) -> Vote {
         Vote::sign(self.schedule.chain(), &self.key, signer, kind, fragment)
-    }
-
-    pub fn recall_orders(&mut self, below: Slot) {
-        self.recalled_below = self.recalled_below.max(below);
-    }
-
-    /// A quorum of operators has ordered a sign-off of the slots below this one, so what is saved there must not grow any more.
-    pub fn ordered_below(&self) -> Slot {
-        self.recalled_below.max(self.board.ordered_below())
     }
 
     /// Its [`Post::Halt`], if the board waits for that. The driver posts it once the order is on disk.

@@ -19,6 +19,7 @@ mod core;
 mod disk;
 mod dropped;
 mod holders;
+mod notes;
 mod proposer;
 mod recent;
 mod seen;

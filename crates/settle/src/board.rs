@@ -4,13 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
-use tidewater_rules::{Board, Errand, POST_BYTES, Post, Slot, Verify};
+use tidewater_rules::{Board, Errand, Notes, POST_BYTES, Post, Verify};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{DISK_WAIT, Settler, Shared, Tasks, Update, file::File, scatter};
+use crate::{DISK_WAIT, Settler, Tasks, Update, scatter};
 
 /// When a follower begins to read the board. A running chain makes a checkpoint every second.
 const STALLED_AFTER: Duration = Duration::from_millis(1_500);
@@ -19,21 +19,17 @@ const ANSWER_WAIT: Duration = Duration::from_millis(50);
 /// A node answers each reading with a few errands, and repeats those that are dropped.
 const MAX_ERRANDS: usize = 16;
 
-impl Shared {
-    /// It has the first slot for which no sign-off has been ordered.
-    fn orders_file(&self) -> File {
-        File::new(self.config.disk.clone(), self.config.dir.join("orders"))
-    }
-}
-
 impl Settler {
-    /// For [`tidewater_rules::Recovered::ordered_below`].
-    pub fn ordered_below(&self) -> Slot {
-        self.0.orders_file().read().unwrap_or_default()
+    /// As they were last [kept](Errand::Keep).
+    pub fn notes(&self) -> Notes {
+        self.0.notes_file.read().unwrap_or_default()
     }
 
     /// Queues an errand, and returns at once.
     pub fn run_errand(&self, errand: Errand) {
+        if let Errand::Keep(notes) = &errand {
+            return self.0.notes_file.put(notes);
+        }
         let mut errands = self.0.errands.lock();
         if errands.len() < MAX_ERRANDS {
             errands.push(errand);
@@ -43,11 +39,6 @@ impl Settler {
 
 impl Tasks<'_> {
     pub async fn watch_board(&self) {
-        let orders = self.shared.orders_file();
-        tokio::join!(orders.keep(), self.keep_visiting(&orders));
-    }
-
-    async fn keep_visiting(&self, orders: &File) {
         let (mut board, mut last) = (Arc::new(Board::default()), (self.log.checkpoint().position(), Instant::now()));
         loop {
             if self.log.checkpoint().position() != last.0 {
@@ -56,7 +47,7 @@ impl Tasks<'_> {
             let mut has_worked = false;
             // A chain can have gone on just as the last operator gave the order, so gateways always look.
             if self.shared.config.gateway || board.is_in_use() || last.1.elapsed() >= STALLED_AFTER {
-                match self.visit_board(&mut board, orders).await {
+                match self.visit_board(&mut board).await {
                     Ok(worked) => has_worked = worked,
                     Err(error) => tracing::debug!(%error, "cannot use the ledger's board"),
                 }
@@ -71,11 +62,8 @@ impl Tasks<'_> {
     }
 
     /// Says whether anything has moved.
-    async fn visit_board(&self, board: &mut Arc<Board>, orders: &File) -> Result<bool, Error> {
+    async fn visit_board(&self, board: &mut Arc<Board>) -> Result<bool, Error> {
         if let Some(newer) = self.shared.client.board_after(board.version, self.shared.config.gateway).await? {
-            if self.shared.config.gateway && newer.ordered_below() > board.ordered_below() {
-                orders.put(&newer.ordered_below());
-            }
             *board = Arc::new(newer);
         }
         self.send(Update::Board(board.clone())).await;
@@ -92,7 +80,8 @@ impl Tasks<'_> {
         let mut has_worked = false;
         for errand in errands {
             has_worked |= match errand {
-                Errand::Post(posts) => self.post_on_board(posts, orders).await?,
+                Errand::Post(posts) => self.post_on_board(posts).await?,
+                Errand::Keep(_) => false,
                 Errand::Fetch(wanted) => {
                     let (mut fragments, schedule) = (self.shared.client.posted(wanted).await?, self.shared.schedule());
                     fragments.retain(|fragment| {
@@ -109,10 +98,11 @@ impl Tasks<'_> {
     }
 
     /// A refusal usually means that another node is bringing the same.
-    async fn post_on_board(&self, posts: Vec<Post>, orders: &File) -> Result<bool, Error> {
+    async fn post_on_board(&self, posts: Vec<Post>) -> Result<bool, Error> {
         let mut has_worked = false;
         for post in posts {
-            if matches!(post, Post::Halt { .. }) && timeout(DISK_WAIT, orders.written()).await.is_err() {
+            if matches!(post, Post::Halt { .. }) && timeout(DISK_WAIT, self.shared.notes_file.written()).await.is_err()
+            {
                 break;
             }
             match self.shared.client.submit(&Request::Stall(StallRequest::Post(post))).await {

@@ -63,7 +63,7 @@ impl Default for Settings {
 pub struct Config {
     pub key: SecretKey,
     pub gateway: bool,
-    /// An existing folder, for the files `epochs`, `ledger.state` and `proofs`.
+    /// An existing folder, for the files `epochs`, `ledger.state`, `notes` and `proofs`.
     pub dir: PathBuf,
     pub disk: Arc<dyn Disk>,
     pub clock: Clock,
@@ -129,6 +129,7 @@ struct Shared {
     block: Mutex<Option<Block>>,
     /// That block, and the slashed gateways.
     ledger_file: File,
+    notes_file: File,
     reports: Reports,
     errands: Mutex<Vec<Errand>>,
     status: Mutex<Status>,
@@ -243,6 +244,7 @@ impl Settler {
             epochs_file: file(epochs::path(&config.dir)),
             block: Mutex::new(block),
             reports: Reports::open(file(config.dir.join("proofs"))),
+            notes_file: file(config.dir.join("notes")),
             errands: Mutex::default(),
             config,
             client,
@@ -329,6 +331,7 @@ impl Settler {
             () = self.0.epochs_file.keep() => {}
             () = self.0.past.keep() => {}
             () = self.0.ledger_file.keep() => {}
+            () = self.0.notes_file.keep() => {}
             () = self.0.reports.file.keep() => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
             () = tasks.post(), if self.0.config.gateway => {}

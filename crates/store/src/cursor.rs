@@ -265,7 +265,7 @@ impl Cursor {
             checkpoint,
             votes,
             ticket,
-            ordered_below: Default::default(),
+            notes: Default::default(),
             records: records.into_iter().map(|(_, record)| record).collect(),
         })
     }

@@ -78,7 +78,7 @@ impl Witness {
                 Message::Seal(denial)
             }
             Message::Horizon { nonce, .. } => {
-                Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), floor: floor() }
+                Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), noted: Slot(0), floor: floor() }
             }
             Message::Log(_) if !stage.leads(stage.running) => return None,
             other => other,

@@ -74,6 +74,9 @@ impl World<'_> {
 
     pub fn queue_errand(&mut self, index: usize, mut errand: Errand) {
         let host = &mut self.hosts[index];
+        if let Errand::Keep(notes) = errand {
+            return host.disk.folder.keep(self.time, notes);
+        }
         if let Errand::Post(posts) = &mut errand {
             // A liar does most harm by bringing a tail, so that the others wait for its seal.
             if host.has(Action::Lie(Lie::Lie)) || host.hides_seals() {
@@ -104,6 +107,7 @@ impl World<'_> {
                     self.oracle.count(path);
                 }
             }
+            Errand::Keep(_) => {}
             Errand::Fetch(wanted) => {
                 self.oracle.count("tail from the board");
                 self.happen(Happening::Input(index, Input::Posted(self.ledger.state.posted(&wanted)).into()));
@@ -138,10 +142,6 @@ impl World<'_> {
             if board.ordered.is_some() {
                 let Ok(posts) = board.final_posts(|after| Ok::<_, Infallible>(host.disk.read_after(after, 8)));
                 self.queue_errand(index, Errand::Post(posts));
-            }
-            let host = &mut self.hosts[index];
-            if !host.has(Action::FullDisk) {
-                host.disk.folder.ordered_below = host.disk.folder.ordered_below.max(board.ordered_below());
             }
             self.happen(Happening::Input(index, Input::Board(board.clone()).into()));
         }

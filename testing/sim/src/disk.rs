@@ -175,7 +175,7 @@ impl Disk {
             records: Vec::new(),
             votes: None,
             ticket: self.ticket(),
-            ordered_below: self.folder.ordered_below,
+            notes: self.folder.notes(),
         };
         for (_, record) in &self.journal {
             match record {

@@ -2,7 +2,7 @@
 
 use tidewater_inbox::{Outcome, Request};
 use tidewater_protocol::Machine;
-use tidewater_rules::{Hash, Record, Slot, Tenure, Votes};
+use tidewater_rules::{Hash, Notes, Record, Slot, Tenure, Votes};
 
 use crate::{Action, Plan, disk::Disk, world::World};
 
@@ -26,18 +26,26 @@ pub fn add_moves(mut plan: Plan) -> Plan {
 pub struct Folder {
     /// Each with the time at which it was written.
     tenures: Vec<(u64, Tenure)>,
+    notes: Vec<(u64, Notes)>,
     /// With the journal's length when the folder was marked.
     pub ticket: Option<(Hash, usize)>,
     /// The ticket that the last backup has.
     backed_up: Option<Hash>,
     /// It is a backup that lacks votes, and the gateway has not rejoined on it.
     pub is_superseded: bool,
-    pub ordered_below: Slot,
 }
 
 impl Folder {
     pub fn tenure(&self) -> Tenure {
         self.tenures.last().map(|(_, tenure)| *tenure).unwrap_or_default()
+    }
+
+    pub fn notes(&self) -> Notes {
+        self.notes.last().map(|(_, notes)| notes.clone()).unwrap_or_default()
+    }
+
+    pub fn keep(&mut self, time: u64, notes: Notes) {
+        self.notes.push((time, notes));
     }
 
     pub fn write(&mut self, time: u64, tenure: Tenure) {
@@ -69,9 +77,7 @@ impl Disk {
         let len = self.len();
         self.folder.tenures.retain(|(written, _)| *written <= as_of);
         self.folder.ticket.take_if(|(_, marked)| *marked > len);
-        if action.is_old_disk() || action == Action::RestoreBackup {
-            self.folder.ordered_below = Slot(0);
-        }
+        self.folder.notes.retain(|(written, _)| *written <= as_of && action != Action::RestoreBackup);
         match action {
             Action::Wipe | Action::Unmount => self.folder = Folder::default(),
             Action::BackUp => (self.backed_up, self.folder.backed_up) = (len, self.recover().ticket),

@@ -47,6 +47,9 @@ impl World<'_> {
             self.oracle.violation(format!("node {index} believed a copy after which it had run on another folder"));
         }
         host.disk.folder.is_superseded = false;
+        if !blank && host.troubles.iter().any(|(action, _)| *action == Action::Remount) {
+            self.oracle.count("left-behind folder believed");
+        }
         host.restarted_below = from.min(self.oracle.handoffs.highest_wish.saturating_add(1));
         if blank || host.forgot_below == Slot::MAX {
             host.forgot_below = host.restarted_below;

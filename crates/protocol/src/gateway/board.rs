@@ -44,6 +44,7 @@ impl Gateway {
         self.follow_chain(base);
         let Base { ctx, chain, .. } = base;
         let board = ctx.board.clone();
+        ctx.note_orders();
         ctx.weigh_holders(chain, &mut self.seen);
         if let Standing::Voting(voter) = &mut self.standing {
             voter.obey_orders(ctx);

@@ -164,6 +164,7 @@ impl Gateway {
             Message::Echo { sent_us } => self.strain.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {
                 let news = self.roster.hear(ctx, from, presence);
+                ctx.note_wish(from, presence.arms_from, presence.wish.min(chain.running() + 1));
                 self.stirred |= news && (presence.wish > chain.running() || presence.declines);
             }
             Message::Arm(vote) => {
@@ -181,9 +182,10 @@ impl Gateway {
                 self.tell_horizon(ctx, chain, from, nonce);
             }
             Message::Starting(start) => self.roster.hear_start(ctx, from, start),
-            Message::Horizon { nonce, wished, seen, .. } => {
+            Message::Horizon { nonce, wished, seen, noted, .. } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
-                    rejoin.answer(from, nonce, wished, seen);
+                    rejoin.answer(from, nonce, wished, seen.max(noted));
+                    rejoin.has_any_stayed_up |= seen > Slot(0);
                 }
             }
             _ => {}
@@ -232,7 +234,11 @@ impl Gateway {
         // One that has lost its disk has lost the order for a sign-off too.
         if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
             let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
-            ctx.send([to], Delivery::Gossip, Message::Horizon { nonce, wished, seen, floor });
+            ctx.send(
+                [to],
+                Delivery::Gossip,
+                Message::Horizon { nonce, wished, seen, noted: ctx.noted_wish(to), floor },
+            );
         }
         if self.voter().is_some() && Some(to) != ctx.me {
             // It takes no transactions until it has heard a quorum.

@@ -68,6 +68,8 @@ pub(super) struct Rejoin {
     at_sign_off: Option<Slot>,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
+    /// Some peer has heard this gateway's last run, and has not restarted since.
+    pub has_any_stayed_up: bool,
     /// Lower answers come from disks that are out of date.
     least_answer: Slot,
     enough_since: Option<Moment>,
@@ -84,6 +86,7 @@ impl Rejoin {
             started_at: ctx.now,
             at_sign_off: None,
             answers: BTreeMap::new(),
+            has_any_stayed_up: false,
             least_answer: Slot(0),
             enough_since: None,
             idle: None,
@@ -206,9 +209,8 @@ impl Rejoin {
     }
 
     fn awaits_ledger(&self, ctx: &Context) -> bool {
-        let has_any_stayed_up = self.answers.values().any(|(_, seen)| *seen > Slot(0));
         ctx.disk().awaits_ledger()
-            || (ctx.ledger.0.is_asking && !has_any_stayed_up && ctx.since(self.started_at) < WAIT_FOR_LEDGER)
+            || (ctx.ledger.0.is_asking && !self.has_any_stayed_up && ctx.since(self.started_at) < WAIT_FOR_LEDGER)
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.

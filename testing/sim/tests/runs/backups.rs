@@ -149,6 +149,21 @@ fn a_folder_that_was_left_behind_has_no_record_once_the_gateway_has_voted_on_ano
     assert_eq!((records_lost(&outcomes), count(&outcomes, "incarnation")), (2 * 4, 2 * 4));
 }
 
+/// The ledger is down at its return, or has been all along. It has been away for a while, so no late certificate has its vote.
+#[test]
+fn peers_refute_a_folder_that_was_left_behind_though_all_have_restarted_and_the_ledger_is_down() {
+    let outcomes = each_seed(2, |seed| {
+        let down_ms = [2_000, 7_900][seed as usize];
+        Plan { heal_ms: 13_000, ..Plan::calm(seed, 14) }
+            .with(down_ms, All, LedgerDown, Some(12_000 - down_ms))
+            .with(2_500, Hosts(&[0]), Unmount, Some(200))
+            .with(4_500, Hosts(&[0]), Remount, Some(3_700))
+            .with(8_000, All, PowerLoss, Some(200))
+    });
+    assert_eq!((count(&outcomes, "empty disk"), count(&outcomes, "stale disk")), (2, 2));
+    assert_eq!(count(&outcomes, "left-behind folder believed"), 0);
+}
+
 /// No node can tell such snapshots from disks on which nothing more was saved. The other holders are down for the takeover.
 #[test]
 fn fresh_snapshots_of_two_holders_disks_lose_no_promise_and_those_of_three_can() {

@@ -93,7 +93,10 @@ fn a_gateway_that_has_forgotten_the_slashings_does_not_vote_until_it_is_told() {
             let Some(nonce) = rig.sent().find_map(asked) else { continue };
             let floor = rig.base.chain.best().clone();
             (0..8).for_each(|id| {
-                rig.hear(id, Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), floor: floor.clone() })
+                rig.hear(
+                    id,
+                    Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), noted: Slot(0), floor: floor.clone() },
+                )
             });
         }
         rig.gateway.why_unfit(&rig.base)

@@ -13,7 +13,10 @@ fn started(has_ticket: bool, has_votes: bool, answers: usize) -> Rig {
     ctx.recall_disk(&mut votes, has_ticket, &rig.base.chain, &[]);
     rig.gateway.standing = Standing::Rejoining { rejoin: Rejoin::new(ctx, 9), votes, signed_off_below: Slot(0) };
     for peer in (0..8).filter(|id| *id != me).take(answers) {
-        rig.hear(peer, Message::Horizon { nonce: 9, wished: Slot(7), seen: VOTED_IN, floor: floor.clone() });
+        rig.hear(
+            peer,
+            Message::Horizon { nonce: 9, wished: Slot(7), seen: VOTED_IN, noted: Slot(0), floor: floor.clone() },
+        );
     }
     rig
 }

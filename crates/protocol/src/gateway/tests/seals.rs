@@ -177,7 +177,10 @@ fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id(
     let nonce = rig.sent().find_map(|sent| if let Message::Restarted { nonce } = sent { Some(nonce) } else { None });
     let (former, nonce, floor) = (rig.me, nonce.unwrap(), before.floor.clone());
     for peer in (0..8).filter(|id| *id != former) {
-        rig.hear(peer, Message::Horizon { nonce, wished: Slot(1), seen: Slot(0), floor: floor.clone() });
+        rig.hear(
+            peer,
+            Message::Horizon { nonce, wished: Slot(1), seen: Slot(0), noted: Slot(0), floor: floor.clone() },
+        );
     }
     rig.gateway.rejoin(&mut rig.base);
 

@@ -21,7 +21,7 @@ fn a_settled_batch_becomes_final_though_it_has_more_fragments_than_may_lie_loose
     let mut node = Node::new(
         config,
         schedule,
-        Recovered { checkpoint: genesis, records: Vec::new(), votes: None, ticket: None, ordered_below: Slot(0) },
+        Recovered { checkpoint: genesis, records: Vec::new(), votes: None, ticket: None, notes: Default::default() },
         now,
     );
 
