@@ -116,7 +116,7 @@ impl Given {
     }
 
     /// About how much memory it takes.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         size_of::<Given>() + borsh::object_length(self).expect("it fits in memory")
     }
 

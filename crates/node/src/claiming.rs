@@ -1,5 +1,5 @@
-//! The threads with which a gateway claims for lost promises. One keeps the promises, one sees that no answer waits for a disk
-//! that hangs, and one talks to the ledger.
+//! The threads with which a gateway claims for lost promises. One keeps the promises, one stands in for that while the disk
+//! hangs, and one talks to the ledger.
 
 use std::{
     collections::VecDeque,
@@ -24,7 +24,9 @@ use tokio::runtime::Runtime;
 
 use crate::{Core, answering::AnswerQueue, promises::Promises, shared::Shared, wire};
 
-const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// The pause between two batches of saved promises.
+const BATCH_PAUSE: Duration = Duration::from_millis(100);
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// How often the claiming thread looks for a new block or a new suspect.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -45,7 +47,9 @@ pub struct Claiming {
 
 impl Claiming {
     pub fn start(self) -> io::Result<()> {
-        let Claiming { core, key, log, settler, answered, promises, client } = self;
+        let Claiming { core, key, log, settler, answered, mut promises, client } = self;
+        // This also makes the first mapped file. `keep` reports a failure that lasts.
+        _ = answered.store(&mut promises, Duration::ZERO);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let book = promises.book.clone();
         let shared = core.shared.clone();
@@ -53,18 +57,14 @@ impl Claiming {
         let earlier = book.lock().transactions().into_iter();
         let earlier = earlier.map(|(fragment, index, transaction)| Placed { transaction, fragment, index });
         let resume = Input::Resume(earlier.collect());
-        let (watched, watched_log, watched_book) = (answered.clone(), log.clone(), book.clone());
+        let (watched, watched_book) = (answered.clone(), book.clone());
         thread::Builder::new().name("answers".into()).spawn(move || {
             loop {
                 thread::sleep(REVIEW_EVERY);
-                watched.release_overdue(Instant::now());
-                watched.hold_in_memory(&watched_log, &watched_book);
+                watched.hold_in_memory(&watched_book, Instant::now());
             }
         })?;
-        let syncers = tokio::runtime::Builder::new_current_thread().thread_name("promise-syncs").build()?;
-        thread::Builder::new()
-            .name("promises".into())
-            .spawn(move || keep(&core.shared, &log, &answered, promises, &syncers))?;
+        thread::Builder::new().name("promises".into()).spawn(move || keep(&core.shared, &log, &answered, promises))?;
         let claimant = Claimant::new(settler.schedule(), key);
         thread::Builder::new().name("claims".into()).spawn(move || claim(claimant, remote, &book, &settler))?;
         shared.give(resume);
@@ -72,15 +72,11 @@ impl Claiming {
     }
 }
 
-fn keep(shared: &Shared, log: &Log, answered: &Arc<AnswerQueue>, mut promises: Promises, syncers: &Runtime) {
+fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promises) {
     let mut reviewed_at = Instant::now();
     let mut warned = false;
-    let start = |job| {
-        let answered = answered.clone();
-        syncers.spawn_blocking(move || answered.sync(job));
-    };
     loop {
-        let (mut stored, dropped) = answered.store(log, &mut promises, REVIEW_EVERY, start);
+        let (mut stored, dropped) = answered.store(&mut promises, BATCH_PAUSE);
         (0..dropped).for_each(|_| shared.metrics.overflowed("promises"));
         if reviewed_at.elapsed() >= REVIEW_EVERY {
             reviewed_at = Instant::now();

@@ -44,7 +44,6 @@ mod replica;
 mod sequencer;
 mod serving;
 mod shared;
-mod slowness;
 mod starvation;
 mod wire;
 mod wiring;

@@ -1,12 +1,9 @@
 //! Where the core's outputs go, apart from the network. A node has a store and an API there, and a simulator its models.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
 use tidewater_api::Answers;
-use tidewater_protocol::{Event, Output, Span};
+use tidewater_protocol::{Event, Output};
 use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment, SignedEpoch, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
@@ -128,22 +125,9 @@ impl Audience for ApiAndLedger {
 
     fn event(&self, event: &Event) {
         self.answers.event(event);
-        let duration = |took: &Span| Duration::from_micros(took.micros());
-        match event {
-            Event::LostTurn { slot, declined: true, .. } => self.settler.leave_posting(*slot),
-            Event::Stage { stage: "trip", took } => self.answered.slowness.lock().note_trip(duration(took)),
-            Event::Stage { stage: "witness", took } => {
-                self.answered.slowness.lock().note_witnessed(duration(took), Instant::now())
-            }
-            Event::Stage { stage: "sync", took } => {
-                self.answered.slowness.lock().note_sync(duration(took), Instant::now())
-            }
-            _ => {}
+        if let Event::LostTurn { slot, declined: true, .. } = event {
+            self.settler.leave_posting(*slot);
         }
-    }
-
-    fn is_served_slowly(&self) -> bool {
-        self.answered.slowness.lock().is_slow()
     }
 
     fn offence(&self, offence: Arc<Offence>) {

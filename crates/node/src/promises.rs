@@ -4,6 +4,7 @@
 //! no room are set aside in files of their own, and come back when it has.
 
 mod aside;
+mod recent;
 
 use std::{
     collections::BTreeMap,
@@ -17,7 +18,8 @@ use tidewater_claimant::{Book, Given};
 use tidewater_rules::{SignedHeader, Slot};
 use tidewater_store::{Disk, Mode};
 
-use self::aside::Aside;
+pub use self::recent::RecentFile;
+use self::{aside::Aside, recent::RecentFiles};
 
 /// More than the log can hold above its last checkpoint.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -30,18 +32,15 @@ struct SlotFile {
     is_torn: bool,
 }
 
-/// A sync that records of `slot` still need. Any number can run at once.
-pub struct Unsynced {
-    pub slot: Slot,
-    pub sync: Box<dyn FnOnce() -> io::Result<()> + Send>,
-}
-
 pub struct Promises {
     pub book: Arc<Mutex<Book>>,
     disk: Arc<dyn Disk>,
     dir: PathBuf,
     files: BTreeMap<Slot, SlotFile>,
     aside: Aside,
+    pub recent: RecentFiles,
+    /// The mapped files of an earlier process, until their records are in their slots' files.
+    inherited: Vec<PathBuf>,
 }
 
 impl Promises {
@@ -53,7 +52,8 @@ impl Promises {
     fn with_room(disk: Arc<dyn Disk>, data_dir: &Path, max_bytes: usize) -> Promises {
         let (book, dir) = (Arc::new(Mutex::new(Book::new(max_bytes))), data_dir.join("promises"));
         let aside = Aside::new(disk.clone(), dir.clone());
-        let mut promises = Promises { book, disk, dir, files: BTreeMap::new(), aside };
+        let recent = RecentFiles::new(disk.clone(), dir.clone());
+        let mut promises = Promises { book, disk, dir, files: BTreeMap::new(), aside, recent, inherited: Vec::new() };
         let names = promises.disk.create_dir(&promises.dir).and_then(|()| promises.disk.list(&promises.dir));
         let failure = match names {
             Ok(names) => names.iter().filter_map(|name| promises.load(name).err()).last(),
@@ -68,9 +68,11 @@ impl Promises {
     fn load(&mut self, name: &str) -> io::Result<()> {
         let path = self.dir.join(name);
         if let Ok(slot) = name.parse() {
-            self.book.lock().restore(slot, &self.disk.read(&path)?);
-            self.files.insert(slot, SlotFile { is_torn: true, ..SlotFile::default() });
-            self.aside.take_evicted(&self.book)
+            self.restore(slot, &self.disk.read(&path)?)
+        } else if name.starts_with(recent::PREFIX) {
+            recent::records(&self.disk.read(&path)?).try_for_each(|(slot, record)| self.restore(slot, &record))?;
+            self.inherited.push(path);
+            Ok(())
         } else if self.aside.note(name) {
             Ok(())
         } else {
@@ -79,15 +81,27 @@ impl Promises {
         }
     }
 
+    fn restore(&mut self, slot: Slot, records: &[u8]) -> io::Result<()> {
+        self.book.lock().restore(slot, records);
+        self.note_unstored(slot);
+        self.aside.take_evicted(&self.book)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.disk
+            .remove(path)
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
     fn path(&self, slot: Slot) -> PathBuf {
         self.dir.join(slot.to_string())
     }
 
-    /// They are on disk once `syncs` have run. The book has them even if anything fails.
+    /// Writes and syncs them. The book has them even if anything fails.
     ///
     /// Also gives the headers of the signed promises that it does not [admit](Book::admits_signed). While any of those are set
     /// aside it admits none, so liars cannot fill the disk.
-    pub fn write(&mut self, records: Vec<Given>, syncs: &mut Vec<Unsynced>) -> (io::Result<()>, Vec<SignedHeader>) {
+    pub fn write(&mut self, records: Vec<Given>) -> (io::Result<()>, Vec<SignedHeader>) {
         let (mut new, mut refused) = (Vec::new(), Vec::new());
         for given in records.into_iter().map(Arc::new) {
             let mut book = self.book.lock();
@@ -97,22 +111,18 @@ impl Promises {
                 new.push(given);
             }
         }
-        (self.store(new, syncs), refused)
+        (self.store(new), refused)
     }
 
-    fn sync(&mut self, syncs: Vec<Unsynced>) -> io::Result<()> {
-        let run = |Unsynced { slot, sync }| sync().inspect_err(|_| self.note_unstored(slot));
-        syncs.into_iter().map(run).fold(Ok(()), Result::and)
-    }
-
-    /// The book has records of `slot` that its file lacks. [`Promises::tidy`] writes them.
+    /// The book has records of `slot` that its file lacks. The next write has them too.
     pub fn note_unstored(&mut self, slot: Slot) {
         self.files.entry(slot).or_default().is_torn = true;
     }
 
     /// Each file also gets its slot's arming votes, once the book has those.
-    fn store(&mut self, new: Vec<Arc<Given>>, syncs: &mut Vec<Unsynced>) -> io::Result<()> {
-        let mut appended: BTreeMap<Slot, Vec<u8>> = BTreeMap::new();
+    fn store(&mut self, new: Vec<Arc<Given>>) -> io::Result<()> {
+        let torn = self.files.iter().filter(|(_, file)| file.is_torn);
+        let mut appended = BTreeMap::from_iter(torn.map(|(slot, _)| (*slot, Vec::new())));
         for given in new {
             appended.entry(given.slot()).or_default().extend(given.stored());
             self.files.entry(given.slot()).or_default().records += 1;
@@ -125,23 +135,19 @@ impl Promises {
         }
         let mut outcome = self.aside.take_evicted(&self.book);
         for (slot, bytes) in appended {
-            let stored = if self.files[&slot].is_torn { self.rewrite(slot) } else { self.append(slot, &bytes, syncs) };
+            let stored = if self.files[&slot].is_torn { self.rewrite(slot) } else { self.append(slot, &bytes) };
             self.files.entry(slot).and_modify(|file| file.is_torn = stored.is_err());
             outcome = outcome.and(stored);
         }
         outcome
     }
 
-    fn append(&self, slot: Slot, bytes: &[u8], syncs: &mut Vec<Unsynced>) -> io::Result<()> {
+    fn append(&self, slot: Slot, bytes: &[u8]) -> io::Result<()> {
         let file = self.disk.open(&self.path(slot), Mode::Write)?;
         let size = file.size()?;
         file.write_at(size, bytes)?;
-        syncs.push(Unsynced { slot, sync: Box::new(move || file.sync()) });
-        if size == 0 {
-            let (disk, dir) = (self.disk.clone(), self.dir.clone());
-            syncs.push(Unsynced { slot, sync: Box::new(move || disk.sync_dir(&dir)) });
-        }
-        Ok(())
+        file.sync()?;
+        if size == 0 { self.disk.sync_dir(&self.dir) } else { Ok(()) }
     }
 
     /// Deletes what the book no longer needs, writes again what has failed, and brings back what was set aside.
@@ -153,19 +159,18 @@ impl Promises {
             drop(book);
             if records == 0 {
                 self.files.remove(&slot);
-                self.disk.remove(&self.path(slot)).or_else(|error| match error.kind() {
-                    io::ErrorKind::NotFound => Ok(()),
-                    _ => Err(error),
-                })?;
+                self.remove(&self.path(slot))?;
             } else if file.is_torn || (is_kept_long && 2 * records <= file.records) {
                 self.rewrite(slot)?;
             }
         }
+        while let Some(path) = self.inherited.pop() {
+            self.remove(&path)?;
+        }
         let Some(part) = self.aside.next(&self.book.lock()) else { return Ok(()) };
         let file = self.aside.read(&part)?;
         let new = self.book.lock().restore(part.slot, &file);
-        let mut syncs = Vec::new();
-        self.store(new, &mut syncs).and(self.sync(syncs))?;
+        self.store(new)?;
         self.aside.remove(&part)
     }
 

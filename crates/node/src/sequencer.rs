@@ -118,7 +118,7 @@ fn start(
     let settler = Settler::open(settler, ledger.clone());
     let answers = Answers::default();
     let clients = answers.clone();
-    let answered = Arc::new(AnswerQueue::new(move |answer| clients.deliver(answer)));
+    let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| clients.deliver(answer)));
     let changed_addresses = names.changes();
     let parts = Parts {
         key,

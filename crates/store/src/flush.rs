@@ -136,7 +136,7 @@ impl Flusher {
                 journal.wake_writer.wait_until(&mut state, write_at.unwrap_or(deadline).min(deadline));
                 due = Instant::now() >= deadline;
             }
-            if state.health.fatal.is_some() {
+            if !journal.sit_out_pauses(&mut state) || state.health.fatal.is_some() {
                 return;
             }
             wanted = state.wanted.take().or(wanted);

@@ -17,11 +17,15 @@ pub struct Name {
     pub salt: u32,
 }
 
+pub fn checksum(salt: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
 impl Name {
     pub fn checksum(self, bytes: &[u8]) -> [u8; 4] {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.salt);
-        hasher.update(bytes);
-        hasher.finalize().to_le_bytes()
+        checksum(self.salt, bytes).to_le_bytes()
     }
 }
 

@@ -4,7 +4,12 @@
 
 use std::{cell::Cell, path::PathBuf, sync::Arc};
 
-use crate::{Notice, journal::Journal};
+use parking_lot::MutexGuard;
+
+use crate::{
+    Notice,
+    journal::{Journal, State},
+};
 
 /// The time is counted in looks, so that a pause of the whole process is not held against the disk.
 const LOOKS_PER_PATIENCE: u32 = 8;
@@ -19,6 +24,8 @@ pub struct Health {
     /// The last attempt to write has ended in an error.
     failing: bool,
     pub fatal: Option<String>,
+    /// How many [`WritePause`]s there are.
+    pauses: usize,
     told: Told,
 }
 
@@ -47,6 +54,23 @@ impl Health {
     }
 }
 
+/// While this lasts, nothing that is appended from now on reaches the disk.
+pub struct WritePause(Arc<Journal>);
+
+impl WritePause {
+    pub(crate) fn begin(journal: Arc<Journal>) -> WritePause {
+        journal.state.lock().health.pauses += 1;
+        WritePause(journal)
+    }
+}
+
+impl Drop for WritePause {
+    fn drop(&mut self) {
+        self.0.state.lock().health.pauses -= 1;
+        self.0.wake_writer.notify_one();
+    }
+}
+
 /// What the listener has heard.
 #[derive(Default)]
 struct Told {
@@ -69,6 +93,15 @@ impl Journal {
     /// The writer's thread begins one bounded step on this file.
     pub fn busy_with(&self, file: PathBuf) {
         self.state.lock().health.busy = Some((file, 0));
+    }
+
+    /// Holds the writer's thread during a [`WritePause`], which is timed like a write. False if the journal closes first.
+    pub fn sit_out_pauses(&self, state: &mut MutexGuard<'_, State>) -> bool {
+        if state.health.pauses > 0 {
+            state.health.busy = Some((self.folder.dir.clone(), 0));
+            self.wake_writer.wait_while(state, |state| state.health.pauses > 0 && !state.closing);
+        }
+        state.health.pauses == 0
     }
 
     /// The writer's thread has done what it had to, or has failed.

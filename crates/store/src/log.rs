@@ -12,7 +12,7 @@ use tidewater_rules::{Certificate, Fragment, Hash, Header, Level, Position, Segm
 use tokio::sync::watch;
 
 use crate::{
-    Lengths, ReadError,
+    Lengths, ReadError, WritePause,
     cursor::{Cursor, Fault},
     frame::Address,
     index::{Row, fingerprint},
@@ -72,6 +72,11 @@ impl Log {
     /// Returns once [`Log::is_outrun`] is false.
     pub fn wait_for_disk(&self) {
         self.journal.wait_for_disk();
+    }
+
+    /// For one who has to store something elsewhere before the journal's next records.
+    pub fn pause_writes(&self) -> WritePause {
+        WritePause::begin(self.journal.clone())
     }
 
     pub fn watch(&self) -> watch::Receiver<Lengths> {

@@ -49,10 +49,13 @@ pub fn flip_bit(path: &Path, seed: u64) -> io::Result<()> {
 }
 
 /// Tears the tail of the last `.log` file, or of the last file if there is none, and flips a bit in each of four
-/// files drawn at random.
+/// files drawn at random, and in each mapped file of recent promises.
 pub fn corrupt(dir: &Path, seed: u64) -> io::Result<()> {
     crate::drop_unsynced_appends(dir)?;
-    let (mut rng, files) = (StdRng::seed_from_u64(seed), data_files(dir)?);
+    let mut rng = StdRng::seed_from_u64(seed);
+    let is_mapped = |path: &PathBuf| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("recent-"));
+    let (mapped, files): (Vec<_>, Vec<_>) = data_files(dir)?.into_iter().partition(is_mapped);
+    mapped.iter().try_for_each(|path| flip_bit(path, seed))?;
     let log = files.iter().rfind(|path| path.extension().is_some_and(|extension| extension == "log"));
     let Some(last) = log.or(files.last()) else { return Ok(()) };
     tear(last, rng.random())?;

@@ -13,8 +13,7 @@ use super::Promises;
 impl Promises {
     fn hold(&mut self, records: impl IntoIterator<Item = Given>) -> std::io::Result<()> {
         let new = records.into_iter().map(Arc::new).filter(|given| self.book.lock().hold(given.clone())).collect();
-        let mut syncs = Vec::new();
-        self.store(new, &mut syncs).and(self.sync(syncs))
+        self.store(new)
     }
 }
 

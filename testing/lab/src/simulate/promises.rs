@@ -1,9 +1,14 @@
-//! Stands in for a gateway's book of promises: an answer leaves only once its record has been synced.
+//! Stands in for a gateway's book of promises: answers leave at once, and their records are synced in batches.
+//!
+//! The wait of a signed answer for its record is left out.
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{
+    Arc, Mutex,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use tidewater_protocol::Output;
-use tidewater_runtime::{Next, Priority, Thread};
+use tidewater_runtime::{Micros, Next, Priority};
 
 use super::{
     costs::Unit,
@@ -11,51 +16,39 @@ use super::{
     storage::Storage,
 };
 
-#[derive(Default)]
-struct Batch {
-    bytes: usize,
-    answers: Vec<Output>,
-}
+/// As in the node.
+const BATCH_PAUSE: Micros = 100_000;
 
-#[derive(Default)]
 pub struct Promises {
-    batch: Mutex<Batch>,
-    writer: OnceLock<Arc<dyn Thread>>,
+    unsynced_bytes: Arc<AtomicUsize>,
+    deliver: Box<dyn Fn(Output) + Send + Sync>,
 }
 
 impl Promises {
-    /// Starts the thread that syncs all that has come meanwhile, and then hands the answers to `deliver`.
-    pub fn start(storage: Arc<Mutex<Storage>>, deliver: impl Fn(Output) + Clone + Send + 'static) -> Arc<Promises> {
-        let promises = Arc::<Promises>::default();
-        let for_writer = promises.clone();
+    /// Starts the thread that syncs.
+    pub fn start(storage: Arc<Mutex<Storage>>, deliver: impl Fn(Output) + Send + Sync + 'static) -> Arc<Promises> {
+        let unsynced_bytes = Arc::<AtomicUsize>::default();
+        let batch = unsynced_bytes.clone();
         let writer = RUNTIME.spawn("promises", Priority::Inherited, move || {
-            let Batch { bytes, answers } = std::mem::take(&mut *for_writer.batch.lock().unwrap());
-            if answers.is_empty() {
-                return Next::WhenWoken;
-            }
-            let (mut storage, deliver) = (storage.lock().unwrap(), deliver.clone());
+            let (bytes, mut storage) = (batch.swap(0, Relaxed), storage.lock().unwrap());
             if bytes > 0 && !storage.full {
                 charge(Unit::StoredByte, bytes);
                 storage.wait_for_sync(bytes);
             }
-            drop(storage);
-            RUNTIME.then(move || answers.into_iter().for_each(deliver));
-            Next::Now
+            Next::At(RUNTIME.micros() + BATCH_PAUSE)
         });
-        promises.writer.get_or_init(|| writer.expect("a simulated thread always starts"));
-        promises
+        writer.expect("a simulated thread always starts");
+        Arc::new(Promises { unsynced_bytes, deliver: Box::new(deliver) })
     }
 
     pub fn push(&self, output: Output) {
-        let mut batch = self.batch.lock().unwrap();
         match output {
             Output::Promised(promised) => {
-                batch.bytes += promised.transactions.iter().map(|(_, sent)| sent.bytes().len()).sum::<usize>();
+                let bytes = promised.transactions.iter().map(|(_, sent)| sent.bytes().len()).sum();
+                charge(Unit::StoredByte, bytes);
+                self.unsynced_bytes.fetch_add(bytes, Relaxed);
             }
-            Output::Saved { .. } | Output::Signed { .. } | Output::Found { .. } => {
-                batch.answers.push(output);
-                self.writer.wait().wake();
-            }
+            Output::Saved { .. } | Output::Signed { .. } | Output::Found { .. } => (self.deliver)(output),
             _ => {}
         }
     }
