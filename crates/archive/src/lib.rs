@@ -2,12 +2,12 @@
 
 mod location;
 
-use std::{future::Future, io, sync::Arc, time::Duration};
+use std::{future::Future, io, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 pub use location::Location;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
-use tokio::{runtime::Runtime, sync::Semaphore, time::timeout};
+use tokio::{runtime::Runtime, sync::Semaphore, task::spawn_blocking, time::timeout};
 
 /// The calls that run at once.
 const PLACES: usize = 32;
@@ -18,6 +18,8 @@ const CALL_TIME: Duration = Duration::from_secs(60);
 pub struct Archive {
     name: String,
     store: Arc<dyn ObjectStore>,
+    /// It is never made, so that nothing is written beneath a volume that is not mounted.
+    folder: Option<PathBuf>,
     places: Arc<Semaphore>,
     runtime: Option<Runtime>,
 }
@@ -29,7 +31,7 @@ impl Archive {
         let store = location.store(prefix).map_err(|error| naming(&name, error))?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = Some(builder.worker_threads(1).thread_name("archive").enable_all().build()?);
-        Ok(Archive { name, store, places: Semaphore::new(PLACES).into(), runtime })
+        Ok(Archive { name, store, folder: location.folder.clone(), places: Semaphore::new(PLACES).into(), runtime })
     }
 
     pub fn name(&self) -> &str {
@@ -60,10 +62,17 @@ impl Archive {
         &self,
         work: impl Future<Output = object_store::Result<T>> + Send + 'static,
     ) -> io::Result<T> {
+        let folder = self.folder.clone();
+        let work = async move {
+            if let Some(folder) = folder {
+                spawn_blocking(move || folder.metadata()).await??;
+            }
+            io::Result::Ok(work.await?)
+        };
         let call = async {
             let (place, runtime) = (self.places.clone().acquire_owned().await, self.runtime.as_ref());
             let task = runtime.expect("only a drop takes it").spawn(async move { (work.await, place).0 });
-            io::Result::Ok(task.await??)
+            task.await?
         };
         let overdue = |_| Err(io::Error::new(io::ErrorKind::TimedOut, "it does not answer"));
         timeout(CALL_TIME, call).await.unwrap_or_else(overdue).map_err(|error| naming(&self.name, error))
@@ -77,5 +86,23 @@ fn naming(name: &str, error: io::Error) -> io::Error {
 impl Drop for Archive {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_folder_that_is_not_there_is_neither_empty_nor_made() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().join("history");
+        let archive =
+            Archive::open(&Location { folder: Some(folder.clone()), ..Location::default() }, "chain").unwrap();
+        assert!(archive.put("a/b", ["one".into()]).await.is_err() && archive.get("a/b", 9).await.is_err());
+        std::fs::create_dir(folder).unwrap();
+        archive.put("a/b", ["one".into(), "two".into()]).await.unwrap();
+        assert_eq!(archive.get("a/b", 6).await.unwrap().unwrap(), "onetwo");
+        assert_eq!((archive.get("a/b", 5).await.unwrap(), archive.get("a/c", 6).await.unwrap()), (None, None));
     }
 }

@@ -10,7 +10,7 @@ use url::Url;
 
 const FORMS: &str = "an archive has either `folder`, or `bucket` with `credentials` and perhaps `region`";
 
-/// Nothing is taken from the environment or from a cloud's metadata service, so a replica calls only the host that is named here.
+/// A bucket has no default host, and its credentials come neither from the environment nor from a cloud's metadata service.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Location {
