@@ -9,7 +9,7 @@ from .formats import Header
 
 
 def offender(chain: Chain, offence: Json) -> int:
-    """The id of the gateway that the proof convicts."""
+    """The id of the gateway that the proof convicts, or of the first that it charges."""
     kind, proof = variant(offence)
     rules = {
         "conflicting_headers": _headers,
@@ -20,6 +20,7 @@ def offender(chain: Chain, offence: Json) -> int:
         "lost_by_seal": _lost_by_seal,
         "vacated_by_sign_off": _signed_off,
         "vacated_by_seal": _lost_by_seal,
+        "hidden_slot": _hidden_slot,
     }
     return rules[kind](chain, proof)
 
@@ -115,13 +116,29 @@ def _lost(chain: Chain, proof: Json) -> Header:
     return header
 
 
+def _final_opening(chain: Chain, shown: Json) -> Header:
+    first = chain.header(shown["header"])
+    require(chain.backing(first, shown["backing"]) >= f.FINAL, "the opening is not final")
+    opening = f.tagged("opening", f.OPENING, shown["opening"])
+    require(shown["header"]["header"]["opening"] == opening, "another opening")
+    return first
+
+
+def _parent(shown: Json) -> Header | None:
+    """The opening is final, so its witnesses have checked that the rule gives its parent."""
+    kind, basis = variant(shown["opening"]["basis"])
+    if kind == "closing":
+        return Header.of(basis)
+    reports = (x for seal in _seals(basis) for x in (*seal["reports"], *seal["passed_on"]))
+    headers = (Header.of(h) for x in reports for h in (*x["ancestors"], x["tip"]["header"]))
+    hash = shown["header"]["header"]["parent"]
+    return next((h for h in (*_floors(basis), *headers) if h.hash == hash), None)
+
+
 def _passed_over(chain: Chain, proof: Json) -> tuple[Header, Json]:
     """The fragment of the proof's loss, and the basis of the final takeover that left it out."""
     takeover, index = proof["takeover"], _saved(proof)["index"]
-    lost, first = _lost(chain, proof), chain.header(takeover["header"])
-    require(chain.backing(first, takeover["backing"]) >= f.FINAL, "the takeover is not final")
-    opening = f.tagged("opening", f.OPENING, takeover["opening"])
-    require(takeover["header"]["header"]["opening"] == opening, "another opening")
+    lost, first = _lost(chain, proof), _final_opening(chain, takeover)
     require(first.slot > lost.slot and first.first_index <= index, "another takeover")
     basis = takeover["opening"]["basis"]["takeover"]
     require(all(floor[:2] < lost[:2] for floor in _floors(basis)), "a high floor")
@@ -203,11 +220,7 @@ def _lost_by_seal(chain: Chain, proof: Json) -> int:
     own = [s for s in basis["seals"] if s["seal"]["signer"] == denied["signer"]]
     require(own and own[0]["seal"] in counted, "the takeover did not count the seal")
     slot = _denial(chain, own[0], proof["denied"])
-    # The takeover is final, so its witnesses have checked that the rule gives its parent.
-    reports = (x for seal in _seals(basis) for x in (*seal["reports"], *seal["passed_on"]))
-    shown = (Header.of(h) for x in reports for h in (*x["ancestors"], x["tip"]["header"]))
-    hash = proof["takeover"]["header"]["header"]["parent"]
-    parent = next((h for h in (*_floors(basis), *shown) if h.hash == hash), None)
+    parent = _parent(proof["takeover"])
     require(parent and parent[:2] < lost[:2], "a rival, and no seal, displaced the promise")
     if kind == "arm":
         unarmed = _are_a_quorum(chain, slot, (s for s in counted if slot not in s["armed"]))
@@ -218,3 +231,16 @@ def _lost_by_seal(chain: Chain, proof: Json) -> int:
         hidden = hidden and _denies_vote(own[0]["seal"], denied["kind"], lost.id)
     require(hidden, "the seal did not hide the lost promise")
     return int(denied["signer"])
+
+
+def _hidden_slot(chain: Chain, proof: Json) -> int:
+    (harm, shown), saved = variant(proof["unkept"]), {"saved": proof["saved"]}
+    loss = {"loss": saved | {"winner": shown}} if harm == "displaced" else saved | {"block": shown}
+    slot, first = _lost(chain, loss).slot, _final_opening(chain, proof["next"])
+    parent = _parent(proof["next"])
+    require(parent and parent.slot < slot < first.slot, "the opening does not go round the slot")
+    kind, basis = variant(proof["next"]["opening"]["basis"])
+    if kind == "takeover":
+        denials = (seal for seal in _counted(chain, slot, basis) if slot not in seal["armed"])
+        require(_are_a_quorum(chain, slot, denials), "the takeover took the slot for armed")
+    return _signers(loss)[0]

@@ -5,6 +5,7 @@ from .borsh import U64, Json, require, row, variant
 from .chain import Chain
 
 KINDS = ("totals", "gateway", "slashing", "charge", "account", "claim")
+MAX_CLAIMS, FULL_POOL_RULES = 250_000, 5
 PENALTIES = {"first": {"slashing": 0}, "last": {"charge": 2**53 - 1}}
 LAST_KEY = {"claim": ["ff" * 32, 2**53 - 1]}
 MAX_ITEMS = 4096
@@ -86,11 +87,16 @@ def fate(chain: Chain, promise: Json, evidence: Json) -> tuple[str, int]:
         return "settled", 0
     if not winner and block["tip"]["position"]["slot"] <= slot:
         return "pending", 0
-    liable = {chain.duty(slot).leader}
+    liable = [chain.duty(slot).leader]
     kind, backing = variant(promise["backing"])
     if kind == "certificate":
-        liable.update(signer for signer, _ in backing["certificate"]["signatures"])
-    payable = any(_payer(penalties, gateway, slot) for gateway in liable)
+        liable.extend(signer for signer, _ in backing["certificate"]["signatures"])
+    pools = [pool for gateway in liable if (pool := _payer(penalties, gateway, slot))]
+    payable = bool(pools)
+    if pools and chain.rules(slot) >= FULL_POOL_RULES:
+        first = min(pools, key=lambda pool: (pool["closed"], "witnesses" in pool))
+        counted = "saved_claims" if kind == "certificate" else "signed_claims"
+        payable = first.get("claims", first.get(counted)) < MAX_CLAIMS
     # An open stake still owes the rest for a saved promise that was claimed for as a signed one.
     if claims and (claims[0]["claim"]["saved"] or kind != "certificate" or not payable):
         claim = claims[0]["claim"]

@@ -160,9 +160,10 @@ def test_ledger_answers_and_fates(chain: Chain) -> None:
         assert state.fate(chain, case["promise"], case["result"]) == expected
 
 
-def test_fates_under_a_charge_and_after_a_claim_as_signed() -> None:
-    chain = Chain(vectors("charges")["genesis"])
-    for case in vectors("charges")["fates"]:
+@pytest.mark.parametrize("name", ["charges", "full-pool"])
+def test_fates_under_a_charge_after_a_claim_as_signed_and_in_a_full_pool(name: str) -> None:
+    chain = Chain(vectors(name)["genesis"])
+    for case in vectors(name)["fates"]:
         stated = case["result"]
         fate, amount = state.fate(chain, case["promise"], stated)
         assert (fate.removesuffix("_late"), amount) == (stated["fate"], stated.get("amount", 0))

@@ -22,6 +22,9 @@ const State = struct({ count: u64, root: bytes32 });
 const PENALTIES: Query = { first: { slashing: 0 }, last: { charge: Number.MAX_SAFE_INTEGER } };
 const DAY_MS = 86_400_000;
 const HOUR_SLOTS = 1800;
+/** A pool's places for the claims of each kind that holders bring, and the first rules whose fates tell of them. */
+const MAX_CLAIMS = 250_000;
+const FULL_POOL_RULES = 5;
 
 export type Fate =
   | { fate: "pending" | "settled" | "lost" }
@@ -75,6 +78,7 @@ interface Payer {
   gateway: number;
   closesHeight: number | null;
   order: number;
+  claims: Record<"saved" | "signed", number>;
 }
 
 /** How `gateway` pays for a promise of `slot`: through its slashing or, if it has none, through the slot's charge. */
@@ -92,6 +96,10 @@ function openPayer(penalties: Item[], gateway: number, slot: number, blockMs: nu
     gateway,
     closesHeight: source.closes_height === null ? null : source.closes_height + lateBlocks,
     order: (source.closed ? 2 : 0) + (slashing ? 0 : 1),
+    claims:
+      "claims" in source
+        ? { saved: source.claims, signed: source.claims }
+        : { saved: source.saved_claims, signed: source.signed_claims },
   };
 }
 
@@ -127,7 +135,10 @@ export function deriveFate(verifier: Verifier, promise: Evidence, judgement: Jud
   const [first] = [verifier.duty(slot).leader.id, ...signers]
     .flatMap((liable) => payer(liable) ?? [])
     .sort((a, b) => a.order - b.order);
-  const open = first && !isTooOld(verifier, slot, judgement) ? first : undefined;
+  const isFull = ({ claims }: Payer) =>
+    claims[promise.backing === "none" ? "signed" : "saved"] >= MAX_CLAIMS &&
+    rulesOf(verifier.genesis, verifier.epoch(slot), slot) >= FULL_POOL_RULES;
+  const open = first && !isTooOld(verifier, slot, judgement) && !isFull(first) ? first : undefined;
   // Anyone may have claimed for a saved promise as merely signed, and a stake that is open still owes the rest.
   if (record && "claim" in record && (record.claim.saved || promise.backing === "none" || !open)) {
     const { gateway, paid } = record.claim;

@@ -211,6 +211,10 @@ test("fates under a charge, in both windows", () => {
   checkFates(new Verifier(JSON.stringify(vectors("charges", { genesis: json }).genesis)), "charges");
 });
 
+test("fates as a pool fills", () => {
+  checkFates(new Verifier(JSON.stringify(vectors("full-pool", { genesis: json }).genesis)), "full-pool");
+});
+
 test("fates as a promise becomes too old to claim", () => {
   for (const name of ["expiry", "short-expiry"]) {
     const verifier = new Verifier(JSON.stringify(vectors(name, { genesis: json }).genesis));

@@ -14,6 +14,8 @@ use crate::{
 };
 
 const MAX_CLAIMS_PER_REQUEST: usize = 4096;
+/// The first version of the rules whose fates tell of a full pool. Clients of earlier ones refuse any fate but `claimable` there.
+const FULL_POOL_RULES: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Claim {
@@ -104,8 +106,8 @@ pub enum Fate {
     Pending,
     /// It was kept.
     Settled,
-    /// It lost, and no stake is open to a claim: no signer is slashed or charged, the last window has closed, or the
-    /// promise is too old.
+    /// It lost, and no stake is open to a claim: no signer is slashed or charged, the last window has closed, the pool
+    /// is full, or the promise is too old.
     Lost,
     /// It lost, and can be claimed until the block at `closes_height`, which is unknown until the window starts to run.
     Claimable {
@@ -145,6 +147,9 @@ impl Fate {
         let (genesis, mut open) = (schedule.genesis(), penalties.payer_for(schedule, slot, &promise.backing)?);
         if open.is_some() && is_too_old(schedule, slot, block, horizon)? {
             open = None;
+        }
+        if schedule.rules(slot)? >= FULL_POOL_RULES {
+            open.take_if(|payer| payer.is_full(promise.level() >= Level::Saved));
         }
         // Anyone may have claimed for it as merely signed, and a stake that is open still owes the rest.
         let owes_more = |record: &ClaimRecord| promise.level() >= Level::Saved && !record.saved && open.is_some();

@@ -2,7 +2,7 @@
 
 use tidewater_rules::{Backing, GatewayId, Genesis, Invalid, Schedule, Slot};
 
-use crate::{Charge, Page, Slashing, Window};
+use crate::{Charge, Page, Slashing, Window, penalties::MAX_CLAIMS};
 
 /// The gateways that answer for a promise: its slot's leader, and then those who vouched for it.
 pub fn liable(schedule: &Schedule, slot: Slot, backing: &Backing) -> Result<Vec<GatewayId>, Invalid> {
@@ -21,16 +21,27 @@ pub struct Payer {
     pub window: Option<Window>,
     slashed: bool,
     first_closes_height: Option<u64>,
+    /// The claims that count against its pool's places, for signed promises and for saved ones.
+    claims: [u64; 2],
 }
 
 impl Payer {
     pub(crate) fn of(gateway: GatewayId, slashing: Option<&Slashing>, charge: Option<&Charge>) -> Option<Payer> {
-        let (window, first_closes_height) = match (slashing, charge) {
-            (Some(slashing), _) => (slashing.window(), slashing.closes_height),
-            (None, Some(charge)) if charge.lists(gateway) => (charge.window(), charge.closes_height),
+        let (window, first_closes_height, claims) = match (slashing, charge) {
+            (Some(slashing), _) => {
+                (slashing.window(), slashing.closes_height, [slashing.signed_claims, slashing.saved_claims])
+            }
+            (None, Some(charge)) if charge.lists(gateway) => {
+                (charge.window(), charge.closes_height, [charge.claims; 2])
+            }
             _ => return None,
         };
-        Some(Payer { gateway, window, slashed: slashing.is_some(), first_closes_height })
+        Some(Payer { gateway, window, slashed: slashing.is_some(), first_closes_height, claims })
+    }
+
+    /// Whether its pool has no place left for a claim that a holder brings.
+    pub(crate) fn is_full(&self, saved: bool) -> bool {
+        self.claims[usize::from(saved)] >= MAX_CLAIMS
     }
 
     /// The one that takes a new claim. A first window pays sooner than a late one, and a liar pays before the absent.

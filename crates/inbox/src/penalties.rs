@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The most claims of each of the two kinds against one pool, beside those in gateways' own places: three slots at peak.
-const MAX_CLAIMS: u64 = 250_000;
+pub(crate) const MAX_CLAIMS: u64 = 250_000;
 /// How long a pool and its claims can be looked up after its last payment, at the least: a day of 12 s blocks.
 pub(crate) const KEPT_BLOCKS: u64 = 7_200;
 

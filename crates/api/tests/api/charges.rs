@@ -8,7 +8,7 @@ use tidewater_client::{
     Client,
     wire::{Evidence, Hex},
 };
-use tidewater_inbox::{Fate, Query, Request};
+use tidewater_inbox::{Claim, Fate, Query, Request};
 use tidewater_rules::*;
 
 use crate::{
@@ -36,9 +36,13 @@ struct Holder {
 
 impl Holder {
     fn new() -> Holder {
-        let world = World::of(new_chain());
+        Holder::on(new_chain())
+    }
+
+    fn on(genesis: Genesis) -> Holder {
+        let world = World::of(genesis.clone());
         let node = Node::start(&world);
-        let client = Client::new(new_chain(), [&node.url]).unwrap();
+        let client = Client::new(genesis, [&node.url]).unwrap();
         let (loss, takeover, transaction) = lose(&world, wiped_and_signed_off);
         Holder { world, node, client, loss, takeover, transaction, fates: Vec::new() }
     }
@@ -46,6 +50,13 @@ impl Holder {
     fn pass_blocks(&self, blocks: u64) {
         self.world.save_in(self.world.tip().slot + 4, &[]);
         (0..blocks).for_each(|_| drop(self.world.settle()));
+    }
+
+    fn slash_leader(&self) {
+        let gateway = self.world.schedule().duty(Slot(1)).unwrap().leader;
+        let arm = |slot| ArmVote::sign(&self.world.chain, &gateway_key(gateway), gateway, slot, Slot(0));
+        let offence = Arc::new(Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) });
+        self.world.apply(Request::Report { offence, reporter: gateway_key(0).public() }).unwrap();
     }
 
     async fn claim(&self) -> bool {
@@ -108,11 +119,8 @@ async fn a_sign_off_convicts_nobody_and_is_paid_for_in_either_window() {
 /// The slashed leader claims for the promise with its receipts left out. The holder's client still claims the rest.
 async fn after_a_liars_claim() -> Vec<Value> {
     let mut holder = Holder::new();
-    let (world, saved) = (holder.world.clone(), holder.loss.saved.clone());
-    let gateway = world.schedule().duty(Slot(1)).unwrap().leader;
-    let arm = |slot| ArmVote::sign(&world.chain, &gateway_key(gateway), gateway, slot, Slot(0));
-    let offence = Arc::new(Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) });
-    world.apply(Request::Report { offence, reporter: gateway_key(0).public() }).unwrap();
+    let saved = holder.loss.saved.clone();
+    holder.slash_leader();
     holder.loss.saved.backing = Backing::None;
     assert!(holder.claim().await);
     for blocks in [1, 2] {
@@ -126,4 +134,24 @@ async fn after_a_liars_claim() -> Vec<Value> {
     holder.pass_blocks(1);
     assert!(matches!(holder.fate().await, Fate::Claimed { .. }));
     holder.fates
+}
+
+/// The slashed leader fills the places for signed promises.
+#[tokio::test]
+async fn a_promise_is_claimable_only_while_its_pool_has_a_place_for_it() {
+    let genesis = Genesis { version: 5, ..new_chain() };
+    let mut holder = Holder::on(genesis.clone());
+    holder.slash_leader();
+    let receipts = std::mem::replace(&mut holder.loss.saved.backing, Backing::None);
+    let (promise, transaction) = (holder.loss.saved.clone(), holder.transaction.bytes().to_vec());
+    let claim = Claim { winner: holder.world.promise(promise.index).await.unwrap(), promise, transaction };
+    holder.world.flood(claim.clone(), 249_999);
+    holder.world.settle();
+    assert!(matches!(holder.fate().await, Fate::Claimable { .. }));
+    holder.world.flood(claim, 1);
+    holder.world.settle();
+    assert_eq!((holder.claim().await, holder.fate().await), (false, Fate::Lost));
+    holder.loss.saved.backing = receipts;
+    assert!(matches!(holder.fate().await, Fate::Claimable { .. }) && holder.claim().await);
+    pin("full-pool.json", json!({ "genesis": genesis, "fates": holder.fates }));
 }

@@ -394,11 +394,17 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
             ..seal
         })
     };
-    let hidden_slot = |denying: GatewayId| {
-        let (loss, takeover, _) = lose_in(&World::new(), Slot(2), |seal, _| {
+    let hide = |denying: GatewayId| {
+        lose_in(&World::new(), Slot(2), |seal, _| {
             let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
             Some(Seal { restarted_below: Slot(3), armed, ..seal })
-        });
+        })
+    };
+    let unopened = |(LostPromise { saved, winner }, next, _)| {
+        Offence::HiddenSlot(Box::new(HiddenSlot { saved, unkept: Unkept::Displaced(winner.into()), next }))
+    };
+    let hidden_slot = |denying| {
+        let (loss, takeover, _) = hide(denying);
         let denied = Statement::Arm(ArmVote::sign(&chain, &gateway_key(0), 0, Slot(2), Slot(1)));
         Offence::LostBySeal { denied, loss: loss.into(), takeover: takeover.into() }
     };
@@ -426,6 +432,9 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
         ("a sign-off, by a block that has that index", vacated(false, 1), false),
         ("a restarted seal that left an index vacant", vacated(true, 0), true),
         ("a restarted seal, by a block that has that index", vacated(true, 1), false),
+        ("a slot that a takeover took for unarmed", unopened(hide(8)), true),
+        ("a slot that too few seals took for unarmed", unopened(hide(7)), false),
+        ("a slot of which a sign-off kept a part", unopened(lose(&World::new(), wiped_and_signed_off)), false),
     ]
 }
 

@@ -272,6 +272,16 @@ impl World {
         inner.state.apply(request.check(&inner.schedule)?, inner.time_ms)
     }
 
+    /// Makes `count` claims like this one, each for another transaction.
+    pub fn flood(&self, claim: tidewater_inbox::Claim, count: u32) {
+        use tidewater_inbox::{Command::Claims, Loss};
+        let inner = &mut *self.inner.lock().unwrap();
+        let Ok(Claims(mut checked)) = Request::Claims(vec![claim]).check(&inner.schedule) else { panic!() };
+        let loss = checked.remove(0).unwrap();
+        let copies = (0..count).map(|n| Ok(Loss { id: Hash::tagged("flood", &(count, n)), ..loss.clone() }));
+        inner.state.apply(Claims(copies.collect()), inner.time_ms).unwrap();
+    }
+
     pub fn claims(&self) -> usize {
         self.inner.lock().unwrap().state.claims().count()
     }

@@ -217,17 +217,16 @@ fn a_sign_off_keeps_the_tail_on_a_copied_folder_under_older_rules_too() {
     assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, 4).with(2_000, Holders(1), Copy, Some(100))));
 }
 
-/// The emptied witnesses are back, so takeovers are tried in vain until the sign-off. The last holder's disk is stuck just then.
+/// The emptied witnesses are back, so takeovers are tried in vain until the sign-off. The last holder's disk hangs until 2 s after it.
 #[test]
 fn attempts_that_failed_before_a_sign_off_do_not_use_up_the_wait_for_its_last_holder() {
-    let outcomes = each_seed(3, |seed| {
+    let outcomes = each_seed(4, |seed| {
         Plan { bursts_per_s: 20, heal_ms: 14_000, ..Plan::calm(seed, 24) }
             .with(900, Savers, Isolate, Some(110))
             .with(1_000, Leader, Wipe, Some(500))
             .with(1_000, Holders(6), Wipe, Some(500))
-            .with(1_001, Holders(1), Mute, Some(8_500))
-            .with(9_490, Holders(1), FullDisk, Some(1_000))
+            .with(1_001, Holders(1), FullDisk, Some(10_500))
             .with(9_510, All, SignOffHighest, None)
     });
-    assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 3), (0, true));
+    assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 4), (0, true));
 }
