@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     Block, Board, Epoch, Fragment, GatewayId, Genesis, Hash, Header, Incarnation, LedgerStatement, Member, Offence,
-    PublicKey, Schedule, Scheme, Slot, merkle,
+    PublicKey, QUEUE_RULES, Schedule, Scheme, Slot, merkle,
 };
 
 use crate::{
@@ -270,7 +270,10 @@ impl State {
             Action::Enqueue { amount, payload } => {
                 // Until then its blocks must verify in programs that know of no queue.
                 let settled = self.adoption.history.at(self.genesis(), self.inbox.tip.slot);
-                valid(settled.rules >= 5, "the chain takes messages once it runs under version 5 of the rules")?;
+                valid(
+                    settled.rules >= QUEUE_RULES,
+                    "the chain takes messages once it runs under version 5 of the rules",
+                )?;
                 self.messages.add(&mut self.accounts, key, amount, payload, least / DUST_PARTS)?;
                 self.penalties.burnt += least / DUST_PARTS;
             }

@@ -10,6 +10,9 @@ use crate::{
     layout::is_zero, naming,
 };
 
+/// The first version of the file whose founders' names are checked.
+const CHECKED_NAMES_VERSION: u32 = 5;
+
 /// A replica of the base ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -73,7 +76,7 @@ impl Genesis {
         if genesis.version >= 3 {
             genesis.check_for_slips()?;
         }
-        if genesis.version >= 5 {
+        if genesis.version >= CHECKED_NAMES_VERSION {
             naming::check_founders(&genesis)?;
         }
         Ok(genesis)

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, ChainId, Hash, Invalid, Purpose, Schedule, SecretKey, Signature, Slot, Verify, encode, error::require,
-    layout::is_zero,
+    Batch, ChainId, Hash, Invalid, Purpose, STAMPED_RULES, Schedule, SecretKey, Signature, Slot, Verify, encode,
+    error::require, layout::is_zero,
 };
 
 /// Where a fragment stands. "Higher" always means this order, never the log index.
@@ -154,7 +154,10 @@ impl Verify for SignedHeader {
         require(self.slot > Slot(0), "nobody signs in slot 0")?;
         require(self.opening.is_some() == (self.sequence == 0), "exactly the first fragment of a slot has an opening")?;
         require(self.first_index.checked_add(self.count.into()).is_some(), "the log indexes overflow")?;
-        require(schedule.rules(self.slot)? >= 5 || !self.is_stamped(), "a header has a time before version 5")?;
+        require(
+            schedule.rules(self.slot)? >= STAMPED_RULES || !self.is_stamped(),
+            "a header has a time before version 5",
+        )?;
         // Its parent's time is within this bound too, since slots never fall. So the rule needs no parent, and no clock.
         require(self.time_ms <= schedule.genesis().slot_start_ms(self.slot + 1), "a header's time is after its slot")?;
         let leader = schedule.key(schedule.duty(self.slot)?.leader)?;

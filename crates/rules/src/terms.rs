@@ -9,6 +9,10 @@ use crate::{Invalid, SLOT_MS, error::require};
 pub const LATEST_RULES: u32 = 5;
 /// The first version whose epochs name their terms, and so the lowest that a running chain can adopt.
 pub const FIRST_NAMED_RULES: u32 = 5;
+/// The first whose headers have a time and a ledger height.
+pub const STAMPED_RULES: u32 = 5;
+/// The first under which the ledger queues messages.
+pub const QUEUE_RULES: u32 = 5;
 
 /// The genesis gives the first terms, and a quorum of operators can order others.
 ///

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use tidewater_inbox::Request;
 use tidewater_protocol::{Input, Machine};
-use tidewater_rules::{LATEST_RULES, SLOT_MS, Terms};
+use tidewater_rules::{LATEST_RULES, SLOT_MS, STAMPED_RULES, Terms};
 
 use crate::{
     Action::{self, *},
@@ -91,7 +91,9 @@ impl World<'_> {
             let is_honest = schedule.duty(header.slot).is_ok_and(|duty| !self.hosts[self.host_of(duty.leader)].lied);
             let signed_at =
                 self.oracle.fragments.get(&pair[1].id().hash).map(|(_, at)| crate::host::EPOCH_MS + at / 1_000);
-            let Some(true_ms) = signed_at.filter(|_| rules >= 5 && is_honest && clocks_are_right) else { continue };
+            let Some(true_ms) = signed_at.filter(|_| rules >= STAMPED_RULES && is_honest && clocks_are_right) else {
+                continue;
+            };
             let due_ms = true_ms.min(schedule.genesis().slot_start_ms(header.slot + 1)).max(parent.time_ms);
             if header.time_ms.abs_diff(due_ms) > self.plan.skew_ms + TIME_SLACK_MS {
                 let (position, time_ms) = (header.position(), header.time_ms);
