@@ -3,7 +3,7 @@
 use crate::{MS, Micros, wire::LossCounts};
 
 const WINDOW: u32 = 4096;
-/// A missing datagram counts as lost only after this long, so that reordering does not look like loss.
+/// A missing datagram counts as lost only after this long, or the jitter if that is more, so that reordering does not look like loss.
 const SETTLE_AFTER: Micros = 30 * MS;
 /// A longer run of losses is an outage or an overflow. Redundancy mends neither, so it is not counted.
 const LONGEST_BURST: u32 = 128;
@@ -62,7 +62,7 @@ impl Arrivals {
     }
 
     /// Records an authentic datagram for which `is_new` held.
-    pub fn record(&mut self, now: Micros, number: u32, queued: bool, is_inside_send: bool) {
+    pub fn record(&mut self, now: Micros, number: u32, queued: bool, is_inside_send: bool, jitter: Micros) {
         if let Some(gap) = number.checked_sub(self.seen) {
             if gap >= WINDOW {
                 self.settle(self.seen);
@@ -77,7 +77,7 @@ impl Arrivals {
         self.arrived.set(number, true);
         self.queued.set(number, queued);
         self.inside.set(number, is_inside_send);
-        if now >= self.mark.1 + SETTLE_AFTER {
+        if now >= self.mark.1 + SETTLE_AFTER.max(jitter) {
             self.settle(self.mark.0);
             self.mark = (self.seen, now);
         }

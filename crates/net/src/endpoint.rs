@@ -227,7 +227,7 @@ impl Endpoint {
         let news = (way, has_leases, least_round_trip.is_some());
         if std::mem::replace(told, news) != news || ids_changed && has_leases {
             let leases = peer.leases().filter(|lease| has_leases && ids.contains(&lease.id)).collect();
-            let standing = Standing { way, leases, least_round_trip };
+            let standing = Standing { way, leases, least_round_trip, throttle: peer.path.throttle.clone() };
             self.shared.handover.standings.fill(|standings| _ = standings.insert(peer.key, standing));
             out.wake_links = true;
         }

@@ -1,6 +1,6 @@
 //! What is known of the way to one peer, and what may be sent on it. It outlives sessions.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use tidewater_rules::PublicKey;
 
@@ -86,7 +86,7 @@ pub struct Path {
     /// The start of the budget's period in which this link last gave evidence.
     heard_in: Option<Micros>,
     pub pace: Bucket,
-    pub throttle: Throttle,
+    pub throttle: Arc<Throttle>,
 }
 
 impl Path {
@@ -115,7 +115,7 @@ impl Path {
             halve_at: 0,
             heard_in: None,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
-            throttle: Throttle::default(),
+            throttle: Arc::default(),
         }
     }
 
@@ -255,15 +255,15 @@ impl Path {
     /// A receiver leaves out what a queue has dropped, by the delay of the datagrams around it. On a quiet link those are
     /// too far apart to show it, so its counts are left out here if this node's line has been full.
     pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
-        if new.datagrams < QUIET_DATAGRAMS && shared.budget.lock().was_full(new.at) {
+        let was_full = shared.budget.lock().was_full(new.at);
+        if new.datagrams < QUIET_DATAGRAMS && was_full {
             return;
         }
         self.estimate_at = 0;
-        if self.priority {
-            self.throttle.on_counts(new, self.round_trip, &shared.call_for_lull);
-        }
+        // Drops beside a queue are the budget's and the windows' to answer.
+        let may_be_limited = self.priority && !was_full && self.queueing < QUEUED;
         // What a higher rate has lost would bring back the redundancy that has caused it.
-        if self.throttle.is_settling(new.at) {
+        if may_be_limited && self.throttle.on_counts(new, self.round_trip, &shared.call_for_lull) {
             (self.own, self.unshared) = Default::default();
             return;
         }

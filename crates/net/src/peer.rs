@@ -48,7 +48,6 @@ pub struct Peer {
     queues: [Queue; 4],
     unreachable_since: Micros,
     rationed_until: Micros,
-    throttled_until: Micros,
     /// Set whenever the sessions' ids change.
     ids_changed: bool,
 }
@@ -66,7 +65,6 @@ impl Peer {
             queues: Class::ALL.map(|class| Queue::new(class, &shared.pool)),
             unreachable_since: NEVER,
             rationed_until: 0,
-            throttled_until: 0,
             ids_changed: false,
         }
     }
@@ -228,7 +226,7 @@ impl Peer {
         let (paced, mut step) = (class == Class::Bulk, Step { now, shared, path: &mut self.path, out });
         while session.has_room(class, step.path.window(class))
             && !session.is_waiting(class)
-            && (!paced || step.path.pace.available(now) > 0 && now >= self.throttled_until)
+            && (!paced || step.path.pace.available(now) > 0)
             && !queue.is_empty()
         {
             if paced && !step.path.may_send(now, shared, queue.is_next_long()) {
@@ -240,7 +238,6 @@ impl Peer {
             session.send_if_due(&mut step);
             if paced {
                 step.path.pace.spend(bytes);
-                self.throttled_until = step.path.throttle.free_at(now, bytes.div_ceil(shared.config.datagram_bytes));
             }
         }
     }
@@ -405,7 +402,7 @@ impl Peer {
             }
             let bulk_waits = !self.queues[Class::Bulk as usize].is_empty() && !current.is_waiting(Class::Bulk);
             if bulk_waits && current.is_usable(now) && current.has_room(Class::Bulk, self.path.window(Class::Bulk)) {
-                consider(self.path.pace.refilled_at().max(self.rationed_until).max(self.throttled_until));
+                consider(self.path.pace.refilled_at().max(self.rationed_until));
             }
         }
         if self.queues.iter().any(|queue| !queue.is_empty()) {

@@ -85,7 +85,7 @@ impl Reporter {
     ) {
         let queued_from = if priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
         let queueing = self.transit.record(now.saturating_sub(waited), body.stamp);
-        self.arrivals.record(now, number, queueing + waited >= queued_from, body.follows);
+        self.arrivals.record(now, number, queueing + waited >= queued_from, body.follows, self.transit.jitter());
         self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
         self.heard_at = now;
     }

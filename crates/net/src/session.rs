@@ -54,6 +54,11 @@ impl Step<'_> {
         if self.path.priority { ASK_EVERY.0 } else { ASK_EVERY.1 }
     }
 
+    /// How many copies of a probe to send. Behind a limit on packets, more would only be dropped together.
+    pub fn persistence(&self, unanswered: u32) -> usize {
+        if self.path.throttle.spacing(self.now).is_some() { 2 } else { persistence(unanswered as usize) }
+    }
+
     /// How many copies of a report or probe to send.
     fn copies(&mut self) -> usize {
         self.path.loss(self.now, self.shared).shards(Aim::Likely, 1)
@@ -85,6 +90,8 @@ pub struct Session {
     outbound: [Outbound; 4],
     transmissions: Transmissions,
     gauge: Gauge,
+    /// The throttle lets only pings leave before this.
+    free_at: Micros,
     unanswered_since: Micros,
     ask_at: Micros,
     probe_at: Micros,
@@ -110,6 +117,7 @@ impl Session {
             outbound: Default::default(),
             transmissions: Transmissions::new(),
             gauge: Gauge::default(),
+            free_at: 0,
             unanswered_since: NEVER,
             ask_at: now,
             probe_at: NEVER,
@@ -206,6 +214,9 @@ impl Session {
     /// Sends if there are new blocks, or if shards or a report are due.
     pub fn send_if_due(&mut self, step: &mut Step) {
         let now = step.now;
+        if now < self.free_at {
+            return;
+        }
         if now >= self.reporter.deadline() {
             let copies = if self.reporter.is_awaited(now) || !step.path.priority { step.copies() } else { 1 };
             self.send(step, false, copies);
@@ -219,7 +230,8 @@ impl Session {
         let (now, shared) = (step.now, step.shared);
         let room = shared.config.datagram_bytes - DATAGRAM_OVERHEAD_BYTES;
         let mut packer = std::mem::take(&mut step.out.packer);
-        let packed = self.transmissions.pack(now, &shared.budget, room, &mut packer);
+        let most_shards = step.path.throttle.burst(now).unwrap_or(usize::MAX);
+        let packed = self.transmissions.pack(now, &shared.budget, most_shards, room, &mut packer);
         if report_copies > 0 {
             report_copies = report_copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize));
         } else if !packer.is_empty() && self.reporter.may_ride(now) {
@@ -253,7 +265,9 @@ impl Session {
                     body.resize(body.len() + padding, 0);
                 });
             });
-            self.gauge.on_send(now, first, (self.next_number - first) as usize, line_bytes);
+            let datagrams = (self.next_number - first) as usize;
+            self.gauge.on_send(now, first, datagrams, line_bytes);
+            self.free_at = step.path.throttle.pay_for_blocks(now, datagrams);
             shared.budget.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
             step.out.exempt_from_ration(packed.long_gossip_bytes);
@@ -289,7 +303,7 @@ impl Session {
 
     /// Asks the peer for a report.
     pub fn ping(&mut self, step: &mut Step) {
-        let copies = step.copies().max(persistence(self.probes as usize));
+        let copies = step.copies().max(step.persistence(self.probes));
         self.send(step, true, copies);
     }
 
@@ -416,6 +430,7 @@ impl Session {
 
     pub fn deadline(&self) -> Micros {
         let lazy = self.inbound.iter().map(Inbound::deadline).fold(self.ends_at(), Micros::min);
-        on_tick(lazy).min(self.probe_at).min(self.reporter.deadline()).min(self.transmissions.deadline())
+        let send_at = self.reporter.deadline().min(self.transmissions.deadline()).max(self.free_at);
+        on_tick(lazy).min(self.probe_at).min(send_at)
     }
 }

@@ -1,17 +1,20 @@
 //! Loss that rises with the rate, as behind a provider's limit on packets. It shows no delay, and redundancy feeds it.
 //!
 //! Redundancy always adds more than is lost, so such loss soon passes any that a working line has by itself. The path
-//! then holds a *lull*: it sends fewer datagrams than were arriving, with little redundancy. What it still loses is
-//! the *floor*, which does not depend on the rate. From then on redundancy is planned for no more than the floor, and
-//! any loss beyond it cuts the rate. Data, parity and repairs all count toward that rate.
+//! then drops its redundancy and cuts its rate of datagrams, which data, parity, repairs and fetched blocks all count
+//! toward. If the loss goes on, the path holds a *lull*, in which it sends less than was
+//! arriving. What it still loses is the *floor*, which does not depend on the rate. Redundancy is planned for no more than
+//! the floor, and only loss beyond it cuts the rate.
 //!
 //! Many paths share one limit, and would fill the room that one of them leaves. So they hold their lulls together.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
 
 use crate::{MS, Micros, SECOND, redundancy::Tally};
 
-/// Loss above this calls for a lull.
+/// Loss above this is taken for a limit's, until a lull shows otherwise.
 const SUSPECT_LOSS: f32 = 0.35;
 /// Loss counts as beyond the floor from this much more on, and so many standard errors.
 const MARGIN: f32 = 0.02;
@@ -22,18 +25,23 @@ const LEAST_RUNS: f32 = 6.0;
 const EVIDENCE_DATAGRAMS: (f32, f32) = (30.0, 600.0);
 /// A change shows in the peer's counts a round trip and this much later.
 const COUNTS_LAG: Micros = 100 * MS;
-/// A cut leaves this share of the rate that was sent, and a lull of the rate that arrived.
+/// A cut leaves this share of the rate that was sent, or else what was let through. A lull leaves this share of what arrived.
 const CUT_TO: f32 = 0.7;
 /// The bounds of the rate, in datagrams a second. Above the second the path is not throttled.
 const RATES: (f32, f32) = (200.0, 100_000.0);
 /// After a cut the rate grows by this much in the first second, and then ever faster, until it is free in the fourth. That is the same for
 /// all paths, which evens out their shares of one limit.
 const GROWTH: f32 = 150.0;
+/// A send takes no more microseconds of the rate than this, since a limit that is used up drops the end of any burst.
+const BURST_LASTS: f32 = 2_000.0;
+const BLOCKS_GET_ONE_IN: usize = 4;
+const TIGHT_SPACING: f32 = 750.0;
 /// Only the second half of a lull counts, since others begin theirs a little later.
 const LULL_LASTS: Micros = 1_200 * MS;
 const CALL_LASTS: Micros = 300 * MS;
 /// The loss for which a lull's redundancy is planned.
 const LULL_LOSS: f32 = 0.005;
+const FIRST_CALL_AFTER: Micros = 500 * MS;
 /// The wait between lulls doubles from the first to the second.
 const LULL_PAUSES: (Micros, Micros) = (SECOND, 16 * SECOND);
 /// A path calls for no lull this soon after its loss was at a floor that is not suspect.
@@ -64,13 +72,72 @@ impl Call {
     }
 }
 
+/// One for each peer, which its link and its sessions share. Asking it takes no lock while there is no trouble.
 #[derive(Default)]
 pub struct Throttle {
+    is_engaged: AtomicBool,
+    state: Mutex<State>,
+    /// Since blocks last left.
+    link_datagrams: AtomicUsize,
+}
+
+impl Throttle {
+    fn ask<T>(&self, question: impl FnOnce(&State) -> Option<T>) -> Option<T> {
+        self.is_engaged.load(Relaxed).then(|| question(&self.state.lock()))?
+    }
+
+    /// The microseconds that each of the link's datagrams takes, if the path is throttled.
+    pub fn spacing(&self, now: Micros) -> Option<f32> {
+        self.ask(|state| state.allowed(now)).map(|per_second| SECOND as f32 / per_second)
+    }
+
+    /// Whether the link may send less often than a node would between neighbours.
+    pub fn is_tight(&self, now: Micros) -> bool {
+        self.spacing(now).is_some_and(|spacing| spacing > TIGHT_SPACING)
+    }
+
+    /// Pays for a send of the link, and returns when its next may leave.
+    pub fn pay_for_link(&self, now: Micros, datagrams: usize) -> Micros {
+        let Some(spacing) = self.spacing(now) else { return 0 };
+        self.link_datagrams.fetch_add(datagrams, Relaxed);
+        now + (spacing * datagrams as f32) as Micros
+    }
+
+    /// The same for blocks, which get what the link has left, and at least a small share.
+    pub fn pay_for_blocks(&self, now: Micros, datagrams: usize) -> Micros {
+        let Some(spacing) = self.spacing(now) else { return 0 };
+        let all = (datagrams + self.link_datagrams.swap(0, Relaxed)).min(BLOCKS_GET_ONE_IN * datagrams);
+        now + (spacing * all as f32) as Micros
+    }
+
+    /// How many datagrams of data may leave together, if the path is throttled.
+    pub fn burst(&self, now: Micros) -> Option<usize> {
+        self.spacing(now).map(|spacing| (BURST_LASTS / spacing).ceil() as usize)
+    }
+
+    /// The most loss that redundancy should make up for, if it is known that more would feed on itself.
+    pub fn most_loss(&self) -> Option<f32> {
+        self.ask(|state| state.lull_ends_at.map(|_| LULL_LOSS.min(state.floor.unwrap_or(1.0))).or(state.floor))
+    }
+
+    /// Returns whether the counts show the rate before a cut.
+    pub fn on_counts(&self, new: Tally, round_trip: Micros, call: &Call) -> bool {
+        let mut state = self.state.lock();
+        state.on_counts(new, round_trip, call);
+        self.is_engaged.store(state.suspected_at.is_some(), Relaxed);
+        state.cut.is_some() && new.at < state.counts_from
+    }
+}
+
+#[derive(Default)]
+struct State {
     /// The counts that have come since its time. Those before `counts_from` are left out.
     evidence: Tally,
     counts_from: Micros,
     /// The datagrams a second that arrived, by the last evidence.
     arriving: f32,
+    /// When counts last came, and how many datagrams a second they covered.
+    latest: (Micros, f32),
     lull_ends_at: Option<Micros>,
     next_call_at: Micros,
     pause: Micros,
@@ -80,36 +147,24 @@ pub struct Throttle {
     cut: Option<(f32, Micros)>,
 }
 
-impl Throttle {
-    /// The microseconds that each datagram takes, if the path is throttled.
-    pub fn spacing(&self, now: Micros) -> Option<f32> {
+fn per_second(datagrams: f32, span: Micros) -> f32 {
+    datagrams * SECOND as f32 / span.max(1) as f32
+}
+
+impl State {
+    fn allowed(&self, now: Micros) -> Option<f32> {
         let (cut_to, at) = self.cut?;
         let seconds = now.saturating_sub(at) as f32 / SECOND as f32;
-        let per_second = cut_to + GROWTH * ((seconds * seconds).exp2() - 1.0);
-        (per_second < RATES.1).then(|| SECOND as f32 / per_second)
+        Some(cut_to + GROWTH * ((seconds * seconds).exp2() - 1.0)).filter(|rate| *rate < RATES.1)
     }
 
-    /// When more may follow so many datagrams.
-    pub fn free_at(&self, now: Micros, datagrams: usize) -> Micros {
-        now + self.spacing(now).map_or(0, |spacing| (spacing * datagrams as f32) as Micros)
-    }
-
-    /// The most loss that redundancy should make up for, if it is known that more would feed on itself.
-    pub fn most_loss(&self) -> Option<f32> {
-        self.lull_ends_at.map(|_| LULL_LOSS.min(self.floor.unwrap_or(1.0))).or(self.floor)
-    }
-
-    /// Whether the peer's counts still show the rate before the last cut.
-    pub fn is_settling(&self, now: Micros) -> bool {
-        self.cut.is_some() && now < self.counts_from
-    }
-
-    pub fn on_counts(&mut self, new: Tally, round_trip: Micros, call: &Call) {
+    fn on_counts(&mut self, new: Tally, round_trip: Micros, call: &Call) {
         let now = new.at;
         if self.suspected_at.is_some_and(|at| now > at + REMEMBERED_FOR) {
             *self = Self { counts_from: now + 1, ..Self::default() };
         }
         self.evidence = self.evidence.plus(new);
+        self.latest = (now, per_second(new.datagrams, now.saturating_sub(self.latest.0).max(COUNTS_LAG / 2)));
         if now < self.counts_from || self.judge(now, round_trip, call) {
             self.evidence = Tally { at: now, ..Tally::default() };
         }
@@ -133,7 +188,8 @@ impl Throttle {
         if datagrams < EVIDENCE_DATAGRAMS.0 || self.lull_ends_at.is_some_and(|end| now < end) {
             return false;
         }
-        let (loss, sent) = (lost / datagrams, datagrams * SECOND as f32 / now.saturating_sub(since).max(1) as f32);
+        // The evidence may begin with an idle spell.
+        let (loss, sent) = (lost / datagrams, per_second(datagrams, now.saturating_sub(since)).max(self.latest.1));
         self.arriving = sent * (1.0 - loss);
         let error = STANDARD_ERRORS * loss * (2.0 * (1.0 - loss) / bursts.max(1.0)).sqrt();
         if self.lull_ends_at.take().is_some() {
@@ -152,13 +208,17 @@ impl Throttle {
             self.floor = self.floor.map(|floor| if is_ample { floor.min(loss + error) } else { floor });
             return is_ample || lost == 0.0 && self.floor.is_none_or(|floor| floor == 0.0);
         }
-        self.suspected_at = Some(now);
-        if now >= self.next_call_at {
+        // The first guess is that the path loses nothing by itself. If the first cuts bear that out, it needs no lull.
+        let floor = *self.floor.get_or_insert(0.0);
+        if self.suspected_at.replace(now).is_none() {
+            self.next_call_at = now + FIRST_CALL_AFTER;
+        } else if now >= self.next_call_at {
             call.raise(now);
         }
-        if is_beyond_floor {
+        if surely_lost > floor + MARGIN {
             self.counts_from = now + round_trip + COUNTS_LAG;
-            self.cut_from(sent, self.counts_from);
+            let let_through = self.arriving / (1.0 - floor);
+            self.cut_from(self.allowed(now).unwrap_or(sent).min(sent).min(let_through / CUT_TO), self.counts_from);
         }
         true
     }

@@ -77,7 +77,7 @@ impl Link {
     }
 
     /// A stream lasts exactly as long as its keys, since its datagrams' numbers are nonces.
-    pub fn update(&mut self, now: Micros, Standing { way, mut leases, least_round_trip }: Standing) {
+    pub fn update(&mut self, now: Micros, Standing { way, mut leases, least_round_trip, throttle }: Standing) {
         let before = self.current().map(|stream| stream.lease.cipher.clone());
         self.streams.retain(|stream| {
             leases.extract_if(.., |lease| Arc::ptr_eq(&lease.cipher, &stream.lease.cipher)).count() > 0
@@ -89,7 +89,7 @@ impl Link {
         if !before.zip(self.current()).is_some_and(|(before, after)| Arc::ptr_eq(&before, &after.lease.cipher)) {
             self.backlog.rewind(u32::MAX);
         }
-        self.first_round_trip = least_round_trip;
+        (self.first_round_trip, self.path.throttle) = (least_round_trip, throttle);
     }
 
     fn current(&self) -> Option<&Stream> {
@@ -100,9 +100,11 @@ impl Link {
         self.current().and(self.path.least_round_trip().or(self.first_round_trip))
     }
 
-    /// The least gap between its sends, and how many messages it was given since the last call.
-    pub fn take_load(&mut self, now: Micros) -> (Micros, usize) {
-        (self.path.throttle.free_at(now, 1) - now, std::mem::take(&mut self.messages))
+    /// Whether it was throttled in either direction since the last call, and how many messages it was given.
+    pub fn take_load(&mut self) -> (bool, usize) {
+        let was_throttled = self.streams.iter().any(|stream| stream.was_throttled);
+        self.streams.iter_mut().for_each(|stream| stream.was_throttled = false);
+        (was_throttled, std::mem::take(&mut self.messages))
     }
 
     /// Returns false if too much waits.
@@ -137,7 +139,7 @@ impl Link {
                 endpoint.check_session(now, stream.lease.id, is_worn, out);
             }
         }
-        self.free_at = self.path.throttle.free_at(now, datagrams);
+        self.free_at = self.path.throttle.pay_for_link(now, datagrams);
         self.is_held_up = !self.backlog.is_empty();
         self.deadline(now)
     }

@@ -20,6 +20,9 @@ const RESETS: (u64, u64) = (1000, 256);
 const SURVEY_EVERY: Micros = 100 * MS;
 /// A tick lasts as long as the line takes for this much, four times what a node on duty sends in it whatever the load.
 const TICK_BYTES: u64 = 20_000;
+/// The tick once most messages have met a throttle. It lasts, since a node's next turn to lead would meet the limit again.
+const LIMITED_TICK: Micros = 5 * MS;
+const LIMITED_FOR: Micros = 60 * SECOND;
 const LONGEST_TICK: Micros = 100 * MS;
 /// In place of the deadline of a link that is in line to be flushed.
 const IN_LINE: Micros = 0;
@@ -36,6 +39,7 @@ pub struct Mesh {
     pub unlinked: Vec<(Vec<PublicKey>, Effort, Bytes)>,
     pub usual_round_trip: Option<Micros>,
     pub shortest_tick: Micros,
+    limited_until: Micros,
     survey_at: Micros,
     resets: Bucket,
     scratch: Scratch,
@@ -54,6 +58,7 @@ impl Mesh {
             unlinked,
             usual_round_trip,
             shortest_tick: 0,
+            limited_until: 0,
             survey_at: 0,
             resets,
             scratch,
@@ -143,16 +148,15 @@ impl Mesh {
         trips.sort_unstable();
         self.usual_round_trip = trips.get(trips.len().saturating_sub(1) * 2 / 3).copied();
 
-        // The gap that the median message meets, so that a few congested peers slow down no others.
-        let mut loads: Vec<_> = self.links.iter_mut().map(|link| link.take_load(now)).collect();
-        loads.sort_unstable();
-        let (messages, mut below) = (loads.iter().map(|(_, messages)| messages).sum(), 0);
-        let median = loads.into_iter().find(|(_, more)| {
-            below += more;
-            2 * below >= messages
-        });
+        // A few throttled peers slow down no others.
+        let mut messages = [0, 0];
+        self.links.iter_mut().map(Link::take_load).for_each(|(was, count)| messages[usize::from(was)] += count);
+        if messages[1] > messages[0] {
+            self.limited_until = now + LIMITED_FOR;
+        }
+        let for_packets = if now < self.limited_until { LIMITED_TICK } else { 0 };
         let for_line = shared.budget.lock().limit_bytes_per_s(now).map_or(0, |rate| TICK_BYTES * SECOND / rate.max(1));
-        self.shortest_tick = median.map_or(0, |(gap, _)| gap).max(for_line).min(LONGEST_TICK);
+        self.shortest_tick = for_packets.max(for_line).min(LONGEST_TICK);
     }
 
     /// Makes the send of the next link in line, if there is one.

@@ -14,15 +14,13 @@ use crate::{
     budget::Tier,
     code::sliding::{MAX_SPAN, WINDOW_BYTES, WINDOW_SYMBOLS},
     message::SMALL_BYTES,
-    session::{Step, persistence},
+    session::Step,
     wire::UDP_IP_HEADER_BYTES,
 };
 
 /// The most new symbols and the most repairs in one send, and the bytes of each. More would make the caller's turn long.
 const SEND_SYMBOLS: usize = 48;
 const SEND_BYTES: usize = 128 << 10;
-/// On a throttled link they take no longer than this, since a limit that is used up drops the end of any burst.
-const THROTTLED_SEND: f32 = 2_000.0;
 /// How soon what the budget has held up tries again.
 const BUDGET_WAIT: Micros = MS;
 const MAX_TIMEOUT: Micros = 400 * MS;
@@ -188,7 +186,7 @@ impl Sender {
     fn plan_probe(&mut self, step: &Step, plan: &mut Plan) {
         let end = self.window.span().end;
         let bytes = self.window.longest(end - 1..end);
-        let copies = persistence(self.timeouts as usize).min(2 * SMALL_BYTES / bytes).max(1);
+        let copies = step.persistence(self.timeouts).min(2 * SMALL_BYTES / bytes).max(1);
         plan.add(repeat_n(Content::Symbol(end - 1), copies), bytes);
         (plan.ask, self.sent_at, self.timeouts) = (true, step.now, self.timeouts + 1);
         step.shared.counters.probes.add(1);
@@ -222,6 +220,5 @@ impl Sender {
 }
 
 fn most_symbols(step: &Step) -> usize {
-    let allowed = |spacing: f32| (THROTTLED_SEND / spacing).ceil() as usize;
-    step.path.throttle.spacing(step.now).map_or(SEND_SYMBOLS, |spacing| allowed(spacing).min(SEND_SYMBOLS))
+    step.path.throttle.burst(step.now).map_or(SEND_SYMBOLS, |burst| burst.min(SEND_SYMBOLS))
 }

@@ -39,12 +39,14 @@ pub struct Stream {
     pub next_number: u32,
     gauge: Gauge,
     measure_at: Micros,
+    /// In either direction, since this was last cleared.
+    pub was_throttled: bool,
 }
 
 impl Stream {
     pub fn new(now: Micros, lease: Lease) -> Self {
         let (sender, receiver) = (Sender::new(), Receiver::new(now));
-        Self { lease, sender, receiver, next_number: 0, gauge: Gauge::default(), measure_at: 0 }
+        Self { lease, sender, receiver, next_number: 0, gauge: Gauge::default(), measure_at: 0, was_throttled: false }
     }
 
     pub fn deadline(&self, loss_delay: Micros) -> Micros {
@@ -90,11 +92,22 @@ impl Stream {
         let (now, window, Lease { id, route, cipher }) = (step.now, &mut self.sender.window, &self.lease);
         let (acknowledgement, floor, stamp) = (self.receiver.acknowledge(now), window.span().start, Stamp::at(now));
         let (ask, calls_for_lull) = (plan.ask, step.shared.call_for_lull.is_out(now));
+        let is_throttled = step.path.throttle.is_tight(now);
+        self.was_throttled |= is_throttled;
         for (number, content) in (self.next_number..).zip(&plan.contents) {
             let follows = number > self.next_number;
             let write = |body: &mut Vec<u8>| {
-                Header { ask, follows, calls_for_lull, stamp, acknowledgement, floor, content: content.clone() }
-                    .encode(body);
+                Header {
+                    ask,
+                    follows,
+                    calls_for_lull,
+                    is_throttled,
+                    stamp,
+                    acknowledgement,
+                    floor,
+                    content: content.clone(),
+                }
+                .encode(body);
                 let start = body.len();
                 body.extend_from_slice(match content {
                     Content::Holes => holes,
@@ -149,6 +162,7 @@ impl Stream {
             });
             has_symbols |= matches!(header.content, Content::Symbol(_) | Content::Parity(_));
             is_asked |= header.ask;
+            self.was_throttled |= header.is_throttled;
             if header.calls_for_lull {
                 step.shared.call_for_lull.raise(now);
             }

@@ -12,7 +12,7 @@ use crate::{
 
 /// A symbol is given up after this long, and sent again at most this often.
 const GIVE_UP_AFTER: Micros = 3 * SECOND;
-const MAX_REPAIRS: u8 = 10;
+const MAX_REPAIRS: u8 = 20;
 /// About what one acknowledgement frees on a busy link.
 const SPARE_BYTES: usize = 256 << 10;
 
