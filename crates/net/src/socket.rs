@@ -31,6 +31,8 @@ pub const PROMPT_KIND: u8 = 0x16;
 /// The most that one UDP send can carry, segmented or not.
 const MAX_SEND_BYTES: usize = 65_507;
 const RECEIVE_SLOTS: usize = 32;
+/// A loop rests between its readings, so one takes all that a busy link brings meanwhile, even without offload.
+const PROMPT_READS: usize = 8;
 const SLOT_BYTES: usize = 1 << 16;
 /// The spare port from which a node that listens on `0.0.0.0` calls IPv6 addresses.
 const IPV6_SPARE: u32 = 0;
@@ -138,14 +140,14 @@ impl UdpSocket {
         })
     }
 
-    /// Reads the listening port, or the one with a `spare`'s number.
+    /// Reads the listening port, or the one with a `spare`'s number. Returns whether it may have more.
     fn read(
         &self,
         reading: &Mutex<Reading>,
         port: &Port,
         spare: Option<u32>,
         each: &mut dyn FnMut(Arrival, &mut [u8], usize),
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let Reading { slots: memory, emptied_at } = &mut *reading.lock();
         let mut chunks = memory.chunks_mut(SLOT_BYTES);
         let mut slots: [_; RECEIVE_SLOTS] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
@@ -162,7 +164,7 @@ impl UdpSocket {
         if spare.is_none() && count < RECEIVE_SLOTS {
             *emptied_at = started;
         }
-        Ok(())
+        Ok(count == RECEIVE_SLOTS)
     }
 }
 
@@ -192,13 +194,18 @@ impl Socket for UdpSocket {
             self.spares
                 .readable()?
                 .iter()
-                .try_for_each(|(number, port)| self.read(&self.reading, port, Some(*number), each))?;
+                .try_for_each(|(number, port)| self.read(&self.reading, port, Some(*number), each).map(drop))?;
         }
-        self.read(&self.reading, &self.listening, None, each)
+        self.read(&self.reading, &self.listening, None, each).map(drop)
     }
 
     fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
-        self.read(&self.reading_prompt, &self.prompt, None, each)
+        for _ in 0..PROMPT_READS {
+            if !self.read(&self.reading_prompt, &self.prompt, None, each)? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn watch_prompt(&self, watch: &mut Watch) {

@@ -288,6 +288,8 @@ impl Turns for Driver {
             );
             let UsualLoss { datagrams, run, .. } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run }));
+            let tick = Span::from_micros(self.shared.links().shortest_tick());
+            self.machine.handle(started, Input::ShortestTick(tick));
             if let Some(round_trip) = self.shared.links().usual_round_trip() {
                 self.machine.handle(started, Input::Distance(Span::from_micros(round_trip)));
             }

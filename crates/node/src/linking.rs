@@ -1,4 +1,7 @@
 //! The links between gateways, as the loop reads them.
+//!
+//! Each reading costs a wake-up, a turn and a batch of signatures, whatever it finds. So a busy loop rests between two, for a
+//! small share of the distance, and a quiet one wakes for each arrival.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,15 +9,22 @@ use tidewater_runtime::{Allowance, Source, Watch};
 
 use crate::{inbound::Inbound, shared::Shared};
 
+/// A rest is this part of the round trip between gateways, within these bounds in microseconds.
+const RESTS_PER_TRIP: u64 = 24;
+const RESTS: (u64, u64) = (100, 1_000);
+
 pub struct LinkReader {
     shared: Arc<Shared>,
     inbound: Arc<Inbound>,
     allowance: Allowance,
+    /// When it last found messages, and a moving average of the time for each.
+    found_at: u64,
+    spacing: u64,
 }
 
 impl LinkReader {
     pub fn new(shared: Arc<Shared>, inbound: Arc<Inbound>) -> LinkReader {
-        LinkReader { shared, inbound, allowance: Allowance::default() }
+        LinkReader { shared, inbound, allowance: Allowance::default(), found_at: 0, spacing: RESTS.1 }
     }
 }
 
@@ -22,16 +32,24 @@ impl Source for LinkReader {
     fn read(&mut self) {
         let messages = self.shared.links().receive();
         if !messages.is_empty() {
+            let now = self.shared.runtime.micros();
+            let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
+            (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
             self.inbound.take(messages, &self.allowance);
         }
     }
 
     fn watch(&mut self, watch: &mut Watch) {
         let mut links = self.shared.links();
-        let due = links.flush();
+        let (due, now) = (links.flush(), self.shared.runtime.micros());
         if due < u64::MAX {
-            watch.at_most(Duration::from_micros(due.saturating_sub(self.shared.runtime.micros())));
+            watch.at_most(Duration::from_micros(due.saturating_sub(now)));
         }
-        links.watch(watch);
+        let rest = (links.usual_round_trip().unwrap_or(0) / RESTS_PER_TRIP).clamp(RESTS.0, RESTS.1);
+        if 3 * self.spacing < 2 * rest && now < self.found_at + rest {
+            watch.at_most(Duration::from_micros(self.found_at + rest - now));
+        } else {
+            links.watch(watch);
+        }
     }
 }

@@ -98,6 +98,8 @@ pub enum Input {
     Unrelayed(usize),
     /// The least round trip on a typical link to another gateway.
     Distance(Span),
+    /// The line bears no more than one send to each peer in this time.
+    ShortestTick(Span),
     /// What the links to other gateways lose.
     Loss(Loss),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.

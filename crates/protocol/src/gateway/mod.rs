@@ -251,7 +251,8 @@ impl Gateway {
             }
             (Input::Unrelayed(bytes), _) => base.ctx.line.unrelayed_bytes = bytes,
             (Input::Loss(loss), _) => base.ctx.loss = loss,
-            (Input::Distance(round_trip), _) => base.ctx.distance.0 = round_trip,
+            (Input::Distance(round_trip), _) => base.ctx.distance.round_trip = round_trip,
+            (Input::ShortestTick(tick), _) => base.ctx.distance.shortest_tick = tick,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
@@ -273,7 +274,7 @@ impl Gateway {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {
-                        let sizes = fragment.entries().transactions().map(|transaction| transaction.bytes().len());
+                        let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());
                         ctx.line.meet(ctx.now, fragment.size(), sizes);
                     }
                     self.outbox.widen_ignored_streams();

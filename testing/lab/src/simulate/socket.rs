@@ -16,6 +16,7 @@ const BOOKKEEPING_BYTES: usize = 768;
 /// What one system call sends, and how many such batches one receives.
 const CALL_BYTES: usize = 64 << 10;
 const BATCHES_PER_CALL: usize = 32;
+const PROMPT_CALLS: usize = 8;
 
 /// Datagrams of `segment` bytes, laid end to end.
 pub struct Batch {
@@ -134,7 +135,7 @@ impl tidewater_net::Socket for Socket {
 
     fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
         self.prompt.lock().unwrap().watcher = None;
-        self.read(&self.prompt, each);
+        _ = (0..PROMPT_CALLS).any(|_| self.read(&self.prompt, each) < BATCHES_PER_CALL);
         Ok(())
     }
 
