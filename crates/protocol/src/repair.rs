@@ -33,9 +33,12 @@ const SMALL_PAGE_BYTES: usize = 512 << 10;
 /// About the last 10 ms of the log at peak.
 const RECENT_BYTES: usize = 96 << 10;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes: at a
-/// follower, whose relay is still asking for shards until then, and at a gateway.
+/// node for which nobody waits, whose relay is still asking for shards until then, and at a gateway with a duty.
 const RELAY_WAITS: [Span; 2] = [Span::from_ms(150), Span::from_ms(70)];
-/// After this much silence a node asks around, in case the relay has passed it by: a follower, and a gateway. Slow disks
+/// A relay that has left no gap is only slow, or its leader has failed and the next will go on. A gateway without a duty
+/// waits this long for its next bundle.
+const RELAY_PAUSE: Span = Span::from_ms(400);
+/// After this much silence the same two ask around, in case the relay has passed them by. Slow disks
 /// at the witnesses silence the relay for all followers at once, and what they then fetch is already on its way.
 const SILENCES: [Span; 2] = [Span::from_ms(460), Span::from_ms(230)];
 /// How long a gap is given to close by itself: briefly when a handoff waits for it.
@@ -88,6 +91,12 @@ fn segment_within<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fra
 /// Whether the log ends a whole slot or more behind the clock.
 fn is_old(ctx: &Context, chain: &Chain) -> bool {
     ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held().position().slot + 1
+}
+
+/// Whether this gateway leads or witnesses the running slot, or the one that it wishes for.
+fn has_duty(ctx: &Context, chain: &Chain) -> bool {
+    let slots = [chain.running(), chain.running().max(ctx.synced_wish)];
+    ctx.me.is_some_and(|me| slots.into_iter().any(|slot| is_on_duty(ctx, slot, me)))
 }
 
 /// Tells a follower that no answer will come, so that it asks elsewhere.
@@ -198,12 +207,15 @@ impl Repair {
         // A follower that has just started has heard nothing for a while already.
         let is_new = ctx.me.is_none() && !std::mem::replace(&mut self.started, true);
         let backoff = self.backoff(ctx);
-        let silence = SILENCES[usize::from(ctx.me.is_some())];
+        let has_duty = has_duty(ctx, chain);
+        let silence = SILENCES[usize::from(has_duty)];
         let silent_at = if is_new { Moment::START } else { chain.progress_at + silence };
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
-        let relay_wait = RELAY_WAITS[usize::from(ctx.me.is_some())];
+        let relay_wait = RELAY_WAITS[usize::from(has_duty)];
         let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + relay_wait);
-        let relayed_at = self.relayed_at.map_or(Moment::START, |at| at + relay_wait);
+        let is_patient = ctx.me.is_some() && !has_duty && self.relayed_until <= held;
+        let relayed_at =
+            self.relayed_at.map_or(Moment::START, |at| at + if is_patient { RELAY_PAUSE } else { relay_wait });
         let overdue_at =
             stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff) + self.read_delay + ctx.line.slack();
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
@@ -230,9 +242,10 @@ impl Repair {
                 && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { Span::from_micros(1) }
         });
         // The relay carries nothing that a node has lacked for long.
-        let assembling_since = self.assembling_since.filter(|_| !is_old && self.lag(ctx) < BEHIND);
+        let assembling_since = self.assembling_since.filter(|_| !has_duty && !is_old && self.lag(ctx) < BEHIND);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
-            if want.waits_for_relay(ctx.now, assembling_since) {
+            // A gateway names a tip only when a vote waits for it.
+            if tip.is_none() && want.waits_for_relay(ctx.now, assembling_since) {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
@@ -318,7 +331,7 @@ impl Repair {
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
             self.relayed_at = Some(ctx.now);
-        } else if !news && ctx.me.is_none() {
+        } else if !news && !has_duty(ctx, chain) {
             // The node had fetched it already.
             self.set_backoff(ctx, self.backoff(ctx) + RETRY / 2);
         }

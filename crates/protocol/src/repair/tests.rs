@@ -361,3 +361,29 @@ fn a_follower_leaves_a_lost_branch_though_its_peers_are_on_it_too() {
         }
     }
 }
+
+#[test]
+fn a_gateway_without_a_duty_waits_for_a_slow_relay_unless_that_has_left_a_gap() {
+    let duty = *schedule(16).duty(Slot(1)).unwrap();
+    let free = (0..16).find(|id| !duty.involves(*id)).unwrap();
+    let holding = |id, fragments| {
+        let ctx = Context::new(key(id), schedule(16), 0, Now { at: Moment::START, unix_ms: 0 });
+        let chain = Chain::new(Arc::new(Certificate::genesis(ctx.schedule.chain())), Moment::START);
+        Follower { ctx, chain, repair: Repair::default() }.extended(fragments, b"")
+    };
+    let log = holding(free, 3).chain;
+    let first_request = |id, relayed: &[usize]| {
+        let mut gateway = holding(id, 1);
+        let Follower { ctx, chain, repair } = &mut gateway;
+        ctx.me = Some(id);
+        for place in relayed {
+            let bundle = segment(&log, log.log_after(Position::default()).skip(*place).take(1));
+            chain.insert(ctx, bundle.fragments[0].clone(), false);
+            repair.relayed(ctx, chain, &bundle, true);
+        }
+        chain.certify(ctx, log.held().clone());
+        first_requests(&mut gateway, |_, _| {})[0]
+    };
+    let times = [first_request(duty.witnesses[0], &[0]), first_request(free, &[0]), first_request(free, &[0, 2])];
+    assert_eq!(times, [70, 400, 150]);
+}
