@@ -64,7 +64,7 @@ const MAX_BACKLOG: Micros = 50 * MS;
 pub enum Tier {
     /// Small messages and reports, which never wait.
     Small,
-    /// Longer `Urgent` and `Fleeting` messages, and their repairs.
+    /// Longer messages that are `Urgent` or on a link, and their repairs.
     Urgent,
     /// Their copies and parity.
     Redundancy,

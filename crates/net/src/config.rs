@@ -21,8 +21,6 @@ pub struct Config {
     pub datagram_bytes: usize,
     /// How many peers without a configured address or priority may hold sessions.
     pub max_strangers: usize,
-    /// Threads that code, encrypt and send `Urgent` messages.
-    pub send_threads: usize,
     /// The pace of `Bulk` messages to one peer.
     pub bulk_bytes_per_s: u64,
     /// The rate of this node's line toward its peers, with UDP and IP headers. If it is not stated, or is too high,
@@ -48,7 +46,6 @@ impl Config {
             runtime,
             datagram_bytes: PLAIN_DATAGRAM_BYTES,
             max_strangers: 1024,
-            send_threads: runtime.cores().min(4),
             bulk_bytes_per_s: 100_000_000,
             line_bytes_per_s: None,
             ration_bytes_per_s: None,
@@ -60,8 +57,8 @@ impl Config {
         let problem = if !DATAGRAM_BYTES.contains(&self.datagram_bytes) {
             let (least, most) = DATAGRAM_BYTES.into_inner();
             format!("datagram_bytes is {}, but must be from {least} to {most}", self.datagram_bytes)
-        } else if self.send_threads == 0 || self.bulk_bytes_per_s == 0 || self.line_bytes_per_s == Some(0) {
-            "send_threads, bulk_bytes_per_s and line_bytes_per_s must be above 0".to_owned()
+        } else if self.bulk_bytes_per_s == 0 || self.line_bytes_per_s == Some(0) {
+            "bulk_bytes_per_s and line_bytes_per_s must be above 0".to_owned()
         } else {
             return Ok(());
         };

@@ -1,7 +1,7 @@
 //! The threads around the core.
 //!
-//! One thread receives. One runs timers, and sends `Bulk` and `Gossip`. The rest send urgent messages: small ones on
-//! the first half of them, large ones from the other end, so that a vote seldom waits for a fragment to be coded.
+//! One thread receives. One runs timers, and sends `Bulk` and `Gossip`. One sends the `Urgent` messages that are
+//! too much for their caller.
 
 use std::{
     cell::Cell,
@@ -34,18 +34,15 @@ use crate::{
 const INLINE_PEERS: usize = 8;
 /// Nor does a caller send more messages than this itself.
 const INLINE_MESSAGES: usize = 256;
-/// A large message is shared out among workers in portions of at least this much work.
-const PORTION_BYTES: usize = 256 << 10;
-/// A system call and the receiver's wake-up take as long as sealing this many bytes.
-const RECEIVER_BYTES: usize = 48 << 10;
 /// A worker that has fallen behind takes this much at once, and sends each peer its share in one batch.
 const ROUND_BYTES: usize = 128 << 10;
 /// A longer message that is not `Urgent` waits its turn for each peer, where such sends are spaced.
 const UNSPACED_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_WAITING_HELLOS: usize = 512;
-/// The worker that runs the timers. The `Urgent` workers follow it.
+/// The worker that runs the timers, and the other.
 const BACKGROUND: usize = 0;
+const URGENT: usize = 1;
 
 pub struct Job {
     pub message: Arc<Outgoing>,
@@ -53,6 +50,10 @@ pub struct Job {
 }
 
 impl Job {
+    fn worker(&self) -> usize {
+        if self.message.class == Class::Urgent { URGENT } else { BACKGROUND }
+    }
+
     fn weight(&self) -> usize {
         self.message.shape.message_bytes + 256 + self.to.len() * size_of::<PublicKey>()
     }
@@ -99,7 +100,7 @@ pub struct Driver {
     pub endpoint: Endpoint,
     pub socket: Arc<dyn Socket>,
     pub wake_links: OnceLock<Box<dyn Fn() + Send + Sync>>,
-    workers: Vec<Worker>,
+    workers: [Worker; 2],
     runtime: Runtime,
     stopping: AtomicBool,
     warned: AtomicBool,
@@ -109,7 +110,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(config: Config, socket: Arc<dyn Socket>) -> Self {
         Self {
-            workers: (0..=config.send_threads).map(|_| Worker::default()).collect(),
+            workers: Default::default(),
             runtime: config.runtime,
             endpoint: Endpoint::new(config),
             socket,
@@ -138,10 +139,10 @@ impl Driver {
         }
         let reception = Arc::new(Reception { handler: Arc::new(handler), greeters });
         for (index, worker) in self.workers.iter().enumerate() {
-            let name = if index == BACKGROUND { "net-timer".to_owned() } else { format!("net-send-{index}") };
+            let name = if index == BACKGROUND { "net-timer" } else { "net-send" };
             let (reception, mut out) = (reception.clone(), Output::default());
             let thread =
-                self.start(&name, Priority::Inherited, move |driver| driver.work(index, &reception, &mut out))?;
+                self.start(name, Priority::Inherited, move |driver| driver.work(index, &reception, &mut out))?;
             threads.push(worker.thread.get_or_init(|| thread).clone());
         }
         let mut out = Output::default();
@@ -216,7 +217,7 @@ impl Driver {
     pub fn send_all(&self, messages: impl IntoIterator<Item = (Vec<PublicKey>, Class, Bytes)>) {
         let shared = &self.endpoint.shared;
         let mut jobs = Vec::new();
-        for (to, class, message) in messages {
+        for (to, class, message) in messages.into_iter().filter(|(to, ..)| !to.is_empty()) {
             let bytes = message.len();
             match Outgoing::new(class, message, shared.datagram_bytes(self.now(), bytes)) {
                 Some(message) => jobs.push(Job { message: Arc::new(message), to }),
@@ -235,55 +236,30 @@ impl Driver {
     fn send(&self, mut jobs: Vec<Job>) {
         let is_small =
             |job: &mut Job| job.message.class != Class::Bulk && job.message.shape.message_bytes <= SMALL_BYTES;
-        let mut small: Vec<Job> = jobs.extract_if(.., is_small).collect();
-        let mut shares: Vec<Vec<Job>> = self.workers.iter().map(|_| Vec::new()).collect();
-        jobs.into_iter().for_each(|job| self.share_out(job, &mut shares));
-        self.hand_over(&mut shares);
+        let small: Vec<Job> = jobs.extract_if(.., is_small).collect();
+        self.hand_over(jobs);
 
         let mut peers = BTreeSet::new();
-        let mut sends = small.iter().flat_map(|job| job.to.iter().map(|key| (job.message.class, key)));
-        let is_light = sends.all(|(class, key)| {
+        let mut sends = small.iter().flat_map(|job| job.to.iter().map(|key| (job.worker(), key)));
+        let is_light = sends.all(|(worker, key)| {
             peers.insert(key);
-            peers.len() <= INLINE_PEERS && self.workers[self.worker_of(class, key)].backlog.load(Relaxed) == 0
+            peers.len() <= INLINE_PEERS && self.workers[worker].backlog.load(Relaxed) == 0
         });
         let started = self.now();
         if is_light && small.len() <= INLINE_MESSAGES && !peers.is_empty() && self.allowance.admits(started) {
             self.inline(|out| self.send_by_peer(&small, out));
             return self.allowance.pay(started, self.now());
         }
-        small.drain(..).for_each(|job| self.share_out(job, &mut shares));
-        self.hand_over(&mut shares);
-    }
-
-    /// A peer's small urgent messages all go through one worker, and so seldom pass each other.
-    fn worker_of(&self, class: Class, key: &PublicKey) -> usize {
-        if class.is_urgent() { 1 + usize::from(key.0[0]) % (self.workers.len() - 1).div_ceil(2) } else { BACKGROUND }
-    }
-
-    /// Splits a job among the workers' `shares`.
-    fn share_out(&self, Job { message, to }: Job, shares: &mut [Vec<Job>]) {
-        let (class, bytes, urgent_workers) = (message.class, message.shape.message_bytes, self.workers.len() - 1);
-        if class.is_urgent() && bytes > SMALL_BYTES {
-            let portions = ((bytes + RECEIVER_BYTES) * to.len() / PORTION_BYTES).clamp(1, (urgent_workers - 1).max(1));
-            for (portion, to) in to.chunks(to.len().div_ceil(portions).max(1)).enumerate() {
-                shares[urgent_workers - portion].push(Job { message: message.clone(), to: to.to_vec() });
-            }
-            return;
-        }
-        for (worker, share) in shares.iter_mut().enumerate() {
-            let to: Vec<_> = to.iter().copied().filter(|key| self.worker_of(class, key) == worker).collect();
-            if !to.is_empty() {
-                share.push(Job { message: message.clone(), to });
-            }
-        }
+        self.hand_over(small);
     }
 
     /// Gives each worker its share at once, so that one round sends all of it.
-    fn hand_over(&self, shares: &mut [Vec<Job>]) {
-        for (worker, share) in self.workers.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+    fn hand_over(&self, mut all: Vec<Job>) {
+        while let Some(index) = all.first().map(Job::worker) {
+            let worker = &self.workers[index];
             let mut jobs = worker.jobs.lock();
-            for job in share.drain(..) {
-                let is_large = !job.message.class.is_urgent() && job.message.shape.message_bytes > UNSPACED_BYTES;
+            for job in all.extract_if(.., |job| job.worker() == index) {
+                let is_large = index == BACKGROUND && job.message.shape.message_bytes > UNSPACED_BYTES;
                 if worker.backlog.load(Relaxed) > MAX_BACKLOG_BYTES {
                     self.endpoint.shared.counters.messages_dropped.add(job.to.len());
                 } else if is_large && self.endpoint.shared.config.spaced {

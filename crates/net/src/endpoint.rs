@@ -6,10 +6,7 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -53,8 +50,6 @@ pub struct Shared {
     pub reach: Reach,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
     pub feeders: RwLock<HashSet<PublicKey>>,
-    /// See [`Network::set_sends_are_dear`](crate::Network::set_sends_are_dear).
-    pub sends_are_dear: AtomicBool,
     pub handover: Handover,
     pub call_for_lull: Call,
 }
@@ -70,7 +65,6 @@ impl Shared {
             pool: Pool::default(),
             reach: Reach::default(),
             feeders: RwLock::default(),
-            sends_are_dear: AtomicBool::new(false),
             handover: Handover::default(),
             call_for_lull: Call::default(),
         }

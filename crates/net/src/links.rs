@@ -35,7 +35,7 @@ pub enum Effort {
     /// Repaired. Its first send fails about three times in 100.
     Light,
     /// For the latest state of something. It has a few copies, and is neither acknowledged nor repaired, unless it
-    /// leaves with other messages or needs more than a datagram. Then it goes as `Light`.
+    /// leaves with other messages, needs more than a datagram, or losses take whole sends. Then it goes as `Light`.
     Once,
 }
 
@@ -43,9 +43,8 @@ impl Effort {
     /// For a peer without a link.
     pub(crate) fn class(self) -> Class {
         match self {
-            Effort::Sure => Class::Urgent,
-            Effort::Light => Class::Seconded,
-            Effort::Once => Class::Fleeting,
+            Effort::Sure | Effort::Light => Class::Urgent,
+            Effort::Once => Class::Gossip,
         }
     }
 }

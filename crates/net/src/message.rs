@@ -20,7 +20,7 @@ const MAX_BLOCK_BYTES: usize = 256 << 10;
 const SHARD_ALIGN: usize = 32;
 const MIN_SHARD_BYTES: usize = 224;
 
-/// How hard the network tries for a message.
+/// How hard the network tries for a message that goes in blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Class {
     /// Sent at once, with as much redundancy as the loss calls for. The rest is repaired.
@@ -29,34 +29,14 @@ pub enum Class {
     Bulk,
     /// Lightly repeated, never acknowledged or repaired.
     Gossip,
-    /// Sent at once with light redundancy, and never acknowledged or repaired.
-    Fleeting,
-    /// Repaired like `Urgent`, but with the redundancy of `Fleeting`, since it has a second way to its receiver.
-    Seconded,
-    /// The caller's own parity for an urgent message. It goes once and at once, if the line has room.
-    Parity,
 }
 
 impl Class {
-    /// Those that have their own numbers and queues, and that a receiver tells apart.
-    pub(crate) const ALL: [Class; 4] = [Class::Urgent, Class::Bulk, Class::Gossip, Class::Fleeting];
+    pub(crate) const ALL: [Class; 3] = [Class::Urgent, Class::Bulk, Class::Gossip];
     pub(crate) const REPAIRED: [Class; 2] = [Class::Urgent, Class::Bulk];
 
     pub(crate) fn is_repaired(self) -> bool {
         Self::REPAIRED.contains(&self)
-    }
-
-    /// The one of [`Class::ALL`] that it travels as.
-    pub(crate) fn carrier(self) -> Class {
-        match self {
-            Class::Seconded => Class::Urgent,
-            Class::Parity => Class::Fleeting,
-            other => other,
-        }
-    }
-
-    pub(crate) fn is_urgent(self) -> bool {
-        matches!(self.carrier(), Class::Urgent | Class::Fleeting)
     }
 }
 
@@ -110,9 +90,7 @@ impl Shape {
 
 /// A message on its way out, shared by all its receivers. Parity is made when the first of them needs it.
 pub struct Outgoing {
-    /// The class that it travels as, and the one that sets its redundancy.
     pub class: Class,
-    pub effort: Class,
     pub shape: Shape,
     bytes: Bytes,
     parity: Box<[RwLock<Vec<u8>>]>,
@@ -123,13 +101,7 @@ impl Outgoing {
     pub fn new(class: Class, bytes: Bytes, datagram_bytes: usize) -> Option<Self> {
         let shape = Shape::fitting(bytes.len(), datagram_bytes).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?;
         let coded_blocks = if shape.shards == 1 { 0 } else { shape.blocks() };
-        Some(Self {
-            class: class.carrier(),
-            effort: class,
-            shape,
-            bytes,
-            parity: (0..coded_blocks).map(|_| RwLock::default()).collect(),
-        })
+        Some(Self { class, shape, bytes, parity: (0..coded_blocks).map(|_| RwLock::default()).collect() })
     }
 
     /// Calls `each(index, shard)` for the given shards of a block. Indices wrap, and the last data shard is unpadded.

@@ -1,10 +1,6 @@
 //! The public handle.
 
-use std::{
-    io,
-    net::SocketAddr,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
@@ -62,12 +58,6 @@ impl Network {
         self.driver.endpoint.shared.feeders.read().contains(key)
     }
 
-    /// Says whether receivers may be short of cores. What has a second path then gets no further send of its own, and its
-    /// copies only ride with later messages.
-    pub fn set_sends_are_dear(&self, are_dear: bool) {
-        self.driver.endpoint.shared.sends_are_dear.store(are_dear, Relaxed);
-    }
-
     /// Drops a peer's address, priority, sessions and queued messages. It may dial in again as a stranger.
     pub fn forget(&self, key: &PublicKey) {
         self.driver.inline(|out| self.driver.endpoint.forget(self.driver.now(), key, out));
@@ -123,7 +113,7 @@ impl Network {
     pub fn usual_loss(&self) -> UsualLoss {
         let loss = self.driver.endpoint.shared.usual_loss(self.driver.now());
         let stay = if loss.is_by_datagram { loss.stay } else { loss.send_stay };
-        UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - stay), fleeting: loss.fleeting_failure() }
+        UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - stay) }
     }
 
     /// The rate to which the caller should fit what it has in flight, if the line was stated or has been full.

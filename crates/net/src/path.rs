@@ -1,6 +1,6 @@
 //! What is known of the way to one peer, and what may be sent on it. It outlives sessions.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use tidewater_rules::PublicKey;
 
@@ -292,8 +292,8 @@ impl Path {
     /// Plans the shards of a block of which `needed` must arrive, as reliably as for `class`.
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
-        let plan = if class.is_urgent() || (self.priority && is_whole) {
-            loss.plan_prompt(class, needed, is_whole, shared.sends_are_dear.load(Relaxed))
+        let plan = if class == Class::Urgent || (self.priority && is_whole) {
+            loss.plan_prompt(class, needed, is_whole)
         } else {
             loss.plan_unhurried(class, needed)
         };

@@ -45,7 +45,7 @@ pub struct Peer {
     sessions: Vec<Session>,
     dialler: Dialler,
     acquaintance: Acquaintance,
-    queues: [Queue; 4],
+    queues: [Queue; 3],
     unreachable_since: Micros,
     rationed_until: Micros,
     /// Set whenever the sessions' ids change.
@@ -369,7 +369,6 @@ impl Peer {
     /// Sends what a new session or a report has made room for. `Bulk` is left to the timer, off the receiving thread.
     fn resume(&mut self, now: Micros, shared: &Shared, out: &mut Output) {
         self.pump(now, shared, Class::Urgent, out);
-        self.pump(now, shared, Class::Fleeting, out);
         self.pump(now, shared, Class::Gossip, out);
         self.connect(now, shared, out);
     }

@@ -4,7 +4,7 @@
 //! it. Only where a loss takes a whole send does the block go again in later ones.
 
 use crate::{
-    Class, MS, Micros,
+    Class, Micros,
     redundancy::{Aim, HEAVY_RATE, Loss, MAX_FACTOR},
     transmissions::SPACING,
 };
@@ -15,9 +15,6 @@ const MAX_EXTRA_PER_LOST: f32 = 50.0;
 const CODED_AT_ONCE: usize = 4;
 /// One send holds at most three times an `Urgent` block and this many shards, which outlast a run of losses.
 const RUN_SHARDS: usize = 7;
-/// What has a second path is worth this many sends of its own, with gaps that widen by this much at most.
-const LIGHT_SENDS: u64 = 3;
-const LIGHT_WIDENING: Micros = MS;
 
 /// How the shards of a block are spread over sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +48,7 @@ fn aim_of(class: Class) -> Aim {
     match class {
         Class::Bulk => Aim::Cheap,
         Class::Gossip => Aim::Likely,
-        Class::Urgent | Class::Seconded | Class::Fleeting | Class::Parity => Aim::Sure,
+        Class::Urgent => Aim::Sure,
     }
 }
 
@@ -63,17 +60,13 @@ impl Loss {
             return Plan::at_once(needed, self.shards(aim_of(class), needed));
         }
         let half = needed.div_ceil(2);
-        let widening = self.apart(Class::Urgent, 1, false, false).widening;
+        let widening = self.apart(Class::Urgent, 1, false).widening;
         Plan { first_send: half, later_send: half, widening, ..Plan::at_once(needed, 4 * half) }
     }
 
     /// Plans a block that somebody waits for, which may be a message that `is_whole` in one datagram.
-    pub fn plan_prompt(self, class: Class, needed: usize, is_whole: bool, sends_are_dear: bool) -> Plan {
-        match class {
-            Class::Parity => Plan::at_once(needed, needed),
-            _ if self.is_by_datagram => self.together(class, needed),
-            _ => self.apart(class, needed, is_whole, sends_are_dear),
-        }
+    pub fn plan_prompt(self, class: Class, needed: usize, is_whole: bool) -> Plan {
+        if self.is_by_datagram { self.together(class, needed) } else { self.apart(class, needed, is_whole) }
     }
 
     fn most_shards(self, needed: usize) -> usize {
@@ -91,27 +84,17 @@ impl Loss {
 
     /// Each send would do by itself. Where a run of losses outlasts the sends that may be paid for, the gaps between them
     /// widen to span it.
-    fn apart(self, class: Class, needed: usize, is_whole: bool, sends_are_dear: bool) -> Plan {
+    fn apart(self, class: Class, needed: usize, is_whole: bool) -> Plan {
         let wanted = Self { stay: self.send_stay, ..self }.shards(aim_of(class), 1);
         let shards = (wanted.min(MAX_FACTOR) * needed).min(self.most_shards(needed));
         let in_sends = Plan { first_send: needed, ..Plan::at_once(needed, shards) };
         let sends = if self.most_shards(1) > MAX_FACTOR { wanted } else { wanted.min(self.most_shards(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
         let widening = unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>();
-        if matches!(class, Class::Seconded | Class::Fleeting) {
-            let own_sends = if sends_are_dear { 1 } else { LIGHT_SENDS };
-            return Plan { widening: widening.min(LIGHT_WIDENING), own_sends, ..in_sends };
-        }
         Plan {
             widening,
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
             ..in_sends
         }
-    }
-
-    /// The chance that a `Fleeting` message of one datagram is lost in every copy, where those leave together.
-    pub fn fleeting_failure(self) -> Option<f32> {
-        let Plan { first_send, shards, .. } = self.together(Class::Fleeting, 1);
-        self.is_by_datagram.then(|| self.rate * self.stay.powi(first_send.min(shards) as i32 - 1))
     }
 }

@@ -34,9 +34,9 @@ pub struct Queue {
 impl Queue {
     pub fn new(class: Class, pool: &Pool) -> Self {
         let (bytes, patience) = match class {
-            Class::Urgent | Class::Seconded => (16 << 20, SECOND),
+            Class::Urgent => (16 << 20, SECOND),
             Class::Bulk => (32 << 20, 5 * SECOND),
-            Class::Gossip | Class::Fleeting | Class::Parity => (5 << 20, SECOND),
+            Class::Gossip => (5 << 20, SECOND),
         };
         Self { lines: Default::default(), account: Account::new(bytes, pool), patience }
     }

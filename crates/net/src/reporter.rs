@@ -21,8 +21,6 @@ const REPORT_AFTER_BYTES: [usize; 2] = [1 << 20, 96 << 10];
 const RIDE_EVERY: (Micros, Micros) = (8 * MS, 150 * MS);
 /// While small `Urgent` messages keep coming, their sender does not probe, and their report waits up to this long.
 const LONGEST_REPORT_DELAY: Micros = 80 * MS;
-/// A peer with priority is told of loss and queueing this soon after `Fleeting` messages, which are never acknowledged.
-const FEEDBACK_DELAY: Micros = 100 * MS;
 /// Datagrams from a peer without priority count as queued from this delay on. Less is often this node's own.
 const QUEUED_WITHOUT_PRIORITY: Micros = 100 * MS;
 /// Asks that come this soon after one that was answered are its copies.
@@ -102,9 +100,6 @@ impl Reporter {
         let class = shard.header.class;
         if priority && self.transit.standing >= QUEUED {
             self.report_by(last_tick_for(Class::Urgent, now));
-        }
-        if priority && class == Class::Fleeting {
-            self.report_by(on_tick(now + FEEDBACK_DELAY));
         }
         let Some(unreported) = self.unreported_bytes.get_mut(class as usize) else { return };
         let is_small = shard.shape.message_bytes <= SMALL_BYTES;

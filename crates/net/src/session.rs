@@ -87,7 +87,7 @@ pub struct Session {
     pub offers: Offers,
 
     next_number: u32,
-    outbound: [Outbound; 4],
+    outbound: [Outbound; 3],
     transmissions: Transmissions,
     gauge: Gauge,
     /// The throttle lets only pings leave before this.
@@ -97,7 +97,7 @@ pub struct Session {
     probe_at: Micros,
     probes: u32,
 
-    inbound: [Inbound; 4],
+    inbound: [Inbound; 3],
     reporter: Reporter,
 }
 
@@ -203,7 +203,7 @@ impl Session {
             step.shared.counters.messages_sent.add(1);
             step.shared.counters.payload_bytes_sent.add(shape.message_bytes);
         }
-        let plan = step.path.plan(step.now, step.shared, block.message.effort, shape, block.data_shards());
+        let plan = step.path.plan(step.now, step.shared, class, shape, block.data_shards());
         let plan = if class == Class::Bulk { step.path.fit_bulk(plan) } else { plan };
         let departure = self.departure(step.now);
         let burst = self.outbound[class as usize].push(block, plan.shards, departure);

@@ -108,6 +108,4 @@ pub struct UsualLoss {
     /// The share of datagrams, and the mean number that are lost in a row: of sends, where those are lost whole.
     pub datagrams: f32,
     pub run: f32,
-    /// The share of short `Fleeting` messages that are lost. `None` if losses take whole sends, so that copies come late.
-    pub fleeting: Option<f32>,
 }

@@ -60,18 +60,16 @@ impl Transmission {
     }
 
     fn is_stale(&self, now: Micros) -> bool {
-        let is_urgent_redundancy =
-            self.message.effort == Class::Parity || (self.header.class.is_urgent() && !self.is_unfinished());
+        let is_urgent_redundancy = self.header.class == Class::Urgent && !self.is_unfinished();
         now > self.due_at.max(self.served_at) + if is_urgent_redundancy { REDUNDANCY_PATIENCE } else { PATIENCE }
     }
 
     fn tier(&self) -> Tier {
         let shape = self.message.shape;
-        match self.message.effort {
-            Class::Parity => Tier::Redundancy,
+        match self.header.class {
             _ if shape.message_bytes <= SMALL_BYTES && self.is_unfinished() => Tier::Small,
-            Class::Urgent | Class::Seconded | Class::Fleeting if self.is_unfinished() => Tier::Urgent,
-            Class::Urgent | Class::Seconded | Class::Fleeting => Tier::Redundancy,
+            Class::Urgent if self.is_unfinished() => Tier::Urgent,
+            Class::Urgent => Tier::Redundancy,
             Class::Bulk if shape.message_bytes > MAX_RELAY_BYTES => Tier::CatchUp,
             Class::Bulk | Class::Gossip => Tier::Relay,
         }

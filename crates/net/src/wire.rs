@@ -228,7 +228,7 @@ impl ShardHeader {
 
 impl<'a> Shard<'a> {
     fn decode(first: u8, input: &mut &'a [u8]) -> Option<Self> {
-        let class = Class::ALL[usize::from(first & CLASS_MASK)];
+        let class = *Class::ALL.get(usize::from(first & CLASS_MASK))?;
         let sequence = input.try_get_u32_le().ok().filter(|sequence| *sequence < u32::MAX)?;
         let behind = input.try_get_u16_le().ok().filter(|behind| usize::from(*behind) < WINDOW_BLOCKS)?;
         let length = input.try_get_u16_le().ok()?;

@@ -81,11 +81,9 @@ pub fn effort(delivery: Delivery, message: &Message) -> Option<Effort> {
 
 pub fn class(delivery: Delivery) -> Class {
     match delivery {
-        Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Class::Urgent,
-        Delivery::Fleeting => Class::Fleeting,
-        Delivery::Seconded => Class::Seconded,
+        Delivery::Urgent | Delivery::Repeat | Delivery::Dealt | Delivery::Seconded => Class::Urgent,
         Delivery::Bulk => Class::Bulk,
-        Delivery::Gossip => Class::Gossip,
+        Delivery::Fleeting | Delivery::Gossip => Class::Gossip,
     }
 }
 

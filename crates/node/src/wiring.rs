@@ -116,8 +116,6 @@ impl Unconnected {
         if gateway {
             network.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);
             network.spaced = true;
-        } else {
-            network.send_threads = 1;
         }
         let mut relay = tidewater_relay::Config::new(key.clone(), entropy.u64());
         relay.gateway_fanout = config.network.relay_fanout;

@@ -52,6 +52,11 @@ pub fn parity_beside(loss: Loss, aim: Aim, symbols: usize) -> usize {
     if loss.is_by_datagram { loss.shards(aim, symbols) - symbols } else { 0 }
 }
 
+/// Whether anything that is to arrive must go in several sends.
+pub fn needs_echoes(loss: Loss) -> bool {
+    !loss.is_by_datagram && loss.rate > ECHO_AIM
+}
+
 impl Protection {
     /// Plans a send whose `new` symbols end the `window`, or a top-up if there are none. Returns its parity's span and count.
     pub fn plan(&mut self, now: Micros, loss: Loss, aim: Aim, window: Range<u32>, new: usize) -> (Range<u32>, usize) {

@@ -20,6 +20,9 @@ const ACKNOWLEDGEMENT_GRID: Micros = 20 * MS;
 pub const MAX_ACKNOWLEDGEMENT_DELAY: Micros = 2 * ACKNOWLEDGEMENT_GRID;
 /// It leaves at once after this many bytes, to keep the sender's window open.
 const ACKNOWLEDGE_AFTER_BYTES: usize = 256 << 10;
+/// Frames outside the stream need none. But after this many sends of them it leaves on that grid, to tell of their loss.
+const ACKNOWLEDGE_AFTER_LOOSE_SENDS: usize = 8;
+const LOOSE_GRID: Micros = 200 * MS;
 /// A hole is reported once it has outlasted the link's jitter, taken to be within these bounds.
 const REORDERING: (Micros, Micros) = (MS, 10 * MS);
 
@@ -30,6 +33,7 @@ pub struct Receiver {
     reassembly: Reassembly,
     received_bytes: u32,
     unacknowledged_bytes: usize,
+    loose_sends: usize,
     acknowledge_at: Micros,
     /// What is missing below this symbol is lost, and not merely overtaken.
     ripe: u32,
@@ -48,6 +52,7 @@ impl Receiver {
             reassembly: Reassembly::default(),
             received_bytes: 0,
             unacknowledged_bytes: 0,
+            loose_sends: 0,
             acknowledge_at: NEVER,
             ripe: 0,
             ripening: None,
@@ -89,6 +94,10 @@ impl Receiver {
                 let first = number.saturating_sub(copy.into());
                 if (first..first.saturating_add(copies.into())).all(|number| self.arrivals.is_new(number)) {
                     each(payload);
+                    self.loose_sends += 1;
+                    if self.loose_sends >= ACKNOWLEDGE_AFTER_LOOSE_SENDS {
+                        self.acknowledge_at = self.acknowledge_at.min(now.next_multiple_of(LOOSE_GRID));
+                    }
                 }
             }
         }
@@ -155,7 +164,7 @@ impl Receiver {
 
     /// For a send that leaves now.
     pub fn acknowledge(&mut self, now: Micros) -> Acknowledgement {
-        (self.acknowledge_at, self.unacknowledged_bytes) = (NEVER, 0);
+        (self.acknowledge_at, self.unacknowledged_bytes, self.loose_sends) = (NEVER, 0, 0);
         let steps = |time: Micros| (time / TIME_STEP).try_into().unwrap_or(u16::MAX);
         let LossCounts { datagrams, lost, bursts, ended_inside } = self.arrivals.counts;
         Acknowledgement {

@@ -6,7 +6,7 @@ use super::{
     backlog::Backlog,
     format::{Acknowledgement, Content, Header, OVERHEAD_BYTES, TIME_STEP},
     handover::Lease,
-    protection::{aim, parity_beside},
+    protection::{needs_echoes, parity_beside},
     receiver::Receiver,
     sender::{Plan, Sender},
 };
@@ -14,6 +14,7 @@ use crate::{
     MS, Micros,
     cipher::{LAST_NUMBER, number_of},
     gauge::Gauge,
+    redundancy::{Aim, MAX_FACTOR},
     session::Step,
     wire::{Kind, Report, Stamp, UDP_IP_HEADER_BYTES},
 };
@@ -58,12 +59,12 @@ impl Stream {
         let Scratch { plan, holes, loose, lone_acknowledgements } = scratch;
         let (now, room) = (step.now, step.shared.config.datagram_bytes - OVERHEAD_BYTES);
         let loss = step.path.loss(now, step.shared);
-        let copies = |is_sure| 1 + parity_beside(loss, aim(is_sure), 1);
+        let copies = || 1 + parity_beside(loss, Aim::LightFirstSend, 1);
         plan.clear();
-        if let Some(backlog) = backlog.take_if(|backlog| backlog.is_loose(room)) {
+        if let Some(backlog) = backlog.take_if(|backlog| !needs_echoes(loss) && backlog.is_loose(room)) {
             loose.clear();
             backlog.cut(now, 0, room, loose, &mut plan.cut);
-            plan.redundant = step.path.thin(copies(false) - 1, true);
+            plan.redundant = step.path.thin(parity_beside(loss, Aim::Sure, 1).min(MAX_FACTOR - 1), true);
             let copies = 1 + plan.redundant as u8;
             plan.add((0..copies).map(|copy| Content::Loose { copy, copies }), loose.len());
         }
@@ -72,14 +73,14 @@ impl Stream {
         self.receiver.report_holes(now, holes);
         if !holes.is_empty() {
             let least = if step.path.throttle.spacing(now).is_some() { 1 } else { 2 };
-            plan.add(repeat_n(Content::Holes, copies(false).max(least)), holes.len());
+            plan.add(repeat_n(Content::Holes, copies().max(least)), holes.len());
         } else if plan.contents.is_empty() && now >= self.receiver.acknowledge_at() {
             let Some(left) = lone_acknowledgements.checked_sub(1) else {
                 self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
                 return 0;
             };
             *lone_acknowledgements = left;
-            plan.add(repeat_n(Content::Holes, copies(false)), 0);
+            plan.add(repeat_n(Content::Holes, copies()), 0);
         }
         if plan.contents.is_empty() || self.next_number >= LAST_NUMBER {
             return 0;

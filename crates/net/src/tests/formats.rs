@@ -25,7 +25,7 @@ fn sample() -> Vec<u8> {
     let report = Report { seen: 1, held: 2, queueing: 3, bytes: 4, counts, progress };
     let whole =
         ShardHeader { class: Class::Bulk, sequence: 6, behind: 1, message: 6, message_bytes: 2, block: 0, index: 0 };
-    let part = ShardHeader { class: Class::Fleeting, message: 5, message_bytes: 400, index: 3, ..whole };
+    let part = ShardHeader { class: Class::Gossip, message: 5, message_bytes: 400, index: 3, ..whole };
     let shards = vec![
         Shard { header: whole, shape: Shape::new(2, 2).unwrap(), data: b"hi" },
         Shard { header: part, shape: Shape::new(400, 224).unwrap(), data: &[0xaa; 224] },
@@ -47,7 +47,7 @@ fn the_body_format_is_pinned() {
     let expected = "03 080000 \
                     01 01000000 02000000 03000000 04000000 05000000 06000000 07000000 08000000 09000000 01 020002 00000000 00 \
                     05 06000000 0100 0200 6869 \
-                    0b 06000000 0100 e000 050000 900100 0000 03";
+                    0a 06000000 0100 e000 050000 900100 0000 03";
     assert_eq!(hex, expected.replace(' ', "") + &"aa".repeat(224));
 }
 

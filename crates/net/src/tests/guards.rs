@@ -168,7 +168,7 @@ fn a_lying_peer_cannot_break_a_session() {
             };
             let (sequence, number) = (near(round / 8), near(round * 3));
             let header = ShardHeader {
-                class: Class::ALL[near(0) as usize % 4],
+                class: Class::ALL[near(0) as usize % 3],
                 sequence,
                 behind: near(20) as u16,
                 message: near(round / 200),
@@ -189,7 +189,7 @@ fn a_lying_peer_cannot_break_a_session() {
 
             let mut out = Output::default();
             let mut step = Step { now: u64::from(round) * 3 * MS, shared: &shared, path: &mut path, out: &mut out };
-            let class = Class::ALL[round as usize % 4];
+            let class = Class::ALL[round as usize % 3];
             let message = Outgoing::new(class, vec![0; 3000].into(), 1200).unwrap().into();
             session.add_block(&mut step, Block { message, id: session.next_sequence(class), at: 0 });
             accepted += usize::from(session.receive(&mut step, &mut datagram, 0));
