@@ -1,9 +1,9 @@
-//! Times the journal as a witness uses it.
+//! Times the journal as witnesses use it, beside other nodes that append the same and wait for nothing.
 //!
-//! Usage: `journal_bench DIR NODES ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS`
+//! Usage: `journal_bench DIR WITNESSES OTHERS ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS`
 
 use std::{
-    io,
+    fs, io,
     path::Path,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
@@ -15,6 +15,10 @@ use tidewater_rules::{
     Certificate, ChainId, Entries, Fragment, Hash, Header, Level, Record, SecretKey, Transaction, VoteKind,
 };
 use tidewater_store::{Disk, Notice, Options, Owner, Store};
+
+const SETTLING: Duration = Duration::from_millis(1200);
+/// The other nodes get this many fragments at a time, as from the relay.
+const BUNDLE: u32 = 10;
 
 /// Fragments of 200-byte entries with random ids.
 fn fragments(chain: &ChainId, count: usize, entries: usize) -> Vec<Arc<Fragment>> {
@@ -37,6 +41,7 @@ fn fragments(chain: &ChainId, count: usize, entries: usize) -> Vec<Arc<Fragment>
 
 fn percentiles(mut times: Vec<Duration>) -> String {
     times.sort();
+    times.resize(times.len().max(1), Duration::ZERO);
     let at = |share: f64| times[((times.len() - 1) as f64 * share) as usize].as_micros();
     format!("p50 {} p99 {} max {} us", at(0.5), at(0.99), at(1.0))
 }
@@ -47,8 +52,28 @@ fn timed(work: impl FnOnce()) -> Duration {
     start.elapsed()
 }
 
+/// The nanoseconds that the stores' threads have run, and how often they have been scheduled.
+fn store_threads() -> [u64; 2] {
+    let read = |task: io::Result<fs::DirEntry>| {
+        let task = task.ok()?.path();
+        fs::read_to_string(task.join("comm")).ok().filter(|name| name.starts_with("store-"))?;
+        let stats = fs::read_to_string(task.join("schedstat")).ok()?;
+        let mut numbers = stats.split_whitespace().filter_map(|number| number.parse::<u64>().ok());
+        Some([numbers.next()?, numbers.nth(1)?])
+    };
+    let tasks = fs::read_dir("/proc/self/task").into_iter().flatten();
+    tasks.filter_map(read).fold([0; 2], |sum, task| [sum[0] + task[0], sum[1] + task[1]])
+}
+
 /// Returns the times of appends, and those from each request for a sync to its notice.
-fn witness(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>, log: &[Arc<Fragment>], gap: Duration) -> [Vec<Duration>; 2] {
+fn run_node(
+    votes: bool,
+    dir: &Path,
+    owner: &Owner,
+    disk: Arc<dyn Disk>,
+    log: &[Arc<Fragment>],
+    gap: Duration,
+) -> [Vec<Duration>; 2] {
     let (writer, _, _) = Store::open(dir, owner, Options::default(), disk).expect("cannot open the store");
     let synced = Arc::new(Mutex::new(Vec::new()));
     let notices = synced.clone();
@@ -56,10 +81,11 @@ fn witness(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>, log: &[Arc<Fragment>]
         Notice::Synced(number) => notices.lock().unwrap().resize(number as usize + 1, Instant::now()),
         other => panic!("{other:?}"),
     });
-    std::thread::sleep(Duration::from_millis(1200));
+    std::thread::sleep(SETTLING);
     let (start, mut asked, mut appends) = (Instant::now(), Vec::new(), Vec::new());
     for (fragment, number) in log.iter().zip(0..) {
-        std::thread::sleep((start + gap * number).saturating_duration_since(Instant::now()));
+        let due = if votes { number } else { u32::next_multiple_of(number, BUNDLE) };
+        std::thread::sleep((start + gap * due).saturating_duration_since(Instant::now()));
         let kind = if number % 500 == 499 { VoteKind::Checkpoint } else { VoteKind::Receipt };
         let certificate = Arc::new(Certificate { kind, header: *fragment.header(), signatures: Vec::new() });
         asked.push(Instant::now());
@@ -67,7 +93,9 @@ fn witness(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>, log: &[Arc<Fragment>]
             writer.append(Record::Fragment(fragment.clone()));
             writer.append(Record::Witnessed(fragment.id()));
             writer.append(Record::Certificate(certificate));
-            writer.sync(number.into());
+            if votes {
+                writer.sync(number.into());
+            }
         }));
     }
     drop(writer);
@@ -77,19 +105,26 @@ fn witness(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>, log: &[Arc<Fragment>]
 
 fn main() -> io::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let numbers: Vec<usize> =
-        arguments.iter().skip(1).filter_map(|text| text.parse().ok()).filter(|n| *n > 0).collect();
-    let [nodes, entries, micros, seconds] = numbers[..] else {
-        return Err(io::Error::other("usage: DIR NODES ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS"));
+    let numbers: Vec<usize> = arguments.iter().skip(1).filter_map(|text| text.parse().ok()).collect();
+    let [witnesses, others, entries @ (1..), micros @ (1..), seconds @ (1..)] = numbers[..] else {
+        return Err(io::Error::other("usage: DIR WITNESSES OTHERS ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS"));
     };
-    let disk = Arc::new(CountingDisk::default());
+    let (nodes, disk) = ((witnesses + others).max(1), Arc::new(CountingDisk::default()));
     let (root, chain) = (tempfile::tempdir_in(&arguments[0])?, ChainId::new(Hash::ZERO));
     let owner = Owner { chain, key: SecretKey::from_seed([1; 32]).public() };
     let (log, gap) = (fragments(&chain, seconds * 1_000_000 / micros, entries), Duration::from_micros(micros as u64));
     let (mut appends, mut syncs) = (Vec::new(), Vec::new());
     std::thread::scope(|scope| {
-        let run = |node: usize| witness(&root.path().join(node.to_string()), &owner, disk.clone(), &log, gap);
+        let run = |node: usize| {
+            run_node(node < witnesses, &root.path().join(node.to_string()), &owner, disk.clone(), &log, gap)
+        };
         let threads: Vec<_> = (0..nodes).map(|node| scope.spawn(move || run(node))).collect();
+        std::thread::sleep(SETTLING);
+        let (before, span) = (store_threads(), 0.9 * seconds as f64);
+        std::thread::sleep(Duration::from_secs_f64(span));
+        let after = store_threads();
+        let [nanos, runs] = [0, 1].map(|n| after[n].saturating_sub(before[n]) as f64 / span / nodes as f64);
+        println!("a node's store threads: {:.4} core, {runs:.0} wake-ups a second", nanos / 1e9);
         for [append, sync] in threads.into_iter().map(|thread| thread.join().expect("a node failed")) {
             appends.extend(append);
             syncs.extend(sync);

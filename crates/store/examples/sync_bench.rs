@@ -121,7 +121,7 @@ fn main() -> io::Result<()> {
     use Way::*;
     let prewritten = [Once, Confirmed, SmallProof, Adjacent, TwiceInTurn, TwiceByUring, TwiceBuffered];
     let mut designs = Vec::from(prewritten.map(|way| (way, Room::Prewritten)));
-    for room in [Room::Growing, Room::Zeros(256), Room::Zeros(1024)] {
+    for room in [Room::Growing, Room::Zeros(64), Room::Zeros(256), Room::Zeros(1024)] {
         designs.extend([Confirmed, TwiceInTurn, TwiceByUring].map(|way| (way, room)));
     }
     let (dir, gap, all) = (Path::new(&arguments[0]), Duration::from_micros(micros as u64), Barrier::new(writers));
