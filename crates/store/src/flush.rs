@@ -1,7 +1,8 @@
 //! The writer's thread, which encodes, writes and syncs.
 //!
-//! The last sync before a power cut may have been torn or been damaged afterwards, and the disk does not show which. So a sync
-//! is reported only once another has followed it, whose frames say how far the journal was synced.
+//! The last sync before a power cut may have been torn or been damaged afterwards, and the disk does not show which. So a small
+//! sync that a vote waits for is written twice, and damage to one copy is mended. Any other is reported only once another
+//! has followed it, whose frames say how far the journal was synced.
 
 use std::{
     io,
@@ -13,12 +14,12 @@ use std::{
 use tidewater_rules::Slot;
 
 use crate::{
-    BLOCK_BYTES, Blocks, DiskFile, Mode, Notice,
-    folder::{Name, optional},
+    Notice,
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
     mark::{Mark, MarkFile},
     runs::{self, Note},
+    tail::Tail,
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -30,62 +31,8 @@ const PAUSE_MICROS: Range<u64> = 4_000..36_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Votes wait while the note of runs is tried, and its disk may be slow to fail. So the pauses between tries double, up to this.
 const MAX_NOTE_PAUSE: Duration = Duration::from_secs(60);
-const MAX_WRITE_BYTES: usize = 1 << 20;
-/// A sync that grows the file has to write metadata too. So when syncs come this close together and are this small,
-/// one of them grows the file by zeros for the next ones. That includes a witness of an idle leader.
-const HOT_INTERVAL: Duration = Duration::from_millis(40);
-const SMALL_WRITE_BYTES: usize = 32 << 10;
-const ZEROS_BYTES: usize = 256 << 10;
-
-/// The segment being written.
-struct Tail {
-    journal: Arc<Journal>,
-    name: Name,
-    file: Arc<dyn DiskFile>,
-    size: u64,
-    /// How far it is encoded. `buffer` ends there, and starts on a block boundary.
-    offset: u32,
-    buffer: Blocks,
-    written: u32,
-    /// On a block boundary, unless the segment has ended.
-    synced: u32,
-}
-
-impl Tail {
-    fn write(&mut self, hot: bool) -> io::Result<()> {
-        if self.written == self.offset {
-            return Ok(());
-        }
-        let length = self.buffer.len();
-        let (at, mut padded) = (u64::from(self.offset) - length as u64, length.next_multiple_of(BLOCK_BYTES));
-        if hot && length <= SMALL_WRITE_BYTES && at + padded as u64 > self.size {
-            padded += ZEROS_BYTES;
-        }
-        self.buffer.resize(padded);
-        self.journal.busy_with(self.journal.folder.segment(self.name));
-        self.file.write_at(at, &self.buffer)?;
-        (self.written, self.size) = (self.offset, self.size.max(at + padded as u64));
-        self.buffer.copy_within(length - length % BLOCK_BYTES..length, 0);
-        self.buffer.resize(length % BLOCK_BYTES);
-        Ok(())
-    }
-
-    fn sync(&mut self, hot: bool) -> io::Result<()> {
-        if self.synced < self.offset {
-            self.write(hot)?;
-            self.journal.busy_with(self.journal.folder.segment(self.name));
-            self.file.sync()?;
-            self.synced = self.offset;
-        }
-        Ok(())
-    }
-
-    /// After a failure nothing unsynced can be trusted to reach the disk, whatever a later sync says.
-    fn rewind(&mut self) {
-        (self.offset, self.written) = (self.synced, self.synced);
-        self.buffer.resize(0);
-    }
-}
+/// How often syncs look whether the mark has kept its reserve.
+const RENEW_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Flusher {
     journal: Arc<Journal>,
@@ -96,6 +43,7 @@ pub struct Flusher {
     mark: Option<MarkFile>,
     marked: Option<Mark>,
     last_sync: Instant,
+    renew_at: Instant,
     noted: Option<Slot>,
     /// When the note last could not be written, and how long after that it is tried again.
     note_failed: Option<(Instant, Duration)>,
@@ -111,6 +59,7 @@ impl Flusher {
             mark: None,
             marked: None,
             last_sync: Instant::now(),
+            renew_at: Instant::now(),
             noted: None,
             note_failed: None,
         }
@@ -152,7 +101,11 @@ impl Flusher {
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
             let unnoted = state.run.took_part.filter(|slot| self.noted != Some(*slot));
             drop(state);
-            let failure = self.flush(end, sync).err();
+            if closing {
+                self.renew_at = Instant::now();
+            }
+            let twice = wanted.is_some() && !is_confirmed && !closing;
+            let failure = if sync { self.sync_to(end, twice) } else { self.write_to(end) }.err();
             if let Some(took_part) = unnoted.filter(|_| sync && failure.is_none()) {
                 self.note_run(took_part, closing);
             }
@@ -161,12 +114,15 @@ impl Flusher {
             if stalled {
                 self.tail.iter_mut().for_each(Tail::rewind);
             } else {
-                let done = if is_confirmed { wanted.take().or(unconfirmed) } else { unconfirmed };
+                let is_copied = self.tail.as_ref().is_some_and(Tail::is_copied);
+                let done = if is_confirmed || is_copied { wanted.take().or(unconfirmed) } else { unconfirmed };
                 unconfirmed = wanted.take();
                 done.into_iter().for_each(|number| journal.notify(Notice::Synced(number)));
             }
             is_last = closing;
             if closing && (stalled || is_confirmed) {
+                // A failure only leaves copies behind that nothing needs.
+                self.tail.iter().filter(|_| !stalled).for_each(|tail| _ = tail.drop_copies());
                 return;
             }
         }
@@ -177,7 +133,7 @@ impl Flusher {
         let is_due = closing || self.note_failed.is_none_or(|(at, pause)| at.elapsed() >= pause);
         let Some(path) = journal.options.runs_note.as_ref().filter(|_| is_due) else { return };
         let owner = journal.state.lock().view.owner;
-        journal.busy_with(path.clone());
+        journal.busy_with(path.as_path().into());
         match ((Note { disk: &*journal.folder.disk, path, owner }).write(took_part), self.note_failed) {
             (Ok(()), _) => (self.noted, self.note_failed) = (Some(took_part), None),
             (Err(error), None) => {
@@ -190,42 +146,48 @@ impl Flusher {
 
     /// The first frame that is not written.
     fn next(&self) -> Address {
-        self.tail.as_ref().map_or(self.first, |tail| Address { segment: tail.name.number, offset: tail.offset })
+        self.tail.as_ref().map_or(self.first, Tail::end)
     }
 
-    /// Writes the frames before `end`. A sync needs an `end` from [`crate::journal::State::end_block`].
-    pub fn flush(&mut self, end: Address, sync: bool) -> io::Result<()> {
+    fn write_to(&mut self, end: Address) -> io::Result<()> {
+        self.encode(end)?;
+        self.tail.as_mut().map_or(Ok(()), Tail::write)
+    }
+
+    /// `end` must be from [`State::end_block`].
+    pub fn sync_to(&mut self, end: Address, twice: bool) -> io::Result<()> {
+        self.encode(end)?;
+        self.sync(twice)
+    }
+
+    /// Gives the tail the frames before `end`.
+    fn encode(&mut self, end: Address) -> io::Result<()> {
         loop {
             let next = self.next();
             if next >= end {
-                break;
+                return Ok(());
             }
             let batch: Vec<Recent> = {
                 let state = self.journal.state.lock();
                 state.recent_from(next).take_while(|recent| recent.address < end).take(256).cloned().collect()
             };
             for Recent { address, item, .. } in batch {
-                let tail = self.tail_for(address.segment)?;
-                let before = tail.buffer.len();
-                item.encode(tail.name, tail.offset, tail.synced, &mut tail.buffer);
-                tail.offset += (tail.buffer.len() - before) as u32;
-                if tail.buffer.len() >= MAX_WRITE_BYTES {
-                    tail.write(false)?;
-                }
+                self.tail_for(address.segment)?.push(&item)?;
             }
         }
-        if sync { self.sync() } else { self.tail.as_mut().map_or(Ok(()), |tail| tail.write(false)) }
     }
 
-    fn sync(&mut self) -> io::Result<()> {
+    fn sync(&mut self, twice: bool) -> io::Result<()> {
         let Some(tail) = &mut self.tail else { return Ok(()) };
-        tail.sync(self.marked.is_some() && self.last_sync.elapsed() < HOT_INTERVAL)?;
+        let synced = tail.sync(twice)?;
         self.last_sync = Instant::now();
-        let synced = Address { segment: tail.name.number, offset: tail.synced };
         if synced.offset == 0 {
             return Ok(());
         }
-        let is_renewed = self.mark.as_mut().map_or(Ok(false), MarkFile::renew)?;
+        let mut is_renewed = false;
+        if let Some(mark) = self.mark.as_mut().filter(|_| self.last_sync >= self.renew_at) {
+            (is_renewed, self.renew_at) = (mark.renew()?, self.last_sync + RENEW_INTERVAL);
+        }
         if !is_renewed && self.marked.is_some_and(|mark| mark.synced == synced) {
             return Ok(());
         }
@@ -235,7 +197,7 @@ impl Flusher {
             let view = &self.journal.state.lock().view;
             Mark { synced, ticket: view.ticket.filter(|_| synced <= view.ticket_until) }
         };
-        self.journal.busy_with(self.journal.folder.mark());
+        self.journal.busy_with(self.journal.folder.mark().into());
         let file = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
         let file = self.mark.insert(file);
         file.write(mark)?;
@@ -253,15 +215,9 @@ impl Flusher {
     }
 
     fn tail_for(&mut self, segment: u32) -> io::Result<&mut Tail> {
-        if self.tail.as_ref().is_none_or(|tail| tail.name.number != segment) {
-            self.sync()?;
-            let (folder, name) = (&self.journal.folder, self.journal.state.lock().segments[&segment]);
-            self.journal.busy_with(folder.segment(name));
-            optional(folder.disk.rename(&folder.spare(), &folder.segment(name)))?;
-            let file = folder.disk.open(&folder.segment(name), Mode::WriteDirect)?;
-            folder.sync()?;
-            let (journal, size, buffer) = (self.journal.clone(), file.size()?, Blocks::default());
-            self.tail = Some(Tail { journal, name, file, size, offset: 0, buffer, written: 0, synced: 0 });
+        if self.tail.as_ref().is_none_or(|tail| tail.end().segment != segment) {
+            self.sync(false)?;
+            self.tail = Some(Tail::create(self.journal.clone(), segment)?);
         }
         Ok(self.tail.as_mut().expect("set above"))
     }

@@ -3,6 +3,8 @@
 //! A segment is a run of frames, the first of which holds a [`Start`]. A frame has four little-endian `u32`s and then
 //! an encoded [`Item`]: the checksum of the rest, the item's length, the frame's own offset, and how much of the
 //! segment was synced when the frame was written.
+//!
+//! Past its end, a file can have copies of the newest frames, each [`COPY_DISTANCE`] beyond the offset that it states.
 
 use std::{io, sync::Arc};
 
@@ -20,6 +22,10 @@ pub const OWNERLESS_VERSION: u32 = 1;
 const HEAD_BYTES: usize = 16;
 /// Several times the largest fragment with the largest opening.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
+/// How far from its place a frame's second copy is written. Later frames overwrite it.
+pub const COPY_DISTANCE: u32 = 256 << 10;
+/// A larger sync is not written twice, since a second sync costs less. Two of them must fit within [`COPY_DISTANCE`].
+pub const MAX_COPIED_BYTES: usize = 96 << 10;
 const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -78,7 +84,7 @@ pub enum Item {
     Record(Record),
     /// A ledger block and its tip.
     Block(Arc<SignedBlock>, Box<Point>),
-    /// Zeros that fill the last block of a sync, or a block that only confirms the sync before.
+    /// Zeros that fill the last block of a sync, or a frame that only confirms the sync before.
     Padding(Vec<u8>),
 }
 
@@ -101,7 +107,6 @@ impl Item {
 /// A frame whose checksum is right.
 pub struct Frame<'a> {
     pub body: &'a [u8],
-    pub synced: u32,
     pub end: u32,
 }
 
@@ -158,14 +163,26 @@ impl Reader {
     }
 
     pub fn frame(&mut self, folder: &Folder, name: Name, offset: u32) -> io::Result<Option<Frame<'_>>> {
-        let Some(head) = self.bytes(folder, name, offset as usize, HEAD_BYTES)? else { return Ok(None) };
-        let (length, synced) = (HEAD_BYTES + word(head, 1) as usize, word(head, 3));
+        self.frame_from(folder, name, offset, offset as usize)
+    }
+
+    /// The second copy of the frame at `offset`, if that is whole.
+    pub fn copy(&mut self, folder: &Folder, name: Name, offset: u32) -> io::Result<Option<&[u8]>> {
+        let at = offset as usize + COPY_DISTANCE as usize;
+        let Some(Frame { end, .. }) = self.frame_from(folder, name, offset, at)? else { return Ok(None) };
+        self.bytes(folder, name, at, (end - offset) as usize)
+    }
+
+    /// The frame of `offset`, from the bytes at `at`.
+    fn frame_from(&mut self, folder: &Folder, name: Name, offset: u32, at: usize) -> io::Result<Option<Frame<'_>>> {
+        let Some(head) = self.bytes(folder, name, at, HEAD_BYTES)? else { return Ok(None) };
+        let length = HEAD_BYTES + word(head, 1) as usize;
         if word(head, 2) != offset || length == HEAD_BYTES || length > MAX_FRAME_BYTES {
             return Ok(None);
         }
-        let frame = self.bytes(folder, name, offset as usize, length)?;
+        let frame = self.bytes(folder, name, at, length)?;
         let frame = frame.filter(|frame| frame[..4] == name.checksum(&frame[4..]));
-        Ok(frame.map(|frame| Frame { body: &frame[HEAD_BYTES..], synced, end: offset + length as u32 }))
+        Ok(frame.map(|frame| Frame { body: &frame[HEAD_BYTES..], end: offset + length as u32 }))
     }
 
     /// Whether a later frame says that the bad one at `bad` was synced. One that cannot be read may.
@@ -193,8 +210,9 @@ impl Reader {
     fn find_later_sync(&mut self, folder: &Folder, name: Name, bad: u32) -> io::Result<bool> {
         let mut offset = bad + 1;
         while let Some(head) = self.bytes(folder, name, offset as usize, HEAD_BYTES)? {
-            let plausible = word(head, 2) == offset && word(head, 3) > bad;
-            if plausible && self.frame(folder, name, offset)?.is_some_and(|frame| frame.synced > bad) {
+            let stated = word(head, 2);
+            let plausible = matches!(offset.wrapping_sub(stated), 0 | COPY_DISTANCE) && word(head, 3) > bad;
+            if plausible && self.frame_from(folder, name, stated, offset as usize)?.is_some() {
                 return Ok(true);
             }
             offset += 1;

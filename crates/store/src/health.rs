@@ -2,7 +2,7 @@
 //!
 //! The writer's thread hangs with the disk. So a thread that does no I/O times it, and reports what it cannot.
 
-use std::{cell::Cell, path::PathBuf, sync::Arc};
+use std::{cell::Cell, path::Path, sync::Arc};
 
 use parking_lot::MutexGuard;
 
@@ -19,7 +19,7 @@ const HUNG_LOOKS: u32 = 5 * LOOKS_PER_PATIENCE;
 #[derive(Default)]
 pub struct Health {
     /// The file that the writer's thread is waiting for, and how many looks have found it so.
-    busy: Option<(PathBuf, u32)>,
+    busy: Option<(Arc<Path>, u32)>,
     stall: Option<String>,
     /// The last attempt to write has ended in an error.
     failing: bool,
@@ -91,14 +91,14 @@ pub fn may_wait() -> bool {
 
 impl Journal {
     /// The writer's thread begins one bounded step on this file.
-    pub fn busy_with(&self, file: PathBuf) {
+    pub fn busy_with(&self, file: Arc<Path>) {
         self.state.lock().health.busy = Some((file, 0));
     }
 
     /// Holds the writer's thread during a [`WritePause`], which is timed like a write. False if the journal closes first.
     pub fn sit_out_pauses(&self, state: &mut MutexGuard<'_, State>) -> bool {
         if state.health.pauses > 0 {
-            state.health.busy = Some((self.folder.dir.clone(), 0));
+            state.health.busy = Some((self.folder.dir.as_path().into(), 0));
             self.wake_writer.wait_while(state, |state| state.health.pauses > 0 && !state.closing);
         }
         state.health.pauses == 0

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::{
     BLOCK_BYTES, Ends, Lengths, Notice, Options,
     folder::{Folder, Name},
-    frame::{Address, Item, MAX_FRAME_BYTES},
+    frame::{Address, Item, MAX_COPIED_BYTES, MAX_FRAME_BYTES},
     health::{Health, may_wait},
     runs::Run,
     view::View,
@@ -246,6 +246,11 @@ impl Journal {
         }
         if let Item::Record(record) = &item {
             state.run.follow(record);
+        }
+        if frame_bytes > MAX_COPIED_BYTES {
+            // A sync's copy is overwritten only once a whole frame confirms it, and this one may reach that far.
+            let padding = Item::Padding(Vec::new());
+            state.push(padding.frame_bytes(), padding);
         }
         let final_rows = state.view.finalized.rows;
         state.push(frame_bytes, item);

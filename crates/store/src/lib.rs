@@ -16,12 +16,14 @@ mod index;
 mod journal;
 mod log;
 mod mark;
+mod mend;
 mod moving;
 mod presence;
 mod recover;
 mod retention;
 mod runs;
 mod stretch;
+mod tail;
 mod types;
 mod upkeep;
 mod view;
@@ -40,6 +42,7 @@ pub use crate::{
     claim::claim_folder,
     disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mapping, Mode, OsDisk, is_damage},
     folder::checksum,
+    frame::MAX_COPIED_BYTES,
     health::WritePause,
     log::{Log, Share},
     moving::TenureFile,
@@ -125,7 +128,7 @@ fn lock(dir: &Path, disk: Arc<dyn Disk>) -> Result<(Folder, DirLock), Error> {
 
 fn sync_new_segment(journal: Arc<Journal>) -> Result<(), Error> {
     let (end, _) = journal.state.lock().end_block();
-    Ok(Flusher::new(journal).flush(end, true)?)
+    Ok(Flusher::new(journal).sync_to(end, false)?)
 }
 
 /// The appending end of a journal. Dropping it makes one last attempt to sync.

@@ -1,7 +1,7 @@
 //! Rebuilds the state from a data folder.
 //!
 //! Any prefix of the journal is a state that the node was once in. So recovery has one answer to damage that it
-//! cannot do without: cut the journal there, and try again.
+//! can neither mend nor do without: cut the journal there, and try again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +15,7 @@ use crate::{
     cursor::{Cursor, Fault},
     disk::is_damage,
     folder::{Folder, Name, readable},
-    frame::{Address, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
+    frame::{Address, COPY_DISTANCE, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
     index::Span,
     journal::{Journal, State},
     mark::{Found, Mark},
@@ -24,7 +24,7 @@ use crate::{
 };
 
 enum Setback {
-    /// A synced frame is gone.
+    /// A frame is bad that was synced, or has a copy.
     Lost(Address),
     /// The indexes from this segment on have to be made again.
     Reindex(u32),
@@ -84,7 +84,11 @@ impl Recovery<'_> {
             match self.attempt(&segments) {
                 Ok(recovered) => return Ok(recovered),
                 Err(Setback::Failed(error)) => return Err(error),
-                Err(Setback::Lost(address)) => self.cut(&segments, address)?,
+                Err(Setback::Lost(at)) => {
+                    if !segments.get(&at.segment).map_or(Ok(false), |name| folder.mend(*name, at.offset))? {
+                        self.cut(&segments, at)?;
+                    }
+                }
                 Err(Setback::Reindex(segment)) => {
                     tracing::warn!(segment, "rebuilding the journal's indexes");
                     let mut removed = false;
@@ -171,8 +175,9 @@ impl Recovery<'_> {
             for name in segments.split_off(&(end.segment + 1)).into_values() {
                 folder.remove_segment(name)?;
             }
-            // Cutting inside a block would make the file system write that block again.
-            self.shorten(segments[&end.segment], end.offset.next_multiple_of(BLOCK_BYTES as u32))?;
+            // Cutting inside a block would make the file system write that block again. The last sync's copy stays, since
+            // a full disk may take no mark that vouches for it.
+            self.shorten(segments[&end.segment], end.offset.next_multiple_of(BLOCK_BYTES as u32) + COPY_DISTANCE)?;
             folder.sync()?;
             if let Some(mark) = mark.filter(|mark| mark.synced < end) {
                 // The node now relies on all that it has found.
@@ -268,12 +273,15 @@ impl Recovery<'_> {
         // What follows must be a torn write: the rest of this segment, or the beginning of the next.
         let (name, mut reader) = (segments[&number], Reader::default());
         let mut lost = number < from || segments.range(number + 2..).next().is_some();
-        lost = lost || reader.was_synced(self.folder, name, end.offset)?;
+        lost = lost || self.folder.has_copy(name, end.offset)? || reader.was_synced(self.folder, name, end.offset)?;
         // Those releases voted on their last sync, with no frame after it to show that it was whole.
         if !lost && self.folder.has_short_mark()? {
             lost = readable(reader.has_flipped_bit(self.folder, name, end.offset).map(Some))?.unwrap_or(true);
         }
         if let Some(next) = segments.get(&(number + 1)) {
+            if !lost && self.folder.has_copy(*next, 0)? {
+                return Err(Setback::Lost(Address::start_of(next.number)));
+            }
             lost = lost || reader.was_synced(self.folder, *next, 0)?;
         }
         if lost {

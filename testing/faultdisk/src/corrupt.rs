@@ -48,6 +48,20 @@ pub fn flip_bit(path: &Path, seed: u64) -> io::Result<()> {
     file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], offset)
 }
 
+/// Cuts a journal's segment off after its last frame, so that a tear hits that and not a copy. Other files stay whole.
+fn drop_copies(path: &Path) -> io::Result<()> {
+    let (bytes, mut end) = (fs::read(path)?, 0);
+    let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?) as usize);
+    while let Some(length) = word(end + 4).filter(|length| *length > 0 && word(end + 8) == Some(end)) {
+        end += 16 + length;
+    }
+    if (1..bytes.len()).contains(&end) {
+        fs::OpenOptions::new().write(true).open(path)?.set_len(end as u64)
+    } else {
+        Ok(())
+    }
+}
+
 /// Tears the tail of the last `.log` file, or of the last file if there is none, and flips a bit in each of four
 /// files drawn at random, and in each mapped file of recent promises.
 pub fn corrupt(dir: &Path, seed: u64) -> io::Result<()> {
@@ -58,6 +72,7 @@ pub fn corrupt(dir: &Path, seed: u64) -> io::Result<()> {
     mapped.iter().try_for_each(|path| flip_bit(path, seed))?;
     let log = files.iter().rfind(|path| path.extension().is_some_and(|extension| extension == "log"));
     let Some(last) = log.or(files.last()) else { return Ok(()) };
+    log.into_iter().try_for_each(|log| drop_copies(log))?;
     tear(last, rng.random())?;
     (0..4).try_for_each(|_| flip_bit(&files[rng.random_range(0..files.len())], rng.random()))
 }

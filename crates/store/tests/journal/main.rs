@@ -3,6 +3,7 @@
 mod copies;
 mod faults;
 mod folder;
+mod last_sync;
 mod model;
 mod rig;
 mod room;

@@ -12,7 +12,7 @@ use tidewater_rules::{
 };
 use tidewater_runtime::{Micros, Next, Priority, Thread};
 use tidewater_sim::Disk;
-use tidewater_store::{BLOCK_BYTES, Error, Notice, ReadError, Share};
+use tidewater_store::{BLOCK_BYTES, Error, MAX_COPIED_BYTES, Notice, ReadError, Share};
 
 use super::{
     MS, Nanos,
@@ -186,9 +186,9 @@ pub fn within(fragments: &[Arc<Fragment>], max_bytes: usize) -> &[Arc<Fragment>]
 struct Unwritten {
     bytes: usize,
     wanted_sync: Option<u64>,
-    /// As in the store, a sync is reported once another has followed it.
+    /// As in the store, a sync that is too large to be written twice is reported once another has followed it.
     unconfirmed: Option<u64>,
-    /// How many records there were when a block was last written only for that.
+    /// How many records there were when a sync was last written twice, or a block only to confirm one.
     confirmed_to: Option<usize>,
     synced_at: Micros,
     stalled: bool,
@@ -244,6 +244,10 @@ impl Open {
             (bytes, unwritten.confirmed_to) = (BLOCK_BYTES, Some(records));
         }
         charge(Unit::StoredByte, bytes);
+        let is_small = storage.written == storage.disk.synced() && bytes <= MAX_COPIED_BYTES;
+        if has_news && is_small && unwritten.wanted_sync.is_some() {
+            (bytes, unwritten.confirmed_to) = (2 * bytes, Some(records));
+        }
         storage.written = records;
         if syncs {
             unwritten.synced_at = now;
