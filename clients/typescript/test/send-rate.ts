@@ -1,11 +1,15 @@
-/** Times verified sends from one process: `node send-rate.js GENESIS URL [send|ordered] [IN_FLIGHT] [SECONDS]`. */
+/** Times verified sends from one process: `node send-rate.js GENESIS URL,... [send|ordered] [IN_FLIGHT] [SECONDS]`. */
 
 import { readFileSync } from "node:fs";
 
 import { Client, Key } from "@tidewater/client";
 
-const [genesis = "", url = "", way = "send", inFlight = "1000", seconds = "10"] = process.argv.slice(2);
-const [client, key, payload] = [new Client(readFileSync(genesis, "utf8"), [url]), Key.generate(), new Uint8Array(110)];
+const [genesis = "", urls = "", way = "send", inFlight = "1000", seconds = "10"] = process.argv.slice(2);
+const [client, key, payload] = [
+  new Client(readFileSync(genesis, "utf8"), urls.split(",")),
+  Key.generate(),
+  new Uint8Array(110),
+];
 const sender = client.ordered(key);
 const send = way === "ordered" ? () => sender.send(payload) : () => client.send(key, payload);
 

@@ -1,4 +1,4 @@
-//! Times verified sends from one process: `send_rate GENESIS URL [send|ordered|paced] [COUNT] [SECONDS]`.
+//! Times verified sends from one process: `send_rate GENESIS URL,... [send|ordered|paced] [COUNT] [SECONDS]`.
 //!
 //! The count is how many are kept in flight, or for `paced` how many are sent each millisecond.
 
@@ -58,7 +58,8 @@ async fn send_paced(client: Client, each_ms: usize, end: Instant) -> Vec<Duratio
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument = |place: usize, default: &str| std::env::args().nth(place).unwrap_or(default.into());
-    let client = Client::new(read_genesis(argument(1, "genesis.json").as_ref())?, std::env::args().nth(2))?;
+    let client =
+        Client::new(read_genesis(argument(1, "genesis.json").as_ref())?, argument(2, "").split_terminator(','))?;
     let (in_flight, began) = (argument(4, "2000").parse()?, Instant::now());
     let end = began + Duration::from_secs(argument(5, "10").parse()?);
     let mut waits = match &*argument(3, "send") {
