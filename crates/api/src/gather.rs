@@ -111,8 +111,7 @@ impl Source for Rounds {
         }
         let Some((_, stream)) = round.streams.first().filter(|_| !round.tickets.is_empty()) else { return };
         let server = stream.peer.server.clone();
-        self.due =
-            started + if more || server.admission.is_some() { Duration::ZERO } else { server.answers.gathering() };
+        self.due = started + if more { Duration::ZERO } else { server.answers.gathering() };
         if round.tickets.len() <= SHARE && bytes <= INLINE_BYTES {
             let verdicts = Transaction::check_each(&server.chain, &round.transactions);
             return round.submit(&server, verdicts);
