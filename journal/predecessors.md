@@ -46,8 +46,8 @@ On real processes with overflow checks, witnesses panicked at the first chain of
 
 ## The clients
 
-Both ordered senders run up to 32 ordinary submissions side by side. Those arrive in any order, which the gateway's wait sorts out, so fail-over needed no new code.
-That gives 32 transactions a trip. A faster sender signs its own chain and uses the binary stream.
+Both ordered senders first ran up to 32 ordinary submissions side by side, whose order the gateway's wait sorted out. That gave 32 transactions a trip, and took 32 connections.
+[A window over one stream](shared-streams.md) has replaced it.
 
 A sender does not track finality. It names a predecessor that has 20 s left, final or not, which is harmless. For an older one it asks for the outcome, which is
 known by then, and names none. Before version 5 of the rules it has one transaction on its way, since concurrent plain ones have no order at all.

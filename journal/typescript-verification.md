@@ -25,7 +25,7 @@ and 33.4 ms at p99. With 200 sends in flight, one process reached 150 a second. 
 OpenSSL is 20 times faster, but it and WebCrypto do not follow ZIP-215. A leader could sign a header that witnesses accept and they
 refuse, and every such reader would stop at that entry for good. Trying the native verifier first and the slow one after a
 refusal would be sound, and is the thing to do if this cost comes to matter. It would make verification asynchronous in browsers
-and add a second path. For now there is one verifier, and a cache of 4,096 signatures, so that a certificate is checked once.
+and add a second path. [That has since been done](shared-streams.md#the-platforms-cryptography) for Node.js. At first there was one verifier, and a cache of 4,096 signatures, so that a certificate is checked once.
 
 The library's source shows that it hashes `R` as received and not re-encoded, as ZIP-215 requires. A test with a non-canonical
 `R` holds it to that.
