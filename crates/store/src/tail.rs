@@ -1,6 +1,6 @@
 //! The segment that is being written.
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, ops::Range, path::Path, sync::Arc};
 
 use crate::{
     BLOCK_BYTES, Blocks, DiskFile, Mode,
@@ -10,12 +10,18 @@ use crate::{
 };
 
 const MAX_WRITE_BYTES: usize = 1 << 20;
+/// A sync that grows the file has to write metadata too. So one that is this small adds zeros for the next ones, and so many
+/// that nodes which share a disk fall out of step. Larger syncs soon fill the journal, which then reuses its files.
+const TINY_SYNC_BYTES: usize = 16 << 10;
+const ZERO_BLOCKS: Range<usize> = 16..64;
 
 pub struct Tail {
     journal: Arc<Journal>,
     name: Name,
     path: Arc<Path>,
     file: Arc<dyn DiskFile>,
+    /// The file is at least this long.
+    size: u64,
     /// How far it is encoded. `buffer` ends there, and starts on a block boundary.
     offset: u32,
     buffer: Blocks,
@@ -34,11 +40,13 @@ impl Tail {
         optional(folder.disk.rename(&folder.spare(), &path))?;
         let file = folder.disk.open(&path, Mode::WriteDirect)?;
         folder.sync()?;
+        let size = file.size()?;
         Ok(Tail {
             journal,
             name,
             path,
             file,
+            size,
             offset: 0,
             buffer: Blocks::default(),
             written: 0,
@@ -98,13 +106,24 @@ impl Tail {
             let is_small = self.written == self.synced && self.buffer.len() <= MAX_COPIED_BYTES;
             let copy_at = (twice && is_small).then_some(self.synced + COPY_DISTANCE);
             if let Some(at) = copy_at {
-                self.file().write_at(at.into(), &self.buffer)?;
+                self.write_copy(at.into())?;
             }
             self.write()?;
             self.file().sync()?;
             (self.synced, self.copy_at) = (self.offset, copy_at);
         }
         Ok(self.end())
+    }
+
+    fn write_copy(&mut self, at: u64) -> io::Result<()> {
+        let length = self.buffer.len();
+        if length <= TINY_SYNC_BYTES && at + length as u64 > self.size {
+            self.buffer.resize(length + BLOCK_BYTES * rand::random_range(ZERO_BLOCKS));
+        }
+        self.file().write_at(at, &self.buffer)?;
+        self.size = self.size.max(at + self.buffer.len() as u64);
+        self.buffer.resize(length);
+        Ok(())
     }
 
     /// Only for a segment whose last sync is confirmed.
