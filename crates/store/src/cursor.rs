@@ -71,7 +71,7 @@ impl Cursor {
     }
 
     pub fn new(journal: &Arc<Journal>) -> Cursor {
-        let view = &journal.state.lock().view;
+        let view = &journal.current().view;
         Cursor {
             journal: journal.clone(),
             generation: view.generation,

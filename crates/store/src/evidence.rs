@@ -57,7 +57,7 @@ impl Log {
 
     /// The highest position of the fragments above the checkpoint, on any branch.
     pub fn highest_unfinal(&self) -> Option<Position> {
-        self.journal.state.lock().view.staged.values().map(|fresh| fresh.row.header.position()).max()
+        self.journal.current().view.staged.values().map(|fresh| fresh.row.header.position()).max()
     }
 
     /// The block that settled an entry.

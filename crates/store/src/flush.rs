@@ -70,7 +70,7 @@ impl Flusher {
         // The number of a sync that is done, and waits for the next.
         let (mut unconfirmed, mut is_last) = (None, false);
         loop {
-            let mut state = journal.state.lock();
+            let mut state = journal.current();
             let deadline = if stalled { Instant::now() + RETRY_INTERVAL } else { self.last_sync + SYNC_INTERVAL };
             let (mut due, mut write_at) = (false, None);
             let is_awaited = |state: &State| unconfirmed.or(state.wanted).is_some() || journal.is_full(state);
@@ -83,10 +83,12 @@ impl Flusher {
                 }
                 state.writer_pausing = write_at.is_some();
                 journal.wake_writer.wait_until(&mut state, write_at.unwrap_or(deadline).min(deadline));
+                journal.take_requests(&mut state);
                 due = Instant::now() >= deadline;
             }
             if !journal.sit_out_pauses(&mut state) || state.health.fatal.is_some() {
-                return;
+                drop(state);
+                return journal.report();
             }
             wanted = state.wanted.take().or(wanted);
             let closing = state.closing;

@@ -2,7 +2,7 @@
 //!
 //! The writer's thread hangs with the disk. So a thread that does no I/O times it, and reports what it cannot.
 
-use std::{cell::Cell, path::Path, sync::Arc};
+use std::{cell::Cell, path::Path, sync::Arc, time::Instant};
 
 use parking_lot::MutexGuard;
 
@@ -67,7 +67,7 @@ impl WritePause {
 impl Drop for WritePause {
     fn drop(&mut self) {
         self.0.state.lock().health.pauses -= 1;
-        self.0.wake_writer.notify_one();
+        self.0.wake_writer.raise();
     }
 }
 
@@ -99,7 +99,10 @@ impl Journal {
     pub fn sit_out_pauses(&self, state: &mut MutexGuard<'_, State>) -> bool {
         if state.health.pauses > 0 {
             state.health.busy = Some((self.folder.dir.as_path().into(), 0));
-            self.wake_writer.wait_while(state, |state| state.health.pauses > 0 && !state.closing);
+        }
+        while state.health.pauses > 0 && !state.closing {
+            self.wake_writer.wait_until(state, Instant::now() + self.options.patience);
+            self.take_requests(state);
         }
         state.health.pauses == 0
     }
@@ -116,7 +119,7 @@ impl Journal {
     /// Stops the writer's thread, which takes up no further sync.
     pub fn fail(&self, reason: String) {
         self.state.lock().health.fatal.get_or_insert(reason);
-        self.wake_writer.notify_one();
+        self.wake_writer.raise();
         self.report();
     }
 
@@ -147,6 +150,8 @@ pub fn watch(journal: Arc<Journal>) {
         if state.closing {
             return;
         }
+        // The writer's thread may be hanging.
+        journal.take_requests(&mut state);
         let Health { busy: Some((file, looks)), stall, .. } = &mut state.health else { continue };
         *looks = looks.saturating_add(1);
         if *looks > LOOKS_PER_PATIENCE {

@@ -2,7 +2,11 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -14,6 +18,7 @@ use crate::{
     folder::{Folder, Name},
     frame::{Address, Item, MAX_COPIED_BYTES, MAX_FRAME_BYTES},
     health::{Health, may_wait},
+    intake::{Request, Signal},
     runs::Run,
     view::View,
 };
@@ -50,6 +55,7 @@ pub struct State {
     pub last_synced_frame: Option<Address>,
     /// The number of the latest sync that the writer's thread has not taken up yet.
     pub wanted: Option<u64>,
+    pub requests: mpsc::Receiver<Request>,
     pub run: Run,
     /// The writer's thread will write soon without being woken.
     pub writer_pausing: bool,
@@ -59,7 +65,7 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(view: View, segments: BTreeMap<u32, Name>, end: Address) -> State {
+    fn new(view: View, segments: BTreeMap<u32, Name>, end: Address, requests: mpsc::Receiver<Request>) -> State {
         State {
             view,
             segments,
@@ -73,12 +79,17 @@ impl State {
             confirmed_to: end,
             last_synced_frame: None,
             wanted: None,
+            requests,
             run: Run::default(),
             writer_pausing: false,
             upkeep_due: false,
             closing: false,
             health: Health::default(),
         }
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.view.saved.bytes - self.view.settled.bytes
     }
 
     pub fn recent_from(&self, address: Address) -> impl Iterator<Item = &Recent> {
@@ -161,7 +172,11 @@ pub struct Journal {
     pub folder: Folder,
     pub options: Options,
     pub state: Mutex<State>,
-    pub wake_writer: Condvar,
+    pub requests: mpsc::Sender<Request>,
+    /// Copies of what the appender has to know of the state.
+    pub outrun: AtomicBool,
+    pub backlog_bytes: AtomicU64,
+    pub wake_writer: Signal,
     pub wake_upkeep: Condvar,
     pub wake_watch: Condvar,
     pub wake_appender: Condvar,
@@ -175,14 +190,19 @@ pub struct Journal {
 }
 
 impl Journal {
-    pub fn new(folder: Folder, options: Options, state: State) -> Journal {
+    pub fn new(folder: Folder, options: Options, view: View, segments: BTreeMap<u32, Name>, end: Address) -> Journal {
+        let (requests, requested) = mpsc::channel();
+        let state = State::new(view, segments, end, requested);
         Journal {
             folder,
             options,
             lengths: watch::Sender::new(state.view.lengths()),
             ends: watch::Sender::new(Ends::of(&state.view)),
+            requests,
+            outrun: false.into(),
+            backlog_bytes: state.backlog_bytes().into(),
             state: Mutex::new(state),
-            wake_writer: Condvar::new(),
+            wake_writer: Signal::default(),
             wake_upkeep: Condvar::new(),
             wake_watch: Condvar::new(),
             wake_appender: Condvar::new(),
@@ -202,30 +222,23 @@ impl Journal {
     }
 
     pub fn wait_for_disk(&self) {
-        let state = &mut self.state.lock();
+        let state = &mut self.current();
         while self.is_outrun(state) && may_wait() {
-            self.wake_writer.notify_one();
+            self.wake_writer.raise();
             self.wake_appender.wait(state);
         }
     }
 
-    pub fn append(&self, item: Item) {
-        if let Err(reason) = self.try_append(item) {
-            self.fail(reason);
-        }
-    }
-
-    fn try_append(&self, item: Item) -> Result<(), String> {
+    /// A failure is left in the state's health.
+    pub fn append_to(&self, state: &mut State, item: Item) {
         let frame_bytes = item.frame_bytes();
-        let state = &mut self.state.lock();
         if matches!(&item, Item::Record(record) if !state.view.needs(record)) {
-            return Ok(());
+            return;
         }
         // A block always has room: it comes on threads that must not wait, and only after the records that it settles.
         let lacks_room = |state: &State| matches!(item, Item::Record(_)) && self.is_full(state);
-        let state = &mut **state;
         if state.closing || state.health.fatal.is_some() {
-            return Ok(());
+            return;
         }
         let (bound, dir) = (self.options.max_unsynced_bytes, self.folder.dir.display());
         let refusal = if frame_bytes > MAX_FRAME_BYTES {
@@ -236,7 +249,8 @@ impl Journal {
         };
         if let Some(reason) = refusal {
             // Under this lock, so that no later record is taken and no later sync vouches for this one.
-            return Err(state.health.fatal.insert(reason).clone());
+            state.health.fatal = Some(reason);
+            return;
         }
         // Nodes that share a disk should not all start a file and write an index at the same moment.
         let most = self.options.segment_bytes.min(MAX_SEGMENT_BYTES);
@@ -262,13 +276,10 @@ impl Journal {
             let Some(evicted) = state.recent.pop_front_if(|recent| recent.address < state.synced) else { break };
             state.recent_bytes -= evicted.weight;
         }
-        if state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing {
-            self.wake_writer.notify_one();
-        }
-        Ok(())
     }
 
     pub fn publish(&self, state: &State) {
+        self.backlog_bytes.store(state.backlog_bytes(), Relaxed);
         let lengths = state.view.lengths();
         self.lengths.send_if_modified(|published| std::mem::replace(published, lengths) != lengths);
         let ends = Ends::of(&state.view);

@@ -13,6 +13,7 @@ mod folder;
 mod frame;
 mod health;
 mod index;
+mod intake;
 mod journal;
 mod log;
 mod mark;
@@ -50,7 +51,7 @@ pub use crate::{
     stretch::{Ends, Stretch},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
-use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};
+use crate::{cursor::Cursor, flush::Flusher, folder::Folder, intake::Request, journal::Journal, recover::Recovery};
 
 pub struct Store;
 
@@ -151,21 +152,20 @@ impl Writer {
         self.append_at_once(record);
     }
 
-    /// For a caller that holds a lock. It has to keep to the limit itself, with [`Log::wait_for_disk`].
+    /// For a caller that must wait for nothing. It has to keep to the limit itself, with [`Log::wait_for_disk`].
     pub fn append_at_once(&self, record: Record) {
-        self.journal.append(Item::Record(record));
+        self.journal.request(Request::Append(record));
     }
 
     /// Asks for [`Notice::Synced`] once everything appended so far is on disk. Numbers must rise.
     pub fn sync(&self, number: u64) {
-        self.journal.state.lock().wanted = Some(number);
-        self.journal.wake_writer.notify_one();
+        self.journal.request(Request::Sync(number));
     }
 
     /// Drops the log and starts it anew at a verified, settled checkpoint. The votes and any records above the
     /// checkpoint stay. Returns what a restart would now recover.
     pub fn start_from(&self, checkpoint: Arc<Certificate>) -> Result<Recovered, Error> {
-        let mut state = self.journal.state.lock();
+        let mut state = self.journal.current();
         if !checkpoint.is_checkpoint() || checkpoint.position() <= state.view.checkpoint.position() {
             return Err(Error::NotAhead);
         }
@@ -178,8 +178,8 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        self.journal.state.lock().closing = true;
-        self.journal.wake_writer.notify_one();
+        self.journal.current().closing = true;
+        self.journal.wake_writer.raise();
         self.journal.wake_upkeep.notify_one();
         self.journal.wake_watch.notify_one();
         for thread in self.threads.drain(..) {

@@ -56,17 +56,17 @@ impl Log {
     }
 
     pub fn lengths(&self) -> Lengths {
-        self.journal.state.lock().view.lengths()
+        self.journal.current().view.lengths()
     }
 
-    /// Whether more than [`crate::Options::max_unsynced_bytes`] wait for a disk that works.
+    /// Whether more than [`crate::Options::max_unsynced_bytes`] wait for a disk that works. It takes no lock that another thread has.
     pub fn is_outrun(&self) -> bool {
-        self.journal.is_outrun(&self.journal.state.lock())
+        self.journal.was_outrun()
     }
 
     /// Whether a write or sync has failed or hangs.
     pub fn is_stalled(&self) -> bool {
-        self.journal.state.lock().health.is_stalled()
+        self.journal.current().health.is_stalled()
     }
 
     /// Returns once [`Log::is_outrun`] is false.
@@ -85,12 +85,12 @@ impl Log {
 
     /// The first entry taken back since [`Lengths::rewinds`] had this value, or an earlier one if that is long ago.
     pub fn rewound_since(&self, rewinds: u64) -> Option<u64> {
-        self.journal.state.lock().view.rewound_since(rewinds)
+        self.journal.current().view.rewound_since(rewinds)
     }
 
     /// The fragment just before the oldest that is held.
     pub fn last_unheld(&self) -> Header {
-        self.journal.state.lock().view.oldest_span().from.header
+        self.journal.current().view.oldest_span().from.header
     }
 
     /// No entry below this index is held.
@@ -100,21 +100,25 @@ impl Log {
 
     /// The size of what is saved but not settled.
     pub fn backlog_bytes(&self) -> u64 {
-        let view = &self.journal.state.lock().view;
-        view.saved.bytes - view.settled.bytes
+        self.journal.current().backlog_bytes()
+    }
+
+    /// The same without a lock, and so perhaps without the last few records.
+    pub fn recent_backlog_bytes(&self) -> u64 {
+        self.journal.backlog_bytes.load(Relaxed)
     }
 
     /// Whether so much waits for the disk that a writer who can wait should.
     pub fn disk_lags(&self) -> bool {
-        self.journal.state.lock().unsynced_bytes > self.journal.options.max_unsynced_bytes / 4
+        self.journal.current().unsynced_bytes > self.journal.options.max_unsynced_bytes / 4
     }
 
     pub fn checkpoint(&self) -> Arc<Certificate> {
-        self.journal.state.lock().view.checkpoint.clone()
+        self.journal.current().view.checkpoint.clone()
     }
 
     pub fn settled_position(&self) -> Position {
-        self.journal.state.lock().view.settled.header.position()
+        self.journal.current().view.settled.header.position()
     }
 
     /// The fragments from the one that holds `from_index` on, with just the certificates needed to cover them all.

@@ -17,7 +17,7 @@ use crate::{
     folder::{Folder, Name, readable},
     frame::{Address, COPY_DISTANCE, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
     index::Span,
-    journal::{Journal, State},
+    journal::Journal,
     mark::{Found, Mark},
     runs::Note,
     view::View,
@@ -185,8 +185,7 @@ impl Recovery<'_> {
             }
             (view, end)
         };
-        let state = State::new(view, segments, end);
-        let journal = Arc::new(Journal::new(folder.clone(), self.options.clone(), state));
+        let journal = Arc::new(Journal::new(folder.clone(), self.options.clone(), view, segments, end));
         let mut cursor = Cursor::cached(&journal);
         let checked = if self.options.check_replay { check_replay(&mut cursor) } else { Ok(()) };
         let recovered = checked.and_then(|()| cursor.recovered()).map_err(|fault| match fault {
