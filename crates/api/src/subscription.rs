@@ -92,9 +92,8 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
                 // After a rewind that has yet to be announced, the final log would vouch for entries that have lost.
                 if now.rewinds == rewinds {
                     let status = peer.backend.status();
-                    // Those only delay its promises or its entries.
-                    let ready =
-                        status.ready || matches!(status.hindrance, Some(Hindrance::DiskSlow | Hindrance::NoParents));
+                    // That only delays its entries.
+                    let ready = status.ready || status.hindrance == Some(Hindrance::NoParents);
                     let idle = Notice::Idle { ready, finalized: now.finalized };
                     slot.send((number, small(idle)));
                 }

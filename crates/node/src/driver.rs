@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
-    Config, Delivery, Event, Hindrance, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
+    Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
 };
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
@@ -121,11 +121,7 @@ impl Driver {
     }
 
     pub fn status(&self, now: Now) -> Status {
-        let status = self.machine.status(now);
-        if status.ready && self.outlets.audience.is_served_slowly() {
-            return Status { ready: false, hindrance: Some(Hindrance::DiskSlow), ..status };
-        }
-        status
+        self.machine.status(now)
     }
 
     fn obey(&mut self, now: Now, command: Command) {

@@ -50,10 +50,6 @@ pub trait Audience: Send {
     fn wants_signed(&self) -> bool;
     fn gather_for(&self, micros: u64);
     fn event(&self, event: &Event);
-    /// Whether answers wait for a disk that is slower than the others'.
-    fn is_served_slowly(&self) -> bool {
-        false
-    }
     fn offence(&self, offence: Arc<Offence>);
     fn signed_epoch(&self, slot: Slot) -> Option<Arc<SignedEpoch>>;
     /// See [`Output::Epoch`].
@@ -80,7 +76,7 @@ impl Journal for Writer {
 
 impl StoredLog for Log {
     fn backlog_bytes(&self) -> u64 {
-        Log::backlog_bytes(self)
+        Log::recent_backlog_bytes(self)
     }
 
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {

@@ -22,7 +22,6 @@ pub enum Hindrance {
     Unheard,
     BacklogFull,
     SlotOverdue,
-    DiskSlow,
     NoParents,
 }
 
@@ -38,7 +37,6 @@ impl Hindrance {
             Hindrance::Starting => "it is starting, and has yet to hear from enough gateways",
             Hindrance::Stopping => "it is stopping",
             Hindrance::DiskStuck => "its disk is stuck or full",
-            Hindrance::DiskSlow => "its disk is slower than the others', which delays each of its answers",
             Hindrance::NoParents => "it gets the log late",
             Hindrance::CatchingUp => "it is catching up",
             Hindrance::PastSchedule => "its schedule has ended",
