@@ -92,7 +92,7 @@ impl PageCache {
         let Some((page, took)) = self.whole(cursor).await? else { return Ok(None) };
         if let Some(before) = before {
             let depth = (2 * before).min(AHEAD_TIME.div_duration_f64(took) as usize).clamp(1, PAGES_AHEAD);
-            self.read_ahead(cursor, page.clone(), depth);
+            self.read_ahead(cursor, &page, depth);
         }
         Ok(Some(page.from(cursor)))
     }
@@ -125,16 +125,10 @@ impl PageCache {
         (fetch, is_new)
     }
 
-    /// A page names those that follow it in its block, and the first of the next.
-    fn read_ahead(&self, cursor: Cursor, page: Arc<Page>, depth: usize) {
+    fn read_ahead(&self, cursor: Cursor, page: &Page, depth: usize) {
         let mut slots = self.slots.lock();
         slots.iter_mut().filter(|slot| slot.serves(cursor)).for_each(|slot| slot.depth = depth);
-        let further = |page: &Arc<Page>| {
-            let last = page.cursors_ahead(cursor).pop()?;
-            slots.iter().find(|slot| slot.serves(last))?.page()
-        };
-        let pages = std::iter::successors(Some(page), further);
-        for next in Vec::from_iter(pages.flat_map(|page| page.cursors_ahead(cursor)).take(depth)) {
+        for next in page.cursors_ahead(cursor).into_iter().take(depth) {
             let has_room = slots.iter().filter(|slot| !slot.is_asked).count() < MAX_UNASKED;
             if has_room && !slots.iter().any(|slot| slot.cursor == next || slot.serves(next)) {
                 slots.push_back(self.begin(next));

@@ -144,7 +144,7 @@ pub struct PageHead {
     pub offset: u32,
     /// The Merkle path from the page's fragments to the block's root.
     pub path: Vec<Hash>,
-    /// Where the block's next pages end: each one's last fragment, and the log's length there.
+    /// Where the next pages end: each one's last fragment, and the log's length there.
     pub ahead: Vec<(Position, u64)>,
 }
 

@@ -11,7 +11,7 @@ use tidewater_ledger_client::{
     link::invalid,
     wire::{PAGES_AHEAD, PageHead},
 };
-use tidewater_rules::{Hash, SignedEpoch, Slot, merkle::Tree};
+use tidewater_rules::{Hash, Position, SignedEpoch, Slot, merkle::Tree};
 
 use crate::{
     files::{Key, Record, blocking},
@@ -19,6 +19,8 @@ use crate::{
 };
 
 const CACHED_BLOCKS: usize = 8;
+/// How many further blocks are read to name the pages that follow one.
+const BLOCKS_AHEAD: usize = 2;
 
 /// The blocks that were read from last, with the Merkle trees of their fragments.
 #[derive(Default)]
@@ -113,8 +115,20 @@ impl Shared {
         let piece = record.pieces.get(at).ok_or_else(|| invalid("the block's pieces end too early"))?;
         let offset: u32 = record.pieces[..at].iter().map(|piece| piece.fragments).sum();
         let path = tree.path(offset as usize..(offset + piece.fragments) as usize);
-        let ahead = record.pieces[at + 1..].iter().take(PAGES_AHEAD).map(|next| (next.last, next.end_index)).collect();
+        let (body, ahead) = tokio::join!(self.file(Key::Piece(piece.id)), self.ends_after(&record, at));
         let head = PageHead { block: record.head.block.clone(), offset, path, ahead };
-        Ok(Some((head, self.file(Key::Piece(piece.id)).await?)))
+        Ok(Some((head, body?)))
+    }
+
+    /// Where the pieces end that follow the one at this place in `record`.
+    async fn ends_after(&self, record: &Record, at: usize) -> Vec<(Position, u64)> {
+        let mut pieces = Vec::from_iter(record.pieces[at + 1..].iter().take(PAGES_AHEAD).copied());
+        for height in (record.block().height + 1..).take(BLOCKS_AHEAD) {
+            if pieces.len() < PAGES_AHEAD {
+                let Ok(Some(next)) = self.block(height).await else { break };
+                pieces.extend(&next.pieces);
+            }
+        }
+        pieces.iter().take(PAGES_AHEAD).map(|piece| (piece.last, piece.end_index)).collect()
     }
 }
