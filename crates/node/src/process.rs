@@ -1,5 +1,7 @@
 //! What a node's process does whatever its role.
 
+mod heap;
+
 use std::{
     io::{self, Write},
     net::SocketAddr,
@@ -36,6 +38,7 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
 }
 
 fn live(mut config: Config, mut environment: Environment) -> Result<()> {
+    heap::return_in_background()?;
     if config.role == Role::Gateway {
         Priority::Brief.apply();
     }

@@ -225,7 +225,8 @@ pub struct Entries {
 
 impl Entries {
     pub fn parse(bytes: Bytes) -> Result<Entries, Refusal> {
-        let (mut rest, mut transactions) = (&bytes[..], Vec::new());
+        let (mut rest, mut transactions) =
+            (&bytes[..], Vec::with_capacity(bytes.len() / (HEAD_BYTES + SIGNATURE_BYTES)));
         while !rest.is_empty() {
             let transaction = TransactionRef::first_in(rest)?.0;
             transactions.push(transaction);
