@@ -110,10 +110,12 @@ async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result
     link.patience = link.patience.max(if is_piece { PIECE_PATIENCE } else { Duration::ZERO });
     let work_time = match request {
         Request::BlockAbove(_) => LONG_POLL,
-        Request::Piece(_) => PIECE_TIME + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S),
+        Request::Piece(_) => PIECE_TIME,
         _ => Duration::ZERO,
     };
-    link.max_busy = link.patience * BUSY_FACTOR + work_time;
+    let sending_time = Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
+    link.max_busy = link.patience * BUSY_FACTOR + work_time + sending_time;
+    link.has_sent_much = !is_piece && body.len() > crate::link::SMALL_BYTES;
     match link.send(&encode(request), body).await {
         // A replica that reads no further has said why.
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}

@@ -37,7 +37,7 @@ const SUSPECT_SILENCE: Duration = Duration::from_millis(700);
 /// The most that passes a [`Gate`] at once.
 const STEP_BYTES: usize = 64 << 10;
 /// Longer bodies go one after another, and give way to the other frames of their connection.
-const SMALL_BYTES: usize = 2 << 10;
+pub(crate) const SMALL_BYTES: usize = 2 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -86,6 +86,8 @@ pub struct Link {
     pub patience: Duration,
     /// How long it may say that it is still working on an answer. One that hangs on its disk says so for ever.
     pub max_busy: Duration,
+    /// On a slow line its request may leave long after it was written. So it waits for the answer while packets are acknowledged.
+    pub has_sent_much: bool,
 }
 
 pub fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
@@ -122,6 +124,7 @@ impl Link {
             is_spent: false,
             patience,
             max_busy: Duration::MAX,
+            has_sent_much: false,
         }
     }
 
@@ -184,7 +187,8 @@ impl Link {
 
     /// Waits for the next frame that is not a keep-alive. Each may take up to `wait` to start.
     pub async fn next(&mut self, wait: Duration) -> io::Result<Lengths> {
-        let started = Instant::now();
+        let (started, connection, max_busy) = (Instant::now(), self.connection.clone(), self.max_busy);
+        let has_sent_much = self.has_sent_much;
         loop {
             let mut bytes = Vec::with_capacity(8);
             self.waiting_since = Some(Instant::now());
@@ -194,7 +198,17 @@ impl Link {
                 }
                 io::Result::Ok(())
             };
-            timeout(wait, read).await??;
+            {
+                let mut read = pin!(read);
+                loop {
+                    let acks = connection.acks();
+                    let is_sending = || has_sent_much && connection.acks() > acks && started.elapsed() < max_busy;
+                    match timeout(wait, read.as_mut()).await {
+                        Err(_) if is_sending() => {}
+                        outcome => break outcome??,
+                    }
+                }
+            }
             self.waiting_since = None;
             self.pass(Direction::In).await?;
             let mut bytes = &bytes[..];

@@ -178,6 +178,11 @@ impl Connection {
         self.0.written.notify_one();
     }
 
+    /// Counts the other end's acknowledgements.
+    pub(crate) fn acks(&self) -> u64 {
+        self.0.flow.acks.load(Relaxed)
+    }
+
     pub(crate) fn carried(&self) -> &AtomicU64 {
         &self.0.carried
     }
