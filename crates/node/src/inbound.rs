@@ -34,8 +34,8 @@ const PROOF_BYTES_PER_S: u64 = 500_000;
 /// What all nodes that are not gateways may have handled together: twenty a second for each that has a place in the transport.
 const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 
-/// A round's messages for one lane, up to this much in all, are cheaper to handle than to pass to a thread that is asleep.
-const INLINE_BYTES: usize = 32 << 10;
+/// A round's votes, up to this much in all, are cheaper to handle than to pass to a thread that is asleep.
+const INLINE_VOTE_BYTES: usize = 16 << 10;
 /// So are shards up to this much, which is more than a bundle at the peak.
 const INLINE_SHARD_BYTES: usize = 384 << 10;
 
@@ -64,6 +64,13 @@ impl Portion<'_> {
     fn is_light(&self) -> bool {
         self.messages.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= self.inline_bytes
     }
+}
+
+/// A thread's time for checks. Users' signatures cannot use up what votes need.
+#[derive(Default)]
+pub struct Allowances {
+    transactions: Allowance,
+    others: Allowance,
 }
 
 pub struct Inbound {
@@ -126,20 +133,18 @@ impl Inbound {
             shared.read_delay.store(delay, Relaxed);
         }
         // No vote waits for this thread, so only the size of a round limits what it does itself.
-        self.take(messages, &Allowance::default());
+        self.take(messages, &Allowances::default(), 0);
     }
 
-    /// Checks what is light on this thread, within its `allowance`, and leaves the rest to the lanes.
-    pub fn take(&self, messages: Vec<(PublicKey, Bytes)>, allowance: &Allowance) {
-        let (shared, started) = (&self.shared, self.shared.runtime.micros());
-        let (mut here, portions) = self.sort(messages);
-        let (has_time, mut spared_a_thread) = (allowance.admits(started), false);
-        for mut portion in portions {
-            if has_time && portion.is_light() {
-                spared_a_thread = true;
-                here.append(&mut portion.messages);
-                continue;
-            }
+    /// Checks what is light on this thread, with up to `transaction_bytes` of users' transactions, and leaves the rest to the lanes.
+    pub fn take(&self, messages: Vec<(PublicKey, Bytes)>, allowances: &Allowances, transaction_bytes: usize) {
+        let (shared, (here, mut portions)) = (&self.shared, self.sort(messages, transaction_bytes));
+        let allowance = |portion: &Portion| match Arc::ptr_eq(portion.lane, &self.transactions) {
+            true => &allowances.transactions,
+            false => &allowances.others,
+        };
+        let now = shared.runtime.micros();
+        for portion in portions.extract_if(.., |portion| !portion.is_light() || !allowance(portion).admits(now)) {
             let weighed = portion.messages.into_iter().map(|(from, bytes)| (from, bytes.len(), bytes));
             let refused = portion.lane.push_all(weighed);
             if refused > 0 {
@@ -147,16 +152,22 @@ impl Inbound {
             }
         }
         process(shared, here);
-        if spared_a_thread {
+        for portion in portions {
+            let (allowance, started) = (allowance(&portion), shared.runtime.micros());
+            process(shared, portion.messages);
             allowance.pay(started, shared.runtime.micros());
         }
     }
 
     /// Parts a round into what is always handled here, and a portion for each lane.
-    fn sort(&self, messages: Vec<(PublicKey, Bytes)>) -> (Vec<(PublicKey, Bytes)>, Vec<Portion<'_>>) {
+    fn sort(
+        &self,
+        messages: Vec<(PublicKey, Bytes)>,
+        transaction_bytes: usize,
+    ) -> (Vec<(PublicKey, Bytes)>, Vec<Portion<'_>>) {
         let (mut here, mut portions) = (Vec::new(), Vec::<Portion>::new());
         for (from, bytes) in messages {
-            match self.route(&from, &bytes) {
+            match self.route(&from, &bytes, transaction_bytes) {
                 Route::Nowhere => self.shared.metrics.dropped("malformed"),
                 Route::Here => here.push((from, bytes)),
                 Route::Lane { lane, inline_bytes } => {
@@ -170,7 +181,7 @@ impl Inbound {
         (here, portions)
     }
 
-    fn route(&self, from: &PublicKey, bytes: &Bytes) -> Route<'_> {
+    fn route(&self, from: &PublicKey, bytes: &Bytes, transaction_bytes: usize) -> Route<'_> {
         let (shared, relayed) = (&self.shared, is_relayed(bytes));
         let (lane, inline_bytes) = match Channel::claimed(bytes) {
             // A follower that cannot keep up must not leave its backlog in the socket, where a proof would wait behind it.
@@ -185,8 +196,8 @@ impl Inbound {
             _ if !shared.peers.is_gateway(from) => (&self.strangers, 0),
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
-            Some(Channel::Votes) => (&self.votes, INLINE_BYTES),
-            Some(Channel::Transactions) => (&self.transactions, INLINE_BYTES),
+            Some(Channel::Votes) => (&self.votes, INLINE_VOTE_BYTES),
+            Some(Channel::Transactions) => (&self.transactions, transaction_bytes),
             Some(Channel::Log) => (&self.log, 0),
         };
         Route::Lane { lane, inline_bytes }

@@ -101,6 +101,11 @@ pub trait Scheme: Sync {
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 
+    /// About how many users' signatures it checks in a millisecond, which tells a loop what it has time for.
+    fn checks_per_ms(&self) -> usize {
+        50
+    }
+
     /// Whether every one of the checks passes.
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool;
 
@@ -141,6 +146,11 @@ impl ChainId {
 
     pub fn with_scheme(self, scheme: &'static dyn Scheme) -> ChainId {
         ChainId { scheme, ..self }
+    }
+
+    /// See [`Scheme::checks_per_ms`].
+    pub fn checks_per_ms(&self) -> usize {
+        self.scheme.checks_per_ms()
     }
 
     /// The short form that transactions carry, so that one for another chain is refused as such.

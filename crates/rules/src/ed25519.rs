@@ -38,15 +38,16 @@ mod vector {
 
     /// `None` if the processor lacks AVX-512 IFMA.
     pub fn ifma() -> Option<&'static dyn Scheme> {
-        static SCHEME: LazyLock<Option<Vector>> =
-            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::ifma()?, alone: &Commonware }));
+        static SCHEME: LazyLock<Option<Vector>> = LazyLock::new(|| {
+            Some(Vector { verifier: tidewater_sigcheck::ifma()?, alone: &Commonware, checks_per_ms: 300 })
+        });
         Some(SCHEME.as_ref()?)
     }
 
     /// `None` if the processor lacks AVX2.
     pub fn avx2() -> Option<&'static dyn Scheme> {
         static SCHEME: LazyLock<Option<Vector>> =
-            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::avx2()?, alone: &Zebra }));
+            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::avx2()?, alone: &Zebra, checks_per_ms: 80 }));
         Some(SCHEME.as_ref()?)
     }
 
@@ -54,6 +55,7 @@ mod vector {
         verifier: Box<dyn Verifier>,
         /// The libraries are quicker for a single signature by a key that has no table.
         alone: &'static dyn Scheme,
+        checks_per_ms: usize,
     }
 
     fn with_signed<T>(chain: &Hash, checks: &[SignatureCheck], check: impl FnOnce(&[Signed]) -> T) -> T {
@@ -72,6 +74,10 @@ mod vector {
     }
 
     impl Scheme for Vector {
+        fn checks_per_ms(&self) -> usize {
+            self.checks_per_ms
+        }
+
         fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
             let regulars = checks.iter().all(|check| check.purpose.is_for_members());
             if !regulars && checks.len() == 1 {

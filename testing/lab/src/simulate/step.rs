@@ -269,6 +269,11 @@ impl Alarm for Handle {
 pub struct Charged;
 
 impl Scheme for Charged {
+    /// As with IFMA, whose costs are the ones measured.
+    fn checks_per_ms(&self) -> usize {
+        300
+    }
+
     fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
         charge(Unit::Signing, 1);
         Checksum.sign(chain, purpose, key, message)
