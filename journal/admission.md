@@ -37,7 +37,7 @@ The whole wait is harder to judge, since the client, the application and 11 node
 
 The ten differences at 10,000 have a median of 1.1 ms, and range from -1.2 to 3.8. So these runs do not show that the whole wait grows by under a millisecond.
 
-I guessed that the call made each batch miss its forwarding, and tried reading the streams without gathering (VARIANT). It gained nothing, and fell behind twice. The protocol already allows a quarter of a period for a late batch.
+I guessed that the call made each batch miss its forwarding, and tried reading the streams without gathering (0c88d7ae). It gained nothing, and fell behind twice. The protocol already allows a quarter of a period for a late batch.
 
 ## What stays open
 

@@ -26,6 +26,7 @@ pub mod page;
 mod quota;
 mod reads;
 mod recent;
+mod repeats;
 pub mod replica;
 mod server;
 mod socket;

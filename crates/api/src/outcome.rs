@@ -8,7 +8,7 @@ use tidewater_rules::{Certificate, Hash, Header, Level, Promise, Refusal, Slot, 
 use crate::{listener::Peer, quota::HEAVY_CALL_BYTES, submit::unknown};
 
 /// How long the evidence for a repeat may take to reach the store.
-const REPEAT_WAIT_MS: u64 = 10_000;
+pub(crate) const REPEAT_WAIT_MS: u64 = 10_000;
 
 /// What a search of the node's own log and answers has found.
 struct Search {

@@ -4,7 +4,7 @@
 //! stream's own task does what takes longer: answers that were left to it, look-ups, and waiting for a slow reader.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io::{self, ErrorKind, Read, Write},
     net::{Shutdown, TcpStream},
     os::fd::AsFd,
@@ -32,13 +32,14 @@ use crate::{
     buffer::{Charge, FREE_BYTES},
     listener::Peer,
     quota::Lease,
+    repeats::{Found, MAX_REPEATS, Repeat},
     server::Server,
     stream_input::Input,
 };
 
 /// While this much of the answers is unwritten, the stream takes neither transactions nor replies.
 const MAX_UNWRITTEN_BYTES: usize = 256 * 1024;
-/// Repeats whose evidence may be fetched at once.
+/// Submissions that may be looked for one by one at once.
 const MAX_LOOKUPS: usize = 8;
 const SWEEP: Duration = Duration::from_secs(15);
 /// A submission is given up as unknown after 75 to 90 s, by which time it has expired.
@@ -93,7 +94,8 @@ struct State {
     flow: Flow,
     pending: FxHashMap<u32, Pending>,
     next: u32,
-    repeats: VecDeque<(u32, Search)>,
+    repeats: BTreeSet<Repeat>,
+    searches: VecDeque<(u32, Search)>,
     output: BytesMut,
     /// For `output`, while the socket is full.
     unread: Charge,
@@ -114,10 +116,20 @@ impl Drop for Closer {
 /// `socket` must not block, and `early` is what has been read from it already.
 pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signed: bool) -> io::Result<()> {
     let (server, lease) = (peer.server.clone(), Lease::new(&peer.quota));
-    let (pending, repeats, output) = Default::default();
+    let (pending, repeats, searches, output) = Default::default();
     let unread = Charge::new(&peer.quota);
-    let state =
-        State { server, lease, flow: Flow::Reading, pending, next: 0, repeats, output, unread, blocked_at: None };
+    let state = State {
+        server,
+        lease,
+        flow: Flow::Reading,
+        pending,
+        next: 0,
+        repeats,
+        searches,
+        output,
+        unread,
+        blocked_at: None,
+    };
     let Closer(stream) = &Closer(Arc::new_cyclic(|me| Stream {
         session: peer.server.answers.open(Sink::Stream(me.clone()), wants_signed),
         input: Mutex::new(Input::new(&peer, early)),
@@ -128,7 +140,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
         chores: Notify::new(),
     }));
     stream.peer.server.gatherer.watch(stream)?;
-    let mut lookups = JoinSet::new();
+    let (mut lookups, mut reads) = (JoinSet::new(), JoinSet::new());
     let mut sweep = interval_at(Instant::now() + SWEEP, SWEEP);
     sweep.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -149,6 +161,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
                 }
                 _ => {}
             }
+            stream.start_read(state, &mut reads);
             stream.start_lookups(state, &mut lookups);
             state.blocked_at
         };
@@ -156,6 +169,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
             biased;
             _ = sweep.tick() => stream.state.lock().unwrap().sweep(),
             Some(Ok((number, outcome))) = lookups.join_next() => stream.state.lock().unwrap().searched(number, outcome),
+            Some(Ok(found)) = reads.join_next() => stream.take_found(found),
             room = stream.room(blocked_at) => room?,
             () = async { sleep(rest.unwrap_or_default()).await }, if rest.is_some() => {}
             () = async { sleep_until(frame_due.unwrap_or_else(Instant::now)).await }, if frame_due.is_some() => {}
@@ -237,6 +251,9 @@ impl Stream {
         }
         if state.blocked_at.is_some() {
             state.count_unread();
+        } else if !state.output.is_empty() {
+            // One write for the refusals costs no more than waking the task.
+            self.answer(state);
         }
         if state.flow == Flow::Reading {
             state.flow = if flow == Flow::Reading && (pestering || !state.keeps_up()) { Flow::Paused } else { flow };
@@ -301,10 +318,28 @@ impl Stream {
         }
     }
 
+    /// One read at a time, of all the repeats that have come meanwhile.
+    fn start_read(&self, state: &mut State, reads: &mut JoinSet<Found>) {
+        if reads.is_empty() && state.keeps_up() && !state.repeats.is_empty() {
+            let repeats = std::iter::from_fn(|| state.repeats.pop_first()).take(MAX_REPEATS).collect();
+            let peer = self.peer.clone();
+            reads.spawn(async move { peer.find_repeats(repeats).await });
+        }
+    }
+
+    fn take_found(&self, Found { placed, astray, unheld, later }: Found) {
+        let placed = placed.into_iter().map(|(placement, offsets)| Reply::Placed(placement.into(), offsets));
+        self.replies.lock().unwrap().extend(placed);
+        let state = &mut *self.state.lock().unwrap();
+        state.searches.extend(astray.iter().map(|repeat| (repeat.number, Search::Astray)));
+        state.searches.extend(unheld.iter().map(|repeat| (repeat.number, Search::At(repeat.index))));
+        state.repeats.extend(later);
+    }
+
     fn start_lookups(&self, state: &mut State, lookups: &mut JoinSet<(u32, Searched)>) {
         while lookups.len() < MAX_LOOKUPS
             && state.keeps_up()
-            && let Some((number, search)) = state.repeats.pop_front()
+            && let Some((number, search)) = state.searches.pop_front()
         {
             if let Some(&Pending { id, expiry, .. }) = state.pending.get(&number) {
                 let peer = self.peer.clone();
@@ -335,7 +370,7 @@ impl State {
     }
 
     fn needs_task(&self) -> bool {
-        self.flow != Flow::Reading || !self.output.is_empty() || !self.repeats.is_empty()
+        self.flow != Flow::Reading || !self.output.is_empty() || !self.repeats.is_empty() || !self.searches.is_empty()
     }
 
     /// Gives the submission its number, or refuses it if the client has too much waiting.
@@ -369,8 +404,10 @@ impl State {
     fn reply(&mut self, reply: Reply) {
         match reply {
             Reply::Placed(placement, offsets) => self.place(&placement, offsets),
-            Reply::Found(number, index) => self.repeats.push_back((number, Search::At(index))),
-            Reply::Refused(number, Refusal::Expired) => self.repeats.push_back((number, Search::Expired)),
+            Reply::Found(number, index) => {
+                self.repeats.extend(self.pending.get(&number).map(|pending| Repeat { index, number, id: pending.id }));
+            }
+            Reply::Refused(number, Refusal::Expired) => self.searches.push_back((number, Search::Expired)),
             Reply::Refused(number, refusal) => self.conclude(number, Err(Cause::Refused(refusal))),
             Reply::NotAdmitted(number, reason) => {
                 let Some(tag) = self.finish(number) else { return };
@@ -415,10 +452,11 @@ impl State {
         }
         for (number, pending) in &mut self.pending {
             if std::mem::take(&mut pending.is_astray) {
-                self.repeats.push_back((*number, Search::Astray));
+                self.searches.push_back((*number, Search::Astray));
             }
         }
-        self.repeats.retain(|(number, _)| self.pending.contains_key(number));
+        self.repeats.retain(|repeat| self.pending.contains_key(&repeat.number));
+        self.searches.retain(|(number, _)| self.pending.contains_key(number));
         self.pending.shrink_to(2 * self.pending.len());
     }
 }

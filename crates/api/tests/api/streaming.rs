@@ -189,3 +189,25 @@ async fn rounds_keep_each_of_many_streams_in_order_and_take_what_came_with_the_h
         assert!(socket.read_buf(&mut got).await.unwrap() > 0);
     }
 }
+
+#[tokio::test]
+async fn repeats_are_answered_a_fragment_at_a_time() {
+    let world = World::new();
+    let (node, transactions) = (Node::start(&world), world.transactions(3000, 0));
+    let (large, small) = transactions.split_at(2900);
+    large.chunks(700).chain(small.chunks(1)).for_each(|fragment| drop(world.save(fragment)));
+    let (mut sender, mut receiver) = stream::connect(&node.url, false).await.unwrap();
+    // Backwards, and the first hundred twice.
+    (0..3100).rev().for_each(|tag| sender.push(tag, transactions[tag as usize % 3000].bytes()));
+    tokio::spawn(async move { sender.flush().await });
+    let (verifier, mut answers, mut positions) =
+        (tidewater_client::Verifier::starting_from(world.schedule()), 0, Vec::new());
+    while let Some(Answer::Placed(placed)) = receiver.next().await.unwrap() {
+        verifier.placed(&placed, |tag| Some(transactions[tag as usize % 3000].id())).unwrap();
+        positions.extend(placed.positions());
+        answers += 1;
+    }
+    positions.sort();
+    assert!(positions.into_iter().eq((0..3100).map(|tag| (tag, tag % 3000))));
+    assert!(answers < 1500, "{answers} answers");
+}
