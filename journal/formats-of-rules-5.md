@@ -43,7 +43,7 @@ uses no new field has the old layout, and the other encoding of it is refused. T
 | Ledger height | `Header.ledger_height`, and `Opening.block` when it rises | yes |
 | Queued messages | the order `Enqueue`, `Block.queue`, and the messages in the block's record | yes |
 | A transaction's [predecessor](predecessors.md) | transaction version 2 | yes |
-| [Sign-off on the ledger](sign-off-on-the-ledger.md) | the board's commands. Seals keep their layout, and a seal counts only below its own slot. | only to keep what a witness with no record reports, which changes the walk |
+| [Sign-off on the ledger](sign-off-on-the-ledger.md) | the board's commands. Seals keep their layout, and a seal counts only below its own slot. | only to keep what a witness with no record reports, or the next leader [passes on](sign-off-holes.md), which changes the walk |
 | Postings by hash | pieces named by their hash, and one small signed posting. Only replicas check those, and blocks still commit to headers. | no |
 | [Moves](moves.md) | an incarnation number on the ledger | no |
 | Claims | `GatewayClaims`, `Charge`, and the proof `hidden_slot` | no: state items keep their layout |

@@ -61,6 +61,24 @@ Marks up to 0.2.0 name no file, so those folders count as originals wherever the
 - A move needs the ledger. One that was not announced costs its votes, and so does a defragmenter that passes while the gateway is down, even after a clean stop.
 - An old original, or an unspent ticket, is believed if the ledger is down at its start, or was down through the whole of its own last run or the later one. The note, the peers and the certificates must also show nothing. That is a snapshot of the whole disk by another road.
 
+## Peers that remember
+
+The last gap above needed two things to be forgotten: the ledger's word, and the peers' memory of the gateway's wishes, which a restart of all wiped. Only the last option was built (`4ee7e9db`).
+
+| Option | Verdict |
+| --- | --- |
+| Every start waits for the ledger | A power cut of all then stops the chain for as long as the ledger is down. |
+| Only a folder that has missed a slot waits | Rarer, but a sound gateway that was merely down looks the same, and the takeover may need its seal. |
+| Peers sync each wish that they hear | A file's write for each slot on the disk that saves. |
+| Peers note where each record begins | Two records that were begun in one wait have the same beginning. |
+| **Peers note a run's first wish, and one more each time that the run has doubled** | About 16 writes for a peer's run of a day, and no wait. |
+
+The note goes into the answer to a restart beside what the peer has seen since its own. The two cannot share a field, since the second also tells the asker whether to wait for the ledger.
+A noted wish is at most one past the running slot, so a liar causes one write a slot at most.
+
+It narrows the gap and does not close it. Nobody waits for the write, so a run that ends within that time, with all its peers and the ledger, leaves no trace. So does one that fewer than three of the answering peers heard.
+`peers_refute_a_folder_that_was_left_behind_…` fails at `6a11ee57`.
+
 ## Results
 
 With `05333524` the four cases pass. The chain goes on 0.1 to 1.5 s after the moved gateways start, on a busy machine, and waits on the backups.

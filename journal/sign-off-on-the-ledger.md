@@ -65,8 +65,7 @@ Neither was measured under load.
 
 ## What is open
 
-- **A quorum can run in ordered slots** if it restarts during the grace period and cannot reach the ledger, since the order is only in memory. The ledger then refuses its checkpoints, and gateways that read the sign-off first drop its
-  certificates. If the quorum needs those later, the chain stops. The cure is for the ledger to count an order only once its gateway has synced it. Letting nodes accept such checkpoints was rejected: one latecomer could then make some gateways final on a branch that the opening leaves.
+- The order that lived only in memory, the tail of a holder that dies, and large fragments on slow lines [have since been mended](sign-off-holes.md).
 - **Disks behind a partition do not bound forgotten votes.** If the emptied and the cut-off gateways together are a quorum, the statuses name the end of the schedule, though the cut-off ones reach the ledger. About one seed in a hundred of the `losses` mix waits five minutes for that (`--seed 812000029`). Highest wishes would have to go over the board too.
 
 ## Two tests that the change made wrong

@@ -1,0 +1,77 @@
+# The holes that the sign-off on the ledger left
+
+[That design](sign-off-on-the-ledger.md) ended with one way to stop the chain, two ways to lose entries, and one simulated run in a hundred that did not resume.
+The options below were argued, and only the chosen ones built. Each test that is named fails at `6a11ee57`, unless it says otherwise.
+
+## An order that restarts forgot
+
+A quorum that restarted without the ledger ran in slots that the ledger then signed off. Others dropped those certificates, and the chain stopped once it needed them.
+
+| Where to keep the order | Verdict |
+| --- | --- |
+| As a seal | A seal beyond a quorum's wish breaks the horizon after a lost disk. |
+| As a wish, so that horizons cover it | No new format. But one that restarts before a quorum has synced gets a low horizon, so it takes two rounds. And a raised wish hides an old disk from its peers. |
+| A field of the journal's votes | A gateway on an empty folder must write no votes, and after a great loss those are most of the quorum. |
+| **A small file beside the journal** (`bd0abe18`) | Works with or without a record. |
+
+Keeping it is half the fix, since a gateway may never have read it. So the ledger counts *halts*, and signs off only on a quorum of them. That costs nothing: an opening needs a quorum that has read the board anyway.
+A halt also says that the board has the sender's log. Without that, all could crash between halting and posting, and the floor would lie below the final log.
+Answers to a restarted peer include the order, which covers a disk that is lost after its halt.
+
+Tests: the case `chain-stops-after-it-ran-in-slots-that-were-signed-off`, and `gateways_that_restart_without_the_ledger_…`.
+
+## Ten seeds, two causes
+
+Partitions were suspected. But nine seeds (811000248; 820000265, 282, 352, 450; 820001006, 400, 425, 450) have one trace: seven of eleven disks are lost, and one of the other four is about to leave.
+Four block any quorum of the eleven, and three block none of the ten. Emptied gateways asked for enough disks in *every* published set before they would stand in for their lost wishes. The statuses
+looked only at the running set, and so named too low a slot.
+
+Naming the schedule's end would have mended the seeds, and cost five minutes on a real chain. But a vote beyond a set needs that set's quorum to have wished for it. So sets beyond the highest wish
+that is remembered do not matter (`dd1279f1`). If that wish does lie in the smaller set, the statuses now look at it too. Test: `one_sign_off_is_enough_though_…`.
+
+In 820001415 the checker was wrong. A partition ended at 19.84 s, an ordinary takeover opened slot 10 at 20.21 s, and the ledger signed off slot 9 at 20.25 s. The checker counted slot 10's entries as a log
+beyond the floor. It now passes over a log whose end is certified above the signed-off slots. Another check demands that such a fragment settles, with no excuse, and so all below it.
+
+## A tail with no certificate
+
+It could enter a walk only in its holder's seal. So it was lost if the holder died after posting, if that was on a copied folder under older rules, or if a lying leader followed a failed attempt.
+
+| Who reports it in the holder's place | Verdict |
+| --- | --- |
+| Every sealer, before it may name the sign-off | An opening would prove it alone. But each must fetch and store the tail first, and an opening would have 64 copies of its headers. |
+| **The next leader; witnesses walk again with the board's tails** (`3b4b3741`) | Needs version 5. No wait for holders is left under it. |
+| **Any witness that has its record** | No new format: a seal that reports more than its receipts denies none. Built for older rules. |
+
+The trap was an objection that no leader can meet. "The parent is below a tail" holds for ever if the tail is invalid, too long for a report, or in a slot that the walk finds empty. So a witness repeats the walk with what the leader
+could have passed on, and objects only if that comes out higher.
+
+Under older rules a tail is still lost if no witness with a record is left, or the next leader lies. Their openings can carry nothing else.
+
+Tests: `a_sign_off_keeps_the_tail_of_a_holder_that_posts_it_and_dies` and `…_on_a_copied_folder_…`. The lying leader has only `no_opening_may_drop_a_valid_tail_…`, which cannot be built on the old code.
+
+## Large fragments on a slow line
+
+| Option | Verdict |
+| --- | --- |
+| Post fragments in parts | A part cannot be checked alone, so anyone could prolong the wait for ever. |
+| Wait longer whenever a certificate lacks its fragments | That is the usual state of a sign-off. |
+| **A small notice first, and 60 s while its tail is missing** | A node that dies or lies after its notice costs that minute: 59 s, measured once. |
+
+The ledger's unit test passed, and the case on real processes (`sign-off-drops-large-fragments-on-a-slow-line`, 400 kbit/s) then showed a worse fault: the chain stood still for all of its 200 s.
+The first guess, the limit on a busy replica, changed nothing. A trace showed each request of 120 KB timing out after 0.8 s, while it lay in its sender's own queue. Retries filled the line, and a request that got through now and then
+renewed the minute. A client now waits for its answer while its packets are acknowledged (`8df89698`). Keep-alives from the replica were rejected, since it might take its own bytes for a stalled client's progress.
+
+| Program | Final entries replaced | The case took |
+| --- | --: | --: |
+| `6a11ee57` | 13 of 14 | 24 s |
+| With notices | no sign-off | over 200 s |
+| With the client's fix too | 0 of 14 | 58 s |
+
+## A test that pinned nothing
+
+The test for attempts that use up the wait for a holder also passed on release 0.3.0. Of four new plans with four seeds each, one lost saved fragments there, in two seeds: the last holder's disk hangs from the loss
+until 2 s after the orders. The same plan with emptied witnesses that stay away, so that no attempt fails, lost none. It is `attempts_that_failed_before_a_sign_off_…`, and passes at `6a11ee57`.
+
+## A full pool
+
+The state already shows each pool's count, so all three verifiers now derive `lost` when it is full (`61fe898d`). That holds only for slots of version 5: the Rust client of 0.3.0 refuses an answer whose fate is not the one that it derives.
