@@ -128,7 +128,7 @@ export class Nodes {
         const [alive, turnMs] = [new Set<string>(), Math.min(hedgeMs, timeoutMs / 2)];
         // Those whose turn was cut short keep their place only by answering.
         const hurried = new Set<string>();
-        let isAnswered = false;
+        let [isAnswered, untried] = [false, waiting.length];
         const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
         const startNext = () => {
           clearTimeout(hedge);
@@ -172,7 +172,11 @@ export class Nodes {
             } catch (error) {
               if (signal.aborted) return;
               failures.set(url, explain(error));
-              if (tries === 0) passOver(url);
+              if (tries === 0) {
+                untried--;
+                passOver(url);
+              }
+              if (untried === 0 && isNotAdmitted([...failures.values()])) return fail();
               const pause = error instanceof NodeError ? error.retryAfterMs : RETRY_MS.unreachable;
               if (once || pause === null) return --left === 0 ? fail() : undefined;
               await sleep(Math.min(Math.max(pause, RETRY_MS.least), RETRY_MS.most), own.signal);
@@ -191,6 +195,12 @@ export class Nodes {
       });
     });
   }
+}
+
+/** Whether most gateways' applications refuse, and no other gateway answers. Of many, one is nearly always down. */
+function isNotAdmitted(failures: Error[]): boolean {
+  const answers = failures.filter((failure) => failure instanceof NodeError);
+  return 2 * answers.length > failures.length && answers.every(({ reason }) => reason === "not_admitted");
 }
 
 /** Node's `fetch` keeps the useful part, such as a refused connection, in `cause`. */
