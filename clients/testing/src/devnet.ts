@@ -32,14 +32,32 @@ export class Devnet {
     this.genesis = readFileSync(genesisPath, "utf8");
   }
 
-  static async start(gateways = 8): Promise<Devnet> {
+  /** Gateways are not ready until their `admission` answers, so that is started as soon as there is a genesis file. */
+  static async start(gateways = 8, admission?: { url: string; start: (genesisPath: string) => void }): Promise<Devnet> {
     const dir = mkdtempSync(join(tmpdir(), "tidewater-web-"));
     const [home, listing] = [join(dir, "devnet"), join(dir, "devnet/cluster.json")];
-    const child = spawn(BINARY, ["devnet", "--dir", home, "--gateways", String(gateways), "--followers", "2"], {
-      stdio: ["ignore", "ignore", "inherit"],
-    });
+    const child = spawn(
+      BINARY,
+      [
+        "devnet",
+        "--dir",
+        home,
+        "--gateways",
+        String(gateways),
+        "--followers",
+        "2",
+        ...(admission ? ["--admission", admission.url] : []),
+      ],
+      {
+        stdio: ["ignore", "ignore", "inherit"],
+      },
+    );
     process.once("exit", () => child.kill("SIGINT"));
     await once(child, "spawn");
+    if (admission) {
+      await until("the genesis", () => existsSync(join(home, "layout.json")));
+      admission.start(join(home, "genesis.json"));
+    }
     await until("the devnet", () => child.exitCode !== null || existsSync(listing), 60_000);
     const { genesis, nodes } = JSON.parse(readFileSync(listing, "utf8")) as { genesis: string; nodes: DevnetNode[] };
     return new Devnet(child, dir, genesis, nodes);
@@ -67,6 +85,16 @@ export class Devnet {
   async run(command: string, node: DevnetNode, ...rest: string[]): Promise<string> {
     const args = [command, "--genesis", this.genesisPath, "--node", node.api, "--json", ...rest];
     return (await promisify(execFile)(BINARY, args)).stdout;
+  }
+
+  get fundedKeyPath(): string {
+    return join(this.dir, "devnet/funded.key");
+  }
+
+  /** Queues a message from the funded key. */
+  async enqueue(amount: number, payload: string) {
+    const args = ["--genesis", this.genesisPath, "--key", this.fundedKeyPath, "--amount", String(amount), payload];
+    await promisify(execFile)(BINARY, ["enqueue", ...args]);
   }
 
   async stop() {

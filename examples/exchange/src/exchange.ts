@@ -1,108 +1,115 @@
-/** The exchange's state, which is a function of the log alone: no clock, no randomness, no rounding. */
+/** The exchange's rules. Its state is a function of the feed alone: no clock, no randomness, no rounding. */
 
-import { createHash } from "node:crypto";
+import { Book, type Order } from "./book.js";
+import type { Asset, Command } from "./command.js";
+import { type Change, Table } from "./journal.js";
 
-import type { Entry } from "@tidewater/client";
-
-import { type Asset, parseCommand, type Side } from "./command.js";
-
-export interface Order {
-  /** The id of the transaction that placed it. */
-  id: string;
-  owner: string;
-  side: Side;
-  price: bigint;
-  quantity: bigint;
-}
-
-export interface State {
-  issuer: string;
-  /** What each account is free to spend. Open orders hold the rest. */
-  balances: Map<string, Record<Asset, bigint>>;
-  /** Each side has its best price first, and the oldest order first within a price. */
-  book: Record<Side, Order[]>;
-  trades: number;
-}
-
-export function emptyState(issuer: string): State {
-  return { issuer, balances: new Map(), book: { buy: [], sell: [] }, trades: 0 };
-}
-
-/** A command that its sender may not make, or cannot pay for, changes nothing. */
-export function execute(state: State, { id, sender, payload }: Pick<Entry, "id" | "sender" | "payload">) {
-  const command = parseCommand(payload);
-  switch (command?.op) {
-    case "issue":
-      if (sender === state.issuer) credit(state, command.to, command.asset, BigInt(command.amount));
-      break;
-    case "pay":
-      if (debit(state, sender, command.asset, BigInt(command.amount)))
-        credit(state, command.to, command.asset, BigInt(command.amount));
-      break;
-    case "buy":
-    case "sell":
-      place(state, {
-        id,
-        owner: sender,
-        side: command.op,
-        price: BigInt(command.price),
-        quantity: BigInt(command.quantity),
-      });
-      break;
-    case "cancel":
-      for (const orders of Object.values(state.book)) {
-        const at = orders.findIndex((order) => order.id === command.order && order.owner === sender);
-        for (const order of at < 0 ? [] : orders.splice(at, 1)) credit(state, sender, ...held(order));
-      }
-  }
-}
-
-export function stateHash({ issuer, balances, book, trades }: State): string {
-  const accounts = [...balances].sort(([a], [b]) => (a < b ? -1 : 1));
-  return createHash("sha256")
-    .update(toJson([issuer, accounts, book, trades]))
-    .digest("hex");
-}
-
-export function toJson(value: unknown): string {
-  return JSON.stringify(value, (_, field: unknown) => (typeof field === "bigint" ? String(field) : field));
-}
-
-/** What an open order keeps out of its owner's balance. */
-export function held({ side, price, quantity }: Order): [Asset, bigint] {
+/** What an order keeps out of its owner's balance. */
+export function held({ side, price, quantity }: Pick<Order, "side" | "price" | "quantity">): [Asset, number] {
   return side === "buy" ? ["USD", price * quantity] : ["TIDE", quantity];
 }
 
-function place(state: State, order: Order) {
-  if (!debit(state, order.owner, ...held(order))) return;
-  const buying = order.side === "buy";
-  const [own, opposite] = [state.book[order.side], state.book[buying ? "sell" : "buy"]];
-  const isPastLimit = (price: bigint) => (buying ? price > order.price : price < order.price);
+export class Exchange {
+  readonly journal: Change[] = [];
+  /** What each account is free to spend. Open orders hold the rest. */
+  readonly balances = { TIDE: new Table<number>(this.journal), USD: new Table<number>(this.journal) };
+  readonly book = new Book(this.journal);
+  /** Each asset's supply, `orders`, `trades` and `timeMs`. */
+  readonly totals = new Table<number>(this.journal);
+  readonly tables: Table<unknown>[] = [this.balances.TIDE, this.balances.USD, this.book, this.totals];
 
-  for (let maker = opposite[0]; maker && order.quantity > 0n && !isPastLimit(maker.price); maker = opposite[0]) {
-    const quantity = maker.quantity < order.quantity ? maker.quantity : order.quantity;
-    const [buyer, seller] = buying ? [order, maker] : [maker, order];
-    credit(state, buyer.owner, "TIDE", quantity);
-    credit(state, buyer.owner, "USD", (buyer.price - maker.price) * quantity);
-    credit(state, seller.owner, "USD", maker.price * quantity);
-    order.quantity -= quantity;
-    maker.quantity -= quantity;
-    state.trades += 1;
-    if (maker.quantity === 0n) opposite.shift();
+  constructor(readonly issuer: string) {}
+
+  balance(owner: string, asset: Asset): number {
+    return this.balances[asset].get(owner) ?? 0;
   }
-  if (order.quantity > 0n) {
-    own.splice(own.findLastIndex(({ price }) => price === order.price || isPastLimit(price)) + 1, 0, order);
+
+  total(name: Asset | "orders" | "trades" | "timeMs"): number {
+    return this.totals.get(name) ?? 0;
   }
-}
 
-function credit({ balances }: State, owner: string, asset: Asset, amount: bigint) {
-  const account = balances.get(owner) ?? { TIDE: 0n, USD: 0n };
-  account[asset] += amount;
-  balances.set(owner, account);
-}
+  /** Why a command would change nothing now, if so. */
+  objection(sender: string, command: Command | undefined): string | undefined {
+    const lacks = (asset: Asset, amount: number) =>
+      this.balance(sender, asset) < amount ? `too little ${asset}` : undefined;
+    if (!command) return "not a command of the exchange";
+    switch (command.op) {
+      case "issue":
+        return sender === this.issuer ? undefined : "not the issuer";
+      case "pay":
+        return lacks(command.asset, command.amount);
+      case "cancel":
+        return this.book.get(command.order)?.owner === sender ? undefined : "no such order of yours";
+      default:
+        if (command.expiresMs <= this.total("timeMs")) return "the order has expired";
+        return lacks(...held({ side: command.op, price: command.price, quantity: command.quantity }));
+    }
+  }
 
-function debit(state: State, owner: string, asset: Asset, amount: bigint): boolean {
-  const covered = (state.balances.get(owner)?.[asset] ?? 0n) >= amount;
-  if (covered) credit(state, owner, asset, -amount);
-  return covered;
+  execute(id: string, sender: string, command: Command | undefined) {
+    if (!command || this.objection(sender, command)) return;
+    switch (command.op) {
+      case "issue":
+        return this.mint(command.to, "USD", command.amount);
+      case "pay":
+        this.#credit(sender, command.asset, -command.amount);
+        return this.#credit(command.to, command.asset, command.amount);
+      case "cancel":
+        return this.#remove(this.book.get(command.order));
+      default: {
+        const { op: side, price, quantity, expiresMs } = command;
+        return this.#place({ id, owner: sender, side, price, quantity, expiresMs, age: this.total("orders") });
+      }
+    }
+  }
+
+  /** No supply may pass 2^53, so every balance is exact. */
+  mint(to: string, asset: Asset, amount: number) {
+    if (!Number.isSafeInteger(this.total(asset) + amount)) return;
+    this.totals.set(asset, this.total(asset) + amount);
+    this.#credit(to, asset, amount);
+  }
+
+  /** Gives back the funds of all orders that have expired. */
+  sweep() {
+    const now = this.total("timeMs");
+    for (const order of Object.values(this.book.sides).flat().reverse())
+      if (order.expiresMs <= now) this.#remove(order);
+  }
+
+  #place(order: Order) {
+    const [[asset, amount], buying] = [held(order), order.side === "buy"];
+    this.#credit(order.owner, asset, -amount);
+    this.totals.set("orders", order.age + 1);
+    while (order.quantity > 0) {
+      const maker = this.book.best(buying ? "sell" : "buy");
+      if (!maker || (buying ? maker.price > order.price : maker.price < order.price))
+        return this.book.set(order.id, order);
+      if (maker.expiresMs <= this.total("timeMs")) {
+        this.#remove(maker);
+        continue;
+      }
+      const quantity = Math.min(maker.quantity, order.quantity);
+      const [buyer, seller] = buying ? [order, maker] : [maker, order];
+      this.#credit(buyer.owner, "TIDE", quantity);
+      this.#credit(buyer.owner, "USD", (buyer.price - maker.price) * quantity);
+      this.#credit(seller.owner, "USD", maker.price * quantity);
+      this.book.set(
+        maker.id,
+        maker.quantity > quantity ? { ...maker, quantity: maker.quantity - quantity } : undefined,
+      );
+      this.totals.set("trades", this.total("trades") + 1);
+      order.quantity -= quantity;
+    }
+  }
+
+  #remove(order: Order | undefined) {
+    if (!order) return;
+    this.book.set(order.id, undefined);
+    this.#credit(order.owner, ...held(order));
+  }
+
+  #credit(owner: string, asset: Asset, amount: number) {
+    if (amount !== 0) this.balances[asset].set(owner, this.balance(owner, asset) + amount || undefined);
+  }
 }

@@ -1,28 +1,49 @@
-/** Follows the log from its start, and prints a line of JSON after each update. */
+/** Executes the feed, and prints a line of JSON for each block and each rewind. */
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { parseArgs } from "node:util";
 
 import { Client } from "@tidewater/client";
 
-import { stateHash, toJson } from "./exchange.js";
-import { Replica } from "./replica.js";
+import { admissionServer } from "./admission.js";
+import { Replica, type Snapshot } from "./replica.js";
 
-const { genesis, node, issuer } = parseArgs({
-  options: { genesis: { type: "string" }, node: { type: "string", multiple: true }, issuer: { type: "string" } },
-}).values;
-if (!genesis || !issuer || !/^[0-9a-f]{64}$/.test(issuer)) {
-  console.error("usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]...");
+const USAGE = "usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]... [--state FILE] [--admit PORT]";
+
+function fail(why: string): never {
+  console.error(why);
   process.exit(2);
 }
 
+const text = { type: "string" } as const;
+const options = { genesis: text, issuer: text, state: text, admit: text, node: { ...text, multiple: true } } as const;
+const { genesis, issuer = "", node, state, admit } = parseArgs({ options }).values;
+if (!genesis || !/^[0-9a-f]{64}$/.test(issuer)) fail(USAGE);
+
 const client = new Client(readFileSync(genesis, "utf8"), node);
-const replica = new Replica(issuer);
-for await (const update of client.subscribe({ onError: (error) => console.error(error.message) })) {
-  replica.apply(update);
-  const { book, trades, balances } = replica.state;
-  const [bid, ask] = [book.buy, book.sell].map(([best]) => best?.price ?? null);
-  console.log(
-    toJson({ entries: replica.length, hash: stateHash(replica.state), accounts: balances.size, trades, bid, ask }),
-  );
+const { chain } = client.verifier;
+const saved =
+  state && existsSync(state) ? (JSON.parse(readFileSync(state, "utf8")) as Snapshot & { chain: string }) : undefined;
+if (saved && (saved.chain !== chain || saved.issuer !== issuer))
+  fail(`${state} is the state of another chain or issuer`);
+const replica = new Replica(issuer, saved);
+const { exchange } = replica;
+if (admit) admissionServer(exchange).listen(Number(admit), "127.0.0.1");
+
+let saveAt = 0;
+for await (const event of client.feed({ after: saved?.cursor, onError: (error) => console.error(error.message) })) {
+  replica.apply(event);
+  if (event.event === "slot_closed") {
+    const [{ entries, hash }, time_ms, trades] = [replica.at, exchange.total("timeMs"), exchange.total("trades")];
+    const [bid, ask] = [exchange.book.best("buy")?.price ?? null, exchange.book.best("sell")?.price ?? null];
+    console.log(JSON.stringify({ slot: event.slot, time_ms, entries, hash, trades, bid, ask }));
+  } else if (event.event === "rewind") {
+    console.log(JSON.stringify({ rewind: event.length }));
+  } else if (event.event === "final" && state && performance.now() >= saveAt) {
+    const began = performance.now();
+    writeFileSync(`${state}.new`, JSON.stringify({ chain, ...replica.snapshot() }), { flush: true });
+    renameSync(`${state}.new`, state);
+    // However large the state, saving it takes a fiftieth of the time.
+    saveAt = began + 50 * (performance.now() - began);
+  }
 }

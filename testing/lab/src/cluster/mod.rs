@@ -106,6 +106,10 @@ impl Layout {
 
         folders::clear_earlier_run(dir)?;
         let entries = plan.write(dir, dir, &program(scenario)?)?.nodes;
+        if let Some(seed) = funded_seed(scenario) {
+            _ = std::fs::remove_file(dir.join("funded.key"));
+            tidewater_client::keys::create_from_seed(&dir.join("funded.key"), seed)?;
+        }
         entries.par_iter().try_for_each(|entry| {
             folders::remove(&entry.data_dir)?;
             tidewater_node::init(&Config::load(&entry.config)?)
@@ -185,6 +189,10 @@ impl Drop for Data {
     }
 }
 
+fn funded_seed(scenario: &Scenario) -> Option<[u8; 32]> {
+    scenario.genesis.funded.then(|| Hash::tagged("lab funds", &scenario.seed).0)
+}
+
 fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root: Option<&Path>) -> Result<Plan> {
     let mut plan = Plan::new("lab", time_ms, Hash::tagged("lab nodes", &scenario.seed).0, placements);
     let (genesis, settings) = (&mut plan.genesis, &scenario.genesis);
@@ -194,6 +202,7 @@ fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root
     genesis.lookahead_slots = settings.lookahead_slots.unwrap_or(genesis.lookahead_slots);
     genesis.grace_ms = settings.grace_ms.unwrap_or(genesis.grace_ms);
     genesis.claim_blocks = settings.claim_blocks.unwrap_or(genesis.claim_blocks);
+    genesis.balances.extend(funded_seed(scenario).map(|seed| (SecretKey::from_seed(seed).public(), genesis.stake)));
     for node in &mut plan.nodes {
         node.config.network.datagram_bytes = scenario.network.datagram_bytes;
         node.config.log.marks_file = (node.placement.role == Role::Gateway).then(|| MARKS_FILE.into());

@@ -139,6 +139,9 @@ pub struct GenesisSettings {
     pub lookahead_slots: Option<u64>,
     pub grace_ms: Option<u64>,
     pub claim_blocks: Option<u64>,
+    /// Whether a key has a balance on the ledger, for deposits.
+    #[serde(default)]
+    pub funded: bool,
 }
 
 /// A stretch of run time, which starts with the warm-up, at one rate.
