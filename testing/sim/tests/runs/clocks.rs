@@ -134,8 +134,10 @@ fn a_gateway_that_restarts_while_the_chain_is_far_ahead_gets_a_slot_to_vote_in()
     let undisturbed = each_seed(2, plan);
     let restarted = each_seed(2, |seed| plan(seed).with(40_000, Bystanders(1), PowerLoss, Some(500)));
     for (without, with) in undisturbed.iter().zip(&restarted) {
-        // On these seeds it also sits out the slot that was armed before the clocks were followed, so each run takes two.
-        assert_eq!(with.counts["takeover"], without.counts["takeover"] + 2);
+        // It sits out slot 79, which is armed or has just begun when the clocks are followed. Takeovers lead from there to 80.
+        let more = |path| with.counts[path] - without.counts[path];
+        assert_eq!(with.counts["slots opened"], 1 + (63..=80).count() as u64);
+        assert!(more("takeover") > 0 && more("takeover") == more("slots opened"));
     }
 }
 
