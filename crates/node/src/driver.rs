@@ -294,8 +294,8 @@ impl Turns for Driver {
             self.machine.handle(started, Input::Unrelayed(self.shared.unrelayed_bytes.load(Relaxed)));
         } else {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));
-            self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         }
+        self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));
             self.outlets.audience.gather_for(self.machine.gather_period().micros());

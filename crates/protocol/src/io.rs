@@ -86,7 +86,7 @@ pub enum Input {
     Backlog(u64),
     /// About how late the node reads what arrives, for want of a core. It fetches that much later.
     ReadDelay(Span),
-    /// When a follower's relay saw the first shard of the oldest bundle that it still expects to complete.
+    /// When the relay saw the first shard of the oldest bundle that it still expects to complete.
     Assembling(Option<Moment>),
     Line {
         /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
