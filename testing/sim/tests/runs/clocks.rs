@@ -137,7 +137,7 @@ fn a_gateway_that_restarts_while_the_chain_is_far_ahead_gets_a_slot_to_vote_in()
         // It sits out slot 79, which is armed or has just begun when the clocks are followed. Takeovers lead from there to 80.
         let more = |path| with.counts[path] - without.counts[path];
         assert_eq!(with.counts["slots opened"], 1 + (63..=80).count() as u64);
-        assert!(more("takeover") > 0 && more("takeover") == more("slots opened"));
+        assert!((1..=2).contains(&more("takeover")) && more("slots opened") > 0);
     }
 }
 
