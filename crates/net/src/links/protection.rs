@@ -67,7 +67,7 @@ impl Protection {
         self.recent.iter_mut().for_each(|sent| sent.echoes_left = sent.echoes_left.saturating_sub(1));
         self.sent_at = now;
         if new > 0 {
-            self.gap = now - std::mem::replace(&mut self.news_at, now);
+            self.gap = now.saturating_sub(std::mem::replace(&mut self.news_at, now));
             let mut echoes_left = 0;
             if loss.is_by_datagram {
                 // After a pause, a next send that would mend this one is not to be counted on.

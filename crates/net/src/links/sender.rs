@@ -110,7 +110,7 @@ impl Sender {
             let most = most_symbols(step).min(SEND_BYTES / bytes).saturating_sub(repairs);
             let wanted = self.window.lost.range(near).count().min(most);
             let tier = if self.window.lost.len() * bytes <= SMALL_BYTES { Tier::Small } else { Tier::Urgent };
-            let count = plan.pay(step, tier, step.now - self.sent_at, wanted, bytes);
+            let count = plan.pay(step, tier, step.now.saturating_sub(self.sent_at), wanted, bytes);
             if count == 0 {
                 self.resume_at = step.now + if wanted == 0 { 0 } else { BUDGET_WAIT };
                 break;
@@ -140,7 +140,8 @@ impl Sender {
         let (free, wanted) = (small.min(most), waiting.min(most));
         let units = (wanted - free).div_ceil(room);
         let unit_bytes = (wanted - free).div_ceil(units.max(1));
-        let bytes = wanted.min(free + unit_bytes * plan.pay(step, Tier::Urgent, now - since, units, unit_bytes));
+        let bytes =
+            wanted.min(free + unit_bytes * plan.pay(step, Tier::Urgent, now.saturating_sub(since), units, unit_bytes));
 
         // Each boundary between symbols costs one more frame.
         let count = bytes.saturating_sub(PART_HEADER_BYTES).div_ceil(room);
