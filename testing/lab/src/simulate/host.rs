@@ -328,7 +328,7 @@ impl Host {
 
     fn deliver(&mut self, now: Nanos, batch: Batch) {
         if let Some(process) = self.process.as_mut().filter(|process| process.core().is_some()) {
-            if let Some(waker) = process.socket.deliver(batch) {
+            if let Some(waker) = process.socket.deliver(now, batch) {
                 process.processor.interrupt(now, || waker.wake());
             } else if process.socket.has_datagrams() {
                 process.processor.datagrams_have_come(now);

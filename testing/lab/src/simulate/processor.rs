@@ -43,6 +43,7 @@ struct Thread {
     woken: bool,
     /// `Some` for a thread that sleeps on an alarm.
     alarm: Option<Nanos>,
+    alarm_call: u64,
     waited_for_core: Nanos,
 }
 
@@ -122,7 +123,10 @@ impl Processor {
         let mut effects = Vec::new();
         let result = step::record(&mut self.circumstances(), &mut effects, code);
         for effect in effects {
-            if let Effect::Wake(handle) | Effect::SetAlarm(handle, _) = effect {
+            if let Effect::SetAlarm { handle, at, call } = effect {
+                self.set_alarm(handle, at, call);
+            }
+            if let Effect::Wake(handle) | Effect::SetAlarm { handle, .. } = effect {
                 self.wake(handle);
             }
         }
@@ -177,6 +181,7 @@ impl Processor {
             work_left: 0,
             woken: false,
             alarm: None,
+            alarm_call: 0,
             waited_for_core: 0,
         };
         let is_free = |thread: &Thread| thread.state == State::Ended && thread.step.is_none();
@@ -258,15 +263,15 @@ impl Processor {
                     let woke = self.wake(handle);
                     self.threads[place].work_left = self.hardware.time_for(Unit::Wake, woke.into()) * FULL;
                 }
-                Effect::SetAlarm(handle, at) => self.set_alarm(handle, at),
+                Effect::SetAlarm { handle, at, call } => self.set_alarm(handle, at, call),
                 Effect::Outward(effect) => outward.push(effect),
             }
         }
     }
 
-    fn set_alarm(&mut self, handle: Handle, at: Nanos) {
-        let Some(place) = self.places[handle.0] else { return };
-        self.threads[place].alarm = Some(at);
+    fn set_alarm(&mut self, handle: Handle, at: Nanos, call: u64) {
+        let Some(place) = self.places[handle.0].filter(|place| call >= self.threads[*place].alarm_call) else { return };
+        (self.threads[place].alarm, self.threads[place].alarm_call) = (Some(at), call);
         if self.threads[place].state == State::Asleep {
             self.resumes_at[place] = at.max(self.now).saturating_add(nanos(self.hardware.costs.delays.alarm_late_us));
         }
@@ -283,7 +288,7 @@ impl Processor {
         let delays = &self.hardware.costs.delays;
         let late_us = if thread.alarm.is_some() { delays.alarm_late_us } else { delays.sleep_late_us };
         if std::mem::take(&mut thread.woken) || until <= self.now {
-            thread.alarm = thread.alarm.map(|_| NEVER);
+            thread.alarm = thread.alarm.map(|at| if at <= self.now { NEVER } else { at });
         } else {
             self.set_state(place, State::Asleep, until.saturating_add(nanos(late_us)));
         }

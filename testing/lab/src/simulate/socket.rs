@@ -6,8 +6,9 @@ use tidewater_net::{Arrival, PROMPT_KIND};
 use tidewater_runtime::Watch;
 
 use super::{
+    Nanos,
     costs::Unit,
-    step::{Effect, Outward, cause, charge},
+    step::{Effect, Outward, cause, charge, circumstances},
 };
 
 /// The kernel doubles the 4 MiB that a node asks for, and counts its own bookkeeping for each batch against that.
@@ -45,7 +46,8 @@ impl Batch {
 
 #[derive(Default)]
 struct Buffer {
-    batches: VecDeque<Batch>,
+    /// Each with its time of arrival.
+    batches: VecDeque<(Nanos, Batch)>,
     bytes: usize,
     overflows: u32,
     watcher: Option<Waker>,
@@ -73,12 +75,12 @@ impl Socket {
     }
 
     /// Returns whom it wakes, if that is the reader of prompt datagrams.
-    pub fn deliver(&self, batch: Batch) -> Option<Waker> {
+    pub fn deliver(&self, now: Nanos, batch: Batch) -> Option<Waker> {
         let is_prompt = batch.bytes.first() == Some(&PROMPT_KIND);
         let mut buffer = if is_prompt { &self.prompt } else { &self.buffer }.lock().unwrap();
         if buffer.bytes < BUFFER_BYTES {
             buffer.bytes += self.buffer_bytes(&batch);
-            buffer.batches.push_back(batch);
+            buffer.batches.push_back((now, batch));
         } else {
             buffer.overflows = buffer.overflows.wrapping_add(1);
         }
@@ -93,7 +95,7 @@ impl Socket {
     fn read(&self, buffer: &Mutex<Buffer>, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> usize {
         let mut taken = 0;
         while taken < BATCHES_PER_CALL
-            && let Some(mut batch) = self.take(buffer)
+            && let Some((arrived_at, mut batch)) = self.take(buffer)
         {
             charge(Unit::ReceiveCall, usize::from(taken == 0));
             charge(Unit::ReceivedBatch, self.pieces(&batch));
@@ -101,16 +103,17 @@ impl Socket {
             charge(Unit::OpenedDatagram, batch.datagrams());
             charge(Unit::OpenedByte, batch.bytes.len());
             taken += self.pieces(&batch);
-            each(batch.peer.into(), &mut batch.bytes, batch.segment);
+            let waited = circumstances().now.saturating_sub(arrived_at) / 1_000;
+            each(Arrival { route: batch.peer.into(), waited }, &mut batch.bytes, batch.segment);
         }
         taken
     }
 
-    fn take(&self, buffer: &Mutex<Buffer>) -> Option<Batch> {
+    fn take(&self, buffer: &Mutex<Buffer>) -> Option<(Nanos, Batch)> {
         let mut buffer = buffer.lock().unwrap();
-        let batch = buffer.batches.pop_front()?;
+        let (arrived_at, batch) = buffer.batches.pop_front()?;
         buffer.bytes -= self.buffer_bytes(&batch);
-        Some(batch)
+        Some((arrived_at, batch))
     }
 }
 

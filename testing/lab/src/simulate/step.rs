@@ -1,7 +1,14 @@
 //! What a simulated thread does in one step. The node's code runs at once, and leaves a list of costs and effects that
 //! the [processor](super::processor) then plays out in virtual time.
 
-use std::{cell::RefCell, sync::Arc, time::Instant};
+use std::{
+    cell::RefCell,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use bytes::Bytes;
 use tidewater_rules::{Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
@@ -50,7 +57,12 @@ pub enum Effect {
     /// Have a thread of a pool do this.
     Delegate(Job),
     Wake(Handle),
-    SetAlarm(Handle, Nanos),
+    /// Threads set an alarm under a lock, so the last `call` counts, whichever step ends last.
+    SetAlarm {
+        handle: Handle,
+        at: Nanos,
+        call: u64,
+    },
     Outward(Outward),
 }
 
@@ -165,7 +177,7 @@ pub fn cause(effect: Effect) {
     });
 }
 
-fn circumstances() -> Circumstances {
+pub fn circumstances() -> Circumstances {
     RECORDING.with_borrow(|recording| recording.circumstances)
 }
 
@@ -257,8 +269,10 @@ impl Thread for Handle {
 
 impl Alarm for Handle {
     fn set(&self, at: Micros) {
+        static CALLS: AtomicU64 = AtomicU64::new(0);
         charge(Unit::SetAlarm, 1);
-        cause(Effect::SetAlarm(*self, at.saturating_mul(1_000).saturating_add(circumstances().process_started_at)));
+        let at = at.saturating_mul(1_000).saturating_add(circumstances().process_started_at);
+        cause(Effect::SetAlarm { handle: *self, at, call: CALLS.fetch_add(1, Relaxed) });
     }
 
     /// Simulated sources have no descriptors, and use the waker.
