@@ -56,10 +56,17 @@ QUIC with the own controller was chosen (`d9cc525c`). A stream took the place of
 - **A sender that gives way to a queue starves beside one that does not.** A node on 1 Mbit/s got a fifth of its line from the ledger, and the rest from peers whose pages were of no use. It had 35 of 160 entries after 260 s.
   Competing for the queue would have hurt saving on thin lines, and was not built. Holding back only its repeated requests to peers, while it followed the ledger's blocks, changed nothing: 60 entries, and still 24 MB from peers.
   It now asks no peer while a slow page of the ledger's is arriving. At 2 Mbit/s that took the case from 127 and 138 s to 103 s, and the peers' bytes from 22 to 15 MB.
-  **At 1 Mbit/s it did not help** (40 entries, 23 MB from peers), and why the peers go on sending was not traced. `cases/node-behind-on-a-line-of-1-mbit-does-not-catch-up` had passed on TCP, and is open again.
+  **At 1 Mbit/s it did not help** (40 entries, 23 MB from peers). The follower's counters later showed that those bytes were no pages: they were the idle chain's relay, 36 KB/s of shards in 86 KB/s of datagrams.
+  Standing by in every stripe (`e0d4aef7`) changed little, 22 MB, since a standby still gets small bundles. With none of those either (`1488c812`), the case passed in 102 s with 3 MB from peers, where TCP had taken 247 s.
+  Small bundles had also become rarer by then (`eb21baa1`), and the two were not measured apart.
+- **Every connection from a gateway's address was widened**, so 150 links held 448 MiB of a replica's memory. QUIC cannot take credit back, so since `83cc3a24` a wide connection is paid for to its end, from 64 MiB for each gateway's key.
+- **A process that waited for a core saw that as a queue**, and fell to 12 packets. A real queue keeps the window full, since each packet that leaves lets one more in, while a late process finds most of it acknowledged at once.
+  `34a5a914` goes by that. Beside 60 busy loops on its four cores, the settlement benchmark posted 3 and 0% of 8 MB/s before, and all of it after, 18 and 27 s late at the median.
+- **The slow drain at 150 ms and 5% loss was the measuring machine's.** With its four cores to itself the unchanged code drained 34 MB/s, and `34a5a914` 30. Beside 24 busy loops they drained 6 and 12, and 8 and 11. DRAINS
+- **AWS-LC's own entropy** cost a bare C program 33 ms at its start, and 1.3 ms when built without it, as it now is. I expected that to end its aborts at exit too. With threads that draw random bytes
+  while it exits, that program aborted in 56 of 300 runs before, and still in 2 after. So a node goes on ending without exit handlers.
 
 ## What is left
 
 - Beside a bulk TCP transfer that fills a deep queue, a link falls to 12 packets a round trip until it takes that queue for the path's delay, 5 to 10 s later. This was not measured.
 - A line that drops without a queue and has a round trip of microseconds gets those 12 packets too often.
-- A process that waits for a core sees that as a queue. With six clusters on the same four cores, the settlement benchmark posted 0 to 31% of 8 MB/s in three runs. The old code was not run so.

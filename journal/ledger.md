@@ -39,7 +39,7 @@ kept some of the liveness, and were not built:
 | --- | --- |
 | a note of the last write in the kernel's memory | Fooled when a replica moves to another machine and back. |
 | a last word left with a peer at a clean stop | Sound if every start must ask that peer, but no help after a crash. |
-| two replicas agree to shut a silent third out | Sound, but a partition that moves from one replica to another then stops the ledger. |
+| two replicas agree to shut a silent third out | Sound, but a partition that moves from one replica to another then stops the ledger. [Built later](voting-a-replica-out.md). |
 | of five, hear only three | A candidate out of reach may still hold the forgotten vote. Needs start counters in every Raft message. |
 
 At first, the highest log end that a replica heard of became a floor on the candidates that it supported (up to 72cd3ce).
