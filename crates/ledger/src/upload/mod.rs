@@ -33,8 +33,8 @@ use crate::{
     replica::Shared,
 };
 
-/// What may be on its way to a majority. On a long line that loses packets, a piece takes over a second.
-const STORING_BYTES: usize = 64 << 20;
+/// What may be on its way to a majority: 100 MB/s for a third of a second.
+const STORING_BYTES: usize = 32 << 20;
 /// A small piece takes as many syncs as a large one.
 const LEAST_STORING_BYTES: usize = STORING_BYTES / 32;
 /// How long an answer waits for what is about to change it.
