@@ -63,7 +63,7 @@ QUIC with the own controller was chosen (`d9cc525c`). A stream took the place of
 - **A process that waited for a core saw that as a queue**, and fell to 12 packets. A real queue keeps the window full, since each packet that leaves lets one more in, while a late process finds most of it acknowledged at once.
   `34a5a914` goes by that. Beside 60 busy loops on its four cores, the settlement benchmark posted 3 and 0% of 8 MB/s before, and all of it after, 18 and 27 s late at the median.
 - **The slow drain at 150 ms and 5% loss was the measuring machine's.** With its four cores to itself the unchanged code drained 34 MB/s, and `34a5a914` 30. Beside 24 busy loops they drained 6 and 12, and 8 and 11.
-  At `93c5b9a8` it drained 29 to 35 in four runs at a load average of about 35, and 29, 17 and 19 at one that rose to 99. Twice the bytes on the way to a majority (`TRYCOMMIT`) gave 32 to 37, and was taken back.
+  At `93c5b9a8` it drained 29 to 35 in four runs at a load average of about 35, and 29, 17 and 19 at one that rose to 99. Twice the bytes on the way to a majority (`0c4ce431`) gave 32 to 37, and was taken back.
 - **AWS-LC's own entropy** cost a bare C program 33 ms at its start, and 1.3 ms when built without it, as it now is. I expected that to end its aborts at exit too. With threads that draw random bytes
   while it exits, that program aborted in 56 of 300 runs before, and still in 2 after. So a node goes on ending without exit handlers.
 
