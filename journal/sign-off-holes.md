@@ -32,6 +32,9 @@ that is remembered do not matter (`dd1279f1`). If that wish does lie in the smal
 In 820001415 the checker was wrong. A partition ended at 19.84 s, an ordinary takeover opened slot 10 at 20.21 s, and the ledger signed off slot 9 at 20.25 s. The checker counted slot 10's entries as a log
 beyond the floor. It now passes over a log whose end is certified above the signed-off slots. Another check demands that such a fragment settles, with no excuse, and so all below it.
 
+Of 2,000 fresh seeds at `8df89698`, one failed (841000438). A partition that hid a quorum's lost disks ended 180 ms before the operators looked, and emptied gateways told of their loss only every 500 ms.
+They now do every 100 ms. That only narrows it: operators who look within that time and a trip still need the manual's second sign-off, which the plans give only if the partition covered the first.
+
 ## A tail with no certificate
 
 It could enter a walk only in its holder's seal. So it was lost if the holder died after posting, if that was on a copied folder under older rules, or if a lying leader followed a failed attempt.

@@ -114,8 +114,10 @@ impl Rejoin {
 
     /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
     pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, votes: Option<&Votes>) {
-        if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, 500 * MS) {
-            let has_none = self.believed(ctx, votes).is_none() && !ctx.disk().awaits_ledger();
+        let has_none = self.believed(ctx, votes).is_none() && !ctx.disk().awaits_ledger();
+        // Until they have heard of its loss, their statuses may name too low a slot.
+        let period = if has_none { 100 * MS } else { 500 * MS };
+        if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, period) {
             let forgotten = has_none.then(|| self.furthest(ctx, roster));
             let said = Message::Starting(Start { unix_ms: ctx.unix_ms, forgotten });
             ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);

@@ -230,3 +230,15 @@ fn attempts_that_failed_before_a_sign_off_do_not_use_up_the_wait_for_its_last_ho
     });
     assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 4), (0, true));
 }
+
+/// A quorum has lost its disks, which neither side of a partition can know.
+#[test]
+fn statuses_count_the_lost_disks_soon_after_a_partition_has_ended() {
+    each_seed(2, |seed| {
+        let healed_ms = 3_850 + 250 * seed;
+        Plan { lookahead_slots: 12, epoch_slots: 4, bursts_per_s: 1, heal_ms: 9_000, ..Plan::calm(seed, 8) }
+            .with(900, Hosts(&[0, 1, 2, 3]), Partition, Some(healed_ms - 900))
+            .with(1_000, Hosts(&[1, 2, 3, 4, 5, 6]), Wipe, Some(500))
+            .with(healed_ms + 150, All, SignOffHighest, None)
+    });
+}
