@@ -13,6 +13,8 @@ The answer did not wait for the record. That had been chosen for speed.
 
 ## Fix
 
+Saved promises [no longer wait for the sync](answer-before-the-sync.md).
+
 - **A promise leaves only once its record is synced.** The protocol queues record and answer together. One thread appends and syncs whatever has come, and then gives those answers out. Refusals do not wait.
   A gateway that hands over stops only when the queue is empty.
 - **What overflows the book is set aside** in files of its own, and comes back when there is room, saved promises first.

@@ -9,7 +9,7 @@
 **Cause.** With one sync for each vote, a torn sync for which nothing was signed leaves the same bytes as a whole one that was damaged. To distrust every torn tail would make a power cut of all nodes need a sign-off.
 
 **Fix.** A sync is reported only once another has followed it. Every frame says how far the journal was synced when it was written, so the second sync shows that the first was complete, and recovery already looked for that.
-Under load the second sync carries the next records. Otherwise it is one block of padding. If it is torn, nothing was signed on the first. No format changes.
+Under load the second sync carries the next records. Otherwise it is one block of padding. If it is torn, nothing was signed on the first. No format changes. Small syncs have since been [written twice](one-sync.md) in its place.
 
 | Option | Verdict |
 | --- | --- |

@@ -28,3 +28,5 @@ A trip includes the witnesses' syncs, so slow disks everywhere leave all gateway
 
 **Tests.** `an_answer_starts_all_its_syncs_beside_a_slow_one_and_leaves_after_all_earlier_ones`, those in `slowness.rs`, `a_client_leaves_a_gateway_that_is_not_ready`, and "a send leaves a gateway that is not ready".
 In the case `/readyz` is 503.
+
+This fix has since been removed, as [saved answers no longer wait for the disk](answer-before-the-sync.md).
