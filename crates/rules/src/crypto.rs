@@ -41,8 +41,6 @@ pub enum Purpose {
     Relay,
     /// An operator's command to its own node.
     Operator,
-    /// A piece of a gateway's stream, so that another may bring it to the leader.
-    Piece,
 }
 
 impl Purpose {
@@ -60,7 +58,6 @@ impl Purpose {
             Purpose::Link => "link",
             Purpose::Relay => "relay",
             Purpose::Operator => "operator",
-            Purpose::Piece => "piece",
         }
     }
 
