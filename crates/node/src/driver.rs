@@ -303,7 +303,13 @@ impl Turns for Driver {
         self.shared.runtime.note(Work::Turn, commands.len());
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();
-        let outputs = self.machine.poll(now);
+        let mut outputs = self.machine.poll(now);
+        // A sync takes longer than any send, so it starts first.
+        if outputs.iter().any(|output| matches!(output, Output::Sync(_))) {
+            outputs
+                .extract_if(.., |output| !matches!(output, Output::Send { .. }))
+                .for_each(|output| self.carry_out(now, output));
+        }
         for output in self.send_messages(outputs) {
             self.carry_out(now, output);
         }
