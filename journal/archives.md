@@ -33,7 +33,7 @@ Reads that need an archive have their own queue, and the archive its own threads
 
 The 3.47 s was the first start, and was not traced. The chain was minutes old. On one of over two days, an empty disk also fetches up to 2,700 epochs.
 
-`object_store` and its HTTP client add 40 crates, which took 139 s of one busy core in the dev profile.
+`object_store` and its HTTP client add 40 crates, which took 139 s of one busy core in the dev profile. Half of them served host names beyond ASCII, and are now left out; three of those alone had taken 50 s.
 
 ## Wrong guesses
 
