@@ -270,7 +270,6 @@ impl Gateway {
             service: Service {
                 windows: Windows::new(credit.uncongested_bytes(), credit.base_trip()),
                 trip: credit.base_trip(),
-                queue: credit.trip().max(credit.base_trip()) - credit.base_trip(),
                 stalled_at,
             },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),

@@ -12,10 +12,6 @@ use tidewater_rules::{MAX_PAYLOAD_BYTES, PublicKey, Transaction};
 use super::allowance::{ADDRESS_BYTES_PER_S, Allowances};
 use crate::{Client, Moment, Span, Submission, context::MS};
 
-static KNOBS: std::sync::LazyLock<(usize, usize)> = std::sync::LazyLock::new(|| {
-    let v = |n| std::env::var(n).unwrap().parse().unwrap();
-    (v("PART"), v("QMS"))
-});
 const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
 /// A client is refused while its oldest has been held for this long, or it has as much held as an open window serves in
@@ -123,7 +119,6 @@ struct Account {
 pub(super) struct Service {
     pub windows: Windows,
     pub trip: Span,
-    pub queue: Span,
     /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
     pub stalled_at: Moment,
 }
@@ -201,8 +196,7 @@ impl Clients {
     /// Whether `client` can send more and still leave new transactions a quarter of the credit.
     pub fn has_spare_credit(&self, client: Client, ahead: &Usage, service: Service) -> bool {
         self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
-            && self.used_bytes(client) + ahead.total.bytes < service.windows.all_bytes / 16 * KNOBS.0
-            && service.queue < Span::from_ms(KNOBS.1 as u64)
+            && self.used_bytes(client) + ahead.total.bytes < service.windows.all_bytes / 4 * 3
     }
 
     /// How much of the credit is taken, for `client`. Appeals get what its own clients leave, and take nothing from them.
