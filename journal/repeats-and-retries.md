@@ -11,7 +11,7 @@ Eight gateways on four cores of a busy machine, with round trips of 10 to 16 ms:
 | --- | --- | --- | --- | --- |
 | 2b297c59, under a profiler | under 3/4 of the credit is used | 10.75 | 192,000 | 6,800 |
 | 51dc9d2f | the same | 8.25, 8.5 | 109,000, 199,000 | 0, 5,700 |
-| The commit "Try limits on retries" | under 3/16 | 8.25 | 192,000 | 90,900 |
+| d4448e09 | under 3/16 | 8.25 | 192,000 | 90,900 |
 | | under 1/16 | 8.5 | 247,000 | 226,100 |
 | | under 3/4, and the queue is under 15 ms | 8.0, 9.5 | 181,000, 113,000 | 900, 15,500 |
 | | under 3/16, and the same | 7.25 | 73,000 | 23,200 |
