@@ -25,7 +25,6 @@ use crate::{
     Arrival, Class, Config, Micros, NEVER, Socket, Stats,
     endpoint::Endpoint,
     gate::Hello,
-    links::dispatch::Dispatch,
     message::{Outgoing, SMALL_BYTES},
     output::Output,
     spacer::Spacer,
@@ -101,7 +100,6 @@ pub struct Driver {
     pub endpoint: Endpoint,
     pub socket: Arc<dyn Socket>,
     pub wake_links: OnceLock<Box<dyn Fn() + Send + Sync>>,
-    pub dispatch: Dispatch,
     workers: [Worker; 2],
     runtime: Runtime,
     stopping: AtomicBool,
@@ -112,7 +110,6 @@ pub struct Driver {
 impl Driver {
     pub fn new(config: Config, socket: Arc<dyn Socket>) -> Self {
         Self {
-            dispatch: Dispatch::default(),
             workers: Default::default(),
             runtime: config.runtime,
             endpoint: Endpoint::new(config),
@@ -148,7 +145,6 @@ impl Driver {
                 self.start(name, Priority::Inherited, move |driver| driver.work(index, &reception, &mut out))?;
             threads.push(worker.thread.get_or_init(|| thread).clone());
         }
-        threads.push(Dispatch::start(self)?);
         let mut out = Output::default();
         threads
             .push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&reception, &mut out))?);
@@ -156,7 +152,7 @@ impl Driver {
     }
 
     /// Starts a thread that takes steps until the network stops.
-    pub fn start(
+    fn start(
         self: &Arc<Self>,
         name: &str,
         priority: Priority,

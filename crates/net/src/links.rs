@@ -5,7 +5,6 @@
 //! of reported holes, and a timeout. The sessions lend their keys and routes, and deal with silence and restarts.
 
 mod backlog;
-pub(crate) mod dispatch;
 pub(crate) mod format;
 pub(crate) mod handover;
 mod link;
@@ -50,7 +49,7 @@ impl Effort {
     }
 }
 
-/// A node's links. Their owner calls [`receive`](Links::receive) and then [`flush`](Links::flush)
+/// A node's links. It has no thread: its owner calls [`receive`](Links::receive) and then [`flush`](Links::flush)
 /// whenever it is woken. A message arrives whole and at most once, in any order, and never waits behind a much longer one.
 ///
 /// Two peers have a link while both have made their `Links` and give each other priority. Until each has learnt that,
@@ -77,13 +76,9 @@ impl Links {
     pub fn flush(&mut self) -> u64 {
         let Self { driver, mesh, out } = self;
         mesh.begin_flush(driver.now(), &driver.endpoint.shared);
-        let is_direct = driver.dispatch.is_direct();
         while mesh.flush_next(driver.now(), &driver.endpoint, out) {
-            if is_direct {
-                driver.dispatch.send(driver, out);
-            }
+            driver.flush(out);
         }
-        driver.dispatch.send_later(out);
         if !mesh.unlinked.is_empty() {
             driver.send_all(mesh.unlinked.drain(..).map(|(to, effort, message)| (to, effort.class(), message)));
         }

@@ -33,10 +33,6 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn sends(&self) -> usize {
-        self.batches.len()
-    }
-
     pub fn rationed_bytes(&self) -> usize {
         self.wire.len() - self.unrationed_bytes
     }

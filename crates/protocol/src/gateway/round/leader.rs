@@ -6,7 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    Basis, Duty, Fragment, GatewayId, Header, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Opening, Position, Slot,
+    Basis, Duty, Fragment, GatewayId, Header, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Opening, Position, STAMPED_RULES,
+    Slot,
 };
 use tidewater_safety::{Chain, Proposer, Seen, Tally, Voter};
 
@@ -59,7 +60,7 @@ fn cut_period(ctx: &Context, unsaved: usize) -> Span {
 
 /// Lets the opening raise the ledger height, which brings the ledger's new messages into the chain.
 fn with_block(ctx: &Context, slot: Slot, parent: &Header, mut opening: Opening) -> Opening {
-    let may_raise = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= 5);
+    let may_raise = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= STAMPED_RULES);
     opening.block = ctx.block.clone().filter(|block| may_raise && block.value.height > parent.ledger_height);
     if opening.block.is_some() && opening.size() > MAX_OPENING_BYTES {
         opening.block = None;
