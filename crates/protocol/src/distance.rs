@@ -2,7 +2,7 @@
 //!
 //! Each piece and each fragment costs the same messages whatever it holds, so gathering may add a fixed share to the trip.
 
-use crate::Span;
+use crate::{Loss, Span};
 
 const PIECE_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(10));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
@@ -14,19 +14,27 @@ pub(crate) struct Distance {
     /// See [`crate::Input::Distance`] and [`crate::Input::ShortestTick`].
     pub round_trip: Span,
     pub shortest_tick: Span,
+    /// A piece is gathered for so many sixths of the round trip.
+    piece_sixths: u64,
 }
 
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO }
+        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, piece_sixths: 2 }
     }
 }
 
 impl Distance {
+    /// Under loss a short piece takes three datagrams, and in runs a dozen. Those of many gateways would bury the ones on duty.
+    pub fn follow_loss(&mut self, loss: Loss, has_many_gateways: bool) {
+        let more = u64::from(loss.is_heavy()) + u64::from(loss.is_heavy_in_runs());
+        self.piece_sixths = 2 + if has_many_gateways { more } else { 0 };
+    }
+
     /// The least time between a gateway's pieces.
     pub fn piece_period(self) -> Span {
-        (self.round_trip / 3).clamp(PIECE_PERIODS.0, PIECE_PERIODS.1).max(self.shortest_tick)
+        (self.round_trip * self.piece_sixths / 6).clamp(PIECE_PERIODS.0, PIECE_PERIODS.1).max(self.shortest_tick)
     }
 
     /// The least time between a leader's fragments.
@@ -37,5 +45,23 @@ impl Distance {
     /// Whether the leader had better carry all pieces and collect all receipts.
     pub fn is_short(self) -> bool {
         self.round_trip < NEARBY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_many_gateways_gather_longer_under_loss() {
+        let period_ms = |(datagrams, run, has_many)| {
+            let mut distance = Distance::default();
+            distance.follow_loss(Loss { datagrams, run }, has_many);
+            distance.piece_period().ms()
+        };
+        assert_eq!(
+            [(0.0, 1.0, true), (0.2, 1.25, true), (0.2, 4.0, true), (0.2, 4.0, false)].map(period_ms),
+            [4, 6, 8, 4]
+        );
     }
 }

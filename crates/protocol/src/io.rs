@@ -138,8 +138,12 @@ pub struct Loss {
 }
 
 impl Loss {
+    pub(crate) fn is_heavy(&self) -> bool {
+        self.datagrams >= 0.05
+    }
+
     pub(crate) fn is_heavy_in_runs(&self) -> bool {
-        self.datagrams >= 0.05 && self.run >= 2.0
+        self.is_heavy() && self.run >= 2.0
     }
 }
 

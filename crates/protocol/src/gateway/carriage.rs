@@ -13,7 +13,7 @@ use crate::{Moment, Span, context::Context, pace::Fading};
 /// What is assumed of a line while nobody has met a limit.
 const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
 /// In a set up to this size copies are few, and not worth the risk of that assumption, unless they are near each other.
-const FEW_GATEWAYS: usize = 16;
+pub(super) const FEW_GATEWAYS: usize = 16;
 /// A gateway that exceeds its allowance by this much of it, or by a few transactions, copies until the surge is over.
 const BURST: Span = Span::from_ms(30);
 const BURST_BYTES: u64 = 4 << 10;

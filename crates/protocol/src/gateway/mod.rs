@@ -250,7 +250,10 @@ impl Gateway {
                 (base.ctx.line.bytes_per_s, base.ctx.line.limit_bytes_per_s) = (bytes_per_s, limit_bytes_per_s);
             }
             (Input::Unrelayed(bytes), _) => base.ctx.line.unrelayed_bytes = bytes,
-            (Input::Loss(loss), _) => base.ctx.loss = loss,
+            (Input::Loss(loss), _) => {
+                base.ctx.loss = loss;
+                base.ctx.distance.follow_loss(loss, self.roster.audience.len() > carriage::FEW_GATEWAYS);
+            }
             (Input::Distance(round_trip), _) => base.ctx.distance.round_trip = round_trip,
             (Input::ShortestTick(tick), _) => base.ctx.distance.shortest_tick = tick,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
