@@ -130,7 +130,12 @@ impl Peer {
 
     pub fn leases(&self) -> impl Iterator<Item = Lease> {
         let leased = self.sessions.iter().filter(|session| session.offers.is_leased);
-        leased.map(|session| Lease { id: session.id, route: session.route, cipher: session.keys.cipher.clone() })
+        leased.map(|session| Lease {
+            id: session.id,
+            route: session.route,
+            cipher: session.keys.cipher.clone(),
+            answered_at: session.offers.answered_at.clone(),
+        })
     }
 
     /// See [`Endpoint::check_session`](crate::endpoint::Endpoint::check_session).
@@ -374,6 +379,9 @@ impl Peer {
     }
 
     pub fn on_timer(&mut self, now: Micros, shared: &Shared, out: &mut Output) {
+        if self.sessions.iter_mut().filter_map(Session::heed_link).count() > 0 {
+            self.acquaintance.on_heard(now, &shared.reach);
+        }
         let before = self.sessions.len();
         self.sessions.retain(|session| now < session.ends_at());
         self.ids_changed |= self.sessions.len() != before;

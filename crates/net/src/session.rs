@@ -3,6 +3,8 @@
 mod offers;
 mod plain;
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use self::offers::Offers;
 use crate::{
     Class, MS, Micros, NEVER, SECOND,
@@ -28,6 +30,8 @@ use crate::{
 const SPARE_PORT_FOR: Micros = 300 * SECOND;
 /// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
 const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
+/// A ping that a link's traffic has put off falls on this grid, so that all sessions look in one wake-up.
+const HEED_GRID: Micros = 250 * MS;
 /// For a peer with priority, and for any other. That is often late because it is overloaded, and each probe wakes it.
 const MAX_PROBE_INTERVAL: (Micros, Micros) = (200 * MS, SECOND);
 /// How long a peer may leave us unanswered before we stop sending messages, and before the session ends.
@@ -156,7 +160,16 @@ impl Session {
 
     /// Brings the next ping forward.
     pub fn ask_soon(&mut self, now: Micros) {
+        self.offers.answered_at.store(0, Relaxed);
         self.ask_at = self.ask_at.min(now);
+    }
+
+    /// Puts the next ping off if the link has had an answer since the last call, and returns when that was.
+    pub fn heed_link(&mut self) -> Option<Micros> {
+        let answered_at = Some(self.offers.answered_at.swap(0, Relaxed)).filter(|at| *at > 0)?;
+        self.heard_at = self.heard_at.max(answered_at);
+        self.ask_at = self.ask_at.max(answered_at - answered_at % HEED_GRID + ASK_EVERY.0);
+        Some(answered_at)
     }
 
     pub fn offer_link(&mut self, now: Micros, is_offered: bool) {

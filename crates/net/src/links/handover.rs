@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -23,6 +23,8 @@ pub struct Lease {
     pub id: u32,
     pub route: Route,
     pub cipher: Arc<Cipher>,
+    /// When the link last found that it works both ways, until the session takes that in place of a ping.
+    pub answered_at: Arc<AtomicU64>,
 }
 
 /// How new messages reach a peer.

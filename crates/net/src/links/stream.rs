@@ -1,6 +1,6 @@
 //! Both directions of a link under one session's keys: makes its sends, and opens its datagrams.
 
-use std::iter::repeat_n;
+use std::{iter::repeat_n, sync::atomic::Ordering::Relaxed};
 
 use super::{
     backlog::Backlog,
@@ -90,7 +90,7 @@ impl Stream {
     }
 
     fn send(&mut self, step: &mut Step, Scratch { plan, holes, loose, .. }: &Scratch) {
-        let (now, window, Lease { id, route, cipher }) = (step.now, &mut self.sender.window, &self.lease);
+        let (now, window, Lease { id, route, cipher, .. }) = (step.now, &mut self.sender.window, &self.lease);
         let (acknowledgement, floor, stamp) = (self.receiver.acknowledge(now), window.span().start, Stamp::at(now));
         let (ask, calls_for_lull) = (plan.ask, step.shared.call_for_lull.is_out(now));
         let is_throttled = step.path.throttle.is_tight(now);
@@ -152,7 +152,9 @@ impl Stream {
             if now >= self.measure_at && self.receiver.is_newest(number) {
                 self.measure_at = now + MEASURE_EVERY;
                 let report = self.report(&header.acknowledgement);
-                self.gauge.on_report(step, peer, &report, waited);
+                if self.gauge.on_report(step, peer, &report, waited).is_some() {
+                    self.lease.answered_at.store(now, Relaxed);
+                }
             }
             let holes = if header.content == Content::Holes { payload } else { &[] };
             self.sender.on_acknowledgement(step, &header.acknowledgement, holes);

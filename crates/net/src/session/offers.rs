@@ -1,5 +1,7 @@
 //! Whether each end of a session takes a link's datagrams under its keys. Every sealed datagram says so for its sender.
 
+use std::sync::{Arc, atomic::AtomicU64};
+
 use crate::{Micros, NEVER};
 
 #[derive(Default)]
@@ -12,6 +14,8 @@ pub struct Offers {
     pub theirs: bool,
     /// The datagram that said so.
     heard_in: u32,
+    /// See [`Lease::answered_at`](crate::links::handover::Lease::answered_at).
+    pub answered_at: Arc<AtomicU64>,
 }
 
 impl Offers {

@@ -231,3 +231,21 @@ fn the_usual_round_trip_is_the_distance_whatever_the_queues() {
     }
     assert!(usual(&world).abs_diff(2 * ONE_WAY) < 100);
 }
+
+#[test]
+fn a_link_that_works_both_ways_spares_the_pings_and_hides_no_silence() {
+    let mut world = linked(2);
+    let exchange = |world: &mut World, rounds| {
+        for node in [0, 1].repeat(rounds) {
+            world.post_stamped(node, &[1 - node], Effort::Once, 100);
+            world.run(SECOND / 8);
+        }
+        world.nodes[0].endpoint.link_stats(world.now, &world.key(1)).unwrap().up
+    };
+    let sends = world.sends;
+    assert!(exchange(&mut world, 400));
+    assert_eq!(world.sends - sends, 800);
+    assert!(world.now - world.nodes[0].endpoint.shared.reach.heard_at() <= SECOND);
+    world.nodes[1].running = false;
+    assert!(!exchange(&mut world, 9));
+}
