@@ -24,6 +24,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [moves](moves.md) | How is a moved folder told from a backup? | |
 | [extra-seal](extra-seal.md) | Should a takeover ask for one seal more after a restart? | |
 | [predecessors](predecessors.md) | How is an order kept against liars? | |
+| [sign-off-holes](sign-off-holes.md) | How does a sign-off survive restarts, dying holders and slow lines? | |
+| [forced-inclusion](forced-inclusion.md) | What keeps leaders from holding the ledger's messages back? | |
 
 ## Saving and overload
 
@@ -33,8 +35,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [bodies](bodies.md) | Do transactions reach the witnesses through the leader, or around it? | The choice: [outlines-and-batching](outlines-and-batching.md) |
 | [links](links.md) | What overloads the leader's link? | The bypass: [outlines-and-batching](outlines-and-batching.md) |
 | [outlines-and-batching](outlines-and-batching.md) | How many messages can a leader or witness afford? | |
-| [standing-in](standing-in.md) | How is a lost copy made up for, under every kind of loss? | |
-| [mirroring](mirroring.md) | What helps where losses take whole sends, and what may a copy cost? | |
+| [standing-in](standing-in.md) | How is a lost copy made up for, under every kind of loss? | [one-loop](one-loop.md) |
+| [mirroring](mirroring.md) | What helps where losses take whole sends, and what may a copy cost? | [one-loop](one-loop.md) |
 | [carrying](carrying.md) | When does the leader carry a piece, and how long does a batch wait? | The receiving thread: [threads](threads.md) |
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
 | [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
@@ -45,6 +47,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [runtime](runtime.md) | Which threads does a message pass through? | |
 | [threads](threads.md) | What may the receiving thread check itself? | |
 | [signatures](signatures.md) | Who checks which signatures, and with what code? | |
+| [one-loop](one-loop.md) | What should the one loop do itself? | |
+| [repeats-and-retries](repeats-and-retries.md) | What do retries cost a gateway, and do limits on them end an overload sooner? | |
 
 ## Transport and relay
 
@@ -60,6 +64,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [parcels](parcels.md) | What must a follower cost, and how near is the relay to that? | |
 | [routes-between-nodes](routes-between-nodes.md) | How do nodes reach each other through several addresses, NAT and firewalls? | |
 | [followers-behind-nat](followers-behind-nat.md) | Where in the relay do followers go that nobody can call? | |
+| [cost-of-the-log](cost-of-the-log.md) | What does a node spend on taking in the log? | |
 
 ## Disks and machines
 
@@ -70,6 +75,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [own-disk](own-disk.md) | How does a node know that its disk is its own, and still there? | |
 | [shared-disk](shared-disk.md) | Why are syncs slow when many nodes share a disk? | Its blame for the slowest waits: [tails](tails.md) |
 | [surroundings](surroundings.md) | What outside a node can block it? | |
+| [one-sync](one-sync.md) | How does a witness tell a torn write from damage, with one flush? | |
+| [answer-before-the-sync](answer-before-the-sync.md) | May a gateway answer before its own record is synced? | |
 
 ## The base ledger
 
@@ -86,6 +93,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [early-uploads](early-uploads.md) | How does a batch reach the ledger without racing its turn? | |
 | [holders-claim](holders-claim.md) | Who claims when the user's gateway is gone? | |
 | [every-lost-promise-is-paid](every-lost-promise-is-paid.md) | Who pays when nobody can be convicted? | |
+| [archives](archives.md) | How do replicas keep a year of history on bounded disks? | |
+| [voting-a-replica-out](voting-a-replica-out.md) | How can a replica restart beside a dead one? | |
 
 ## Clients
 
@@ -101,6 +110,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [first-use](first-use.md) | How do the guides stay true, and old data readable? | |
 | [release](release.md) | Does the upgrade to 0.2.0 work on a running chain, and can its tests be relied on? | |
 | [linked-pages](linked-pages.md) | How does a reader know that two saved pages are of one branch? | |
+| [the-feed](the-feed.md) | What does an engine read? | |
+| [admission](admission.md) | How does a gateway ask its application? | |
+| [shared-streams](shared-streams.md) | How do many sends share one stream? | |
 
 ## Checking
 
@@ -135,6 +147,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [shapes](shapes.md) | Is the 50 ms missed for the path's shape, or for the node's code? | |
 | [profile](profile.md) | Where do a node's processor time, bytes and waits go? | |
 | [peers](peers.md) | What would a user pick instead, and how fast is it? | |
+| [new-path-on-64-machines](new-path-on-64-machines.md) | What do the loop, the links and one sync do on 64 machines? | |
 
 ## Bugs
 

@@ -60,3 +60,8 @@ The tunnel took another 0.6 core. So each leg meets two queues that are nearly f
 - Fewer sends win under loss: both runs with longer periods beat their partners, by 6 to 9 ms at the median.
 - In bursts nobody is carried, so all 64 copy to eleven every 4 ms, in up to a dozen datagrams. The machines dropped 959,000 packets. The old periods grew with the wait, which thinned this out, and the bare program uses 7 ms there.
 - The worst tails, of 200 to 900 ms, lay mostly in the `forward` stage of the busiest gateway or of one leader. Not traced. The suspects are the packets that the machines dropped, and a stall taken for a full line, which narrows the credit.
+
+## What followed
+
+`cbd34e23` gathers a piece for 6 ms under heavy loss and 8 in bursts, among over 16 gateways. **It has not run on these machines.** `simulate` with tunnelled costs does not collapse in bursts, but agrees on the direction:
+with `e51ed046`, 4 s of `peak` gave 53 / 123 with pieces every 4 ms, 50 / 87 with 6, and 47 / 68 with 12.
