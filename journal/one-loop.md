@@ -46,6 +46,7 @@ Handing over cost a third more processor time. So the limit is now a time, which
 
 **The second collector** is unproven. With `e51ed046`, `peak` took 546 processor seconds with its answer held back and 558 without, in runs that differed in stolen time.
 On 64 machines one seed gave 36 / 82 and 38 / 924, where a single gateway made the second tail.
+Holding it back also fails a gateway whose link to the first collector alone is cut. So it is reverted.
 
 ## Where the processor time is
 

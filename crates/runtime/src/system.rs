@@ -16,8 +16,8 @@ use rustix::time::{
 
 use crate::{Alarm, Micros, Next, Priority, Thread, Watch};
 
-/// The longest that an alarm is set for.
-const MAX_SLEEP: Micros = 60_000_000;
+/// The longest that an alarm is set for: a year.
+const MAX_SLEEP: Micros = 365 * 86_400_000_000;
 
 pub fn micros(started: Instant) -> Micros {
     started.elapsed().as_micros() as Micros

@@ -176,8 +176,7 @@ impl World<'_> {
             let is_longer = process.machine.status(host.now(self.time)).held > kept && self.justice.suspects.is_empty();
             // If the chain has just gone on by itself, that end of the log is saved in a slot for which no loss is excused.
             let has_gone_on = host.disk.end().slot >= sign_off.below;
-            if !host.lied && !has_gone_on && (is_longer || host.disk.checkpoint().position() > sign_off.floor.position)
-            {
+            if !host.lied && (is_longer && !has_gone_on || sign_off.drops(host.disk.checkpoint().position())) {
                 self.oracle.violation(format!("the sign-off dropped the end of the log of node {index}"));
             }
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_liars::{Liar, Lie};
-use tidewater_protocol::{Config, Input, Keeper, LedgerWord, Machine, Moment, Node, Now, RecentIds};
+use tidewater_protocol::{Config, Input, Keeper, LedgerWord, Loss, Machine, Moment, Node, Now, RecentIds};
 use tidewater_relay::Relay;
 use tidewater_rules::{Hash, PublicKey, Schedule, SecretKey, Slot};
 
@@ -179,6 +179,10 @@ impl Host {
         let shares = self.disk.log.chunks(self.disk.log.len() / 3 + 1).map(|share| share.iter().cloned().collect());
         machine.handle(now, Input::Replay(shares.fold(RecentIds::default(), RecentIds::join).into()));
         machine.handle(now, Input::WantSigned(seed.is_multiple_of(4)));
+        // The protocol is only told of loss, so this reaches its choices under loss on any network.
+        if !seed.is_multiple_of(5) {
+            machine.handle(now, Input::Loss(Loss { datagrams: 0.2, run: 4.0 }));
+        }
         if self.has_thin_line {
             let rate = Some(THIN_LINE_BYTES_PER_S);
             machine.handle(now, Input::Line { bytes_per_s: rate, limit_bytes_per_s: rate });
