@@ -68,3 +68,8 @@ Larger ones fill the journal within half an hour, and it then reuses its files. 
 A node off duty takes 0.008 core and 112 wake-ups a second at 8 MB/s, and we left that. The dearest function, its one copy, has an eighth of it, and fewer writes would be larger ones, which [delay others' votes](shared-disk.md).
 
 The threads that serve peers take the store's lock at a low priority. So the protocol's requests now queue if that lock is taken (`a0692fd8`). A test shows that it goes on, but we timed no gain.
+
+## The order of the two writes
+
+The copy was first written before the original. A disk that filled between the two left a copy with no room to mend from, so a start or a move dropped the folder's votes.
+`moved-from-full-disks-lose-their-votes` met that once in two runs. The original now comes first.

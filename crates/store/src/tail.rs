@@ -79,6 +79,11 @@ impl Tail {
     }
 
     pub fn write(&mut self) -> io::Result<()> {
+        self.write_with_copy(None)
+    }
+
+    /// The copy comes second. A disk that filled between the two would else leave a copy that there is no room to mend from.
+    fn write_with_copy(&mut self, new_copy_at: Option<u32>) -> io::Result<()> {
         if self.written == self.offset {
             return Ok(());
         }
@@ -94,6 +99,9 @@ impl Tail {
         }
         let done = early.unwrap_or(0);
         self.file().write_at(u64::from(at) + done as u64, &self.buffer[done..])?;
+        if let Some(at) = new_copy_at {
+            self.write_copy(at.into())?;
+        }
         self.written = self.offset;
         self.buffer.copy_within(length - length % BLOCK_BYTES..length, 0);
         self.buffer.resize(length % BLOCK_BYTES);
@@ -105,10 +113,7 @@ impl Tail {
         if self.synced < self.offset {
             let is_small = self.written == self.synced && self.buffer.len() <= MAX_COPIED_BYTES;
             let copy_at = (twice && is_small).then_some(self.synced + COPY_DISTANCE);
-            if let Some(at) = copy_at {
-                self.write_copy(at.into())?;
-            }
-            self.write()?;
+            self.write_with_copy(copy_at)?;
             self.file().sync()?;
             (self.synced, self.copy_at) = (self.offset, copy_at);
         }

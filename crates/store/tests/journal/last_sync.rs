@@ -150,3 +150,21 @@ fn a_disk_with_no_room_to_mend_starts_without_its_votes() {
     disk.set_full(true);
     assert_eq!(Rig::open_on(voted.dir.path(), &Options::default(), disk).1.votes, None);
 }
+
+/// A disk can fill between any two writes, and then has no room to mend.
+#[test]
+fn a_disk_that_fills_in_the_middle_of_a_sync_keeps_its_votes() {
+    for writes in 0..4 {
+        let (mut voted, rig) = Voted::new(&Options::default(), 1, 8);
+        rig.disk.set_volatile(false);
+        rig.disk.cut_power_after(writes);
+        let next = sized(&voted.model, &mut voted.rng, 8);
+        rig.apply(&mut voted.model, Step::Record(next));
+        rig.sync(&voted.model);
+        drop(rig);
+        let disk = FaultDisk::new();
+        disk.set_full(true);
+        let (_rig, recovered) = Rig::open_on(voted.dir.path(), &Options::default(), disk);
+        assert_eq!(recovered.votes, voted.model.votes, "after {writes} writes");
+    }
+}
