@@ -131,7 +131,13 @@ async fn leaders_post_what_is_final_and_drain_a_backlog() {
     cluster.check().await;
     let (batches, fetched) =
         (|n: &Node| n.settler.status().posted_batches, |n: &Node| n.settler.status().fetched_bytes);
-    assert!(gateways.iter().map(batches).sum::<u64>() > 2);
+    // One posting can name the whole backlog, and its answer can be lost. But the backlog has to come in several pieces.
+    let (mut pages, mut pieces) = (cluster.client.pages(tidewater_ledger_client::Cursor::Index(0)), 0);
+    while pages.next().await.unwrap().is_some() {
+        pieces += 1;
+    }
+    let postings = gateways.iter().map(batches).sum::<u64>();
+    assert!(pieces > 2 && postings > 0, "{pieces} pieces in {postings} postings");
     assert_eq!(gateways.iter().map(fetched).sum::<u64>(), 0);
 }
 

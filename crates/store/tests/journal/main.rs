@@ -218,6 +218,8 @@ fn too_much_unsynced_is_fatal() {
 #[test]
 fn a_loss_is_remembered_until_new_votes_are_written() {
     let (dir, rig, _, _) = filled(&small(), 50);
+    // A stale mark would be a second fault, and could hide a tear that takes only padding and the confirming block.
+    rig.disk.set_volatile(false);
     drop(rig);
     tear(files(&dir, "log").last().unwrap(), 0).unwrap();
     assert_eq!(Rig::open(dir.path(), &small()).1.votes, None);
