@@ -42,3 +42,8 @@ With a lookahead of 12, 45 restarts before that time and 10 after it stopped sav
 **Cost.** An appended command that seals, version 5 of the snapshot, and rules number 4, so all replicas restart together.
 
 **Test.** `the_schedule_follows_the_chain_as_far_ahead_of_the_clock_as_it_was_at_the_genesis_time`, which fails with the earlier commands. The case is `lead-from-before-the-genesis-time-outruns-the-schedule`.
+
+## Spent postings kept out new ones
+
+That case failed again once uploads were tied to no turn: nothing settled after the first ordinary block. The ledger's leader kept the postings of the eight highest slots. Those from before the genesis time
+carry the chain's slots, 41 to 48 here, and later ones the clock's, from 0. So each new posting was acknowledged and dropped. A posting that the inbox has passed is now forgotten first.

@@ -72,7 +72,10 @@ impl Shared {
         };
         let signers = blocking(move || BatchCheck::new(&schedule, &copy)).await?.so_far().signers;
         let (postings, end) = (&self.uploads.postings, posting.checkpoint.position());
+        let tip = self.views.state.borrow().inbox.tip().position();
         let mut by_slot = postings.by_slot.lock();
+        // Spent ones from before the genesis time have later slots than the clock's, and would push out every new one.
+        by_slot.retain(|_, earlier| earlier.posting.checkpoint.position() > tip);
         if by_slot.get(&posting.slot).is_none_or(|earlier| earlier.posting.checkpoint.position() < end) {
             by_slot.insert(posting.slot, Arc::new(Admitted { posting: posting.clone(), time_ms, signers }));
         }
