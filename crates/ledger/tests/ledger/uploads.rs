@@ -226,3 +226,18 @@ async fn before_the_genesis_time_the_leader_of_a_checkpoints_slot_may_post_it() 
     cluster.upload(0, &batch).await;
     assert_eq!(cluster.epoch(1).await.value.first_slot, end);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postings_for_slots_ahead_of_the_clock_do_not_keep_out_the_clocks_own() {
+    let mut cluster = Cluster::plan(1, 0, |genesis| genesis.time_ms += 3_600_000).started().await;
+    for slot in (10..20).map(Slot) {
+        let (batch, chain) = (cluster.chain.small(slot), &cluster.chain);
+        let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, batch.certificates[0].clone());
+        cluster.upload(0, &batch).await;
+        cluster.client.post(&posting).await.unwrap();
+        until(|| cluster.status(0).posted == chain.tip.end_index()).await;
+    }
+    let batch = cluster.chain.small(Slot(20));
+    cluster.upload(0, &batch).await;
+    cluster.post_alone(&batch).await;
+}
