@@ -64,6 +64,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [parcels](parcels.md) | What must a follower cost, and how near is the relay to that? | |
 | [routes-between-nodes](routes-between-nodes.md) | How do nodes reach each other through several addresses, NAT and firewalls? | |
 | [followers-behind-nat](followers-behind-nat.md) | Where in the relay do followers go that nobody can call? | |
+| [streams](streams.md) | Parity across sends, or blocks with top-ups? | |
+| [packet-limits](packet-limits.md) | How does a link tell a limit on packets from loss? | |
 | [cost-of-the-log](cost-of-the-log.md) | What does a node spend on taking in the log? | |
 
 ## Disks and machines

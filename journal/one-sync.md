@@ -73,3 +73,5 @@ The threads that serve peers take the store's lock at a low priority. So the pro
 
 The copy was first written before the original. A disk that filled between the two left a copy with no room to mend from, so a start or a move dropped the folder's votes.
 `moved-from-full-disks-lose-their-votes` met that once in two runs. The original now comes first.
+
+The test that a loss is remembered failed one run in ten, where a new segment began at the close. Its disk also dropped the mark, which is a second fault, and the tear then took only padding and the confirming block. It now has the tear alone.

@@ -102,3 +102,20 @@ sends, and costs the leader 10 to 60% more time in the transport. What it saves 
 - A send that fails at the end of a burst waits for the timeout, a round trip and about 50 ms, because acknowledgements are rare. We think that this is the p99.9 at 1% in runs.
 - In runs of four, a short `Light` message takes ten times its bytes, where the class that it replaces took under 6.5 and failed three times as often.
 - The leader computes its parity for each witness anew.
+
+## A flood on lines of 250 Mbit/s
+
+With the links, the lab's test of a flood came to fail: saving paused for up to 800 ms, against a limit of 300. The trials `ba5b4862`, `c09521cf`, `47c8ca7f` and `8a5d6d28` switch one suspect at a time, on three or four other seeds.
+
+| Variant | Longest gaps, ms |
+| --- | --- |
+| As it was | 287, 231, 800, 435 |
+| No throttle; no parity; quicker acknowledgements; half the window | worst 800; 751; 339; 260, each with a slow spell over the limit |
+| More patience before a witness asks the leader; pacing at the assumed rate | worst 495; 322 |
+| Only large copies as blocks | worst 435 |
+| All copies as blocks | 75, 146, 161 |
+| The relay's bytes left out of the line's measurement | 200, 344, 515, 348 |
+| **Any datagram that meets a queue brings a report** | 222, 178, 199, 292 |
+
+Small copies mattered and large ones did not, which pointed away from the copies. The relay's datagrams never called for a report. Reports had ridden on the saving path's blocks, and those had moved to the links.
+So the budget saw most of its bytes leave and never arrive. The last row is kept. Lines still drop five to eight times as much as under 0.3.0, so some of the cause is left.

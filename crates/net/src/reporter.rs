@@ -86,6 +86,10 @@ impl Reporter {
         self.arrivals.record(now, number, queueing + waited >= queued_from, body.follows, self.transit.jitter());
         self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
         self.heard_at = now;
+        // The sender measures a full line by what arrives, and the relay's plain datagrams are most of that.
+        if priority && self.transit.standing >= QUEUED {
+            self.report_by(last_tick_for(Class::Urgent, now));
+        }
     }
 
     pub fn on_ask(&mut self, now: Micros) {
@@ -96,11 +100,8 @@ impl Reporter {
         }
     }
 
-    pub fn on_shard(&mut self, now: Micros, shard: &Shard, priority: bool) {
+    pub fn on_shard(&mut self, now: Micros, shard: &Shard) {
         let class = shard.header.class;
-        if priority && self.transit.standing >= QUEUED {
-            self.report_by(last_tick_for(Class::Urgent, now));
-        }
         let Some(unreported) = self.unreported_bytes.get_mut(class as usize) else { return };
         let is_small = shard.shape.message_bytes <= SMALL_BYTES;
         self.is_expected |= !is_small;

@@ -344,7 +344,7 @@ impl Session {
 
     fn on_shard(&mut self, step: &mut Step, shard: &Shard) {
         let (now, class) = (step.now, shard.header.class as usize);
-        self.reporter.on_shard(now, shard, step.path.priority);
+        self.reporter.on_shard(now, shard);
         let reserved = step.path.priority || step.shared.feeders.read().contains(&self.keys.peer);
         if let Some(message) = self.inbound[class].accept(now, shard, reserved) {
             step.shared.counters.messages_received.add(1);
