@@ -5,6 +5,7 @@ import json
 import random
 import shutil
 import signal
+import socket
 import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -35,6 +36,8 @@ class Settings:
     uneven: bool = True
     # The folder of another release's programs, which found the chain and run it at first.
     founder: str = ""
+    # If given, the lab wraps each node in this `[network]` of its scenarios, and every kill is a power cut.
+    wrapped: Json = None
     # The scenario's own.
     options: Json = field(default_factory=dict)
 
@@ -62,6 +65,7 @@ class Cluster:
         out.mkdir(parents=True)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self.nodes: dict[str, Node] = {}
+        self.peers: list[Json] = []
         self.replicas = [self.add_node("ledger", 1, number) for number in range(settings.replicas)]
         self.gateways = [self.add_node("gateway", 2, number) for number in range(settings.gateways)]
         self.followers = [self.add_node("follower", 3, number) for number in range(settings.followers)]
@@ -69,6 +73,8 @@ class Cluster:
         self.set_up("genesis", "--name", "record", "--out", path, *(out / f"{name}.json" for name in founders))
         genesis = json.loads(path.read_text()) | settings.genesis
         path.write_text(json.dumps(genesis))
+        surroundings = {"seed": settings.seed, "network": settings.wrapped, "power_loss": True, "liars": False}
+        (out / "lab.json").write_text(json.dumps(surroundings | {"peers": self.peers}))
         for name in founders:
             self.set_up("init", "--config", self.nodes[name].config)
         self.chain, self.record = Chain(genesis), Record(genesis, now())
@@ -85,13 +91,14 @@ class Cluster:
         node = Node(name, role, f"127.1.{net}.{number + 1}", 5000 + len(self.nodes), self.out / name)
         self.nodes[name] = node
         node.folder.mkdir()
-        self.set_up("key", "new", node.folder / "node.key")
+        key, zone = self.set_up("key", "new", node.folder / "node.key").strip(), number % self.settings.zones
+        self.peers.append({"name": name, "role": role, "key": key, "address": f"{node.host}:7400", "zone": zone})
         node.config.write_text(
             f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n[network]\nlisten = "{node.host}:7400"\n'
             f'[api]\nlisten = "{node.host}:7401"\n{self.settings.config}\n'
         )
         if role != "follower":
-            more = ["--zone", f"z{number % self.settings.zones}", "--api", node.api] if role == "gateway" else []
+            more = ["--zone", f"z{zone}", "--api", node.api] if role == "gateway" else []
             descriptor = self.set_up("describe", "--config", node.config, "--address", f"{node.host}:7400", *more)
             (self.out / f"{name}.json").write_text(descriptor)
         return name
@@ -140,6 +147,8 @@ class Cluster:
             node.life += 1
             with (node.folder / "node.log").open("a") as log:
                 command = [self.program, Path("run"), Path("--config"), node.config]
+                if self.settings.wrapped is not None:
+                    command[:2] = [self.program.with_name("tidewater-lab"), Path("node")]
                 node.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=log, group=node.group)
             if spell := self.down.pop(node.name, None):
                 spell.end = now()
@@ -154,6 +163,12 @@ class Cluster:
         for name, process in running.items():
             process.wait()
             self.nodes[name].process, self.nodes[name].is_paused = None, False
+
+    def switch(self, names: Names, *actions: str) -> None:
+        """Replaces the lab's actions on wrapped nodes, until they end."""
+        with socket.socket(type=socket.SOCK_DGRAM) as control:
+            for name in names:
+                control.sendto(json.dumps({"actions": actions}).encode(), (self.nodes[name].host, 7401))
 
     def wipe(self, *names: str) -> None:
         self.kill(*names, what="wipe")

@@ -113,6 +113,32 @@ async def fuzz(run: Run) -> None:
     await rounds(run, lambda: now() < deadline, [name for name in run.nodes if name not in restless])
 
 
+@scenario(Settings(gateways=12, rate=500, asks=30, uneven=False, wrapped={}))
+async def power(run: Run) -> None:
+    """Power cuts of all who hold the newest answers, some with slow syncs before, and some again as they start."""
+    rng, deadline = run.rng, begin(run, 120)
+    while now() < deadline:
+        leader, witnesses = run.duty(await run.at(rng.choice([-1900, -1500, -1000, -730, -705, -690])))
+        holders, others = [leader, *witnesses], [name for name in run.gateways if name not in witnesses]
+        names = rng.choice([list(run.nodes)] * 2 + [run.gateways + run.followers] * 2 + [holders, witnesses, others])
+        slow = rng.choice([[], [], names, rng.sample(names, len(names) // 2)])
+        spell = run.spell("slow disk", slow)
+        run.switch(slow, "slow-disk")
+        await sleep(0.7)
+        run.kill(*names)
+        spell.end = now()
+        # Those that return first must make do without the leader and a witness.
+        late = rng.choice([[], [leader], [leader, rng.choice(witnesses)]])
+        first = [name for name in names if name not in late]
+        run.start(*first)
+        if first and rng.random() < 0.3:
+            await hurt(run, first, "flap", 0, rng.uniform(0.05, 1))
+        await sleep(2.5 if late else 0)
+        run.start(*names)
+        if not await run.resumed("power back") or not await run.ready(*run.nodes):
+            return
+
+
 @scenario(Settings())
 async def minority(run: Run) -> None:
     """At every moment `bad` gateways, a replica and a follower are under some fault. The rest must go on saving."""
