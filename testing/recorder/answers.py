@@ -114,7 +114,8 @@ class Answers(Evidence):
             self.find("~unknown on a sound gateway, though ordered", who, self.when(answered))
         if answer in INVALID and transaction.kind != answer:
             # The running slot can lag behind the clock's.
-            slot = self.chain.nearest(self.log[self.world_length(time, "final") - 1][1] if self.log else 0)
+            final = self.world_length(time, "final")
+            slot = self.chain.nearest(self.log[final - 1][1] if final and self.log else 0)
             may_be_older = self.chain.version(slot) < 5 or (
                 self.chain.version(0) < 5 and hurt(node, time, answered, 12)
             )
