@@ -186,7 +186,7 @@ impl Inbound {
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_BYTES),
-            Some(Channel::Transactions) => (&self.transactions, INLINE_BYTES),
+            Some(Channel::Transactions) => (&self.transactions, tidewater_rules::knob!("INLINE", INLINE_BYTES) as usize),
             Some(Channel::Log) => (&self.log, 0),
         };
         Route::Lane { lane, inline_bytes }

@@ -45,7 +45,7 @@ impl Source for LinkReader {
         if due < u64::MAX {
             watch.at_most(Duration::from_micros(due.saturating_sub(now)));
         }
-        let rest = (links.usual_round_trip().unwrap_or(0) / RESTS_PER_TRIP).clamp(RESTS.0, RESTS.1);
+        let rest = (links.usual_round_trip().unwrap_or(0) / tidewater_rules::knob!("RESTS", RESTS_PER_TRIP)).clamp(tidewater_rules::knob!("REST", RESTS.0), RESTS.1);
         if 3 * self.spacing < 2 * rest && now < self.found_at + rest {
             watch.at_most(Duration::from_micros(self.found_at + rest - now));
         } else {
