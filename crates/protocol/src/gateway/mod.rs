@@ -395,6 +395,7 @@ impl Gateway {
             }
         }
         for (slot, round) in self.rounds.iter_mut() {
+            round.collector.poll(&mut base.ctx);
             voter.vote_checkpoint(base, &mut round.checkpoint_requests);
             self.receipts.poll(base, &mut self.seen, voter, &self.roster, slot, &mut round.proposals);
         }

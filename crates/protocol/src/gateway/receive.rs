@@ -128,6 +128,7 @@ impl Gateway {
                 if let Some(leader) = &mut round.leader {
                     leader.routes.hear(ctx, &vote);
                 }
+                round.collector.hear(from);
                 certificate = round.tally(vote.kind).vote(&vote);
             }
             Message::Working { .. } if from_leader => self.pacemaker.detector.hear(ctx, slot, armed),

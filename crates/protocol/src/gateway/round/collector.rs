@@ -2,14 +2,14 @@
 //!
 //! Witnesses that each wrote to every gateway in a fragment would send hundreds of messages for it. So each
 //! gateway is given a collector in its own zone, which gathers the receipts and passes them on in one message. The collector's
-//! neighbour does the same, so that no one witness or link can hold an answer up.
+//! neighbour does the same if the collector falls silent or links lose, so that no one witness or link can hold an answer up.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
-use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Vote, VoteKind};
+use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, SignedHeader, Vote, VoteKind};
 use tidewater_safety::Chain;
 
 use crate::{Delivery, Message, Moment, Origin, Span, context::Context, message::MAX_HEADERS};
@@ -18,6 +18,8 @@ use crate::{Delivery, Message, Moment, Origin, Span, context::Context, message::
 const TRAILING: Span = Span::from_ms(40);
 /// One that has sent none for this long, since another answered a fragment that it has not, is taken for lost.
 const LOST: Span = Span::from_ms(250);
+/// From this much loss on, the second answer is not held back.
+const LOSSY: f32 = 0.01;
 const MAX_PENDING: usize = 256;
 
 /// The leader's choice of collectors.
@@ -98,10 +100,27 @@ pub(in crate::gateway) fn collectors_of(
     [origin.collector].into_iter().chain(second)
 }
 
+/// An answer that can be given.
+struct Answer {
+    fragment: Arc<Fragment>,
+    origin: Origin,
+    certificate: Arc<Certificate>,
+    later: Vec<SignedHeader>,
+}
+
+impl Answer {
+    fn send(self, ctx: &mut Context, delivery: Delivery) {
+        let placed = Message::placed(&self.fragment, &self.origin, self.certificate.signatures.clone(), self.later);
+        placed.into_iter().for_each(|placed| ctx.send([self.origin.gateway], delivery, placed));
+    }
+}
+
 /// The fragments for whose origins this node collects.
 #[derive(Default)]
 pub(in crate::gateway) struct Collector {
     pending: BTreeMap<FragmentId, (Arc<Fragment>, Vec<Origin>)>,
+    /// Second answers, each with the time at which it leaves unless the first collector is heard.
+    held_back: VecDeque<(Moment, Answer)>,
 }
 
 impl Collector {
@@ -121,7 +140,7 @@ impl Collector {
     }
 
     /// Receipts vouch for a fragment's ancestors too, so this also answers for those whose own receipts were lost.
-    pub fn certified(&mut self, ctx: &mut Context, duty: &Duty, chain: &Chain, certificate: &Certificate) {
+    pub fn certified(&mut self, ctx: &mut Context, duty: &Duty, chain: &Chain, certificate: &Arc<Certificate>) {
         let mut later = VecDeque::new();
         let mut header = Some(certificate.header);
         while let Some(saved) = header.filter(|_| later.len() <= MAX_HEADERS)
@@ -129,15 +148,35 @@ impl Collector {
         {
             if let Some((fragment, origins)) = self.pending.remove(&saved.id()) {
                 for origin in origins {
-                    let placed =
-                        Message::placed(&fragment, &origin, certificate.signatures.clone(), later.clone().into());
-                    let delivery = if origin.collector == duty.leader { Delivery::Urgent } else { Delivery::Seconded };
-                    placed.into_iter().for_each(|placed| ctx.send([origin.gateway], delivery, placed));
+                    let (fragment, certificate) = (fragment.clone(), certificate.clone());
+                    let answer = Answer { fragment, origin, certificate, later: later.clone().into() };
+                    if origin.collector == duty.leader {
+                        answer.send(ctx, Delivery::Urgent);
+                    } else if Some(origin.collector) == ctx.me || ctx.loss.datagrams >= LOSSY {
+                        answer.send(ctx, Delivery::Seconded);
+                    } else {
+                        self.held_back.push_back((ctx.now + 2 * ctx.distance.cut_period(), answer));
+                    }
                 }
             }
             later.push_front(saved);
             header = chain.link(&saved.parent).map(|parent| *parent.fragment.header());
         }
+    }
+
+    /// A collector that still sends receipts has had the others' too, and has answered.
+    pub fn hear(&mut self, witness: GatewayId) {
+        self.held_back.retain(|(_, answer)| answer.origin.collector != witness);
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context) {
+        while let Some((_, answer)) = self.held_back.pop_front_if(|(due, _)| ctx.now >= *due) {
+            answer.send(ctx, Delivery::Seconded);
+        }
+    }
+
+    pub fn deadline(&self) -> Moment {
+        self.held_back.front().map_or(Moment::NEVER, |(due, _)| *due)
     }
 
     pub fn retain(&mut self, keep: impl Fn(&FragmentId) -> bool) {

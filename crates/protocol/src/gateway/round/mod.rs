@@ -76,7 +76,10 @@ impl Round {
     }
 
     fn deadline(&self) -> Moment {
-        self.copies.deadline().min(self.leader.as_ref().map_or(Moment::NEVER, Leader::deadline))
+        self.copies
+            .deadline()
+            .min(self.collector.deadline())
+            .min(self.leader.as_ref().map_or(Moment::NEVER, Leader::deadline))
     }
 }
 

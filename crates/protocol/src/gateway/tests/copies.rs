@@ -64,8 +64,9 @@ fn another_gateways_pieces_displace_no_copy() {
 }
 
 #[test]
-fn a_collector_s_neighbour_answers_too_unless_its_line_is_narrow() {
-    for (collector_place, line_bytes_per_s, answers) in [(6, None, 1), (5, None, 0), (6, Some(2_500_000), 0)] {
+fn a_collector_s_neighbour_answers_for_a_silent_one_unless_its_line_is_narrow() {
+    let cases = [(6, None, false, 1), (6, None, true, 0), (5, None, false, 0), (6, Some(2_500_000), false, 0)];
+    for (collector_place, line_bytes_per_s, is_heard, answers) in cases {
         let mut rig = Rig::voting();
         rig.base.ctx.line.bytes_per_s = line_bytes_per_s;
         let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 0));
@@ -73,6 +74,10 @@ fn a_collector_s_neighbour_answers_too_unless_its_line_is_narrow() {
         let origins = vec![Origin { gateway: rig.leader, first: 0, count: 1, taken: 0, collector }];
         rig.hear(rig.leader, Message::Propose { fragment, origins });
         rig.gateway.formed(&mut rig.base, receipts);
+        let own = &mut rig.gateway.rounds.get_mut(Slot(1)).unwrap().collector;
+        own.hear(if is_heard { collector } else { rig.me });
+        rig.base.ctx.now += 6 * MS;
+        own.poll(&mut rig.base.ctx);
         assert_eq!(rig.sent().filter(|message| matches!(message, Message::Placed { .. })).count(), answers);
     }
 }
