@@ -152,7 +152,7 @@ impl Collector {
                     let answer = Answer { fragment, origin, certificate, later: later.clone().into() };
                     if origin.collector == duty.leader {
                         answer.send(ctx, Delivery::Urgent);
-                    } else if Some(origin.collector) == ctx.me || ctx.loss.datagrams >= LOSSY {
+                    } else if Some(origin.collector) == ctx.me || ctx.loss.datagrams >= LOSSY || tidewater_rules::knob!("BOTH", 0) == 1 {
                         answer.send(ctx, Delivery::Seconded);
                     } else {
                         self.held_back.push_back((ctx.now + 2 * ctx.distance.cut_period(), answer));
