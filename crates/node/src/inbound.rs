@@ -197,7 +197,7 @@ impl Inbound {
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_VOTE_BYTES),
-            Some(Channel::Transactions) => (&self.transactions, transaction_bytes),
+            Some(Channel::Transactions) => (&self.transactions, transaction_bytes * tidewater_rules::knob!("INLINE", 100) as usize / 100),
             Some(Channel::Log) => (&self.log, 0),
         };
         Route::Lane { lane, inline_bytes }

@@ -26,12 +26,12 @@ impl Default for Distance {
 impl Distance {
     /// The least time between a gateway's pieces.
     pub fn piece_period(self) -> Span {
-        (self.round_trip / 3).clamp(PIECE_PERIODS.0, PIECE_PERIODS.1).max(self.shortest_tick)
+        (self.round_trip / tidewater_rules::knob!("PIECES", 3)).clamp(Span::from_micros(tidewater_rules::knob!("PIECE", PIECE_PERIODS.0.micros())), PIECE_PERIODS.1).max(self.shortest_tick)
     }
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
-        (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick)
+        (self.round_trip / tidewater_rules::knob!("CUTS", 4)).clamp(Span::from_micros(tidewater_rules::knob!("CUT", CUT_PERIODS.0.micros())), CUT_PERIODS.1).max(self.shortest_tick)
     }
 
     /// Whether the leader had better carry all pieces and collect all receipts.

@@ -39,7 +39,7 @@ mod vector {
     /// `None` if the processor lacks AVX-512 IFMA.
     pub fn ifma() -> Option<&'static dyn Scheme> {
         static SCHEME: LazyLock<Option<Vector>> = LazyLock::new(|| {
-            Some(Vector { verifier: tidewater_sigcheck::ifma()?, alone: &Commonware, checks_per_ms: 300 })
+            Some(Vector { verifier: tidewater_sigcheck::ifma().filter(|_| crate::knob!("IFMA", 1) == 1)?, alone: &Commonware, checks_per_ms: 300 })
         });
         Some(SCHEME.as_ref()?)
     }

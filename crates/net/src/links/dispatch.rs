@@ -38,7 +38,7 @@ impl Dispatch {
 
     /// Whether the caller should make the sends. They must not pass those that wait, or receivers would report holes.
     pub fn is_direct(&self) -> bool {
-        self.nanos.load(Relaxed) < DEAR_NANOS && self.unsent.load(Relaxed) == 0
+        self.nanos.load(Relaxed) < tidewater_rules::knob!("DEAR", DEAR_NANOS) && self.unsent.load(Relaxed) == 0
     }
 
     pub fn send(&self, driver: &Driver, out: &mut Output) {

@@ -90,7 +90,7 @@ fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
 /// `None` if the leader cannot carry this gateway along with all the quieter ones.
 fn allowance(ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) -> Option<u64> {
     let (me, duty) = (ctx.me?, ctx.duty(slot)?);
-    let share = line_of(ctx, roster, duty.leader) / 100 * LINE_PERCENT;
+    let share = line_of(ctx, roster, duty.leader) / 100 * tidewater_rules::knob!("CARRY", LINE_PERCENT);
     // Loss at most doubles what the leader sends, and the relay takes half as much again as the log.
     let payload = (share as f32 / (1.0 + (50.0 * ctx.loss.datagrams).min(1.0))) as u64;
     let budget = payload.saturating_sub(log_bytes_per_s * 3 / 2) / duty.witnesses.len() as u64;

@@ -79,7 +79,7 @@ impl Routes {
         let sound = || working().filter(|id| !self.weak.contains(id));
         let near = || sound().filter(|id| ctx.share_a_zone(*id, gateway));
         // The answers are much of a collector's packets, so the witnesses share them.
-        let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, sound()));
+        let other = || pick_for(gateway, near().take(tidewater_rules::knob!("HUBS", 99) as usize)).or_else(|| pick_for(gateway, sound()));
         working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
     }
 }
@@ -152,7 +152,7 @@ impl Collector {
                     let answer = Answer { fragment, origin, certificate, later: later.clone().into() };
                     if origin.collector == duty.leader {
                         answer.send(ctx, Delivery::Urgent);
-                    } else if Some(origin.collector) == ctx.me || ctx.loss.datagrams >= LOSSY {
+                    } else if Some(origin.collector) == ctx.me || ctx.loss.datagrams >= LOSSY || tidewater_rules::knob!("BOTH", 0) == 1 {
                         answer.send(ctx, Delivery::Seconded);
                     } else {
                         self.held_back.push_back((ctx.now + 2 * ctx.distance.cut_period(), answer));
