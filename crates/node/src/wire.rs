@@ -72,7 +72,9 @@ pub fn effort(delivery: Delivery, message: &Message) -> Option<Effort> {
         _ if matches!(message, Message::Log(_) | Message::Fetch { .. } | Message::Offence(_) | Message::Headers(_)) => {
             None
         }
+        _ if tidewater_rules::knob!("OLDPASS", 0) == 1 && matches!(message, Message::Pass { .. } | Message::Propose { .. } | Message::Supply { .. }) => None,
         Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Some(Effort::Sure),
+        _ if tidewater_rules::knob!("OLDCOPY", 0) == 1 && matches!(message, Message::Forward { .. }) => None,
         Delivery::Seconded => Some(Effort::Light),
         Delivery::Fleeting | Delivery::Gossip => Some(Effort::Once),
         Delivery::Bulk => None,
