@@ -163,7 +163,7 @@ impl Sender {
 
     /// Leaves out the lanes for which the window has no room. Each keeps some from the longer ones.
     fn admissible(&self, step: &Step, lane_bytes: [usize; 3]) -> [usize; 3] {
-        let (window, symbols) = (step.path.window(Class::Urgent), WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
+        let (window, symbols) = (step.path.window(Class::Urgent) / tidewater_rules::knob!("WIN", 1) as usize, WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
         let limits =
             [(WINDOW_BYTES - 2 * SEND_BYTES, symbols), (window, symbols * 3 / 4), (window * 3 / 4, symbols / 2)];
         let has_room = limits.map(|(bytes, symbols)| self.window.bytes() < bytes && self.window.span().len() < symbols);
