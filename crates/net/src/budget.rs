@@ -217,7 +217,7 @@ impl Budget {
         let mut granted = count;
         // A rate that is only assumed is no reason to hold up the voting path.
         let is_assumed = self.measured.is_none() && self.stated_bytes_per_s.is_none() && self.easing_to.is_none();
-        if tier != Tier::Urgent || !is_assumed {
+        if tier != Tier::Urgent || !is_assumed || tidewater_rules::knob!("PACE", 0) == 1 {
             let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);

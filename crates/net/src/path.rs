@@ -261,7 +261,7 @@ impl Path {
         }
         self.estimate_at = 0;
         // Drops beside a queue are the budget's and the windows' to answer.
-        let may_be_limited = self.priority && !was_full && self.queueing < QUEUED;
+        let may_be_limited = tidewater_rules::knob!("THR", 1) == 1 && self.priority && !was_full && self.queueing < QUEUED;
         // What a higher rate has lost would bring back the redundancy that has caused it.
         if may_be_limited && self.throttle.on_counts(new, self.round_trip, &shared.call_for_lull) {
             (self.own, self.unshared) = Default::default();

@@ -84,7 +84,9 @@ impl Reporter {
         let queued_from = if priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
         let queueing = self.transit.record(now.saturating_sub(waited), body.stamp);
         self.arrivals.record(now, number, queueing + waited >= queued_from, body.follows, self.transit.jitter());
-        self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
+        if body.plain.is_empty() || tidewater_rules::knob!("W", 0) == 0 { self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32); }
+        if tidewater_rules::knob!("R", 0) == 1 && priority && self.transit.standing >= QUEUED { self.report_by(last_tick_for(Class::Urgent, now)); }
+        if tidewater_rules::knob!("R", 0) == 2 && priority && !body.plain.is_empty() { self.report_by(last_tick_for(Class::Urgent, now)); }
         self.heard_at = now;
     }
 

@@ -168,7 +168,7 @@ impl Driver {
                     let now = self.shared.clocks.now().at;
                     to.retain(|_| !self.outlets.audience.ledger_needs_the_line());
                     to.retain(|peer| self.fetching.admits(now, *peer, is_repeat, |asked| network.is_arriving(asked)));
-                } else if is_repeat {
+                } else if is_repeat || (tidewater_rules::knob!("SKIP", 0) == 1 && delivery == Delivery::Seconded) {
                     to.retain(|peer| !links.is_backed_up(peer));
                 }
                 let Some(effort) = wire::effort(delivery, &message).filter(|_| self.shared.gateway) else {

@@ -72,7 +72,11 @@ pub fn effort(delivery: Delivery, message: &Message) -> Option<Effort> {
         _ if matches!(message, Message::Log(_) | Message::Fetch { .. } | Message::Offence(_) | Message::Headers(_)) => {
             None
         }
+        _ if tidewater_rules::knob!("OLDPASS", 0) == 1 && matches!(message, Message::Pass { .. } | Message::Propose { .. } | Message::Supply { .. }) => None,
         Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Some(Effort::Sure),
+        _ if tidewater_rules::knob!("OLDCOPY", 0) == 1 && matches!(message, Message::Forward { .. }) => None,
+        _ if matches!(message, Message::Forward { entries, .. } if entries.bytes().len() as u64 > tidewater_rules::knob!("BIG", 999) << 10) => None,
+        Delivery::Gossip if matches!(message, Message::Forward { .. }) => None,
         Delivery::Seconded => Some(Effort::Light),
         Delivery::Fleeting | Delivery::Gossip => Some(Effort::Once),
         Delivery::Bulk => None,
@@ -81,6 +85,7 @@ pub fn effort(delivery: Delivery, message: &Message) -> Option<Effort> {
 
 pub fn class(delivery: Delivery) -> Class {
     match delivery {
+        Delivery::Seconded if tidewater_rules::knob!("GOSSIP", 0) == 1 => Class::Gossip,
         Delivery::Urgent | Delivery::Repeat | Delivery::Dealt | Delivery::Seconded => Class::Urgent,
         Delivery::Bulk => Class::Bulk,
         Delivery::Fleeting | Delivery::Gossip => Class::Gossip,

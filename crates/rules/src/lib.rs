@@ -77,3 +77,13 @@ pub const MAX_LIARS: usize = 2;
 pub const MIN_GATEWAYS: usize = WitnessRule::SMALL.witnesses + 1;
 /// The largest gateway set.
 pub const MAX_GATEWAYS: usize = 256;
+
+/// For a trial: a number from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var(concat!("TW_", $name)).map_or($default as u64, |text| text.parse().unwrap()));
+        *VALUE
+    }};
+}

@@ -113,8 +113,8 @@ impl Receiver {
     pub fn after_symbols(&mut self, now: Micros, is_asked: bool, round_trip: Micros) {
         // The sender's budget must soon hear of a queue.
         let least_delay = if self.transit.standing >= QUEUED { 1 } else { ACKNOWLEDGEMENT_GRID };
-        let is_pressing = is_asked || self.unacknowledged_bytes >= ACKNOWLEDGE_AFTER_BYTES;
-        let due = if is_pressing { now } else { (now + least_delay).next_multiple_of(ACKNOWLEDGEMENT_GRID) };
+        let is_pressing = is_asked || self.unacknowledged_bytes >= tidewater_rules::knob!("ACKB", ACKNOWLEDGE_AFTER_BYTES) as usize;
+        let due = if is_pressing { now } else { (now + least_delay).next_multiple_of(if least_delay == 1 { tidewater_rules::knob!("GRID", 20) * MS } else { ACKNOWLEDGEMENT_GRID }) };
         self.acknowledge_at = self.acknowledge_at.min(due);
 
         let known = self.decoder.known();

@@ -163,7 +163,7 @@ impl Sender {
 
     /// Leaves out the lanes for which the window has no room. Each keeps some from the longer ones.
     fn admissible(&self, step: &Step, lane_bytes: [usize; 3]) -> [usize; 3] {
-        let (window, symbols) = (step.path.window(Class::Urgent), WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
+        let (window, symbols) = (step.path.window(Class::Urgent) / tidewater_rules::knob!("WIN", 1) as usize, WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
         let limits =
             [(WINDOW_BYTES - 2 * SEND_BYTES, symbols), (window, symbols * 3 / 4), (window * 3 / 4, symbols / 2)];
         let has_room = limits.map(|(bytes, symbols)| self.window.bytes() < bytes && self.window.span().len() < symbols);
@@ -175,7 +175,7 @@ impl Sender {
             let bytes = self.window.longest(span.clone());
             let is_small = plan.granted_bytes == 0 && wanted * bytes <= SMALL_BYTES;
             let tier = if is_small { Tier::Small } else { Tier::Redundancy };
-            let count = plan.pay(step, tier, 0, step.path.thin(wanted, is_small), bytes);
+            let count = plan.pay(step, tier, 0, step.path.thin(wanted, is_small) * tidewater_rules::knob!("PAR", 1) as usize, bytes);
             step.shared.counters.blocks_capped.add(usize::from(count < wanted));
             plan.add(repeat_n(Content::Parity(span), count), bytes);
             plan.redundant += count;

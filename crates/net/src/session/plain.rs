@@ -17,8 +17,8 @@ impl Session {
         let sealed_bytes = contents.len() + datagrams * PLAIN_OVERHEAD_BYTES;
         let line_bytes = sealed_bytes + datagrams * UDP_IP_HEADER_BYTES;
         step.shared.counters.payload_bytes_sent.add(contents.len());
-        self.gauge.on_send(now, first, datagrams, line_bytes);
-        step.shared.budget.lock().settle(now, line_bytes, 0, step.path.priority);
+        self.gauge.on_send(now, first, datagrams, line_bytes * (1 - tidewater_rules::knob!("W", 0) as usize));
+        step.shared.budget.lock().settle(now, line_bytes, 0, step.path.priority && tidewater_rules::knob!("W", 0) == 0);
         step.out.exempt_from_ration(sealed_bytes);
     }
 

@@ -210,7 +210,7 @@ impl Outbox {
         let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
         ctx.send(ctx.leader(slot), delivery, message.clone());
         if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
-            ctx.send(duty.witnesses, Delivery::Seconded, message);
+            ctx.send(duty.witnesses, if tidewater_rules::knob!("LIM", 0) == 1 && ctx.line.limit_bytes_per_s.is_some() { Delivery::Gossip } else { Delivery::Seconded }, message);
         }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);

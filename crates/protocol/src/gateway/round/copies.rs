@@ -43,7 +43,7 @@ impl Copies {
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
         let header = outline.header.header;
         let Entry::Vacant(vacant) = self.waiting.entry(header.sequence) else { return };
-        let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE));
+        let waiting = vacant.insert(Waiting::new(outline, ctx.now + tidewater_rules::knob!("PAT", 1) * PATIENCE));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
