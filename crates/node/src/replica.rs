@@ -142,16 +142,20 @@ impl Monitor for Service {
         if let Some(bytes) = self.replica.free_bytes() {
             sheet.gauge("ledger_disk_free_bytes", "Room on the data folder's file system", bytes);
         }
-        status.history.iter().for_each(|history| add_history(&mut sheet, history));
+        add_history(&mut sheet, status.history.as_ref(), status.height);
         sheet.surroundings(&self.hosts, self.replica.clock_offsets());
         sheet.finish()
     }
 }
 
-fn add_history(sheet: &mut Sheet, HistoryStatus { pruned_height, kept_bytes, archives }: &HistoryStatus) {
-    sheet.gauge("ledger_pruned_height", "The last block that has left this disk", *pruned_height);
-    sheet.gauge("ledger_kept_bytes", "What the later blocks count for", *kept_bytes);
-    let height = archives.iter().map(|archive| archive.height).min().unwrap_or(0);
+/// A replica with no archive has none that is behind or failing.
+fn add_history(sheet: &mut Sheet, history: Option<&HistoryStatus>, own_height: u64) {
+    if let Some(history) = history {
+        sheet.gauge("ledger_pruned_height", "The last block that has left this disk", history.pruned_height);
+        sheet.gauge("ledger_kept_bytes", "What the later blocks count for", history.kept_bytes);
+    }
+    let archives = history.map_or(&[][..], |history| &history.archives);
+    let height = archives.iter().map(|archive| archive.height).min().unwrap_or(own_height);
     sheet.gauge("ledger_archived_height", "Every archive has the blocks up to this one", height);
     let failing = archives.iter().filter(|archive| archive.fault.is_some()).count() as u64;
     sheet.gauge("ledger_failing_archives", "Archives whose last use failed", failing);
