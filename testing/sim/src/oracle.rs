@@ -88,6 +88,7 @@ impl Oracle {
             Message::Vote(vote) => vote,
             Message::Outline(_) => return self.count("outline"),
             Message::Lacking { .. } => return self.count("copy lacking"),
+            Message::Forward { copied: true, entries, .. } if is_miscopied(entries) => return self.count("false copy"),
             other => return self.handoffs.sent(other),
         };
         if vote.kind != VoteKind::Receipt {
@@ -230,6 +231,11 @@ impl World<'_> {
         let entries = settled.iter().flat_map(|fragment| fragment.entries().iter());
         self.oracle.add("successors settled", entries.filter(|(_, entry)| entry.after().is_some()).count() as u64);
     }
+}
+
+/// A liar's false copy has its piece's first transaction in every place, and no true piece has one twice.
+fn is_miscopied(entries: &tidewater_rules::Entries) -> bool {
+    matches!(entries.ids(), [first, second, ..] if first == second)
 }
 
 #[cfg(test)]

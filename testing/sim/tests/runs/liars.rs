@@ -96,8 +96,10 @@ fn no_witness_signs_for_contraband_and_false_copies_only_cost_time() {
     // Witnesses copy nothing, so the liars must be among the others.
     let copier =
         |seed| Plan { bursts_per_s: 400, ..busy(seed, 20) }.with(2_100, Gateways(2), Lie(L::Wild), Some(4_000));
-    let asked = count(&each_seed(9, copier), "copy lacking");
-    assert!(asked >= 10, "{asked}");
+    // A missing copy is asked for too, so the false ones have a count of their own.
+    let outcomes = each_seed(9, copier);
+    let counts = ["false copy", "copy lacking"].map(|path| count(&outcomes, path));
+    assert!(counts.iter().all(|count| *count >= 10), "{counts:?}");
 }
 
 #[test]

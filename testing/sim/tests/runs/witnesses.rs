@@ -141,15 +141,27 @@ fn a_short_rival_with_as_many_holders_drops_nothing_above_it() {
 /// All but one of the honest holders are away, so the takeover needs the old disks' seals and that one's.
 #[test]
 fn two_holders_that_come_back_on_old_disks_during_a_takeover_lose_nothing() {
+    const WITH_OLD_SEAL: &str = "takeover with an old disk's seal";
     for (version, rule) in CHAINS {
         let plan = |seed, old_disk| {
             let plan = Plan { version, bursts_per_s: 100, ..short(seed, 18) }.with(2_900, Savers, Isolate, Some(100));
             let plan = plan.with(3_000, Leader, PowerLoss, None).with(3_000, Holders(2), old_disk, Some(50));
             plan.with(3_000, Holders(rule.witnesses - rule.seals), Pause, Some(3_000))
         };
-        // The last holder has certificates that refute most of these. The fresher disks lack only receipts that are on their way.
+        // The last holder has certificates that refute most of these.
         each_seed(6, |seed| plan(seed, Rollback(300)));
-        assert_eq!(count(&each_seed(6, |seed| plan(seed, Restore(3))), "takeover with an old disk's seal"), 6);
+        // Now and then even a receipt of the last 3 ms is in a certificate. If both disks lack one, too few witnesses have a record,
+        // and the takeover must wait for the paused ones.
+        for outcome in each_seed(6, |seed| plan(seed, Restore(3))) {
+            let are_both_refuted = outcome.counts.get("stale disk") == Some(&2);
+            let has_waited = outcome.longest_gap_ms >= 3_000;
+            assert!(outcome.counts.contains_key(WITH_OLD_SEAL) || (are_both_refuted && has_waited), "{outcome:?}");
+        }
+        // None of those receipts arrives, so nothing can refute the disks.
+        let unrefuted =
+            each_seed(6, |seed| plan(seed, Restore(3)).with(2_996, Witnesses(rule.witnesses), Mute, Some(4)));
+        assert_eq!((count(&unrefuted, WITH_OLD_SEAL), count(&unrefuted, "stale disk")), (6, 0));
+        assert!(longest_gap(&unrefuted) < 1_000, "{unrefuted:?}");
     }
 }
 
