@@ -2,10 +2,11 @@
 
 use std::{fmt, str::FromStr};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{ChainId, FragmentId, Hash, Header, Position, Slot};
 
 /// Which of a fragment's events it is, in their order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) enum Step {
     /// An opening has ended a slot that had no closing.
     Takeover,
@@ -18,7 +19,9 @@ pub(super) enum Step {
 }
 
 /// Names an event by its fragment's position and hash, so it is the same for every reader. Along one history, later events have greater cursors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+///
+/// Engines store its text or its Borsh encoding, and may hash that into their blocks, so neither can change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     pub(super) fragment: FragmentId,
     pub(super) step: Step,
