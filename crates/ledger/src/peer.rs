@@ -23,9 +23,8 @@ use tokio::time::timeout;
 
 use crate::{
     files::{Key, PieceId},
-    raft::{Snapshot, SnapshotMeta, Types, Vote, rejoin::OTHER_RULES},
+    raft::{Snapshot, SnapshotMeta, Types, Vote},
     replica::Shared,
-    state::RULES,
 };
 
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -38,12 +37,12 @@ const MAX_IDLE_LINKS: usize = 24;
 /// A head can be a run of Raft entries, and a body a snapshot.
 const LIMIT: Lengths = Lengths { head: 64 << 20, body: 1 << 30 };
 
-/// The answer to each is `Result<T, String>`, with the `T` that is named here.
+/// The answer to each is `Result<T, String>`, with the `T` that is named here. A kind that only a later release knows gets an error.
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     /// [`Pulse`]. Both have the sender's [`Word`](crate::raft::contact::Word) as body.
     Ping,
-    /// With [`RULES`] as body. Nothing, with those and a [`Standing`](crate::raft::rejoin::Standing) as body.
+    /// Its [`Standing`](crate::raft::rejoin::Standing).
     Stand,
     /// Raft's.
     Append(AppendEntriesRequest<Types>),
@@ -176,11 +175,11 @@ pub async fn serve(shared: Arc<Shared>, mut link: Link, peer: PublicKey) -> io::
     link.patience = BULK_PATIENCE;
     loop {
         let (head, body) = link.receive_telling(IDLE_TIMEOUT, LIMIT).await?;
-        let message = postcard::from_bytes(&head).map_err(invalid)?;
-        if matches!(message, Message::Stand) {
+        let message = postcard::from_bytes(&head).map_err(|_| invalid("it does not know that message"));
+        if matches!(message, Ok(Message::Stand)) {
             link.busy(shared.note_start(&peer)).await?;
         }
-        let (head, body) = match link.busy(answer(&shared, message, body)).await? {
+        let (head, body) = match link.busy(async { answer(&shared, message?, body).await }).await? {
             Ok(answer) => answer,
             Err(error) => (postcard::to_stdvec(&Err::<(), _>(error.to_string())).map_err(invalid)?, Bytes::new()),
         };
@@ -207,8 +206,7 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             shared.contacts.lock().note_probe_by(from, Instant::now());
             reply(())
         }
-        Message::Stand if body[..] == [RULES] => reply_in_body((RULES, shared.standing())),
-        Message::Stand => Err(io::Error::other(OTHER_RULES)),
+        Message::Stand => reply(shared.standing()),
         Message::Fence => reply(shared.fence().await?),
         Message::Image => {
             let image = shared.journal.image().clone();

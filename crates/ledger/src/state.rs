@@ -15,10 +15,6 @@ use crate::{
     raft::replay::Mismatch,
 };
 
-/// Replicas take part together only if they have the same number here. A release that adds a kind of entry raises it, since
-/// an earlier program stops at such an entry.
-pub const RULES: u8 = 5;
-
 /// A replica's place in the genesis file, and its signatures on a block and then on each of the block's epochs.
 pub type Endorsement = (u32, Vec<Signature>);
 
@@ -88,10 +84,18 @@ impl State {
     pub fn apply(&mut self, command: Command) -> Result<(Response, Option<Published>), Mismatch> {
         Ok(match command {
             Command::Inbox { command, time_ms, pieces } => {
-                (self.execute(*command, time_ms, pieces).unwrap_or_else(Response::Rejected), None)
+                let outcome = self.execute(*command, time_ms, pieces);
+                // Before the block can be endorsed.
+                self.check_rules()?;
+                (outcome.map_or_else(Response::Rejected, |outcome| self.respond(outcome)), None)
             }
             Command::Publish { height, endorsements } => (Response::Ready, self.publish(height, &endorsements)?),
         })
+    }
+
+    /// Releases differ in their entries and blocks only from the block that publishes new rules on.
+    pub fn check_rules(&self) -> Result<(), Mismatch> {
+        self.inbox.schedule().lacked_rules().map_or(Ok(()), |(_, version)| Err(Mismatch::Rules(version)))
     }
 
     fn execute(
@@ -99,7 +103,7 @@ impl State {
         command: tidewater_inbox::Command,
         time_ms: u64,
         pieces: Vec<Piece>,
-    ) -> Result<Response, Rejection> {
+    ) -> Result<Outcome, Rejection> {
         // Pieces are pages, so they must not overlap.
         let tip = self.inbox.tip().id();
         if matches!(&command, tidewater_inbox::Command::Batch(batch) if batch.parent != tip.hash && batch.tip.position() > tip.position)
@@ -108,14 +112,18 @@ impl State {
         }
         let outcome = self.inbox.apply(command, time_ms)?;
         self.pieces.extend(pieces);
-        let Outcome::Sealed(sealed) = outcome else { return Ok(Response::Outcome(outcome)) };
+        Ok(outcome)
+    }
+
+    fn respond(&mut self, outcome: Outcome) -> Response {
+        let Outcome::Sealed(sealed) = outcome else { return Response::Outcome(outcome) };
         self.unsigned.push_back(Arc::new(Unsigned {
             sealed: *sealed,
             pieces: std::mem::take(&mut self.pieces),
             epoch: self.inbox.schedule().epochs().next_back().map_or(0, |epoch| epoch.number),
             slashed: self.inbox.slashings().map(|slashing| slashing.gateway).collect(),
         }));
-        Ok(Response::Ready)
+        Response::Ready
     }
 
     fn publish(&mut self, height: u64, endorsements: &[Endorsement]) -> Result<Option<Published>, Mismatch> {
@@ -133,7 +141,7 @@ impl State {
         };
         let unsigned = self.unsigned.pop_front_if(fits);
         let unsigned =
-            unsigned.ok_or_else(|| Mismatch(format!("block {height} does not fit its stored signatures")))?;
+            unsigned.ok_or_else(|| Mismatch::Replay(format!("block {height} does not fit its stored signatures")))?;
         let Unsigned { sealed, pieces, epoch, slashed } = Arc::unwrap_or_clone(unsigned);
         let signatures =
             |n: usize| endorsements.iter().map(|(replica, signatures)| (*replica, signatures[n])).collect();
@@ -143,5 +151,48 @@ impl State {
         let record = Arc::new(Record { head: Head { block, epoch, slashed }, pieces, messages: sealed.messages });
         self.latest = Some(record.clone());
         Ok(Some(Published { record, leaves: sealed.fragments, epochs: epochs.collect() }))
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use tidewater_inbox::{Action, Order, Readiness, Release};
+    use tidewater_rules::{LATEST_RULES, Member, Replica, Terms};
+
+    use super::*;
+
+    fn key(n: u32) -> PublicKey {
+        SecretKey::from_seed([n as u8; 32]).public()
+    }
+
+    pub fn genesis() -> Genesis {
+        let text = String::new;
+        let member = |id| Member { id, name: text(), key: key(id), zone: text(), address: text(), api: text() };
+        let replica = Replica { name: text(), key: key(8), address: text() };
+        Genesis::new("test", 0, vec![replica], (0..8).map(member).collect())
+    }
+
+    /// What a replica makes of a later release's adoption, if it has gone back to this one after saying that it was ready.
+    pub fn outdated() -> (State, Mismatch) {
+        use tidewater_inbox::Command as Entry;
+        let (genesis, rules) = (genesis(), LATEST_RULES + 1);
+        let mut state = State::new(genesis.clone());
+        let mut apply = |command, blocks: u64| {
+            let (command, time_ms) = (Box::new(command), blocks * genesis.block_ms);
+            state.apply(Command::Inbox { command, time_ms, pieces: Vec::new() }).map(drop)
+        };
+        let (action, seal) = (Action::Adopt(Terms { rules, ..genesis.terms() }), Entry::Seal { entropy: Hash::ZERO });
+        let votes = (0..8).map(|n| Entry::Order(Order { signer: key(n), nonce: 0, action: action.clone() }));
+        let word = |n| Entry::Readiness(Readiness { key: key(n), rules, height: 1, release: Release::own() });
+        votes.chain([seal.clone()]).chain((0..9).map(word)).for_each(|entry| apply(entry, 1).unwrap());
+        let mismatch = (2..100).find_map(|blocks| apply(seal.clone(), blocks).err()).expect("it stops");
+        (state, mismatch)
+    }
+
+    #[test]
+    fn a_replica_endorses_no_block_that_publishes_rules_which_it_lacks() {
+        let (state, mismatch) = outdated();
+        assert_eq!(mismatch, Mismatch::Rules(LATEST_RULES + 1));
+        assert_eq!(state.unsigned.back().unwrap().sealed.block.height, state.inbox.height() - 1);
     }
 }

@@ -172,7 +172,7 @@ impl Shared {
         let record = self.record(height).await?;
         if parent != record.block().parent {
             let mismatch =
-                Mismatch(format!("the data folder's block {height} does not follow its block {}", height - 1));
+                Mismatch::Replay(format!("the data folder's block {height} does not follow its block {}", height - 1));
             self.views.mismatch.send_replace(Some(mismatch.clone()));
             return Err(mismatch.into());
         }

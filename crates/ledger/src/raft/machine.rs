@@ -72,10 +72,16 @@ impl Machine {
         let snapshot = journal.image().snapshot.clone();
         let mut machine = Machine { views, journal, files, applied: SnapshotMeta::default(), alive };
         match snapshot {
-            Some((meta, bytes)) => machine.restore(meta, State::try_from_slice(&bytes)?),
+            Some((meta, bytes)) => machine.restore(meta, machine.decode(&bytes)?),
             None => machine.restore(SnapshotMeta::default(), State::new(genesis.clone())),
         }
         Ok(machine)
+    }
+
+    fn decode(&self, snapshot: &[u8]) -> io::Result<State> {
+        let state = State::try_from_slice(snapshot)?;
+        state.check_rules().map_err(io::Error::from).inspect_err(|error| self.views.note(error))?;
+        Ok(state)
     }
 
     fn restore(&mut self, meta: SnapshotMeta, state: State) {
@@ -85,7 +91,7 @@ impl Machine {
     }
 
     async fn execute(&mut self, command: &[u8]) -> io::Result<Encoded> {
-        let unknown = |error| Mismatch(format!("this program cannot read one of its entries ({error})"));
+        let unknown = |error| Mismatch::Replay(format!("this program cannot read one of its entries ({error})"));
         let (command, mut result) = (Command::try_from_slice(command).map_err(unknown)?, None);
         self.views.state.send_modify(|state| result = Some(state.apply(command)));
         let (response, published) = result.expect("the closure has run")?;
@@ -136,7 +142,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
-        let state = State::try_from_slice(&bytes)?;
+        let state = self.decode(&bytes)?;
         self.journal.write(|_| Change::Snapshot(meta.clone(), bytes)).await?;
         self.restore(meta.clone(), state);
         Ok(())
@@ -170,20 +176,16 @@ mod tests {
         testing::log::{StoreBuilder, Suite},
     };
     use tempfile::TempDir;
-    use tidewater_rules::{Member, SecretKey};
     use tidewater_store::OsDisk;
 
     use super::*;
+    use crate::state::tests::{genesis, outdated};
 
     struct OnDisk;
 
     impl StoreBuilder<Types, Journal, Machine, TempDir> for OnDisk {
         async fn build(&self) -> Result<(TempDir, Journal, Machine), StorageError<Types>> {
-            let key = |n: u32| SecretKey::from_seed([n as u8; 32]).public();
-            let text = String::new;
-            let member = |id| Member { id, name: text(), key: key(id), zone: text(), address: text(), api: text() };
-            let replica = tidewater_rules::Replica { name: text(), key: key(8), address: text() };
-            let genesis = Genesis::new("test", 0, vec![replica], (0..8).map(member).collect());
+            let genesis = genesis();
             let dir = tempfile::tempdir().unwrap();
             let journal = Journal::open(Arc::new(OsDisk), dir.path().join("raft"), ()).unwrap();
             journal.rewrite(|_| {}).await.unwrap();
@@ -191,6 +193,13 @@ mod tests {
             let files = Files::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();
             Ok((dir, journal.clone(), Machine::new(&genesis, views, journal, files, mpsc::channel(1).0).unwrap()))
         }
+    }
+
+    #[tokio::test]
+    async fn a_snapshot_under_later_rules_stops_the_replica() {
+        let ((_dir, _, mut machine), (state, mismatch)) = (OnDisk.build().await.unwrap(), outdated());
+        assert!(machine.install_snapshot(&SnapshotMeta::default(), encode(&state).into()).await.is_err());
+        assert_eq!(*machine.views.mismatch.borrow(), Some(mismatch));
     }
 
     #[tokio::test]

@@ -12,8 +12,6 @@
 //! - The others have committed an entry without it, which their leader made after this start. That log holds all that it can
 //!   have helped to commit. And the entry's majority refuses every candidate that can have a forgotten vote, whose log is older.
 //! - A replica that runs, and [is in every quorum](super::quorum), has answered.
-//!
-//! Only a replica with the same rules is answered or believed, so none meets a kind of entry that it does not know.
 
 use std::{io, time::Duration};
 
@@ -28,7 +26,7 @@ use crate::{
     files::blocking,
     peer::Message,
     replica::Shared,
-    state::{Command, RULES, State},
+    state::{Command, State},
 };
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -36,7 +34,6 @@ const RETRY: Duration = Duration::from_millis(50);
 const RETRY_REFUSED: Duration = Duration::from_secs(1);
 const UNFOUNDED: &str =
     "no replica has the ledger's log, and only `init` founds one; if the ledger has run before, check the data folders";
-pub const OTHER_RULES: &str = "it runs a program with other rules";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
@@ -169,30 +166,24 @@ impl Shared {
         }
     }
 
-    /// Everyone's standing. Otherwise it says whose is missing, and gives the rest unless a replica has other rules.
+    /// Everyone's standing. Otherwise it says whose is missing, and gives the rest.
     async fn survey(&self) -> Result<Standings, Standings> {
-        let ask = async |replica| (replica, self.peers.call::<()>(replica, &Message::Stand, &[RULES]).await);
-        let (mut standings, mut silent, mut unlike) = (Vec::new(), Vec::new(), Vec::new());
+        let ask = async |replica| (replica, self.peers.call(replica, &Message::Stand, &[]).await);
+        let (mut standings, mut silent) = (Vec::new(), Vec::new());
         for (replica, answer) in join_all(self.peers.others().map(ask)).await {
-            let name = self.base.genesis().ledger[replica].name.as_str();
             match answer {
-                Ok(((), body)) if let Ok((RULES, standing)) = postcard::from_bytes(&body) => {
-                    standings.push((replica, standing))
-                }
-                Err(error) if error.to_string() != OTHER_RULES => silent.push(name),
-                _ => unlike.push(name),
+                Ok((standing, _)) => standings.push((replica, standing)),
+                Err(_) => silent.push(self.base.genesis().ledger[replica].name.as_str()),
             }
         }
-        let (names, fault) = if unlike.is_empty() {
-            (&silent, "have not answered")
-        } else {
-            (&unlike, "run a program with other rules")
-        };
-        if names.is_empty() {
+        if silent.is_empty() {
             return Ok(standings);
         }
-        self.wait_to_rejoin(format!("a start needs every other replica, and these {fault}: {}", names.join(", ")));
-        Err(if unlike.is_empty() { standings } else { Vec::new() })
+        self.wait_to_rejoin(format!(
+            "a start needs every other replica, and these have not answered: {}",
+            silent.join(", ")
+        ));
+        Err(standings)
     }
 
     /// Has the leader among those that have answered commit an entry, and notes where it stands then.
@@ -228,64 +219,7 @@ impl Shared {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use tidewater_ledger_client::{link::MAX_REQUEST, quic::Listener, system_clock};
-    use tidewater_rules::{Genesis, Member, Schedule, SecretKey};
-
     use super::*;
-    use crate::{Config, Replica, peer::Peers};
-
-    /// The released programs neither send their rules nor look at the asker's.
-    #[tokio::test]
-    async fn a_replica_neither_believes_nor_answers_one_of_an_earlier_release() {
-        let (key, wait) = (|n| SecretKey::from_seed([n; 32]), Duration::from_secs(60));
-        let host = std::net::Ipv4Addr::new(127, 251, rand::random(), 1);
-        let earlier = Listener::bind((host, 0).into(), &key(21)).unwrap();
-        let addresses = [std::net::UdpSocket::bind((host, 0)).unwrap().local_addr(), earlier.address()];
-        let addresses = addresses.map(Result::unwrap);
-        let replica = |n: u8| tidewater_rules::Replica {
-            name: format!("ledger-{n}"),
-            key: key(20 + n).public(),
-            address: addresses[usize::from(n)].to_string(),
-        };
-        let member = |id| Member {
-            id,
-            name: format!("gateway-{id}"),
-            key: key(id as u8).public(),
-            zone: "zone".into(),
-            address: "127.0.0.1:1".into(),
-            api: "http://127.0.0.1:1".into(),
-        };
-        let genesis = Genesis::new("test", 0, vec![replica(0), replica(1)], (0..8).map(member).collect());
-        let (base, dir) = (Schedule::new(genesis.clone()), tempfile::tempdir().unwrap());
-        tokio::spawn(async move {
-            while let Some(incoming) = earlier.accept().await {
-                tokio::spawn(async move {
-                    let connection = incoming.connect().await?;
-                    while let Ok(mut link) = connection.accept(wait).await {
-                        for _hello_and_message in 0..2 {
-                            link.receive(wait, MAX_REQUEST).await?;
-                        }
-                        link.send(&postcard::to_stdvec(&Ok::<_, String>(blank())).unwrap(), &[]).await?;
-                    }
-                    std::io::Result::Ok(())
-                });
-            }
-        });
-        let (dir, clock, (names, settings)) = (dir.path().into(), system_clock(), Default::default());
-        let config = Config { genesis, key: key(20), dir, listen: addresses[0], clock, gate: None, names, settings };
-        let replica = Replica::start(config, Arc::new(tidewater_store::OsDisk)).await.unwrap();
-        let says_why = async {
-            while !replica.status().waiting_for.unwrap().ends_with("other rules: ledger-1") {
-                sleep(RETRY).await;
-            }
-        };
-        tokio::time::timeout(wait, says_why).await.unwrap();
-        let peers = Peers::new(base, key(21), 1, None, Default::default());
-        assert_eq!(peers.call::<()>(0, &Message::Stand, &[]).await.unwrap_err().to_string(), OTHER_RULES);
-        assert!(peers.call::<()>(0, &Message::Stand, &[RULES]).await.is_ok());
-    }
 
     fn intact(term: u64, index: u64) -> Standing {
         let vote = Vote::new_committed(term, 1);

@@ -11,13 +11,30 @@ use crate::{
 
 const PARALLEL_WRITES: usize = 8;
 
-/// Why a replica has stopped for good: Raft's log does not give the chain that was signed.
+/// Why a replica has stopped for good.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Mismatch(pub String);
+pub enum Mismatch {
+    /// Raft's log does not give the chain that was signed.
+    Replay(String),
+    /// The ledger has published this version of the rules, under which this program would seal other blocks.
+    Rules(u32),
+}
 
 impl fmt::Display for Mismatch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the ledger's log does not replay to the signed chain: {}; keep the data folder as evidence", self.0)
+        match self {
+            Mismatch::Replay(why) => {
+                write!(
+                    f,
+                    "the ledger's log does not replay to the signed chain: {why}; keep the data folder as evidence"
+                )
+            }
+            Mismatch::Rules(version) => write!(
+                f,
+                "the chain has adopted version {version} of the rules, which this program lacks; \
+                 start a release that has it on the same folder"
+            ),
+        }
     }
 }
 
@@ -40,7 +57,7 @@ pub fn store(files: &Files, Published { record, leaves, epochs }: Published) -> 
         match files.read(key) {
             None => missing.push((key, bytes)),
             Some(stored) if stored == bytes => {}
-            Some(_) => return Err(Mismatch(format!("the data folder holds another {key:?}")).into()),
+            Some(_) => return Err(Mismatch::Replay(format!("the data folder holds another {key:?}")).into()),
         }
     }
     // One after another, a slow disk would take so long that the next block had more epochs still. The block's file comes last.
@@ -187,7 +204,7 @@ mod tests {
         let [data, other] = [&dir, &other].map(|dir| dir.path().join("nodes/ledger-0/data"));
         fs::copy(other.join("blocks/0/5"), data.join("blocks/0/5")).unwrap();
         let held = blocks(&data);
-        let expected = Mismatch("the data folder holds another Block(5)".into());
+        let expected = Mismatch::Replay("the data folder holds another Block(5)".into());
         assert_eq!(replay(&data, &genesis, |_| {}).await, (4, Some(expected)));
         assert!(blocks(&data) == held);
     }

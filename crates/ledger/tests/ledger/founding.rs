@@ -67,7 +67,10 @@ async fn a_folder_with_a_block_of_a_second_ledger_stops_its_replica() {
     fs::write(&path, foreign).unwrap();
     cluster.start(0).await;
     let mismatch = within(cluster.nodes[0].replica.as_ref().unwrap().mismatch()).await;
-    assert_eq!(mismatch.0, "the data folder's block 2 does not follow its block 1");
+    assert_eq!(
+        mismatch,
+        tidewater_ledger::Mismatch::Replay("the data folder's block 2 does not follow its block 1".into())
+    );
     assert!(!cluster.status(0).ready);
 }
 
