@@ -26,10 +26,21 @@ export interface Peer {
   loss: number | null;
 }
 
+export interface Rules {
+  version: number;
+  program: number;
+  next_version: number | null;
+  next_slot: number | null;
+  ordered: { rules: number } | null;
+  not_ready: string[];
+  programs: { release: string | null; rules: number; nodes: string[] }[];
+}
+
 export interface Status extends Lengths {
   name: string;
   role: "gateway" | "follower";
   version: string;
+  rules: Rules;
   chain: string;
   ready: boolean;
   slot: number;
@@ -48,6 +59,8 @@ export interface Status extends Lengths {
 export interface ReplicaStatus {
   name: string;
   role: "ledger";
+  version: string;
+  rules: Rules;
   ready: boolean;
   leader_name: string | null;
   term: number;

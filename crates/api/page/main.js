@@ -6,6 +6,7 @@ import { showGateways } from "./gateways.js";
 import { markTakeover, recordLengths, recordStages } from "./history.js";
 import { call, metrics, repeat } from "./node.js";
 import { showHealth, showIdentity, showPlots, showProgress, showReplica } from "./overview.js";
+import { showPrograms } from "./programs.js";
 import { learnSchedule, showSchedule } from "./schedule.js";
 import { startSearch } from "./trace.js";
 
@@ -35,6 +36,7 @@ function lastTakeover({ events }) {
 async function poll() {
   const status = await call("tw_status");
   showIdentity(status);
+  showPrograms(status.rules);
   if (status.role === "ledger") return showReplica(status);
   view ??= start(status);
   const before = view.status;

@@ -18,11 +18,8 @@ export function showHealth(text, tone) {
 
 /** @param {Status | ReplicaStatus} status */
 export function showIdentity(status) {
-  const details =
-    status.role === "ledger"
-      ? ["ledger replica"]
-      : [status.role, `chain ${status.chain.slice(0, 8)}`, `v${status.version}`];
-  byId("identity").textContent = [status.name, ...details].join(" · ");
+  const details = status.role === "ledger" ? ["ledger replica"] : [status.role, `chain ${status.chain.slice(0, 8)}`];
+  byId("identity").textContent = [status.name, ...details, `v${status.version}`].join(" · ");
   document.title = `${status.name} · Tidewater`;
   if (status.waiting_for) showHealth(status.role === "ledger" ? `waiting: ${status.waiting_for}` : "waiting", "warn");
   else showHealth(status.ready ? "ready" : "not ready", status.ready ? "saved" : "warn");

@@ -22,7 +22,7 @@ const FILES: &[(&str, &str, &str)] = files! {
     "image/svg+xml": "logo.svg";
     "text/javascript; charset=utf-8":
         "activity.js", "dom.js", "gateways.js", "history.js", "main.js", "node.js", "overview.js", "plot.js",
-        "schedule.js", "trace.js";
+        "programs.js", "schedule.js", "trace.js";
 };
 
 /// Answers `GET /`.

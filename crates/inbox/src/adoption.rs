@@ -3,7 +3,10 @@
 //! A quorum of operators orders the terms. Other settings then come with the next epoch. A higher version waits until
 //! everyone who could be needed under it has signed that it runs it, or a quorum could stop the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -13,7 +16,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Gateway, Rejection, Standing,
+    Gateway, Rejection, Release, Standing,
     history::TermsHistory,
     payment::day_blocks,
     registry::{LOCKED_WINDOWS, Registry},
@@ -29,6 +32,7 @@ pub struct Readiness {
     /// The ledger's height when the node said so. A program can be rolled back, so only a later word replaces this one, and
     /// only a word from after an order counts for it.
     pub height: u64,
+    pub release: Release,
 }
 
 impl Readiness {
@@ -78,6 +82,26 @@ pub struct NodeReadiness {
     pub rules: u32,
     /// Whether it has said what the order needs or, with no order, what the newest epoch does.
     pub ready: bool,
+    /// What it last named, if it has ever reached the ledger.
+    pub release: Option<Release>,
+}
+
+/// The replicas and gateways that have last said that they run one program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    /// `None` for those that have never said.
+    pub release: Option<Release>,
+    pub rules: u32,
+    pub nodes: Vec<String>,
+}
+
+impl fmt::Display for Program {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.release {
+            Some(release) => write!(f, "{release} with rules up to {}: {}", self.rules, self.nodes.join(", ")),
+            None => write!(f, "unknown: {}", self.nodes.join(", ")),
+        }
+    }
 }
 
 impl AdoptionStatus {
@@ -85,6 +109,20 @@ impl AdoptionStatus {
     pub fn awaits_word(&self, key: &PublicKey, rules: u32) -> bool {
         let needed = self.ordered.as_ref().map_or(self.terms.rules, |ordered| ordered.terms.rules);
         self.nodes.iter().any(|node| node.key == *key && (node.rules != rules || !node.ready && rules >= needed))
+    }
+
+    /// Whether the ledger lists the node with `key`, and not as running `release`.
+    pub fn lacks_release(&self, key: &PublicKey, release: Release) -> bool {
+        self.nodes.iter().any(|node| node.key == *key && node.release != Some(release))
+    }
+
+    /// Who runs what, the newest release first.
+    pub fn programs(&self) -> Vec<Program> {
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.nodes {
+            names.entry((node.release, node.rules)).or_default().push(node.name.clone());
+        }
+        names.into_iter().rev().map(|((release, rules), nodes)| Program { release, rules, nodes }).collect()
     }
 
     pub fn not_ready(&self) -> impl Iterator<Item = &str> {
@@ -252,6 +290,7 @@ impl Adoption {
             key,
             rules: self.runs(genesis, &key, 0),
             ready: self.is_ready(schedule, &key),
+            release: self.words.get(&key).map(|word| word.release),
         };
         AdoptionStatus {
             height,

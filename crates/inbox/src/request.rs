@@ -11,7 +11,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Claim, Command, IncarnationRequest, NamedOrder, OrderId, Readiness, Rejection, StallRequest, claim,
+    Claim, Command, IncarnationRequest, NamedOrder, OrderId, Readiness, Rejection, Release, StallRequest, claim,
     rejection::{ensure, valid},
 };
 
@@ -149,9 +149,9 @@ impl Request {
         Request::NamedOrder { signature: key.sign(Purpose::Ledger, chain, &order.hash().0), order }
     }
 
-    /// Signs that the node with `key` runs the rules up to that version, as of the ledger's block at `height`.
+    /// Signs that the node with `key` runs this release, with the rules up to that version, as of the ledger's block at `height`.
     pub fn readiness(chain: &ChainId, key: &SecretKey, rules: u32, height: u64) -> Request {
-        let word = Readiness { key: key.public(), rules, height };
+        let word = Readiness { key: key.public(), rules, height, release: Release::own() };
         Request::Readiness { signature: word.sign(chain, key), word }
     }
 

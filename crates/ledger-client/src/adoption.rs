@@ -1,6 +1,6 @@
 //! Following a change of the rules, and telling the ledger which rules a node runs.
 
-use tidewater_inbox::AdoptionStatus;
+use tidewater_inbox::{AdoptionStatus, Release};
 use tidewater_rules::{LATEST_RULES, SecretKey};
 
 use crate::{
@@ -16,9 +16,9 @@ impl Client {
         self.call(Route::Any, Request::Adoption, accept).await
     }
 
-    /// Signs which rules this program runs, if by `status` the ledger lacks that word from the node with `key`.
+    /// Signs which release and rules this program has, if by `status` the ledger lacks that word from the node with `key`.
     pub async fn give_readiness(&self, status: &AdoptionStatus, key: &SecretKey) -> Result<(), Error> {
-        if status.awaits_word(&key.public(), LATEST_RULES) {
+        if status.awaits_word(&key.public(), LATEST_RULES) || status.lacks_release(&key.public(), Release::own()) {
             let chain = self.shared.base.chain();
             self.submit(&tidewater_inbox::Request::readiness(chain, key, LATEST_RULES, status.height)).await?;
         }

@@ -1,6 +1,7 @@
 //! Metrics, in Prometheus's text format.
 
 mod attendance;
+mod programs;
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -13,12 +14,11 @@ use tidewater_client::wire::Registration;
 use tidewater_ledger_client::ClockOffsets;
 use tidewater_names::Names;
 use tidewater_protocol::{Event, Hindrance};
-use tidewater_rules::LATEST_RULES;
 use tidewater_rules::Member;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
-use crate::{connectivity::Trouble, logging, shared::Shared};
+use crate::{Role, connectivity::Trouble, logging, shared::Shared};
 
 const WELL_NAMED: &str = "metrics have valid and distinct names";
 
@@ -198,9 +198,8 @@ impl Metrics {
 
 pub fn scrape(shared: &Shared, log: &Log, settler: &Settler, registration: Option<Registration>) -> String {
     let mut sheet = Sheet::new();
-    let ordered = settler.adoption().and_then(|adoption| Some(adoption.ordered?.terms.rules));
-    let lacks_rules = ordered.unwrap_or(shared.schedule().newest_terms().rules) > LATEST_RULES;
-    sheet.gauge("lacks_rules", "1 if rules are ordered or published that this program lacks", lacks_rules);
+    let role = if shared.gateway { Role::Gateway } else { Role::Follower };
+    sheet.programs(role, &shared.schedule(), settler.adoption().as_ref());
     add_progress(&mut sheet, shared, log);
     sheet.surroundings(&shared.names, settler.clock_offsets());
     add_link(&mut sheet, settler.status());

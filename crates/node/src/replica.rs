@@ -143,6 +143,7 @@ impl Monitor for Service {
             sheet.gauge("ledger_disk_free_bytes", "Room on the data folder's file system", bytes);
         }
         add_history(&mut sheet, status.history.as_ref(), status.height);
+        sheet.programs(Role::Ledger, &self.replica.slot().1, self.adoption.lock().as_ref());
         sheet.surroundings(&self.hosts, self.replica.clock_offsets());
         sheet.finish()
     }

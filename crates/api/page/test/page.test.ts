@@ -212,6 +212,7 @@ test("a ledger replica serves the page too, and a dead node is shown as such", a
   const replica = devnet.node("ledger");
   const page = await open(context, replica);
   await shows(page, ".tile", /Leading replicaledger-\d/);
+  await shows(page, "#programs", /\d+\.\d+\.\d+, rules up to \d+ nodes: ledger-0, ledger-1, ledger-2, gateway-/);
   process.kill(replica.pid, "SIGKILL");
   await shows(page, "#health", "no answer");
 });

@@ -1,7 +1,7 @@
 //! What a node says about itself and the schedule. None of it is signed.
 
 use serde::{Deserialize, Serialize};
-use tidewater_inbox::AdoptionStatus;
+use tidewater_inbox::{AdoptionStatus, Program};
 use tidewater_rules::{GatewayId, Hash, LATEST_RULES, Lengths, PublicKey, Schedule, Slot, Terms};
 
 use super::{LostTurn, PeerStatus, Registration};
@@ -78,6 +78,8 @@ pub struct RulesStatus {
     pub ordered: Option<Terms>,
     /// The replicas and gateways that have not said that they run the ordered or the published version.
     pub not_ready: Vec<String>,
+    /// What the replicas and gateways run, the newest release first.
+    pub programs: Vec<Program>,
 }
 
 impl RulesStatus {
@@ -93,6 +95,7 @@ impl RulesStatus {
             next_slot,
             ordered: adoption.and_then(|adoption| Some(adoption.ordered.as_ref()?.terms.clone())),
             not_ready: adoption.into_iter().flat_map(AdoptionStatus::not_ready).map(String::from).collect(),
+            programs: adoption.map(AdoptionStatus::programs).unwrap_or_default(),
         }
     }
 }

@@ -36,6 +36,6 @@ impl Sheet {
     }
 }
 
-fn family(name: &str, help: &str, labels: &[&str]) -> GaugeVec {
+pub fn family(name: &str, help: &str, labels: &[&str]) -> GaugeVec {
     GaugeVec::new(Opts::new(format!("tidewater_{name}"), help), labels).expect(WELL_NAMED)
 }

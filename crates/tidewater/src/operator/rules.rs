@@ -12,7 +12,7 @@ use super::{NodeArgs, membership::Retry};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show the newest rules and settings, the votes for others, and who is not ready for them.
+    /// Show the newest rules and settings, the votes for others, and who runs what.
     Show {
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
@@ -114,5 +114,6 @@ fn describe(status: &AdoptionStatus) -> String {
     if !not_ready.is_empty() {
         lines.push(format!("Not ready: {}.", not_ready.join(", ")));
     }
+    lines.extend(status.programs().iter().map(|program| format!("Release {program}.")));
     lines.join("\n")
 }

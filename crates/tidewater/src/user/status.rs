@@ -5,6 +5,7 @@ use clap::Args;
 use serde::Deserialize;
 use serde_json::Value;
 use tidewater_client::{Rpc, unix_ms, wire::PeerStatus};
+use tidewater_inbox::Program;
 
 use super::Output;
 
@@ -40,17 +41,24 @@ impl Status {
         // Untyped, because a ledger replica answers with fields of its own.
         let status: serde_json::Map<String, Value> = Rpc::new(&self.node)?.call("tw_status", [(); 0]).await?;
         self.output.print(&status, || {
+            let mut status = status.clone();
+            let programs = take_programs(&mut status).unwrap_or_default();
             let mut fields: Vec<_> =
                 status.iter().filter(|(name, _)| !["events", "peers"].contains(&name.as_str())).collect();
             fields.sort_by_key(|(name, _)| FIRST.iter().position(|first| first == name).unwrap_or(FIRST.len()));
             let events = status.get("events").and_then(Value::as_array).map_or(&[][..], Vec::as_slice);
             let recent = events[events.len().saturating_sub(SHOWN_EVENTS)..].iter().map(|e| ("event", event(e)));
             let rows = fields.into_iter().map(|(name, value)| (name.as_str(), plain(value))).chain(recent);
+            let rows = rows.chain(programs.iter().map(|program| ("release", program.to_string())));
             let rows = rows.chain(peers(status.get("peers")).into_iter().map(|peer| ("peer", peer)));
             let lines = rows.map(|(name, text)| format!("{name:<15} {text}").replace(char::is_control, " "));
             lines.collect::<Vec<_>>().join("\n")
         })
     }
+}
+
+fn take_programs(status: &mut serde_json::Map<String, Value>) -> Option<Vec<Program>> {
+    serde_json::from_value(status.get_mut("rules")?.as_object_mut()?.remove("programs")?).ok()
 }
 
 /// One line for each. Those that the chain waits for come last, where a terminal leaves them in view.

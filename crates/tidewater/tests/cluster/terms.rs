@@ -1,7 +1,7 @@
-//! `tidewater rules adopt` with other settings.
+//! `tidewater rules adopt` with other settings, and who runs what.
 
-use tidewater_node::Role;
-use tidewater_rules::Slot;
+use tidewater_node::{Role, cluster::NodeEntry};
+use tidewater_rules::{LATEST_RULES, Slot};
 
 use crate::harness::*;
 
@@ -26,4 +26,19 @@ async fn nodes_follow_a_lookahead_that_has_grown_beyond_the_chains_age() {
         succeeds(bench.folder.path(), &format!("rules adopt --lookahead-slots 300 --config {}", node.config.display()));
     }
     eventually("the schedule reaches the new lookahead", async || reaches(end + 300).await).await;
+}
+
+#[tokio::test]
+async fn replicas_and_gateways_show_who_runs_what() {
+    let mut bench = Bench::planned(9, 0, |_| {});
+    let start = |node: &NodeEntry| (node.name != "gateway-8").then(|| Process::of(node));
+    bench.processes = bench.cluster.nodes.iter().map(start).collect();
+    let (dir, release) = (bench.folder.path(), env!("CARGO_PKG_VERSION"));
+    for name in ["ledger-1", "gateway-0"] {
+        let (api, counted) = (&bench.node(name).api, format!("tidewater_nodes_running{{release=\"{release}\"}} 11\n"));
+        eventually("all have spoken", async || get(api, "/metrics").await.filter(|text| text.contains(&counted))).await;
+        let shown = succeeds(dir, &format!("status --node {api}"));
+        let runs = format!("{release} with rules up to {LATEST_RULES}: ledger-0, ledger-1, ledger-2, gateway-0,");
+        assert!(shown.contains(&runs) && shown.contains("unknown: gateway-8"), "{shown}");
+    }
 }
