@@ -13,7 +13,7 @@ use tidewater_rules::{Backing, Genesis, Level, Promise, Refusal, Slot};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::{
-    node::{Conduct, Node, client},
+    node::{Conduct, Node, client, own_address},
     world::{World, genesis, user},
 };
 
@@ -135,7 +135,7 @@ async fn a_large_transaction_has_time_to_leave_for_a_gateway_that_answers_and_no
 /// A client whose first node answers one connection, and only after its turn. The second is silent, as all seem to be from afar.
 async fn distant_client(node: &Node) -> Client {
     let [link, silent] =
-        [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+        [TcpListener::bind(own_address()).await.unwrap(), TcpListener::bind(own_address()).await.unwrap()];
     let urls = [&link, &silent].map(|listener| format!("http://{}", listener.local_addr().unwrap()));
     let mut far = TcpStream::connect(node.address()).await.unwrap();
     tokio::spawn(async move {

@@ -1,6 +1,9 @@
 //! A real API server around a stand-in for the protocol, which saves each submission at once.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+};
 
 use tidewater_api::{Answers, Backend, Identity, Ledger, Limits};
 use tidewater_client::{Client, Rpc};
@@ -170,6 +173,11 @@ impl Backend for StandIn {
     }
 }
 
+/// For a server that stops. On 127.0.0.1 another test's node can get its port next, and would answer for the same genesis.
+pub fn own_address() -> SocketAddr {
+    ([127, rand::random_range(1..250), rand::random(), rand::random_range(1..250)], 0).into()
+}
+
 /// Dropping it closes every connection, as a crash would.
 pub struct Node {
     pub url: String,
@@ -186,7 +194,7 @@ impl Node {
         let (answers, conduct, clock_ms) = <(Answers, _, _)>::default();
         let backend = Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, clock_ms });
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let listener = (runtime.enter(), tidewater_api::bind(([127, 0, 0, 1], 0).into()).unwrap()).1;
+        let listener = (runtime.enter(), tidewater_api::bind(own_address()).unwrap()).1;
         let url = format!("http://{}", listener.local_addr().unwrap());
         let identity = Identity { name: "gateway-0".into(), key: gateway_key(0).public(), gateway: true };
         runtime.spawn(

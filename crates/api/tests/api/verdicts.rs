@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    node::{Conduct, Node, client},
+    node::{Conduct, Node, client, own_address},
     world::{World, genesis, open_store, user},
 };
 
@@ -88,7 +88,7 @@ async fn a_gateway_that_stops_before_its_promise_is_checked_leaves_the_outcome_u
     let transactions = world.transactions(1, 0);
     world.save(&transactions);
     let body = serde_json::json!({ "result": world.log.promise(0, Level::Saved).unwrap() }).to_string();
-    let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let gateway = TcpListener::bind(own_address()).await.unwrap();
     let client = Client::new(genesis(), [format!("http://{}", gateway.local_addr().unwrap())]).unwrap();
     tokio::spawn(async move {
         let (mut socket, _) = gateway.accept().await.unwrap();

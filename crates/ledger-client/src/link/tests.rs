@@ -17,7 +17,9 @@ fn key(n: u8) -> SecretKey {
 
 /// The holder of key 1, and the way to it.
 fn replica() -> (Listener, Dial) {
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key(1)).unwrap();
+    // On an address of its own, no other test's replica gets its port once it has closed.
+    let host = [127, 252, rand::random(), rand::random_range(1..250)];
+    let listener = Listener::bind((host, 0).into(), &key(1)).unwrap();
     let replica =
         Replica { name: "one".into(), key: key(1).public(), address: listener.address().unwrap().to_string() };
     (listener, Dial::new(&replica, Names::default(), None))
