@@ -4,15 +4,36 @@ use std::{
     fs,
     path::Path,
     process::{Command, Output, Stdio},
-    sync::Mutex,
+    sync::{Condvar, Mutex},
     time::SystemTime,
 };
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-/// Two clusters at once would starve each other on a small machine.
-static MACHINE: Mutex<()> = Mutex::new(());
+/// With fewer, clusters would starve each other.
+const CORES_PER_CLUSTER: usize = 8;
+static TAKEN_CORES: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+/// A test's share of the machine.
+struct Cores(usize);
+
+impl Cores {
+    /// Waits for so many, or for all that there are.
+    fn take(wanted: usize) -> Cores {
+        let all = std::thread::available_parallelism().map_or(1, usize::from);
+        let (count, (taken, freed)) = (wanted.min(all), &TAKEN_CORES);
+        *freed.wait_while(taken.lock().unwrap(), |taken| *taken + count > all).unwrap() += count;
+        Cores(count)
+    }
+}
+
+impl Drop for Cores {
+    fn drop(&mut self) {
+        *TAKEN_CORES.0.lock().unwrap() -= self.0;
+        TAKEN_CORES.1.notify_all();
+    }
+}
 
 const SMALL: &str = "duration_s = 4\nwarmup_s = 1\n\
     cluster = { gateways = 8, followers = 2 }\n\
@@ -57,7 +78,7 @@ fn assert_all_settled(report: &Value) {
 
 #[test]
 fn a_leader_loses_power_and_everything_settles() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("{ at_s = 0, offset_ms = 1000, target = 'leader', action = 'power-loss', for_s = 1 }");
     let report = report(dir.path(), "run s.toml --out out", 0);
     assert_all_settled(&report);
@@ -71,7 +92,7 @@ fn a_leader_loses_power_and_everything_settles() {
 
 #[test]
 fn a_follower_that_no_fault_has_hit_must_end_with_the_settled_log() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("");
     let mut running = lab(dir.path(), "run s.toml --out out").spawn().unwrap();
     let cluster = dir.path().join("out/cluster.json");
@@ -92,7 +113,7 @@ fn a_follower_that_no_fault_has_hit_must_end_with_the_settled_log() {
 /// It runs the `tidewater` beside the lab, which `cargo test --workspace` builds.
 #[test]
 fn plain_nodes_give_the_stages_of_a_wait() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("");
     let report = report(dir.path(), "run s.toml --out out --set network.zone_rtt_ms=0 --set network.loss_percent=0", 0);
     assert_all_settled(&report);
@@ -104,7 +125,7 @@ fn plain_nodes_give_the_stages_of_a_wait() {
 
 #[test]
 fn a_run_in_stretches_accounts_for_every_transaction() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("");
     let report = report(dir.path(), "run s.toml --out out --set duration=7 --set traffic.stretch_s=3", 0);
     assert_all_settled(&report);
@@ -116,7 +137,7 @@ fn a_run_in_stretches_accounts_for_every_transaction() {
 
 #[test]
 fn an_equivocator_is_proved_and_slashed() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'leader', action = 'equivocate', for_s = 2 }");
     let report = report(dir.path(), "run s.toml --out out --set gateways=10", 0);
     assert_all_settled(&report);
@@ -126,7 +147,7 @@ fn an_equivocator_is_proved_and_slashed() {
 
 #[test]
 fn a_hog_and_a_stutter_on_narrow_lines_show_in_the_report() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("{ at_s = 0, target = 'leader', action = 'stutter', for_s = 4 }");
     let hog = "--set hog=[{at_s=1,for_s=2,rate=20,payload_bytes=10000}] --set hog.fresh_keys=true";
     let network = "--set network.line_mbit_s=100 --set network.loss_spell_ms=3";
@@ -152,7 +173,7 @@ fn a_hog_and_a_stutter_on_narrow_lines_show_in_the_report() {
 /// In virtual time, since the second partition is long.
 #[test]
 fn saved_promises_survive_partitions_that_liars_straddle() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("s.toml"), include_str!("../../../scenarios/straddled-partition.toml")).unwrap();
     let report = report(dir.path(), "simulate s.toml --out out --set rate=300", 0);
@@ -168,7 +189,7 @@ fn saved_promises_survive_partitions_that_liars_straddle() {
 
 #[test]
 fn hosts_that_never_talk_make_one_report() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'gateways', action = 'mute', for_s = 1 }");
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let hosts = [2, 3, 4].map(|n| format!("127.{high}.{low}.{n}"));
@@ -205,8 +226,6 @@ fn hosts_that_never_talk_make_one_report() {
 
 #[test]
 fn a_bad_scenario_is_refused_by_name() {
-    // A child that it forked could hold open the program that another test is copying, which then could not run.
-    let _machine = MACHINE.lock();
     let dir = with_faults("{ at_s = 0, target = 'all', action = 'wipe' }");
     for (arguments, cause) in [("", "most of the ledger's disks"), (" --set traffic.rte=5", "rte")] {
         let output = lab(dir.path(), &format!("run s.toml --out out{arguments}")).output().unwrap();
@@ -217,10 +236,12 @@ fn a_bad_scenario_is_refused_by_name() {
 /// A paused node gets SIGHUP and SIGCONT when its process group is orphaned, and a build replaces the lab's file.
 #[test]
 fn no_node_goes_missing_without_a_word() {
-    let _machine = MACHINE.lock();
+    let _cores = Cores::take(CORES_PER_CLUSTER);
     let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'leader', action = 'power-loss', for_s = 0.5 }");
     let (program, printed) = (dir.path().join("lab"), dir.path().join("printed"));
-    let install = || fs::copy(env!("CARGO_BIN_EXE_tidewater-lab"), dir.path().join("new")).unwrap();
+    // If this process wrote the file, another test's child could inherit it open, and it could not be run.
+    let copy = || Command::new("cp").arg(env!("CARGO_BIN_EXE_tidewater-lab")).arg(dir.path().join("new")).status();
+    let install = || assert!(copy().unwrap().success());
     let replace = || fs::rename(dir.path().join("new"), &program).unwrap();
     install();
     replace();
