@@ -66,6 +66,8 @@ pub enum Message {
     PiecesAfter(Position),
     /// The leader's [`Standing`](crate::raft::rejoin::Standing), once it has committed a new entry.
     Fence,
+    /// Nothing, with the [`Mark`](crate::history::Mark) of what has left the disk as body.
+    Floor,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -208,6 +210,7 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
         }
         Message::Stand => reply(shared.standing()),
         Message::Fence => reply(shared.fence().await?),
+        Message::Floor => Ok((reply(())?.0, encode(&shared.history.floor()).into())),
         Message::Image => {
             let image = shared.journal.image().clone();
             reply_in_body(image)

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use borsh::BorshDeserialize;
 use futures_util::future::join_all;
 use tidewater_rules::{LedgerStatement, encode};
 use tokio::time::{sleep, timeout};
@@ -13,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::{Mark, ROUND_BLOCKS, ROUND_FILES, Task};
 use crate::{
     files::{Key, Record, blocking},
+    peer::Message,
     replica::Shared,
 };
 
@@ -119,19 +121,32 @@ impl Shared {
             && blocking(move || !gap.into_iter().any(|height| files.holds(Key::Block(height)))).await
     }
 
-    /// Takes the highest mark for its floor. A replica has read back all that lies below that.
+    /// The lowest floor among the replicas in reach. What lies below that, only an archive can give.
+    async fn floor_of_others(&self) -> Option<Mark> {
+        let ask = async |replica| {
+            let ((), floor) = self.peers.call_within(MARK_TIME, replica, &Message::Floor, &[]).await.ok()?;
+            Mark::try_from_slice(&floor).ok()
+        };
+        join_all(self.peers.others().map(ask)).await.into_iter().flatten().min_by_key(|mark| mark.height)
+    }
+
+    /// Takes the highest mark for its floor, or the others' floor while the archives are down. A replica has read back all that
+    /// lies below either.
     pub async fn skip_archived(&self) -> io::Result<()> {
         let look = |watched| timeout(MARK_TIME, self.highest_mark(watched));
-        let marks = join_all(self.history.archives.iter().map(look)).await.into_iter().flatten().flatten();
-        let mark = marks.map(|(_, mark)| mark).max_by_key(|mark| mark.height);
+        let marks = join_all(self.history.archives.iter().map(look)).await;
+        let floor = self.floor_of_others().await;
+        let mark =
+            marks.into_iter().flatten().flatten().map(|(_, mark)| mark).chain(floor).max_by_key(|mark| mark.height);
         let Some(mark) = mark.filter(|mark| mark.height > self.healing.whole()) else { return Ok(()) };
         let mut heads = self.views.head.subscribe();
         let is_reached = heads.wait_for(|head| head.as_ref().is_some_and(|head| head.block().height >= mark.height));
         drop(timeout(MARK_TIME, is_reached).await?);
         // A mark of a second ledger with this genesis is signed too.
-        match self.block(mark.height).await? {
-            Some(record) if record.block().hash() == mark.hash => self.raise_floor(mark).await,
-            _ => Ok(()),
-        }
+        let hash = match self.block(mark.height + 1).await? {
+            Some(next) => Some(next.block().parent),
+            None => self.block(mark.height).await?.map(|record| record.block().hash()),
+        };
+        if hash == Some(mark.hash) { self.raise_floor(mark).await } else { Ok(()) }
     }
 }

@@ -98,6 +98,10 @@ impl Cluster {
         until(|| (0..3).all(|n| self.status(n).whole_height > height + 10)).await;
         assert!((0..3).all(|n| pieces(&self.data(n)).len() == 3));
         self.restart(0).await;
+        for n in 0..3 {
+            self.replace(n).await;
+            assert_eq!(pieces(&self.data(n)).len(), 3);
+        }
         switch(true).await;
         self.until_archives(|archive| archive.fault.is_none() && archive.lacking_files == 0).await;
         for n in 0..3 {
