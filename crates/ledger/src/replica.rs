@@ -39,7 +39,7 @@ use crate::{
     history::{self, History},
     lead,
     lookup::Trees,
-    peer::{Message, Peers, Pulse},
+    peer::{Peers, Pulse},
     port,
     raft::{
         self, Encoded, Raft,
@@ -256,6 +256,11 @@ impl Replica {
         (inbox.tip().slot.max(settled), inbox.schedule().clone())
     }
 
+    /// Prepares an orderly stop, so that the ledger depends on no replica that is silent now. It takes a few seconds at most.
+    pub async fn hand_over(&self) {
+        self.shared.hand_over().await;
+    }
+
     /// Stops, and waits until the port and the data folder are free.
     pub async fn stop(mut self) {
         let (tasks, released) = (self.shared.tasks.clone(), self.released.take());
@@ -437,12 +442,7 @@ impl Shared {
     async fn ping(self: Arc<Self>, replica: usize) {
         loop {
             let (sent, own) = (Instant::now(), replica == self.me);
-            let pulse = if own {
-                Ok(self.pulse())
-            } else {
-                let answer = self.peers.call(replica, &Message::Ping, &self.word()).await;
-                answer.inspect(|(_, word)| self.hear_word(word)).map(|(pulse, _)| pulse)
-            };
+            let pulse = if own { Ok(self.pulse()) } else { self.exchange_words(replica).await.map(|(pulse, _)| pulse) };
             // A reading that was held up says nothing about the time now.
             if let Ok(Pulse { wall_ms, ledger_ms }) = pulse
                 && sent.elapsed() < 2 * PING_EVERY

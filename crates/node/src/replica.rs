@@ -19,7 +19,7 @@ use crate::{
     address_book::AddressBook,
     clock_watch, data_folder,
     metrics::Sheet,
-    process::{Signals, bind_api},
+    process::{Signals, Stop, bind_api},
 };
 
 struct Service {
@@ -65,7 +65,7 @@ impl Service {
     }
 }
 
-/// A replica syncs before it answers, so it has nothing to finish when it is told to stop.
+/// A replica syncs before it answers, so it has nothing to write when it is told to stop.
 pub async fn run(
     config: Config,
     genesis: Genesis,
@@ -97,8 +97,16 @@ pub async fn run(
     let watched = service.clone();
     tokio::spawn(clock_watch::watch(move || watched.replica.clock_offsets()));
     tracing::info!(peers = %listen, api = %config.api.listen, "listening");
+    let stop = async {
+        if signals.next().await == Stop::AfterHandover {
+            tokio::select! {
+                () = service.replica.hand_over() => {}
+                _ = signals.next() => {}
+            }
+        }
+    };
     tokio::select! {
-        _ = signals.next() => Ok(()),
+        () = stop => Ok(()),
         cause = data_folder::until_gone(&config.data_dir) => Err(cause),
         mismatch = service.replica.mismatch() => Err(mismatch.into()),
     }

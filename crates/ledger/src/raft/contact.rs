@@ -43,6 +43,10 @@ pub struct Word {
     pub applied: Option<u64>,
     /// See [`Contacts::heard`].
     pub heard: BTreeSet<u64>,
+    /// Those that it knows to be [in every quorum](super::quorum).
+    pub bound: Option<BTreeSet<u64>>,
+    /// If it is stopping: those that it wants bound, which may be none.
+    pub heirs: Option<BTreeSet<u64>>,
 }
 
 /// Where to send a client that needs the leader. The greatest is the best.
@@ -78,6 +82,7 @@ impl Other {
     }
 }
 
+#[derive(Default)]
 pub struct Contacts {
     /// By place. This replica's own stays empty.
     others: Vec<Other>,
@@ -85,11 +90,15 @@ pub struct Contacts {
     outdone_at: Option<Instant>,
     /// When each greater height was first heard of. Only the first is older than [`LAG`].
     heights: VecDeque<(Instant, u64)>,
+    /// Those that a replica has left on their own by stopping, until another takes part.
+    pub heirs: BTreeSet<u64>,
+    /// Whether this replica is.
+    pub is_stopping: bool,
 }
 
 impl Contacts {
     pub fn new(replicas: usize) -> Contacts {
-        Contacts { others: vec![Other::default(); replicas], outdone_at: None, heights: VecDeque::new() }
+        Contacts { others: vec![Other::default(); replicas], ..Contacts::default() }
     }
 
     pub fn note_probe_of(&mut self, replica: usize, now: Instant) {
@@ -106,6 +115,11 @@ impl Contacts {
         }
         while self.heights.get(1).is_some_and(|(at, _)| *at + LAG <= now) {
             self.heights.pop_front();
+        }
+        match &word.heirs {
+            Some(heirs) if !heirs.is_empty() => self.heirs = heirs.clone(),
+            None if word.takes_part && !self.heirs.contains(&(word.from as u64)) => self.heirs.clear(),
+            _ => {}
         }
         if let Some(other) = self.others.get_mut(word.from) {
             other.word = Some((now, word));

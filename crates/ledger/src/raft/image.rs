@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use openraft::EntryPayload;
+use openraft::{EmptyNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::Hash;
 
@@ -65,10 +65,13 @@ impl Image {
         self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id)
     }
 
-    pub(super) fn last_membership(&self) -> Option<LogId> {
-        let last = self.entries.values().rfind(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
-        let compacted = self.snapshot.as_ref().and_then(|(meta, _)| *meta.last_membership.log_id());
-        last.map(|entry| entry.log_id).max(compacted)
+    pub(super) fn memberships(&self) -> impl Iterator<Item = (Option<LogId>, &Membership<u64, EmptyNode>)> {
+        let logged = self.entries.values().filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some((Some(entry.log_id), membership)),
+            _ => None,
+        });
+        let compacted = self.snapshot.iter().map(|(meta, _)| &meta.last_membership);
+        compacted.map(|last| (*last.log_id(), last.membership())).chain(logged)
     }
 
     /// The highest entry that it holds, if only in its snapshot.

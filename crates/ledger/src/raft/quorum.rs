@@ -1,79 +1,148 @@
-//! Voting silent replicas out, so that those who are left can restart.
+//! Narrowing the quorum, so that a bare majority can restart.
 //!
 //! A bare majority cannot commit without one of its own, so one that starts would have to [hear from the silent ones](super::rejoin).
-//! The leader therefore makes the majority the only quorum. Each member then has all that is committed, and its word is enough
-//! for a replica that starts. Entries are on as many disks as before.
+//! The leader therefore *binds* replicas: every quorum must include them. A bound one has all that is committed, and its word
+//! is enough for a replica that starts. It is released by an entry that still needs it, so it has stopped giving that word
+//! before anything is committed without it.
 //!
-//! Both ways lead through a membership that needs the quorums of both. So every member has learnt that its word is no longer
-//! enough before anything is committed without it.
+//! After a long silence all of the majority are bound, since any may crash. One that is told to stop has only the others
+//! bound, so a silent replica that returns can stand in for it.
 
 use std::{
     collections::BTreeSet,
+    io::ErrorKind::TimedOut,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use futures_util::future::join_all;
 use openraft::{EmptyNode, EntryPayload, async_runtime::WatchReceiver, raft::Precondition};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Raft, contact::SILENCE, image::Image};
 use crate::replica::Shared;
 
 const POLL: Duration = Duration::from_millis(100);
+/// How long a replica that is told to stop waits for each other's word, and for the change of the quorum.
+const WORD_TIME: Duration = Duration::from_secs(1);
+const HANDOVER_TIME: Duration = Duration::from_secs(8);
 
-/// A quorum has a majority of each set.
-type Sets = Vec<BTreeSet<u64>>;
+type Membership = openraft::Membership<u64, EmptyNode>;
+type Places = BTreeSet<u64>;
 
-fn is_unanimous(sets: &Sets) -> bool {
-    sets.iter().all(|set| set.len() == 1)
+/// Whom a quorum needs beyond a majority. Raft has that as a joint membership: a set for each that is being released, then
+/// the set of all, then one for each that is bound.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Needed {
+    released: Places,
+    bound: Places,
 }
 
-/// The next step from `sets` to what suits the replicas that are `heard`.
-fn next_step(sets: &Sets, replicas: usize, heard: &BTreeSet<u64>, may_narrow: bool) -> Option<Sets> {
-    let (all, each) = (BTreeSet::from_iter(0..replicas as u64), Sets::from_iter(heard.iter().map(|id| [*id].into())));
-    let and_all = |sets: &Sets| [&sets[..], std::slice::from_ref(&all)].concat();
-    let narrows = may_narrow && heard.len() == replicas / 2 + 1 && heard.len() < replicas;
-    match &sets[..] {
-        [_] => narrows.then(|| and_all(&each)),
-        _ if is_unanimous(sets) => each.iter().any(|one| !sets.contains(one)).then(|| and_all(sets)),
-        _ if narrows && *sets == and_all(&each) => Some(each),
-        _ => Some(vec![all]),
+impl Needed {
+    fn by(membership: &Membership) -> Needed {
+        let sets = membership.get_joint_config();
+        let Some(all) = sets.iter().position(|set| set.len() > 1) else { return Needed::default() };
+        let places = |sets: &[Places]| sets.iter().flatten().copied().collect();
+        Needed { released: places(&sets[..all]), bound: places(&sets[all + 1..]) }
+    }
+
+    fn membership(&self, replicas: u64) -> Membership {
+        let each = |places: &Places| Vec::from_iter(places.iter().map(|place| Places::from([*place])));
+        let sets = [each(&self.released), vec![(0..replicas).collect()], each(&self.bound)];
+        Membership::new_with_defaults(sets.concat(), 0..replicas)
+    }
+
+    /// The next step to a quorum that binds `wanted`, once this one is committed.
+    fn towards(&self, wanted: &Places) -> Option<Needed> {
+        Some(Needed { released: &self.bound - wanted, bound: wanted.clone() }).filter(|next| next != self)
     }
 }
 
 pub async fn run(shared: Arc<Shared>) {
-    let began = Instant::now();
+    let (began, genesis) = (Instant::now(), shared.base.genesis());
+    let (replicas, majority) = (genesis.ledger.len(), genesis.ledger_majority());
+    if majority == replicas {
+        return;
+    }
     loop {
         sleep(POLL).await;
         let Some(raft) = shared.raft().filter(|_| shared.leading().is_ok()) else { continue };
         let (present, now) = (raft.metrics().borrow_watched().membership_config.clone(), Instant::now());
-        let (replicas, mut heard) = (shared.base.genesis().ledger.len(), shared.contacts.lock().heard_by_any(now));
+        let (needed, heirs) = (Needed::by(present.membership()), shared.contacts.lock().heirs.clone());
+        let mut heard = shared.contacts.lock().heard_by_any(now);
         heard.insert(shared.me as u64);
-        let sets = next_step(present.membership().get_joint_config(), replicas, &heard, now >= began + SILENCE);
-        let Some(sets) = sets else { continue };
-        let next = openraft::Membership::<u64, EmptyNode>::new_with_defaults(sets, 0..replicas as u64);
+        // One that has just started has not been listening, but those who were bound have.
+        let is_silence_long = now >= began + SILENCE || !needed.bound.is_empty();
+        let wanted = match heard.len() {
+            _ if !heirs.is_empty() => heirs,
+            count if count > majority => Places::new(),
+            count if count == majority && is_silence_long => heard,
+            _ => needed.bound.clone(),
+        };
+        let Some(next) = needed.towards(&wanted) else { continue };
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *present.log_id() };
-        if raft.append_membership(next, EntryPayload::Blank, [unchanged]).await.is_ok() {
-            tracing::info!(voted_out = ?voted_out(&raft), "the ledger's quorum has changed");
+        if raft.append_membership(next.membership(replicas as u64), EntryPayload::Blank, [unchanged]).await.is_ok() {
+            tracing::info!(bound = ?next.bound, voted_out = ?voted_out(&raft), "the ledger's quorum has changed");
         }
     }
 }
 
 /// The places of those that can stand in for nobody.
 pub fn voted_out(raft: &Raft) -> Vec<u32> {
-    let present = raft.metrics().borrow_watched().membership_config.clone();
-    let sets = present.membership().get_joint_config();
-    let is_out = |id: &u64| sets.len() > 1 && !sets.contains(&[*id].into());
-    present.nodes().map(|(id, _)| *id).filter(is_out).map(|id| id as u32).collect()
+    let present = raft.metrics().borrow_watched().committed_membership_config.clone();
+    let (Needed { released, bound }, replicas) = (Needed::by(present.membership()), present.nodes().count());
+    let needed = &released | &bound;
+    (0..replicas as u32).filter(|place| 2 * needed.len() > replicas && !needed.contains(&u64::from(*place))).collect()
 }
 
 impl Shared {
-    /// Whether the last membership in `image` is committed, and has no quorum without this replica. Only one that has rejoined
-    /// can know that.
+    /// Whether a committed membership binds this replica, and every later one in `image` too. Only one that has rejoined can
+    /// know that.
     pub fn is_in_every_quorum(&self, raft: &Raft, image: &Image) -> bool {
         let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
-        let sets = committed.membership().get_joint_config();
-        is_unanimous(sets) && sets.contains(&[self.me as u64].into()) && image.last_membership() == *committed.log_id()
+        let later = image.memberships().filter(|(id, _)| id > committed.log_id()).map(|(_, membership)| membership);
+        later.chain([committed.membership()]).all(|membership| Needed::by(membership).bound.contains(&(self.me as u64)))
+    }
+
+    /// Those that are bound, if that is committed and none is being released.
+    pub fn bound(&self) -> Option<Places> {
+        let needed = Needed::by(self.raft()?.metrics().borrow_watched().committed_membership_config.membership());
+        needed.released.is_empty().then_some(needed.bound)
+    }
+
+    /// Has the others bound if they are no majority without this replica. It can then start again on their word.
+    pub async fn hand_over(&self) {
+        self.contacts.lock().is_stopping = true;
+        if timeout(HANDOVER_TIME, self.bind_heirs()).await.is_err() {
+            tracing::warn!("the quorum has not changed in time, so the next start may wait for the silent replicas");
+        }
+    }
+
+    /// Returns early if the others are a majority, or too few to make one with it.
+    async fn bind_heirs(&self) {
+        let majority = self.base.genesis().ledger_majority();
+        let mut asked = Places::from_iter(self.peers.others().map(|replica| replica as u64));
+        if asked.len() < majority {
+            return;
+        }
+        loop {
+            let ask = async |place: u64| timeout(WORD_TIME, self.exchange_words(place as usize)).await?;
+            let answers = join_all(asked.iter().copied().map(ask)).await;
+            let silent = answers.iter().filter(|it| it.as_ref().is_err_and(|e| e.kind() == TimedOut)).count();
+            let words = answers.into_iter().flatten().map(|(_, word)| word);
+            let staying = Vec::from_iter(words.filter(|word| word.takes_part && word.heirs.is_none()));
+            if staying.len() >= majority || staying.len() + silent + 1 < majority || !self.takes_part() {
+                return;
+            }
+            if staying.len() + 1 == majority {
+                asked = staying.iter().map(|word| word.from as u64).collect();
+                if staying.iter().all(|word| word.bound.as_ref() == Some(&asked)) {
+                    return;
+                }
+                self.contacts.lock().heirs = asked.clone();
+            }
+            sleep(POLL).await;
+        }
     }
 }
 
@@ -81,19 +150,18 @@ impl Shared {
 mod tests {
     use super::*;
 
-    fn steps(from: &[&[u64]], replicas: usize, heard: &[u64]) -> Vec<Vec<Vec<u64>>> {
-        let (from, heard) = (from.iter().map(|set| set.iter().copied().collect()), heard.iter().copied().collect());
-        let all = std::iter::successors(Some(from.collect()), |sets| next_step(sets, replicas, &heard, true));
-        all.skip(1).map(|sets| sets.into_iter().map(Vec::from_iter).collect()).collect()
-    }
-
     #[test]
-    fn only_a_bare_majority_narrows_the_quorum_and_both_ways_need_each_of_its_members() {
-        let (all, both) = (vec![0, 1, 2], vec![vec![0], vec![2], vec![0, 1, 2]]);
-        assert_eq!(steps(&[&all], 3, &[0, 2]), [both.clone(), vec![vec![0], vec![2]]]);
-        assert_eq!(steps(&[&[0], &[2]], 3, &all), [both, vec![all.clone()]]);
-        assert_eq!(steps(&[&[0], &[2], &all], 3, &[0, 1])[0], [&all[..]]);
-        assert!(steps(&[&all], 3, &[0]).is_empty() && steps(&[&[0], &[2]], 3, &[0]).is_empty());
-        assert!(steps(&[&[0, 1, 2, 3, 4]], 5, &[0, 1, 2, 3]).is_empty() && steps(&[&[0]], 1, &[0]).is_empty());
+    fn every_step_needs_all_that_were_bound_and_two_steps_reach_any_quorum() {
+        let subsets = || (0..32).map(|bits| Places::from_iter((0..5).filter(|place| bits >> place & 1 == 1)));
+        for (bound, wanted) in subsets().flat_map(|bound| subsets().map(move |wanted| (bound.clone(), wanted))) {
+            let first = Needed { bound, ..Needed::default() };
+            let steps = Vec::from_iter(std::iter::successors(Some(first), |needed| needed.towards(&wanted)).take(3));
+            assert_eq!(steps.last(), Some(&Needed { bound: wanted, ..Needed::default() }));
+            for [before, after] in steps.array_windows() {
+                let membership = after.membership(5);
+                assert_eq!(Needed::by(&membership), *after);
+                assert!(before.bound.iter().all(|place| membership.get_joint_config().contains(&[*place].into())));
+            }
+        }
     }
 }

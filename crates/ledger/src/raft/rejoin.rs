@@ -11,7 +11,7 @@
 //! - Everyone has answered.
 //! - The others have committed an entry without it, which their leader made after this start. That log holds all that it can
 //!   have helped to commit. And the entry's majority refuses every candidate that can have a forgotten vote, whose log is older.
-//! - A replica that runs, and [is in every quorum](super::quorum), has answered.
+//! - A replica that runs, and [is in every quorum](super::quorum), has answered, and so has the one that it has voted for.
 
 use std::{io, time::Duration};
 
@@ -68,6 +68,13 @@ fn decide(own: &Standing, others: &[Standing]) -> Result<Rejoin, &'static str> {
     }
     let vote = all().map(|standing| standing.vote).fold(None, higher);
     Ok(Rejoin { vote, reach })
+}
+
+/// A leader that is out of reach may still count what `me` told it, and would commit on that once the quorum is wide again.
+fn is_vouched_for(me: usize, standings: &[(usize, Standing)]) -> bool {
+    let has_answered = |place| place == me || standings.iter().any(|(replica, _)| *replica == place);
+    let mut votes = standings.iter().filter_map(|(_, standing)| standing.vote.filter(|_| standing.is_in_every_quorum));
+    votes.any(|vote| has_answered(vote.leader_id.node_id as usize))
 }
 
 /// The highest block whose signatures a log has.
@@ -148,7 +155,7 @@ impl Shared {
     async fn ask_standings(&self) -> Option<Standings> {
         let some = match self.survey().await {
             Ok(all) => return Some(all),
-            Err(some) if some.iter().any(|(_, standing)| standing.is_in_every_quorum) => return Some(some),
+            Err(some) if is_vouched_for(self.me, &some) => return Some(some),
             Err(some) => some,
         };
         // The entry may need replicas that are starting too, and so wait for the silent one.
@@ -242,6 +249,13 @@ mod tests {
         let highest = Ok(Rejoin { vote: ahead.vote, reach: ahead.reach });
         assert_eq!(decide(&blank(), &[behind.clone(), ahead.clone()]), highest);
         assert_eq!(decide(&ahead, &[behind, blank()]), highest);
+    }
+
+    #[test]
+    fn the_word_of_a_bound_replica_counts_only_with_that_of_its_leader() {
+        let bound = || (2, Standing { is_in_every_quorum: true, ..intact(2, 9) });
+        assert!(!is_vouched_for(0, &[bound()]) && !is_vouched_for(0, &[(1, intact(2, 9))]));
+        assert!(is_vouched_for(1, &[bound()]) && is_vouched_for(0, &[bound(), (1, blank())]));
     }
 
     #[test]

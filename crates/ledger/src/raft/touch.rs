@@ -1,6 +1,7 @@
 //! Pings and probes between replicas, and what a replica concludes from them.
 
 use std::{
+    io,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,7 +11,10 @@ use tidewater_ledger_client::Status;
 use tokio::time::{sleep, timeout};
 
 use super::contact::{MEMORY, PROBE_BYTES, PROBE_EVERY, Reign, Way, Word};
-use crate::{peer::Message, replica::Shared};
+use crate::{
+    peer::{Message, Pulse},
+    replica::Shared,
+};
 
 /// A head is old once this many blocks are overdue, and this much longer has passed, which is time for an election.
 const OVERDUE: (u64, Duration) = (2, Duration::from_secs(5));
@@ -24,7 +28,7 @@ impl Shared {
     pub fn word(&self) -> Vec<u8> {
         let (status, takes_part, now) = (self.status(), self.takes_part(), Instant::now());
         let applied = self.raft().and_then(|raft| Some(raft.metrics().borrow_watched().last_applied?.index));
-        let contacts = self.contacts.lock();
+        let (bound, contacts) = (self.bound(), self.contacts.lock());
         let callable = contacts.way(reign(&status), now).filter(|way| way.proven && way.direct).map(|way| way.reign);
         let leader = if status.is_leader { reign(&status).filter(|_| status.ready) } else { callable };
         let central = takes_part && contacts.is_central(now);
@@ -36,14 +40,23 @@ impl Shared {
             leader,
             applied,
             heard: contacts.heard(now),
+            bound,
+            heirs: contacts.is_stopping.then(|| contacts.heirs.clone()),
         };
         postcard::to_stdvec(&word).expect("it has only numbers")
     }
 
-    pub fn hear_word(&self, bytes: &[u8]) {
-        if let Ok(word) = postcard::from_bytes(bytes) {
-            self.contacts.lock().hear(word, Instant::now());
-        }
+    pub fn hear_word(&self, bytes: &[u8]) -> Option<Word> {
+        let mut word: Word = postcard::from_bytes(bytes).ok()?;
+        // If the sender took this replica for silent, those that it names are not on their own.
+        word.heirs.iter_mut().filter(|heirs| !heirs.contains(&(self.me as u64))).for_each(|heirs| heirs.clear());
+        self.contacts.lock().hear(word.clone(), Instant::now());
+        Some(word)
+    }
+
+    pub async fn exchange_words(&self, replica: usize) -> io::Result<(Pulse, Word)> {
+        let (pulse, word) = self.peers.call(replica, &Message::Ping, &self.word()).await?;
+        Ok((pulse, self.hear_word(&word).ok_or(io::ErrorKind::InvalidData)?))
     }
 
     pub fn way_to_leader(&self) -> Option<Way> {

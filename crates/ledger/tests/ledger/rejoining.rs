@@ -85,6 +85,47 @@ async fn vote_out_and_in(replicas: u32) {
     cluster.check().await;
 }
 
+impl Cluster {
+    async fn stop_in_order(&mut self, n: usize) {
+        self.nodes[n].replica.as_ref().unwrap().hand_over().await;
+        self.stop(n).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bare_majority_that_stops_in_order_can_restart_on_any_disk_as_soon_as_the_rest_are_silent() {
+    for replicas in [3, 5] {
+        let mut cluster = Cluster::running(replicas).await;
+        let ranks = cluster.by_rank().await;
+        let (left, silent) = ranks.split_at(ranks.len() / 2 + 1);
+        silent.iter().for_each(|&n| cluster.cut(n, true));
+        for &n in left {
+            cluster.stop_in_order(n).await;
+            fs::remove_dir_all(cluster.data(n)).unwrap();
+            cluster.start(n).await;
+            mended(&cluster, n).await;
+        }
+        cluster.settle().await;
+        cluster.check().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_voted_out_stands_in_for_one_that_has_stopped_in_order() {
+    let stand_in = async |replicas| {
+        let mut cluster = Cluster::running(replicas).await;
+        let ranks = cluster.by_rank().await;
+        let (left, silent) = ranks.split_at(ranks.len() / 2 + 1);
+        silent.iter().for_each(|&n| cluster.cut(n, true));
+        until(|| left.iter().all(|&n| cluster.status(n).voted_out.len() == silent.len())).await;
+        cluster.stop_in_order(left[0]).await;
+        cluster.cut(silent[0], false);
+        cluster.settle().await;
+        cluster.check().await;
+    };
+    tokio::join!(stand_in(3), stand_in(5));
+}
+
 /// A block is on three of five. One of those falls silent and two forget it, so the four that answer know nothing of it.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_old_disks_of_five_undo_no_block_while_its_third_holder_is_silent() {
