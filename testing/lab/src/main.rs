@@ -238,7 +238,10 @@ fn execute(command: Command) -> Result<()> {
         Command::Simulate { play, costs } => {
             tune_allocator_for_simulation();
             costs.as_deref().map(simulate::load_costs).transpose()?;
-            publish(vec![simulate::simulate(&play.scenario()?)?], &play.out)
+            let scenario = play.scenario()?;
+            let replaces_programs = scenario.faults.iter().any(|fault| fault.action.replaces_program());
+            ensure!(!replaces_programs, "a simulation has only one program; `run` plays upgrades");
+            publish(vec![simulate::simulate(&scenario)?], &play.out)
         }
         Command::Costs { peer, dir } => simulate::benchmark::measure(peer, &dir).map(|costs| print!("{costs}")),
         Command::Bridge(args) => bridge::run(args),

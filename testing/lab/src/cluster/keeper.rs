@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     net::SocketAddr,
+    path::Path,
     process::{Child, Command, Stdio},
     sync::{Arc, Mutex, mpsc},
     thread::JoinHandle,
@@ -15,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Role, cluster::NodeEntry};
 
-use super::{Layout, folders};
+use super::{EARLIER_PROGRAM, Layout, PROGRAM, folders};
 use crate::{faults::Stutter, scenario::Action, system, wrapped::Switches};
 
 /// How often a keeper looks whether its process has ended, and how often while it is being stopped.
@@ -233,7 +234,7 @@ impl Keeper {
         let before = std::mem::replace(&mut self.wanted, wanted).actions;
         let actions = self.wanted.actions.clone();
         let begins = |action| actions.contains(&action) && !before.contains(&action);
-        if actions.iter().any(|action| action.ends_process() && *action != Action::Stop) {
+        if actions.iter().any(|action| action.ends_process() && !action.hands_over()) {
             self.notice_end()?;
             self.note_end();
             kill(&mut self.child);
@@ -241,7 +242,12 @@ impl Keeper {
         // The rest is done even if this fails, or a paused node would never be woken.
         let isolated = self.wanted.isolated.clone();
         let switched = self.switch(Switches { actions: actions.clone(), isolated, write_through: false });
-        if begins(Action::Stop) && self.child.is_some() {
+        for (action, program) in [(Action::Upgrade, PROGRAM), (Action::Downgrade, EARLIER_PROGRAM)] {
+            if begins(action) {
+                self.entry.command[0] = Path::new(&self.entry.command[0]).with_file_name(program).display().to_string();
+            }
+        }
+        if actions.iter().any(|action| action.hands_over() && begins(*action)) && self.child.is_some() {
             self.signal(Signal::TERM);
             self.stopping = true;
         }

@@ -27,6 +27,10 @@ use crate::{
     wrapped::{Peer, Surroundings},
 };
 
+const PROGRAM: &str = "tidewater";
+/// What the nodes run until they are upgraded.
+const EARLIER_PROGRAM: &str = "tidewater-earlier";
+
 pub struct Node {
     pub name: String,
     pub role: Role,
@@ -219,7 +223,13 @@ fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root
 /// The lab itself if the nodes need wrapping, and otherwise the `tidewater` beside it.
 fn program(scenario: &Scenario) -> Result<PathBuf> {
     let lab = std::env::current_exe()?;
-    let program = if scenario.needs_injection() { lab } else { lab.with_file_name("tidewater") };
+    if scenario.has_action(Action::Upgrade) {
+        let earlier = lab.with_file_name(EARLIER_PROGRAM);
+        ensure!(!scenario.needs_injection(), "an upgrade runs plain programs, so it goes with no delay, loss or lie");
+        ensure!(earlier.exists(), "{} is missing; scripts/test-upgrade provides it", earlier.display());
+        return Ok(earlier);
+    }
+    let program = if scenario.needs_injection() { lab } else { lab.with_file_name(PROGRAM) };
     ensure!(program.exists(), "{} is missing; `cargo build --release` at the root builds it", program.display());
     Ok(program)
 }

@@ -62,6 +62,11 @@ impl History {
         Wanted { actions, isolated }
     }
 
+    pub fn is_upgraded(&self, node: &str) -> bool {
+        self.on(node).map(|fired| fired.action).filter(|action| action.replaces_program()).last()
+            == Some(Action::Upgrade)
+    }
+
     pub fn is_silent(&self, node: &str) -> bool {
         self.on(node).any(|fired| fired.ended_us.is_none() && fired.action.silences())
     }

@@ -19,6 +19,7 @@ pub use stutter::Stutter;
 use target::Scene;
 use tidewater_inbox::Action as Order;
 use tidewater_node::Role;
+use tidewater_rules::{LATEST_RULES, Terms};
 
 use crate::{
     clock::Clock,
@@ -79,8 +80,8 @@ impl Player<'_> {
                 Step::Aim(fire_us) => aimed.extend(self.aim(&timetable, fire_us, &mut failures)),
                 Step::Fire => {
                     for fired in self.fire(aimed.extract_if(.., |fired| fired.at_us == at_us).collect()) {
-                        let nodes = self.local(&fired).filter(|_| fired.action.changes_the_set());
-                        orders.extend(nodes.map(|node| self.change_the_set(node, fired.action)));
+                        let nodes = self.local(&fired).filter(|_| fired.action.is_order());
+                        orders.extend(nodes.map(|node| self.order(node, fired.action)));
                     }
                 }
                 Step::Undo(fault, round) => self.undo(fault, round),
@@ -130,7 +131,10 @@ impl Player<'_> {
             let nodes =
                 scene.choose(fault, round, &aimed, &mut seeded(scenario.seed, "lab targets", (n << 32 | round) as u64));
             if nodes.is_empty() {
-                failures.push(format!("fault {} found no {} to {}", n + 1, fault.target, fault.action));
+                // An upgrade repeats until it has reached all.
+                if round == 0 || !fault.action.replaces_program() {
+                    failures.push(format!("fault {} found no {} to {}", n + 1, fault.target, fault.action));
+                }
                 continue;
             }
             if fault.action.ends_process()
@@ -148,7 +152,7 @@ impl Player<'_> {
     fn fire(&self, mut faults: Vec<Fired>) -> Vec<Fired> {
         for fired in &mut faults {
             fired.at_us = self.site.now_us();
-            fired.ended_us = fired.action.changes_the_set().then_some(fired.at_us);
+            fired.ended_us = fired.action.is_order().then_some(fired.at_us);
         }
         self.history.lock().unwrap().0.extend(faults.iter().cloned());
         faults.iter().for_each(|fired| self.apply(fired));
@@ -184,7 +188,7 @@ impl Player<'_> {
         }
     }
 
-    fn change_the_set(&self, node: &Node, action: Action) -> Pending<'_> {
+    fn order(&self, node: &Node, action: Action) -> Pending<'_> {
         let order = match action {
             Action::Join => Order::Register {
                 stake: self.layout.genesis.stake,
@@ -193,6 +197,7 @@ impl Player<'_> {
                 address: node.address.to_string(),
                 api: node.rpc.url(),
             },
+            Action::Adopt => Order::Adopt(Terms { rules: LATEST_RULES, ..self.layout.genesis.terms() }),
             _ => Order::Leave,
         };
         let name = node.name.clone();

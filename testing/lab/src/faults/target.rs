@@ -86,6 +86,9 @@ impl<'a> Scene<'a> {
         };
         // Nodes that are up come first, so that a fault is not spent on one that is already down.
         let mut some_of = |mut names: Vec<&'a str>| {
+            if fault.action.replaces_program() {
+                names.retain(|name| self.history.is_upgraded(name) != (fault.action == Action::Upgrade));
+            }
             names.shuffle(rng);
             names.sort_by_key(|name| (has_the_other_part(name), self.history.is_silent(name)));
             names.into_iter().take(fault.count).collect()

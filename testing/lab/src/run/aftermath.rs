@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use tidewater_inbox::Query;
-use tidewater_rules::{Block, LedgerStatement, Level, Position, SLOT_MS, Slot, Verify};
+use tidewater_rules::{Block, LATEST_RULES, LedgerStatement, Level, Position, SLOT_MS, Slot, Verify};
 
 use crate::{
     check::{Kind, Log, Noted, ProofHeld, View, check_record, find_conflicts, readers},
@@ -20,6 +20,7 @@ use crate::{
     observe::{Cost, Lags, Sizes},
     record::Record,
     report::Findings,
+    scenario::Action,
     site::Site,
     wrapped::Note,
 };
@@ -286,6 +287,10 @@ impl Judge<'_> {
         }
         if self.layout.gateways().next().is_some_and(|gateway| gateway.is_local()) {
             findings.warnings.extend(self.pending_membership(&history, &log));
+            if self.layout.scenario.has_action(Action::Adopt) && self.last_rules(&log) != Some(LATEST_RULES) {
+                let why = format!("no entry has settled under version {LATEST_RULES} of the rules");
+                findings.violations.add(Kind::FaultNeverFired, || why);
+            }
         }
         // What happened while the nodes were starting is not the run's.
         let first_slot = log.holding(0).map_or(Slot(0), |header| header.slot);
@@ -295,6 +300,12 @@ impl Judge<'_> {
         findings
     }
 
+    /// Those of the last settled entry.
+    fn last_rules(&self, log: &Log) -> Option<u32> {
+        let last = log.holding(log.headers.last()?.end_index().checked_sub(1)?)?;
+        self.site.schedule().rules(last.slot).ok()
+    }
+
     /// Joins and departures that the settled log had not reached by the end, so that the run has not tried them.
     fn pending_membership(&self, history: &History, log: &Log) -> Option<String> {
         let schedule = self.site.schedule();
@@ -302,7 +313,7 @@ impl Judge<'_> {
         let changes = history.0.iter().filter(|fired| fired.action.changes_the_set());
         let changes = changes.flat_map(|fired| fired.nodes.iter().map(|node| (node, fired.action)));
         let is_member = |name: &str| set.members.iter().any(|member| member.name == name);
-        let pending = changes.filter(|(node, action)| is_member(node) != (*action == crate::scenario::Action::Join));
+        let pending = changes.filter(|(node, action)| is_member(node) != (*action == Action::Join));
         let pending: Vec<&str> = pending.map(|(node, _)| node.as_str()).collect();
         (!pending.is_empty()).then(|| format!("the run ended before the set changed for {}", pending.join(" ")))
     }

@@ -78,6 +78,9 @@ pub enum Action {
     Stop,
     Join,
     Leave,
+    Upgrade,
+    Downgrade,
+    Adopt,
 }
 
 impl Target {
@@ -94,7 +97,16 @@ impl Target {
 impl Action {
     /// The process is gone until the fault ends.
     pub fn ends_process(self) -> bool {
-        self.harms_disk() || matches!(self, Action::Kill | Action::PowerLoss | Action::Stop)
+        self.harms_disk() || self.hands_over() || matches!(self, Action::Kill | Action::PowerLoss)
+    }
+
+    /// The process gets SIGTERM.
+    pub fn hands_over(self) -> bool {
+        self == Action::Stop || self.replaces_program()
+    }
+
+    pub fn replaces_program(self) -> bool {
+        matches!(self, Action::Upgrade | Action::Downgrade)
     }
 
     /// Synced data is lost.
@@ -132,6 +144,11 @@ impl Action {
         matches!(self, Action::Join | Action::Leave)
     }
 
+    /// A gateway's operator gives it to the ledger.
+    pub fn is_order(self) -> bool {
+        self == Action::Adopt || self.changes_the_set()
+    }
+
     pub fn needs_injection(self) -> bool {
         use Action::*;
         self.is_lie() || matches!(self, PowerLoss | Isolate | Mute | Throttle | SlowDisk | FullDisk | ClockJump)
@@ -167,8 +184,11 @@ impl Fault {
         within("for_s", self.for_s.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
         within("every_s", self.every_s.unwrap_or(1.0), 0.01, MAX_SECONDS)?;
         ensure!(self.count > 0, "count must be above 0");
-        let membership = self.action.changes_the_set();
-        ensure!(!membership || self.for_s.is_none(), "{} cannot be undone, so it takes no for_s", self.action);
+        ensure!(
+            !self.action.is_order() || self.for_s.is_none(),
+            "{} cannot be undone, so it takes no for_s",
+            self.action
+        );
         ensure!(self.action != Action::Join || self.target == Target::Spares, "the target of join must be spares");
         Ok(())
     }
