@@ -183,7 +183,7 @@ def proof_spreads(h: History) -> Findings:
 
 
 def liars_slashed(h: History) -> Findings:
-    slashings = {slashing["name"]: slashing for slashing in h.holdings("slashing")}
+    slashings = payments.slashings(h)
     for name in sorted(_proved(h) - set(slashings)):
         yield f"{name} is proved a liar and not slashed"
     for gateway in h.holdings("gateway"):
@@ -236,7 +236,7 @@ def _payers(h: History, charge: Json) -> set[str]:
 
 
 def losers_paid(h: History) -> Findings:
-    slashings = {slashing["name"]: slashing for slashing in h.holdings("slashing")}
+    slashings = payments.slashings(h)
     fates = {(fate.id, fate.slot): fate for fate in h.record[r.Fate]}
     for p in h.record[r.Promised]:
         header = h.headers[p.fragment]

@@ -4,15 +4,22 @@ from .borsh import Json
 from .history import History
 
 
-def charged(h: History, gateway: int) -> int:
-    """What a gateway has paid as a witness that a sign-off did without."""
+def slashings(h: History) -> dict[str, Json]:
+    """By name, the slashing that pays. The other keys of its stake have one of a single unit."""
+    by_stake = sorted(h.holdings("slashing"), key=lambda slashing: slashing["stake"])
+    return {slashing["name"]: slashing for slashing in by_stake}
+
+
+def charged(h: History, name: str) -> int:
+    """What a gateway has paid as a witness that a sign-off did without, under any key."""
+    ids = {g["member"]["id"] for g in h.holdings("gateway") if g["member"]["name"] == name}
     shares = (share for charge in h.holdings("charge") for share in charge["witnesses"])
-    return sum(share["paid"] for share in shares if share["gateway"] == gateway)
+    return sum(share["paid"] for share in shares if share["gateway"] in ids)
 
 
 def split(h: History, slashing: Json) -> tuple[int, int]:
     """The reporter's reward, and the pool."""
-    whole = slashing["stake"] + charged(h, slashing["gateway"])
+    whole = slashing["stake"] + charged(h, slashing["name"])
     return whole // 20, slashing["stake"] - whole // 20 - (whole + 1) // 2
 
 

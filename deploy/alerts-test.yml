@@ -171,6 +171,30 @@ tests:
           - exp_labels: { severity: critical, instance: a, standing: leaving }
             exp_annotations: { summary: "a is leaving the set. If you did not order that, someone else has its key." }
 
+  - name: a gateway's key names an owner, and the next order comes while its node is down
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_blocks_since_order{instance="a", order="none"}', values: NaN NaN stale }
+      - { series: 'tidewater_blocks_since_order{instance="a", order="name_owner"}', values: _ _ 0+100x3 stale }
+      - { series: 'tidewater_blocks_since_order{instance="a", order="adopt"}', values: _x12 40+1x6 }
+      - { series: 'tidewater_owner_named{instance="a"}', values: 0 0 1 1 0x14 }
+    alert_rule_test:
+      - { eval_time: 5s, alertname: TidewaterOrderGiven, exp_alerts: [] }
+      - eval_time: 15s
+        alertname: TidewaterOwnerNamed
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: "a is about to get an owner. If it is not yours, run `tidewater gateway name-owner` now."
+      - { eval_time: 25s, alertname: TidewaterOwnerNamed, exp_alerts: [] }
+      - { eval_time: 25s, alertname: TidewaterOrderGiven, exp_alerts: [] }
+      - eval_time: 60s
+        alertname: TidewaterOrderGiven
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a, order: adopt }
+            exp_annotations:
+              summary: "The ledger has carried out adopt for a. If you did not order that, someone else has a key."
+
   - name: a gateway loses its turns, its standing and some stake
     interval: 5s
     input_series:

@@ -85,6 +85,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is leaving the set. If you did not order that, someone else has its key."
+      - alert: TidewaterOrderGiven
+        expr: tidewater_blocks_since_order < 300
+        labels: { severity: critical }
+        annotations:
+          summary: "The ledger has carried out {{ $labels.order }} for {{ $labels.instance }}. If you did not order that, someone else has a key."
+      - alert: TidewaterOwnerNamed
+        expr: tidewater_owner_named == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is about to get an owner. If it is not yours, run `tidewater gateway name-owner` now."
       - alert: TidewaterLacksRules
         expr: tidewater_lacks_rules == 1
         labels: { severity: critical }

@@ -49,7 +49,7 @@ export interface Status extends Lengths {
   idle_ms: number;
   waiting_for: string | null;
   peers: Peer[];
-  registration: { stake: number; standing: string } | null;
+  registration: { stake: number; standing: string; owner: string | null } | null;
   declines: string | null;
   lost_turn: { slot: number; reason: string; unix_ms: number } | null;
   offences: { offender: number; name: string }[];

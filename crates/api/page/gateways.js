@@ -80,6 +80,7 @@ function showOwn({ registration, declines, lost_turn }) {
     terms([
       ["Standing", registration?.standing ?? "not seen on the ledger yet"],
       ["Stake", registration ? count(registration.stake) : "–"],
+      ["Stake held by", registration ? (registration.owner ? "an owner's key" : "this node's key") : "–"],
       ["Leading", declines ? `declines, since ${declines}` : "willing"],
       ["Last lost turn", lost_turn ? `slot ${count(lost_turn.slot)} at ${lostAt}: ${lost_turn.reason}` : "none"],
     ]),

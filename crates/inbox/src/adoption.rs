@@ -19,7 +19,7 @@ use crate::{
     Gateway, Rejection, Release, Standing,
     history::TermsHistory,
     payment::day_blocks,
-    registry::{LOCKED_WINDOWS, Registry},
+    registry::{LOCKED_WINDOWS, Registry, absent_slots},
     rejection::{ensure, valid},
 };
 
@@ -175,6 +175,12 @@ impl Adoption {
         Ok(())
     }
 
+    pub fn pass_on_vote(&mut self, from: GatewayId, to: GatewayId) {
+        if let Some(terms) = self.votes.get(&from) {
+            self.votes.insert(to, terms.clone());
+        }
+    }
+
     /// Whether a word is news to a ledger at `height`.
     pub fn screen(
         &self,
@@ -238,13 +244,14 @@ impl Adoption {
         let may_drop = self.replicas_are_ready(schedule) && ready >= set.quorum();
         if let Some(ordered) = self.ordered.as_mut() {
             // As long as a silent gateway gets. It is counted in blocks, so a ledger that is down uses none of it up.
-            let grace_blocks = (2 * current.lookahead_slots * SLOT_MS).div_ceil(genesis.block_ms);
+            let grace_blocks = (absent_slots(&current) * SLOT_MS).div_ceil(genesis.block_ms);
             ordered.drop_height = may_drop.then(|| ordered.drop_height.unwrap_or(height + grace_blocks));
         }
         let is_overdue = self.raising(schedule).and_then(|ordered| ordered.drop_height).is_some_and(|at| at <= height);
         let lags = |gateway: &&Gateway| {
             let (key, has_grace) = (&gateway.member.key, gateway.end_slot == set.end_slot && !is_overdue);
-            !if has_grace { self.runs_newest(schedule, key) } else { self.is_ready(schedule, key) }
+            registry.is_unproven(gateway)
+                || !if has_grace { self.runs_newest(schedule, key) } else { self.is_ready(schedule, key) }
         };
         registry.lagging = Lagging(registry.gateways.values().filter(lags).map(|gateway| gateway.member.id).collect());
         for gateway in registry.gateways.values_mut().filter(|gateway| registry.lagging.has(gateway)) {
@@ -289,7 +296,7 @@ impl Adoption {
             name: name.clone(),
             key,
             rules: self.runs(genesis, &key, 0),
-            ready: self.is_ready(schedule, &key),
+            ready: self.is_ready(schedule, &key) && !registry.by_key(&key).is_some_and(|own| registry.is_unproven(own)),
             release: self.words.get(&key).map(|word| word.release),
         };
         AdoptionStatus {

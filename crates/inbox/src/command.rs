@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, Epoch, GatewayId, Hash, Incarnation, Offence, PublicKey, QueuedMessage, Slot};
 
-use crate::{BatchSummary, IncarnationRequest, Loss, NamedOrder, Order, Readiness, Rejection, StallRequest};
+use crate::{
+    BatchSummary, IncarnationRequest, Loss, NamedOrder, Order, OwnerOrder, Readiness, Rejection, StallRequest,
+};
 
 /// One entry of the replicated log. Its signatures have been checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -70,6 +72,7 @@ pub enum Command {
         losses: Vec<Result<Loss, Rejection>>,
     },
     Incarnation(IncarnationRequest),
+    OwnerOrder(OwnerOrder),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -81,7 +84,7 @@ pub enum Outcome {
         skipped: u32,
         added: u32,
     },
-    /// The order has been carried out. For a registration, `gateway` is the new id.
+    /// The order has been carried out. For a registration or an owner's order, `gateway` is the id that has the stake.
     Done {
         gateway: Option<GatewayId>,
     },

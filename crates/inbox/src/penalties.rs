@@ -102,9 +102,10 @@ pub(crate) fn concerns(offence: &Offence, gateway: &Gateway) -> bool {
     gateway.first_slot.is_some_and(|first| first <= offence.slot())
 }
 
-pub(crate) fn require_slashable(gateway: &Gateway, offence: &Offence) -> Result<(), Rejection> {
-    ensure(gateway.standing != Standing::Slashed, Rejection::Slashed)?;
-    ensure(concerns(offence, gateway), Rejection::NotRegistered)
+pub(crate) fn require_slashable(registry: &Registry, id: GatewayId, offence: &Offence) -> Result<(), Rejection> {
+    let gateway = registry.gateways.get(&id).ok_or(Rejection::NotRegistered)?.unslashed()?;
+    let was_replaced = registry.staker(id) != id && gateway.end_slot <= offence.slot();
+    ensure(concerns(offence, gateway) && !was_replaced, Rejection::NotRegistered)
 }
 
 /// The block that is being sealed.
@@ -152,16 +153,32 @@ impl Version2 {
 
     /// What a gateway can still pay for charges.
     fn means(&self, registry: &Registry, id: GatewayId) -> u64 {
-        let gateway = registry.gateways.get(&id).filter(|gateway| gateway.standing != Standing::Slashed);
+        let gateway =
+            registry.gateways.get(&registry.staker(id)).filter(|gateway| gateway.standing != Standing::Slashed);
         gateway.map_or(0, |gateway| self.split(gateway).pool)
     }
 }
 
 impl Penalties {
-    /// Takes the gateway's whole stake. Gives the reporter's reward.
-    pub fn slash(&mut self, gateway: &mut Gateway, report: Report, reporter: PublicKey) -> Result<u64, Rejection> {
-        require_slashable(gateway, &report.offence)?;
-        let id = gateway.member.id;
+    /// What a stake has paid for charges goes with it.
+    pub fn move_stake(&mut self, registry: &mut Registry, from: GatewayId, to: GatewayId) {
+        registry.move_stake(from, to);
+        if let Some(charged) = self.v2.charged.remove(&from) {
+            self.v2.charged.insert(to, charged);
+        }
+    }
+
+    /// Takes the whole stake that answers for a gateway. Gives the reporter's reward.
+    pub fn slash(
+        &mut self,
+        registry: &mut Registry,
+        id: GatewayId,
+        report: Report,
+        reporter: PublicKey,
+    ) -> Result<u64, Rejection> {
+        require_slashable(registry, id, &report.offence)?;
+        self.move_stake(registry, registry.staker(id), id);
+        let gateway = registry.gateways.get_mut(&id).expect("it is slashable");
         let Split { reward, burnt, pool } = self.v2.split(gateway);
         gateway.standing = Standing::Slashed;
         let slashing = Slashing {
@@ -177,7 +194,7 @@ impl Penalties {
             burnt,
             pool,
             paid: 0,
-            saved_claims: self.take_over_claims(id),
+            saved_claims: self.take_over_claims(id, id),
             signed_claims: 0,
             closes_height: None,
             closed: false,
@@ -185,13 +202,37 @@ impl Penalties {
         self.burnt += burnt;
         self.slashings.insert(id, slashing);
         self.proofs.insert(id, report.offence);
+        registry.backed_by(id).into_iter().for_each(|other| self.slash_along(registry, other, id));
         Ok(reward)
     }
 
-    /// Makes a liar answer for the unpaid claims of the charges that list it, and says how many those are.
-    fn take_over_claims(&mut self, liar: GatewayId) -> u64 {
+    /// Gives another key of the liar's stake a slashing too, so that nodes bar it and its victims claim. They are paid from the
+    /// liar's pool. Readers take an empty pool for closed, so that pays this one a unit.
+    fn slash_along(&mut self, registry: &mut Registry, other: GatewayId, liar: GatewayId) {
+        registry.gateways.entry(other).and_modify(|gateway| gateway.standing = Standing::Slashed);
+        let moved = self.take_over_claims(other, liar);
+        let whole = self.slashings.get_mut(&liar).expect("the liar is slashed");
+        let unit = whole.pool.min(1);
+        (whole.paid, whole.pool, whole.saved_claims) =
+            (whole.paid + unit, whole.pool - unit, whole.saved_claims + moved);
+        let part = Slashing {
+            gateway: other,
+            stake: unit,
+            reward: 0,
+            burnt: 0,
+            pool: unit,
+            paid: 0,
+            saved_claims: 0,
+            ..whole.clone()
+        };
+        self.slashings.insert(other, part);
+        self.proofs.insert(other, self.proofs[&liar].clone());
+    }
+
+    /// Makes a liar answer for the unpaid claims of the charges that list a key of its stake, and says how many those are.
+    fn take_over_claims(&mut self, listed: GatewayId, liar: GatewayId) -> u64 {
         let mut moved = 0;
-        for charge in self.v2.charges.values_mut().filter(|charge| charge.lists(liar)) {
+        for charge in self.v2.charges.values_mut().filter(|charge| charge.lists(listed)) {
             for claim in unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot) {
                 claim.gateway = liar;
                 charge.claims -= 1;
@@ -263,6 +304,7 @@ impl Penalties {
     /// Records a claim, or raises one from signed to saved. `by` is the gateway that has signed it, and `block` is the last one sealed.
     pub fn claim(
         &mut self,
+        registry: &Registry,
         loss: &Loss,
         by: Option<GatewayId>,
         block: Option<&Block>,
@@ -286,7 +328,9 @@ impl Penalties {
         ensure(earlier.is_none_or(raises), Rejection::AlreadyClaimed)?;
 
         let charge = self.v2.charges.get(&slot);
-        let mut payers = loss.liable.iter().filter_map(|id| Payer::of(*id, self.slashings.get(id), charge)).peekable();
+        let pools =
+            loss.liable.iter().map(|&id| if self.slashings.contains_key(&id) { registry.staker(id) } else { id });
+        let mut payers = pools.filter_map(|id| Payer::of(id, self.slashings.get(&id), charge)).peekable();
         ensure(payers.peek().is_some(), Rejection::NobodySlashed)?;
         let gateway = Payer::choose(payers).ok_or(Rejection::WindowClosed)?.gateway;
         let count = match self.slashings.get_mut(&gateway) {
@@ -347,8 +391,9 @@ impl Penalties {
                     accounts,
                 );
                 for debit in charge.divide(payment.total, means) {
-                    registry.gateways.entry(debit.gateway).and_modify(|gateway| gateway.stake -= debit.paid);
-                    *self.v2.charged.entry(debit.gateway).or_default() += debit.paid;
+                    let staker = registry.staker(debit.gateway);
+                    registry.gateways.entry(staker).and_modify(|gateway| gateway.stake -= debit.paid);
+                    *self.v2.charged.entry(staker).or_default() += debit.paid;
                 }
                 charge.closed = true;
                 if window.is_last(terms.rules) {
@@ -381,7 +426,7 @@ impl Penalties {
         let is_needed = |claim: &ClaimRecord| is_late(claim.slot) && claim.slot >= oldest_evidence;
         self.slashings.retain(|id, slashing| {
             let forget = is_old(slashing.slot, slashing.closes_height)
-                && registry.gateways[id].unlock_height.is_some_and(|at| at <= block.height)
+                && registry.gateways[id].is_unlocked(block.height)
                 && !self.claims.values().any(|claim| claim.gateway == *id && is_needed(claim));
             if forget {
                 registry.gateways.remove(id);

@@ -22,7 +22,7 @@ impl Penalties {
     pub fn is_repeater(&self, registry: &Registry, id: GatewayId, offence: &Offence) -> bool {
         let slot = offence.slot();
         self.v6.hidden.contains_key(&slot)
-            && !self.v6.repeaters.contains(&(slot, id))
+            && !self.v6.repeaters.contains(&(slot, registry.staker(id)))
             && self.proofs.get(&id).is_some_and(|first| first.slot() != slot)
             && registry.gateways.get(&id).is_some_and(|gateway| concerns(offence, gateway))
     }
@@ -50,8 +50,9 @@ impl Penalties {
             for share in &mut charge.witnesses {
                 let amount = refunds.get(&share.gateway).copied().unwrap_or(0);
                 share.paid -= amount;
-                registry.gateways.entry(share.gateway).and_modify(|gateway| gateway.stake += amount);
-                self.v2.charged.entry(share.gateway).and_modify(|charged| *charged -= amount);
+                let staker = registry.staker(share.gateway);
+                registry.gateways.entry(staker).and_modify(|gateway| gateway.stake += amount);
+                self.v2.charged.entry(staker).and_modify(|charged| *charged -= amount);
             }
             charge.paid -= total;
         }

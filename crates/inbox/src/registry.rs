@@ -1,12 +1,14 @@
 //! The gateways that have staked, and what the settled log shows of their presence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, Schedule, Slot};
+use tidewater_rules::{FIRST_NAMED_RULES, GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, Schedule, Slot, Terms};
 
-use crate::{BatchSummary, Rejection, adoption::Lagging, doubt::Doubt, history::TermsHistory, rejection::ensure};
+use crate::{
+    BatchSummary, Rejection, adoption::Lagging, doubt::Doubt, history::TermsHistory, owners::Owners, rejection::ensure,
+};
 
 /// The most registrations: a full set, and room for those that are joining or leaving.
 const MAX_REGISTERED: usize = 4 * MAX_GATEWAYS;
@@ -16,6 +18,13 @@ const ABSENT_TURNS: u32 = 3;
 const MAX_SKIPPED_SLOTS: u64 = 32;
 /// A stake stays locked for this many claim windows after its last duty has settled, so that proofs can arrive.
 pub(crate) const LOCKED_WINDOWS: u64 = 10;
+/// Twice the default lookahead: ten minutes.
+const MAX_ABSENT_SLOTS: u64 = 300;
+
+/// How long a gateway may be silent, or lack ordered rules, before it is dropped.
+pub(crate) fn absent_slots(terms: &Terms) -> u64 {
+    (2 * terms.lookahead_slots).min(if terms.rules >= FIRST_NAMED_RULES { MAX_ABSENT_SLOTS } else { u64::MAX })
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -73,6 +82,22 @@ impl Gateway {
         self.seen && self.missed_turns == 0 && self.standing != Standing::Slashed
     }
 
+    pub(crate) fn unslashed(&self) -> Result<&Gateway, Rejection> {
+        ensure(self.standing != Standing::Slashed, Rejection::Slashed).map(|()| self)
+    }
+
+    pub(crate) fn is_unlocked(&self, height: u64) -> bool {
+        self.unlock_height.is_some_and(|unlock| unlock <= height)
+    }
+
+    pub(crate) fn rejoin(&mut self) {
+        if self.standing != Standing::Active {
+            (self.standing, self.unlock_height) = (Standing::Active, None);
+            self.seen &= self.missed_turns == 0;
+            self.end_silence();
+        }
+    }
+
     pub(crate) fn end_silence(&mut self) {
         (self.quiet_slots, self.missed_turns) = (0, 0);
     }
@@ -88,6 +113,14 @@ pub(crate) struct Registry {
     /// And this.
     #[borsh(skip)]
     pub lagging: Lagging,
+    /// And these three.
+    #[borsh(skip)]
+    pub owners: Owners,
+    /// For each id that has no stake of its own since a key was replaced, the id that has it.
+    #[borsh(skip)]
+    pub stakers: BTreeMap<GatewayId, GatewayId>,
+    #[borsh(skip)]
+    pub unproven: BTreeSet<GatewayId>,
 }
 
 impl Registry {
@@ -103,6 +136,9 @@ impl Registry {
             next_id,
             doubt: Doubt::default(),
             lagging: Lagging::default(),
+            owners: Owners::default(),
+            stakers: BTreeMap::new(),
+            unproven: BTreeSet::new(),
         }
     }
 
@@ -114,32 +150,23 @@ impl Registry {
     pub fn operated_by(&mut self, key: &PublicKey) -> Result<&mut Gateway, Rejection> {
         let gateway = self.gateways.values_mut().find(|gateway| gateway.member.key == *key);
         let gateway = gateway.ok_or(Rejection::NotRegistered)?;
-        ensure(gateway.standing != Standing::Slashed, Rejection::Slashed)?;
+        gateway.unslashed()?;
         Ok(gateway)
     }
 
     /// The id that a new gateway with this key and name would get.
-    pub fn vacancy(&self, genesis: &Genesis, key: &PublicKey, name: &str) -> Result<GatewayId, Rejection> {
+    pub fn vacancy(&self, genesis: &Genesis, key: &PublicKey, name: Option<&str>) -> Result<GatewayId, Rejection> {
         let key_free = self.by_key(key).is_none() && genesis.ledger.iter().all(|replica| replica.key != *key);
         ensure(key_free, Rejection::Taken("key".into()))?;
-        ensure(self.gateways.values().all(|gateway| gateway.member.name != name), Rejection::Taken("name".into()))?;
+        let name_free = self.gateways.values().all(|gateway| Some(&*gateway.member.name) != name);
+        ensure(name_free, Rejection::Taken("name".into()))?;
         let id = GatewayId::try_from(self.next_id).ok().filter(|_| self.gateways.len() < MAX_REGISTERED);
         id.ok_or(Rejection::TooMany("gateways".into()))
     }
 
-    pub fn register(&mut self, member: Member, stake: u64) {
+    pub fn register(&mut self, member: Member, stake: u64) -> &mut Gateway {
         self.next_id = u64::from(member.id) + 1;
-        self.gateways.insert(member.id, Gateway::new(member, stake));
-    }
-
-    /// Ends a registration whose stake is unlocked at `height`, and gives the stake.
-    pub fn withdraw(&mut self, key: &PublicKey, height: u64) -> Result<u64, Rejection> {
-        let gateway = self.operated_by(key)?;
-        let unlocked = gateway.unlock_height.is_some_and(|unlock| unlock <= height);
-        ensure(unlocked, Rejection::Locked)?;
-        let (id, stake) = (gateway.member.id, gateway.stake);
-        self.gateways.remove(&id);
-        Ok(stake)
+        self.gateways.entry(member.id).or_insert(Gateway::new(member, stake))
     }
 
     /// Starts the last wait of each gateway whose duties all lie before the settled checkpoint in slot `settled`.
@@ -169,7 +196,7 @@ impl Registry {
             }
             last = slot;
         }
-        let absent_slots = 2 * schedule.newest_terms().lookahead_slots;
+        let absent_slots = absent_slots(&schedule.newest_terms());
         for gateway in self.gateways.values_mut() {
             if batch.signers.contains(&gateway.member.id) {
                 gateway.seen = true;

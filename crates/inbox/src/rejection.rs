@@ -54,6 +54,8 @@ pub enum Rejection {
     Forgotten,
     #[error("the ledger has that already, or has no use for it")]
     NothingNew,
+    #[error("only the gateway's owner can order that; see `tidewater owner draft`")]
+    NeedsOwner,
 }
 
 impl From<Invalid> for Rejection {

@@ -11,7 +11,8 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Claim, Command, IncarnationRequest, NamedOrder, OrderId, Readiness, Rejection, Release, StallRequest, claim,
+    Claim, Command, IncarnationRequest, NamedOrder, OrderId, OwnerOrder, Readiness, Rejection, Release, StallRequest,
+    claim,
     rejection::{ensure, valid},
 };
 
@@ -48,12 +49,27 @@ pub enum Action {
         #[serde(with = "hex")]
         payload: Vec<u8>,
     },
+    /// [`Action::Register`], with an owner from the start.
+    RegisterOwned {
+        owner: PublicKey,
+        stake: u64,
+        name: String,
+        zone: String,
+        address: String,
+        api: String,
+    },
+    /// Gives a gateway its first owner, after a wait. `None` takes that back meanwhile.
+    NameOwner(Option<PublicKey>),
 }
 
 impl Action {
-    fn check(&self) -> Result<(), Rejection> {
+    pub(crate) fn check(&self) -> Result<(), Rejection> {
+        if let Action::RegisterOwned { owner, .. } | Action::NameOwner(Some(owner)) = self {
+            check_key("owner's", owner)?;
+        }
         match self {
-            Action::Register { name, zone, address, api, .. } => {
+            Action::Register { name, zone, address, api, .. }
+            | Action::RegisterOwned { name, zone, address, api, .. } => {
                 check_label("name", name).map_err(Rejection::Invalid)?;
                 check_label("zone", zone).map_err(Rejection::Invalid)?;
                 check_addresses(address, api)
@@ -61,7 +77,7 @@ impl Action {
             Action::ChangeAddress { address, api } => check_addresses(address, api),
             Action::Transfer { to, amount } => {
                 valid(*amount > 0, "the amount is zero")?;
-                valid(!to.is_weak(), "the receiving key has small order, so anyone can sign for it")
+                check_key("receiving", to)
             }
             Action::Enqueue { payload, .. } => {
                 valid(payload.len() <= MAX_MESSAGE_BYTES, &format!("a message has at most {MAX_MESSAGE_BYTES} bytes"))
@@ -70,12 +86,16 @@ impl Action {
                 terms.rules <= LATEST_RULES,
                 &format!("the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"),
             ),
-            Action::Leave | Action::Rejoin | Action::Withdraw => Ok(()),
+            Action::Leave | Action::Rejoin | Action::Withdraw | Action::NameOwner(_) => Ok(()),
         }
     }
 }
 
-fn check_addresses(address: &str, api: &str) -> Result<(), Rejection> {
+pub(crate) fn check_key(whose: &str, key: &PublicKey) -> Result<(), Rejection> {
+    valid(!key.is_weak(), &format!("the {whose} key has small order, so anyone can sign for it"))
+}
+
+pub(crate) fn check_addresses(address: &str, api: &str) -> Result<(), Rejection> {
     check_address(address).and_then(|()| check_api(api)).map_err(Rejection::Invalid)
 }
 
@@ -134,6 +154,11 @@ pub enum Request {
         signature: Signature,
     },
     Incarnation(IncarnationRequest),
+    /// Anyone may bring it.
+    OwnerOrder {
+        order: OwnerOrder,
+        signature: Signature,
+    },
 }
 
 impl Request {
@@ -171,6 +196,9 @@ impl Request {
             }
             Request::Readiness { word, signature } => {
                 word.check(schedule.chain(), &signature).map(|()| Command::Readiness(word))
+            }
+            Request::OwnerOrder { order, signature } => {
+                order.check(schedule.chain(), &signature).map(|()| Command::OwnerOrder(order))
             }
             Request::Report { offence, reporter } => {
                 offence.verify(schedule)?;

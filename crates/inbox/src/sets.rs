@@ -12,7 +12,7 @@ const RUNNABLE_SHARE: usize = 3;
 /// A possible next set.
 pub(crate) struct Set<'a> {
     members: Vec<&'a Gateway>,
-    /// The newcomers that enlarge it, and the live leavers that it lets go, both in order of id.
+    /// The newcomers that enlarge it or replace a live key, and the live leavers that it lets go, both in order of id.
     added: Vec<GatewayId>,
     released: Vec<GatewayId>,
     first_slot: Slot,
@@ -32,7 +32,8 @@ pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot, sealer: Se
         if changes.is_empty() {
             return set.ids();
         }
-        let everywhere = set.newcomers_everywhere(rules);
+        let mut everywhere = set.newcomers_everywhere(rules);
+        everywhere.retain(|id| registry.backed_by(*id).is_empty());
         if !everywhere.is_empty() {
             waiting.extend(everywhere);
         } else if set.runs_often(&Trial::of(rules, sealer.as_published(rules, set.in_order()))) {
@@ -59,7 +60,15 @@ pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &
     }
     for joiner in outside.into_iter().filter(|gateway| lagging.treats_as(gateway) == Standing::Active) {
         let has_room = set.members.len() < MAX_GATEWAYS && set.live().count() > quorum(set.members.len() + 1);
-        if let Some(at) = set.least_useful(Some(joiner)) {
+        // One stake never has two seats, so a new key enters only as its old one goes.
+        if let Some(at) = set.members.iter().position(|old| registry.staker(old.member.id) == joiner.member.id) {
+            let was_live = set.live().any(|id| id == set.members[at].member.id);
+            let can_spare = set.live().count() > quorum(set.members.len()) + 1 && !waiting.contains(&joiner.member.id);
+            if (can_spare || !was_live) && set.bears(Some(at), Some(joiner)) {
+                set.change(Some(at), Some(joiner));
+                set.added.extend(was_live.then_some(joiner.member.id));
+            }
+        } else if let Some(at) = set.least_useful(Some(joiner)) {
             set.change(Some(at), Some(joiner));
         } else if has_room && !waiting.contains(&joiner.member.id) && set.bears(None, Some(joiner)) {
             set.change(None, Some(joiner));

@@ -1,17 +1,19 @@
 //! The state machine that every replica runs.
 
+mod acting;
+
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    Block, Board, Epoch, Fragment, GatewayId, Genesis, Hash, Header, Incarnation, LedgerStatement, Member, Offence,
-    PublicKey, QUEUE_RULES, Schedule, Scheme, Slot, merkle,
+    Block, Board, Epoch, Fragment, GatewayId, Genesis, Hash, Header, Incarnation, LedgerStatement, Offence, PublicKey,
+    Schedule, Scheme, Slot, merkle,
 };
 
 use crate::{
     Account, Action, AdoptionStatus, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, IncarnationRequest,
     Item, Loss, NamedOrder, Order, Outcome, Posting, Query, Readiness, Rejection, Sealed, Slashing, StallRequest,
-    Standing, Totals,
+    Totals,
     accounts::Accounts,
     adoption::Adoption,
     batch::Inbox,
@@ -24,15 +26,13 @@ use crate::{
     query::View,
     queue::Messages,
     registry::Registry,
-    rejection::{ensure, valid},
+    rejection::ensure,
     stall::Stall,
 };
 
 /// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, 3 before the dates, 4 before the lead,
 /// and 5 before the board.
 const VERSION: u8 = 6;
-/// The least balance that a transfer may leave is one part in this many of the stake.
-const DUST_PARTS: u64 = 10_000;
 
 /// The ledger's state. Its Borsh encoding is a snapshot.
 ///
@@ -111,17 +111,17 @@ impl State {
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
             Command::NamedOrder(named) => self.named_order(&named),
+            Command::OwnerOrder(order) => self.owner_order(&order, time_ms),
             Command::Charge { leader, offence } => self.charge(offence, Some(leader), time_ms),
             Command::Slash { offence, .. } if !offence.convicts() => self.charge(offence, None, time_ms),
             Command::Slash { offender, offence, reporter }
             | Command::SlashForAnyProof { offender, offence, reporter } => {
                 let report = self.take_report(offence, time_ms)?;
                 if self.penalties.is_repeater(&self.registry, offender, &report.offence) {
-                    self.penalties.v6.repeaters.insert((report.offence.slot(), offender));
+                    self.penalties.v6.repeaters.insert((report.offence.slot(), self.registry.staker(offender)));
                     return Ok(Outcome::Slashed(offender));
                 }
-                let gateway = self.registry.gateways.get_mut(&offender).ok_or(Rejection::NotRegistered)?;
-                let reward = self.penalties.slash(gateway, report, reporter)?;
+                let reward = self.penalties.slash(&mut self.registry, offender, report, reporter)?;
                 self.accounts.credit(reporter, reward);
                 Ok(Outcome::Slashed(offender))
             }
@@ -134,6 +134,7 @@ impl State {
             }
             Command::Readiness(word) => {
                 if self.screen_readiness(&word)? {
+                    self.registry.note_proven(&word.key);
                     self.adoption.hear(word);
                 }
                 Ok(Outcome::Done { gateway: None })
@@ -161,7 +162,7 @@ impl State {
             self.penalties.uncharged(&self.registry, &self.stall, offence, Some(named))?;
         } else if !self.penalties.is_repeater(&self.registry, named, offence) {
             ensure(self.proof(named).is_none(), Rejection::Slashed)?;
-            require_slashable(self.registry.gateways.get(&named).ok_or(Rejection::NotRegistered)?, offence)?;
+            require_slashable(&self.registry, named, offence)?;
         }
         self.require_recent(offence.slot())
     }
@@ -191,7 +192,7 @@ impl State {
     fn claim(&mut self, losses: Vec<Result<Loss, Rejection>>, by: Option<GatewayId>, raising: Raising) -> Outcome {
         let mut claim = |loss: Loss| {
             self.require_recent(loss.slot)?;
-            self.penalties.claim(&loss, by, self.last.as_ref().map(|(block, _)| block), raising)
+            self.penalties.claim(&self.registry, &loss, by, self.last.as_ref().map(|(block, _)| block), raising)
         };
         Outcome::Claims(losses.into_iter().map(|loss| loss.and_then(&mut claim)).collect())
     }
@@ -214,7 +215,9 @@ impl State {
     }
 
     fn registered_by(&self, order: &Order) -> Option<GatewayId> {
-        let registered = self.gateway_of(&order.signer).filter(|_| matches!(order.action, Action::Register { .. }));
+        let registered = self
+            .gateway_of(&order.signer)
+            .filter(|_| matches!(order.action, Action::Register { .. } | Action::RegisterOwned { .. }));
         registered.map(|gateway| gateway.member.id)
     }
 
@@ -239,53 +242,6 @@ impl State {
         Ok(outcome_of(verdict))
     }
 
-    fn act(&mut self, key: PublicKey, action: Action) -> Result<(), Rejection> {
-        let least = self.schedule.newest_terms().stake;
-        match action {
-            Action::Register { stake, name, zone, address, api } => {
-                ensure(stake >= least, Rejection::SmallStake { least })?;
-                let id = self.registry.vacancy(self.genesis(), &key, &name)?;
-                self.accounts.debit(key, stake)?;
-                self.registry.register(Member { id, name, key, zone, address, api }, stake);
-            }
-            Action::ChangeAddress { address, api } => {
-                let member = &mut self.registry.operated_by(&key)?.member;
-                (member.address, member.api) = (address, api);
-            }
-            Action::Leave => self.registry.operated_by(&key)?.standing = Standing::Leaving,
-            Action::Rejoin => {
-                let gateway = self.registry.operated_by(&key)?;
-                if gateway.standing != Standing::Active {
-                    (gateway.standing, gateway.unlock_height) = (Standing::Active, None);
-                    gateway.seen &= gateway.missed_turns == 0;
-                    gateway.end_silence();
-                }
-            }
-            Action::Withdraw => {
-                let id = self.registry.operated_by(&key)?.member.id;
-                ensure(!self.penalties.locks(id), Rejection::Locked)?;
-                let stake = self.registry.withdraw(&key, self.height())?;
-                self.accounts.credit(key, stake);
-            }
-            Action::Enqueue { amount, payload } => {
-                // Until then its blocks must verify in programs that know of no queue.
-                let settled = self.adoption.history.at(self.genesis(), self.inbox.tip.slot);
-                valid(
-                    settled.rules >= QUEUE_RULES,
-                    "the chain takes messages once it runs under version 5 of the rules",
-                )?;
-                self.messages.add(&mut self.accounts, key, amount, payload, least / DUST_PARTS)?;
-                self.penalties.burnt += least / DUST_PARTS;
-            }
-            Action::Adopt(terms) => {
-                let id = self.registry.operated_by(&key)?.member.id;
-                self.adoption.vote(&self.schedule, id, terms)?;
-            }
-            Action::Transfer { to, amount } => self.accounts.transfer(key, to, amount, least / DUST_PARTS)?,
-        }
-        Ok(())
-    }
-
     fn seal_if_due(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Result<Outcome, Rejection> {
         ensure(self.block_due(time_ms), Rejection::NotDue)?;
         Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, sealer, self.genesis().slot_at(time_ms)))))
@@ -306,6 +262,8 @@ impl State {
         self.penalties.refund_signers(&mut self.registry);
         self.penalties.pay_from_slashings(sealing, &mut self.accounts);
         self.horizon.advance(sealing);
+        self.registry.release_former_keys(height, |id| self.penalties.locks(id));
+        self.registry.owners.note_block(&self.registry.gateways, height);
         self.forget_old(height);
         if sealer == Sealer::Current {
             self.accounts.note_block();
@@ -499,7 +457,8 @@ impl BorshSerialize for State {
         (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
         (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)?;
         (&self.stall, &self.incarnations, &self.adoption, &self.registry.lagging, &self.messages).serialize(writer)?;
-        self.penalties.v6.serialize(writer)
+        let Registry { owners, stakers, unproven, .. } = &self.registry;
+        (&self.penalties.v6, owners, stakers, unproven).serialize(writer)
     }
 }
 
@@ -544,7 +503,8 @@ impl BorshDeserialize for State {
         if version > 5 {
             (state.stall, state.incarnations, state.adoption, state.registry.lagging, state.messages) =
                 BorshDeserialize::deserialize_reader(reader)?;
-            state.penalties.v6 = BorshDeserialize::deserialize_reader(reader)?;
+            let Registry { owners, stakers, unproven, .. } = &mut state.registry;
+            (state.penalties.v6, *owners, *stakers, *unproven) = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }

@@ -8,6 +8,7 @@ mod client;
 mod held;
 pub mod link;
 mod orders;
+mod owners;
 mod page;
 pub mod quic;
 mod time;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_inbox::{AdoptionStatus, Answer, Outcome, Posting, Query, Rejection};
+use tidewater_inbox::{AdoptionStatus, Answer, Outcome, Ownership, Posting, Query, Rejection};
 use tidewater_rules::{
     ChainId, Fragment, GatewayId, Hash, Header, Offence, Position, PublicKey, QueuedMessage, SignedBlock, SignedEpoch,
     Slot,
@@ -97,6 +97,7 @@ pub enum Request {
     /// The messages that the block at this height has queued.
     Messages(u64),
     HiddenSlot(Slot),
+    Ownership(GatewayId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -126,6 +127,8 @@ pub enum Response {
     Posted(Vec<Arc<Fragment>>),
     Adoption(Box<AdoptionStatus>),
     Messages(Vec<QueuedMessage>),
+    /// With the id that has the stake.
+    Ownership(GatewayId, Ownership),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -89,6 +89,11 @@ impl Shared {
                 self.confirm().await?;
                 Some(Response::Nonce(self.views.state.borrow().inbox.account(&key).ok_or(Rejection::NoAccount)?.nonce))
             }
+            Request::Ownership(gateway) => {
+                self.confirm().await?;
+                let (staker, ownership) = self.views.state.borrow().inbox.ownership(gateway);
+                Some(Response::Ownership(staker, ownership))
+            }
             Request::Tip => {
                 self.leading()?;
                 self.await_posted().await;
@@ -176,6 +181,13 @@ impl Shared {
             // Its sender takes the answer as final, so the state must not be a deposed leader's.
             self.confirm().await?;
             if let Some(earlier) = self.views.state.borrow().inbox.screen_order(named)? {
+                return Ok(Response::Outcome(earlier));
+            }
+        }
+        if let tidewater_inbox::Command::OwnerOrder(order) = &command {
+            self.confirm().await?;
+            let time_ms = self.leading()?;
+            if let Some(earlier) = self.views.state.borrow().inbox.screen_owner_order(order, time_ms)? {
                 return Ok(Response::Outcome(earlier));
             }
         }

@@ -212,6 +212,7 @@ impl Shared {
             Request::Post(_) | Request::Staged => Some(turn(&self.limits.postings, source, "postings").await?),
             Request::Latest
             | Request::Nonce(_)
+            | Request::Ownership(_)
             | Request::Board { .. }
             | Request::Block(_)
             | Request::BlockFor(_)

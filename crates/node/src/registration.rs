@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewater_client::wire::Registration;
-use tidewater_inbox::{Gateway, Query, Standing};
+use tidewater_inbox::{Gateway, Ownership, Query, Standing};
 use tidewater_ledger_client::Client;
 use tidewater_settle::Settler;
 use tokio::time::sleep;
@@ -36,28 +36,42 @@ impl OwnRegistration {
                 && block.value.height > read_at_height
             {
                 read_at_height = block.value.height;
-                // A key that has left may register again, under a later id.
-                let own = page.gateways.iter().rfind(|gateway| gateway.member.key == core.shared.me);
-                let now = own.map(|own| registration(own, read_at_height));
-                log_change(self.get(), now);
-                *self.0.lock() = now;
-                let addresses = page.gateways.into_iter().map(|gateway| (gateway.member.key, gateway.member.address));
+                let addresses =
+                    page.gateways.iter().map(|gateway| (gateway.member.key, gateway.member.address.clone()));
                 if core.shared.peers.set_registered(addresses.collect()) {
                     core.locate_peers();
                 }
+                // A key that has left may register again, under a later id.
+                let own = page.gateways.iter().rfind(|gateway| gateway.member.key == core.shared.me);
+                let now = match own {
+                    Some(own) => registration(&ledger, own, &page.gateways, read_at_height).await.or(self.get()),
+                    None => None,
+                };
+                log_change(self.get(), now);
+                *self.0.lock() = now;
             }
             sleep(CHECK_EVERY).await;
         }
     }
 }
 
-fn registration(gateway: &Gateway, height: u64) -> Registration {
-    let Gateway { stake, standing, unlock_height, .. } = *gateway;
-    Registration { id: gateway.member.id, stake, standing, unlock_height, height }
+/// A key that has been replaced shows the stake that answers for it. `None` until the ledger says, and a block has, where that is.
+async fn registration(ledger: &Client, own: &Gateway, registry: &[Gateway], height: u64) -> Option<Registration> {
+    let (id, Gateway { standing, unlock_height, .. }) = (own.member.id, own.clone());
+    let (staker, Ownership { owner, next_owner, last_order, .. }) = ledger.ownership(id).await.ok()?;
+    let stake = registry.iter().find(|gateway| gateway.member.id == staker)?.stake;
+    Some(Registration { id, stake, standing, unlock_height, height, owner, next_owner, last_order })
 }
 
 fn log_change(before: Option<Registration>, now: Option<Registration>) {
-    let Some(Registration { stake, standing, .. }) = now else { return };
+    let Some(Registration { stake, standing, last_order, .. }) = now else { return };
+    if let Some(order) = last_order.filter(|_| before.is_some_and(|before| before.last_order != last_order)) {
+        tracing::warn!(
+            order = order.kind.name(),
+            order.height,
+            "the ledger has carried out an order about this gateway"
+        );
+    }
     if before.is_some_and(|before| before.stake == stake && before.standing == standing) {
         return;
     }

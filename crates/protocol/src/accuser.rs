@@ -60,11 +60,10 @@ pub(crate) struct Accuser {
     callers: Vec<PublicKey>,
 }
 
-/// Whether `slot` is known to lie before the gateway's first. The ledger refuses a proof about such a slot, so one must
-/// not take the place of a proof that it would accept.
-fn predates(schedule: &Schedule, slot: Slot, gateway: GatewayId) -> bool {
-    let mut begun = schedule.epochs().filter(|epoch| epoch.first_slot <= slot);
-    schedule.epoch(slot).is_ok() && begun.all(|epoch| epoch.member(gateway).is_none())
+/// Whether the set of `slot` is known to lack the gateway. A lie about such a slot harms nobody. The ledger refuses the proof of one
+/// by a newcomer or a replaced key, so that must not take the place of a proof that it would accept.
+fn is_outside(schedule: &Schedule, slot: Slot, gateway: GatewayId) -> bool {
+    schedule.epoch(slot).is_ok_and(|epoch| epoch.member(gateway).is_none())
 }
 
 /// Whether a peer can check the proof, and may still need it. One that lacks the ledger hears of no slashing.
@@ -184,7 +183,7 @@ impl Accuser {
     fn convict(&mut self, ctx: &mut Context, offence: Arc<Offence>) {
         if let Ok(offender) = offence.offender(&ctx.schedule)
             && self.wants(offender, &offence)
-            && !predates(&ctx.schedule, offence.slot(), offender)
+            && !is_outside(&ctx.schedule, offence.slot(), offender)
         {
             let size = Size::of(&offence);
             self.convicted.insert(offender, (offence.clone(), ctx.now, size));

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidewater_inbox::Standing;
-use tidewater_rules::{GatewayId, Slot};
+use tidewater_inbox::{LastOrder, NextOwner, Standing};
+use tidewater_rules::{GatewayId, PublicKey, Slot};
 
 /// Another gateway, as this one sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,8 +76,11 @@ pub struct Registration {
     pub standing: Standing,
     /// The block from which the stake can be withdrawn, once the gateway has left.
     pub unlock_height: Option<u64>,
-    /// The block that showed all this.
+    /// The block that showed all of the above.
     pub height: u64,
+    pub owner: Option<PublicKey>,
+    pub next_owner: Option<NextOwner>,
+    pub last_order: Option<LastOrder>,
 }
 
 /// A turn that the gateway did not lead to its end.

@@ -16,9 +16,9 @@ use crate::{
 const GATEWAYS: u32 = 24;
 
 /// A fragment was saved, and the next slot took over without any of its receipts' signers.
-struct SignOff {
-    world: World,
-    absent: Vec<GatewayId>,
+pub struct SignOff {
+    pub world: World,
+    pub absent: Vec<GatewayId>,
     claims: Vec<Claim>,
     takeover: FinalOpening,
 }
@@ -28,7 +28,7 @@ impl SignOff {
         SignOff::in_world(World::of_version(version, GATEWAYS), victims)
     }
 
-    fn in_world(world: World, victims: u32) -> SignOff {
+    pub fn in_world(world: World, victims: u32) -> SignOff {
         SignOff::after(world, victims, |_, _, _| {})
     }
 
@@ -70,7 +70,7 @@ impl SignOff {
     }
 
     /// Reports the sign-off, and claims for the first `prompt` victims.
-    fn claimed(mut self, prompt: usize) -> SignOff {
+    pub fn claimed(mut self, prompt: usize) -> SignOff {
         self.report(self.absent[0]).unwrap();
         assert!(self.world.claim(&self.claims[..prompt]).iter().all(Result::is_ok));
         self
@@ -86,7 +86,7 @@ impl SignOff {
         self.world.state.charges().last().unwrap()
     }
 
-    fn late_end(&self) -> u64 {
+    pub fn late_end(&self) -> u64 {
         self.charge().closes_height.unwrap() + DAY_BLOCKS
     }
 

@@ -27,6 +27,20 @@ impl Sheet {
     pub fn registration(&mut self, registration: Option<Registration>) {
         let stake = registration.map_or(f64::NAN, |registration| registration.stake as f64);
         self.level("tidewater_stake", "This gateway's stake on the ledger", stake);
+        let owner_named = registration.is_some_and(|registration| registration.next_owner.is_some());
+        self.gauge("owned", "1 if this gateway has an owner", registration.is_some_and(|own| own.owner.is_some()));
+        self.gauge(
+            "owner_named",
+            "1 while this node's key can still take back an owner that it has named",
+            owner_named,
+        );
+        let last = registration.and_then(|own| {
+            own.last_order.map(|last| (last.kind.name(), own.height.saturating_sub(last.height) as f64))
+        });
+        let (order, blocks) = last.unwrap_or(("none", f64::NAN));
+        let since = family("blocks_since_order", "The age of the last order about this gateway", &["order"]);
+        since.with_label_values(&[order]).set(blocks);
+        self.0.extend(since.collect());
         let family = family("standing", "1 for this gateway's standing on the ledger", &["standing"]);
         for standing in Standing::ALL {
             let holds = registration.is_some_and(|registration| registration.standing == standing);

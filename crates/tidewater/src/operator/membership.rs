@@ -8,7 +8,7 @@ use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query, Rejection};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_rules::{PublicKey, SecretKey, Slot, naming::zone_among};
 
-use super::{NodeArgs, moving};
+use super::{NodeArgs, moving, owner::OwnerKey};
 use crate::supervisor::until_interrupted;
 
 #[derive(clap::Args)]
@@ -79,6 +79,20 @@ enum Command {
         /// [default: the least that the chain allows]
         #[arg(long, value_name = "AMOUNT")]
         stake: Option<u64>,
+        /// The key that alone can leave, withdraw, vote and replace the node's key. `tidewater owner new` makes one.
+        #[arg(long)]
+        owner: Option<OwnerKey>,
+    },
+    /// Give the gateway an owner. That takes as long as leaving and withdrawing would, and can be taken back meanwhile.
+    NameOwner {
+        #[command(flatten)]
+        node: NodeArgs,
+        /// As `tidewater owner new` has printed it.
+        #[arg(long, required_unless_present = "take_back")]
+        owner: Option<OwnerKey>,
+        /// Take back an owner that is named and not in force yet.
+        #[arg(long, conflicts_with = "owner")]
+        take_back: bool,
     },
     /// Change the gateway's addresses, from the next epoch to be published.
     Update {
@@ -101,10 +115,10 @@ enum Command {
 pub struct Addresses {
     /// Where other nodes reach it.
     #[arg(long, value_name = "HOST:PORT")]
-    address: String,
+    pub address: String,
     /// Where clients reach it.
     #[arg(long, value_name = "URL")]
-    api: String,
+    pub api: String,
 }
 
 #[derive(clap::Args)]
@@ -140,23 +154,28 @@ pub async fn registered(ledger: &Client, key: PublicKey) -> Result<Option<(Gatew
 
 pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     use Command::*;
-    let (Register { node, .. } | Update { node, .. } | Leave(node) | Rejoin(node) | Withdraw(node) | Show(node)) =
-        &command;
+    let (Register { node, .. }
+    | NameOwner { node, .. }
+    | Update { node, .. }
+    | Leave(node)
+    | Rejoin(node)
+    | Withdraw(node)
+    | Show(node)) = &command;
     let config = node.gateway()?;
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
     let mut earlier = Vec::new();
     let (action, effect) = match command {
-        Register { zone, addresses: Addresses { address, api }, stake, .. } => {
+        Register { zone, addresses: Addresses { address, api }, stake, owner, .. } => {
             let terms = ledger.adoption().await?.terms;
             let stake = stake.unwrap_or(terms.stake);
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
-            let register = |name: &str, zone: &str| Action::Register {
-                stake,
-                name: name.into(),
-                zone: zone.into(),
-                address: address.clone(),
-                api: api.clone(),
+            let register = |name: &str, zone: &str| {
+                let (name, zone, address, api) = (name.into(), zone.into(), address.clone(), api.clone());
+                match owner {
+                    Some(OwnerKey(owner)) => Action::RegisterOwned { owner, stake, name, zone, address, api },
+                    None => Action::Register { stake, name, zone, address, api },
+                }
             };
             let action = register(&config.name, zone_among(members.clone().map(|member| &*member.zone), &zone));
             // Since the first try, a block may have brought another spelling, and the name may have been edited.
@@ -178,6 +197,10 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             println!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
             return moving::until_listed(&ledger, key.public(), &address, &api).await;
         }
+        NameOwner { owner: Some(OwnerKey(owner)), .. } => {
+            (Action::NameOwner(Some(owner)), "`tidewater owner show` says from which block it owns the gateway.")
+        }
+        NameOwner { .. } => (Action::NameOwner(None), "No owner is named."),
         Leave(_) => (Action::Leave, "Keep the node running until `gateway show` gives an unlock_height."),
         Rejoin(_) => (Action::Rejoin, "It is a candidate for the next epoch to be published."),
         Withdraw(_) => (Action::Withdraw, "The stake is back in the key's balance."),

@@ -8,6 +8,7 @@ mod founding;
 mod hosts;
 mod membership;
 mod moving;
+mod owner;
 mod rules;
 mod sign_off;
 
@@ -40,6 +41,9 @@ pub enum Command {
     Cluster(hosts::Command),
     /// Join, change or leave the set of gateways.
     Gateway(membership::GatewayArgs),
+    /// Decide about a gateway's stake with a key that stays offline.
+    #[command(subcommand)]
+    Owner(owner::Command),
     /// See or change the rules and settings that the chain runs under.
     #[command(subcommand)]
     Rules(rules::Command),
@@ -92,6 +96,7 @@ impl Command {
             Command::Genesis(args) => founding::genesis(args),
             Command::Cluster(command) => block_on(hosts::run(command)),
             Command::Gateway(command) => block_on(membership::run(command)),
+            Command::Owner(command) => block_on(owner::run(command)),
             Command::Rules(command) => block_on(rules::run(command)),
             Command::Enqueue(args) => block_on(enqueue::run(args)),
             Command::Transfer(args) => block_on(membership::transfer(args)),

@@ -59,7 +59,7 @@ pub struct Changes {
 }
 
 impl Changes {
-    fn of(&self, terms: Terms) -> Terms {
+    pub fn of(&self, terms: Terms) -> Terms {
         Terms {
             rules: self.version.unwrap_or(terms.rules),
             stake: self.stake.unwrap_or(terms.stake),
@@ -92,7 +92,7 @@ async fn vote(node: &NodeArgs, changes: &Changes, retry: &Retry) -> Result<()> {
     Ok(())
 }
 
-fn words(Terms { rules, stake, lookahead_slots, claim_blocks, .. }: &Terms) -> String {
+pub fn words(Terms { rules, stake, lookahead_slots, claim_blocks, .. }: &Terms) -> String {
     format!("version {rules}, stake {stake}, lookahead_slots {lookahead_slots}, claim_blocks {claim_blocks}")
 }
 

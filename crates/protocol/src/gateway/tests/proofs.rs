@@ -41,6 +41,21 @@ fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
     assert!(matches!(&ctx.outputs()[..], [Output::Offence(kept)] if kept.slot() == joined));
 }
 
+#[test]
+fn a_replaced_key_cannot_shield_itself_with_a_lie_about_a_later_slot() {
+    let Base { mut ctx, mut accuser, .. } = Rig::rejoining().base;
+    let last = ctx.schedule.epochs().next_back().unwrap().clone();
+    let (gone, mut members) = (last.end_slot, last.members.clone());
+    members[7] = Member { id: 8, key: key(8).public(), ..members[7].clone() };
+    ctx.schedule.insert(Epoch { number: last.number + 1, first_slot: gone, end_slot: gone + 4, members, ..last });
+    for slot in [gone, gone - 1] {
+        let [armed, denial] =
+            [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(7), 7, slot, Slot(0)));
+        accuser.observe(&mut ctx, &peer(), &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
+    }
+    assert!(matches!(&ctx.outputs()[..], [Output::Offence(kept)] if kept.slot() == gone - 1));
+}
+
 /// A lone follower, or a gateway that has left, may be in nobody's sample.
 #[test]
 fn a_proof_goes_to_a_node_that_only_calls() {
