@@ -64,6 +64,8 @@ pub struct Size {
     /// Gateways that run from the start, and are registered only by a `join`.
     pub spare_gateways: usize,
     pub machines: Machines,
+    /// What `simulate` gives each follower.
+    pub follower_cores: f64,
 }
 
 /// Whose costs `simulate` charges. A real run has the machines that it has.
@@ -86,7 +88,15 @@ impl Size {
 
 impl Default for Size {
     fn default() -> Size {
-        Size { gateways: 64, followers: 0, ledger_replicas: 3, zones: 4, spare_gateways: 0, machines: Machines::Quiet }
+        Size {
+            gateways: 64,
+            followers: 0,
+            ledger_replicas: 3,
+            zones: 4,
+            spare_gateways: 0,
+            machines: Machines::Quiet,
+            follower_cores: 4.0,
+        }
     }
 }
 
@@ -186,6 +196,7 @@ impl Scenario {
         within("cluster.gateways", size.gateways as f64, MIN_GATEWAYS as f64, MAX_GATEWAYS as f64)?;
         within("cluster.spare_gateways", size.spare_gateways as f64, 0.0, (MAX_GATEWAYS - size.gateways) as f64)?;
         within("cluster.followers", size.followers as f64, 0.0, 60_000.0)?;
+        within("cluster.follower_cores", size.follower_cores, 0.01, 4.0)?;
         within("cluster.ledger_replicas", size.ledger_replicas as f64, 1.0, 9.0)?;
         within("cluster.zones", size.zones as f64, 1.0, MAX_GATEWAYS as f64)?;
         self.network.validate(size.zones)?;

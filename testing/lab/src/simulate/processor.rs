@@ -167,7 +167,7 @@ impl Processor {
         }
         let background = self.running.iter().filter(|place| self.threads[**place].priority == Priority::Background);
         let background = background.count() as u64;
-        self.speeds = share_cores(self.running.len() as u64 - background, background);
+        self.speeds = share_cores(self.hardware.cores, self.running.len() as u64 - background, background);
     }
 
     fn add_thread(&mut self, step: Option<Step>, priority: Priority, next: Next) -> usize {
@@ -296,16 +296,16 @@ impl Processor {
 }
 
 /// The speeds of so many ordinary and background threads.
-fn share_cores(ordinary: u64, background: u64) -> (u64, u64) {
-    let cores = CORES as u64;
+fn share_cores(cores: f64, ordinary: u64, background: u64) -> (u64, u64) {
+    let all = (cores * FULL as f64) as u64;
     let weights = ordinary * FULL + background * BACKGROUND_WEIGHT;
-    if ordinary + background <= cores {
+    if (ordinary + background) * FULL <= all {
         (FULL, FULL)
-    } else if weights < cores * FULL {
+    } else if weights < all {
         // No thread can use more than one core, so the background gets the rest.
-        (FULL, (cores - ordinary) * FULL / background)
+        (FULL, (all - ordinary * FULL) / background)
     } else {
-        ((cores * FULL * FULL / weights).max(1), (cores * FULL * BACKGROUND_WEIGHT / weights).max(1))
+        ((all * FULL / weights).max(1), (all * BACKGROUND_WEIGHT / weights).max(1))
     }
 }
 

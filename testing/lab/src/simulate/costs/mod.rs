@@ -193,17 +193,19 @@ pub fn load_costs(file: &Path) -> Result<()> {
 #[derive(Clone, Copy)]
 pub struct Hardware {
     pub costs: &'static Costs,
+    /// Under one if the node shares a core with others.
+    pub cores: f64,
     slowness_percent: u64,
 }
 
 impl Hardware {
     pub fn average(costs: &'static Costs) -> Hardware {
-        Hardware { costs, slowness_percent: 100 }
+        Hardware { costs, cores: super::processor::CORES as f64, slowness_percent: 100 }
     }
 
-    pub fn draw(costs: &'static Costs, rng: &mut impl Rng) -> Hardware {
+    pub fn draw(costs: &'static Costs, cores: f64, rng: &mut impl Rng) -> Hardware {
         let slowness = costs.slowness.choose(rng).unwrap_or(&1.0);
-        Hardware { costs, slowness_percent: (slowness * 100.0).round() as u64 }
+        Hardware { costs, cores, slowness_percent: (slowness * 100.0).round() as u64 }
     }
 
     /// How long it needs for what takes an average machine `time`.
