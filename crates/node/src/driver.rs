@@ -25,7 +25,7 @@ use crate::{
     pump::Turns,
     queue::Bounds,
     relaying::Job,
-    serving::Server,
+    serving::{Page, Server},
     shared::Shared,
     wire,
 };
@@ -197,7 +197,7 @@ impl Driver {
                 self.last_sync = self.sync_base + number;
                 journal.sync(self.last_sync);
             }
-            Output::Serve { to, after, bytes } => server.request(to, after, bytes),
+            Output::Serve { to, after, tip, bytes } => server.request(to, Page { after, tip, bytes }),
             Output::ServeEpoch { to, slot } => {
                 let send =
                     |epoch| Output::Send { to: vec![to], delivery: Delivery::Bulk, message: Message::Epoch(epoch) };

@@ -16,8 +16,6 @@ use crate::{DecodeBundle, WrapRelayed, connectivity::Look, parcels::ParcelSender
 
 /// How often the relay is told what the protocol knows.
 const REFRESH_MICROS: u64 = 200_000;
-/// 15 s of the peak. By the time that a follower has fetched more, the relay has brought more than it can keep.
-const FAR_BEHIND_ENTRIES: u64 = 600_000;
 
 pub enum Job {
     Receive(PublicKey, Bytes),
@@ -62,8 +60,7 @@ impl Relayer {
                 self.relay.set_line(self.shared.network().line_bytes_per_s());
                 self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
-                self.relay
-                    .set_far_behind(is_line_taken || status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
+                self.relay.set_far_behind(is_line_taken || status.is_nearly_full);
             }
         }
     }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Offence, Position, PublicKey, Record, Refusal,
-    Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, Vote, merkle::Tree,
+    ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Hash, Offence, Position, PublicKey, Record,
+    Refusal, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, Vote,
+    merkle::Tree,
 };
 use tidewater_safety::Dropped;
 
@@ -178,6 +179,8 @@ pub enum Output {
     Serve {
         to: PublicKey,
         after: Position,
+        /// The asker has what lies above this fragment.
+        tip: Option<Hash>,
         /// About how much to send.
         bytes: usize,
     },
@@ -352,6 +355,8 @@ pub struct Status {
     pub known: u64,
     /// The same for the highest one that it holds.
     pub held: u64,
+    /// It has nearly as much above a gap in its log as a follower can keep.
+    pub is_nearly_full: bool,
     /// How long ago the log last grew.
     pub idle_ms: u64,
     /// Submissions that are not saved yet.

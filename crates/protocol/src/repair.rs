@@ -57,6 +57,8 @@ const PAGE_WAIT: Span = Span::from_ms(600);
 const BACKOFF_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
+/// How many bundles above the end of the log have their times kept.
+const MAX_AHEAD: usize = 4_096;
 /// Bytes a microsecond that are served to followers, and to gateways.
 const SERVING_RATES: [u64; 2] = [72, 250];
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
@@ -122,8 +124,8 @@ impl Want {
 
     /// A request waits for the bundles that were on their way when it fell due, since they may hold what it asks for.
     /// Later ones do not count, or a steady stream would hold it for ever.
-    fn waits_for_relay(&mut self, now: Moment, assembling_since: Option<Moment>) -> bool {
-        let due_at = self.held_since.unwrap_or(now);
+    fn waits_for_relay(&mut self, due_at: Moment, assembling_since: Option<Moment>) -> bool {
+        let due_at = self.held_since.unwrap_or(due_at);
         self.held_since = assembling_since.filter(|since| *since <= due_at).map(|_| due_at);
         self.held_since.is_some()
     }
@@ -164,6 +166,8 @@ pub(crate) struct Repair {
     relayed_at: Option<Moment>,
     /// The highest position that the relay has brought.
     pub relayed_until: Position,
+    /// Where each bundle ends that the relay has brought above a gap, and when it came. Lowest first.
+    ahead: VecDeque<(Position, Moment)>,
     usual_lag: Span,
     started: bool,
     /// Of the bytes served to followers, and to gateways.
@@ -216,8 +220,11 @@ impl Repair {
         let is_patient = ctx.me.is_some() && !has_duty && self.relayed_until <= held;
         let relayed_at =
             self.relayed_at.map_or(Moment::START, |at| at + if is_patient { RELAY_PAUSE } else { relay_wait });
-        let overdue_at =
-            stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff) + self.read_delay + ctx.line.slack();
+        // Each gap has its own age, so the waits for several do not add up.
+        self.ahead.drain(..self.ahead.partition_point(|(end, _)| *end <= held));
+        let passed_at = self.ahead.front().map_or(Moment::NEVER, |(_, at)| *at + relay_wait);
+        let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff);
+        let overdue_at = idle_at.min(passed_at.min(idle_at) + backoff) + self.read_delay + ctx.line.slack();
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging = (self.paging || is_new) && (is_old || best > held);
@@ -245,7 +252,7 @@ impl Repair {
         let assembling_since = self.assembling_since.filter(|_| !has_duty && !is_old && self.lag(ctx) < BEHIND);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
             // A gateway names a tip only when a vote waits for it.
-            if tip.is_none() && want.waits_for_relay(ctx.now, assembling_since) {
+            if tip.is_none() && want.waits_for_relay(ctx.now.min(passed_at), assembling_since) {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
@@ -265,10 +272,9 @@ impl Repair {
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
             }
-            // A gap with fragments above it is all that is needed, unless asking for it has not helped.
-            let gaps = if tip.is_none() && want.tries % 3 != 0 { chain.gaps() } else { Vec::new() };
+            // An answer has all that lies below its tip, so only the lowest gap can be had without what the node holds.
             let tip = tip
-                .or(ctx.pick(&gaps))
+                .or_else(|| chain.lowest_gap())
                 .or((best > held).then(|| chain.best().header.hash()))
                 .and_then(|tip| chain.missing(&tip));
             let resume = self.resume.take().filter(|resume| self.seeking_fork || *resume > held);
@@ -302,6 +308,9 @@ impl Repair {
         let in_log = id.position <= root || chain.in_log(&id);
         self.seeking_fork =
             !fits || (self.seeking_fork && (!in_log || (!news && id.position < chain.held().position())));
+        // What lies above a gap came by the relay, which is bringing the rest too.
+        let has_closed_gap = news && id.position < chain.held().position() && !is_old(ctx, chain);
+        let is_part = is_part && !has_closed_gap;
         self.resume = match (fits, in_log) {
             (false, _) => Some(root),
             (true, false) => Some(id.position),
@@ -327,7 +336,12 @@ impl Repair {
     /// Notes what the relay or the ledger has brought, after the chain has taken it in.
     pub fn relayed(&mut self, ctx: &Context, chain: &Chain, segment: &Segment, news: bool) {
         let last = segment.fragments.last().map(|last| last.id());
-        self.relayed_until = self.relayed_until.max(last.map_or(self.relayed_until, |last| last.position));
+        if let Some(last) = last.filter(|last| last.position > self.relayed_until) {
+            self.relayed_until = last.position;
+            if news && chain.connected(&last.hash).is_none() && self.ahead.len() < MAX_AHEAD {
+                self.ahead.push_back((last.position, ctx.now));
+            }
+        }
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
             self.relayed_at = Some(ctx.now);
@@ -355,8 +369,8 @@ impl Repair {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
         let spent = self.serving[class].debt(ctx.now) > 250 * MS;
         let behind = self.lag(ctx) > TOO_BUSY;
-        // What such a follower holds above its gap would not fit the asker's log either.
-        let tip = tip.filter(|_| class == 1 || !behind);
+        // What lies above a gap here would not fit a follower's log either.
+        let tip = tip.filter(|tip| class == 1 || chain.link(tip).is_none() || chain.connected(tip).is_some());
         // One fragment of another branch would make the whole answer invalid.
         let frontier = self.frontier.filter(|end| class == 0 && chain.descends(end, &chain.held_id()));
         let fetched = frontier.iter().flat_map(|end| chain.ancestry(end)).map(|link| &link.fragment);
@@ -380,7 +394,7 @@ impl Repair {
         let Some(page) = page else { return decline(ctx, to) };
         let mut bytes = page;
         if after < chain.root().position {
-            ctx.outputs().push(Output::Serve { to, after, bytes: if class == 1 { 2 * page } else { page } });
+            ctx.outputs().push(Output::Serve { to, after, tip, bytes: if class == 1 { 2 * page } else { page } });
         } else {
             let answer = match tip.filter(|tip| chain.link(tip).is_some()) {
                 Some(tip) => {
@@ -389,9 +403,9 @@ impl Repair {
                     let mut branch: Vec<_> = wanted.map(|(_, fragment)| fragment).collect();
                     let broken = branch.windows(2).position(|pair| !pair[0].header().follows(pair[1].header()));
                     branch.truncate(broken.map_or(branch.len(), |at| at + 1));
-                    // An unsaved branch goes from the top down. The asker then names what is still missing, and makes
+                    // An unsaved branch goes to a gateway from the top down. It then names what is still missing, and makes
                     // progress however many requests and repeated answers cross.
-                    if branch[0].id().position > chain.held().position() {
+                    if class == 1 && branch[0].id().position > chain.held().position() {
                         let mut bytes = 0;
                         let fits = |fragment: &&&Arc<Fragment>| {
                             bytes += fragment.size();

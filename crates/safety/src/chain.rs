@@ -21,8 +21,8 @@ use crate::{Core, Effect};
 const MAX_LOOSE_BYTES: usize = 384 << 20;
 /// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
 pub const MAX_LOOSE_FRAGMENTS: usize = 32_768;
-/// A follower that cannot close a gap drops what lies above it at this size already, and fetches it later.
-const MAX_AHEAD_BYTES: usize = 48 << 20;
+/// A follower that cannot close a gap drops what lies above it at this size already. It stops asking for more well before.
+const MAX_AHEAD_BYTES: usize = 128 << 20;
 /// No fragment but an empty opening or closing is signed or witnessed this far past the last checkpoint. A final promise has the
 /// headers up to its checkpoint, and a claim for it has to fit a request.
 pub const MAX_UNFINAL_FRAGMENTS: usize = 16_384;
@@ -196,16 +196,18 @@ impl Chain {
         Some(lowest.map_or(*tip, |link| link.fragment.header().parent)).filter(|hash| self.connected(hash).is_none())
     }
 
-    /// The absent parents of fragments above the end of the log, in a fixed order.
-    pub fn gaps(&self) -> Vec<Hash> {
-        let is_ahead = |child: &Hash| self.links[child].fragment.id().position > self.held_id.position;
-        let open = self
-            .orphans
-            .iter()
-            .filter(|(parent, children)| !self.links.contains_key(parent) && children.iter().any(is_ahead));
-        let mut gaps: Vec<Hash> = open.map(|(parent, _)| *parent).collect();
-        gaps.sort_unstable();
-        gaps
+    /// The absent parent of the lowest fragment above the end of the log that has one.
+    pub fn lowest_gap(&self) -> Option<Hash> {
+        let open = self.orphans.iter().filter(|(parent, _)| !self.links.contains_key(parent));
+        let above = open.flat_map(|(_, children)| children).map(|child| &self.links[child].fragment);
+        let above = above.filter(|child| child.id().position > self.held_id.position);
+        above.min_by_key(|child| child.id()).map(|child| child.header().parent)
+    }
+
+    /// Whether a follower has nearly as much above a gap as it can keep.
+    pub fn is_nearly_full(&self) -> bool {
+        self.best.position() > self.held.position()
+            && (self.loose_bytes > MAX_AHEAD_BYTES / 4 * 3 || self.loose_fragments > MAX_LOOSE_FRAGMENTS / 4 * 3)
     }
 
     fn place_in_log(&self, id: &FragmentId) -> Option<usize> {

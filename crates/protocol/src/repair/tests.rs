@@ -387,3 +387,44 @@ fn a_gateway_without_a_duty_waits_for_a_slow_relay_unless_that_has_left_a_gap() 
     let times = [first_request(duty.witnesses[0], &[0]), first_request(free, &[0]), first_request(free, &[0, 2])];
     assert_eq!(times, [70, 400, 150]);
 }
+
+/// The relay brings every other fragment of a log. A peer answers in 10 ms.
+#[test]
+fn a_follower_with_many_gaps_fetches_just_those_and_waits_for_the_relay_only_once() {
+    let (mut holder, mut asker, peer) = (Follower::holding(40), Follower::new(101), key(100).public());
+    asker.repair.started = true;
+    for fragment in holder.chain.log_after(Position::default()).skip(1).step_by(2) {
+        let (Follower { ctx, chain, repair }, bundle) = (&mut asker, segment(&holder.chain, [fragment].into_iter()));
+        chain.insert(ctx, fragment.clone(), false);
+        chain.certify(ctx, bundle.certificates[0].clone());
+        repair.relayed(ctx, chain, &bundle, true);
+    }
+    let mut fetched = 0;
+    while asker.chain.held_id() != holder.chain.held_id() {
+        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![peer]);
+        asker.ctx.now += 10 * MS;
+        for (_, request) in asker.sent() {
+            let Message::Fetch { after, tip } = request else { panic!("a request") };
+            Repair::default().serve(&mut holder.ctx, &holder.chain, key(101).public(), after, tip);
+            let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
+            fetched += answer.fragments.len();
+            asker.take(peer, answer);
+        }
+    }
+    assert_eq!((fetched, asker.ctx.now.ms()), (20, 150 + 20 * 10));
+}
+
+#[test]
+fn a_follower_is_nearly_full_well_before_it_drops_what_lies_above_a_gap() {
+    let (holder, mut follower) = (Follower::holding(1_000), Follower::new(101));
+    let Follower { ctx, chain, .. } = &mut follower;
+    let log = Vec::from_iter(holder.chain.log_after(Position::default()).cloned());
+    chain.certify(ctx, holder.chain.held().clone());
+    let with_room = log[1..].iter().filter(|fragment| {
+        chain.insert(ctx, Arc::clone(fragment), false);
+        !chain.is_nearly_full()
+    });
+    assert!((700..800).contains(&with_room.count()));
+    chain.insert(ctx, log[0].clone(), false);
+    assert!(chain.held_id() == holder.chain.held_id() && !chain.is_nearly_full());
+}
