@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import ts from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["**/dist", "target", "eslint.config.js"] },
+  { ignores: ["**/dist", "**/target", "eslint.config.js"] },
   js.configs.recommended,
   ts.configs.strictTypeChecked,
   {

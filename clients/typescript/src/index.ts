@@ -9,6 +9,7 @@ export {
   UnconfirmedError,
   UnknownRulesError,
 } from "./errors.js";
+export { verifyEthereumPreconfirmation } from "./ethereum.js";
 export { LostCursorError } from "./feed/lost.js";
 export type { FeedOptions } from "./feed/reader.js";
 export type { FeedEvent } from "./feed/track.js";

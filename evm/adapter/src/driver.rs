@@ -1,0 +1,135 @@
+//! Has the engine execute the feed.
+//!
+//! There is one way to recover, from any failure of either program: read on from the cursor in the engine's `safe` block.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::Bytes;
+use anyhow::{Context, Result, bail};
+use tidewater_client::{Client, Cursor, Error, Event, FeedOptions, Level};
+use tidewater_rules::{Hash, Slot};
+use tokio::{sync::watch, time::sleep};
+use tracing::{debug, info, warn};
+
+use crate::{
+    block::{Block, Origin},
+    chain::{Chain, Draft, Offer},
+    engine::Engine,
+    pool::Pool,
+    transaction::decode,
+};
+
+pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Driver {
+    pub client: Client,
+    /// Asked only where the log ends, which a follower learns later than the wallets do.
+    pub gateways: Client,
+    pub engine: Engine,
+    pub chain_id: u64,
+    pub pool: Arc<Pool>,
+    /// The engine's head, once that has all that was saved before the driver started. Until then nonces would be stale.
+    pub head: watch::Sender<Option<Block>>,
+}
+
+impl Driver {
+    /// Returns only if the engine's blocks are not of this log.
+    pub async fn run(&self) -> anyhow::Error {
+        loop {
+            let Err(error) = self.follow().await;
+            if matches!(error.downcast_ref(), Some(Error::LostCursor)) {
+                return anyhow::anyhow!("the engine's blocks are not of this chain; give it an empty folder");
+            }
+            self.head.send_replace(None);
+            warn!("cannot execute: {error:#}");
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn follow(&self) -> Result<Infallible> {
+        let finalized = self.engine.block(BlockNumberOrTag::Finalized).await?;
+        let safe = self.engine.block(BlockNumberOrTag::Safe).await?;
+        let stored = self.engine.block(BlockNumberOrTag::Latest).await?.number;
+        let ends = tokio::join!(self.client.feed_end(Level::Saved), self.gateways.feed_end(Level::Saved));
+        let awaited = Some(ends.0?.max(ends.1.unwrap_or_default()).slot);
+        let mut feed = self.client.feed(FeedOptions { after: safe.closed()?, ..FeedOptions::default() });
+        info!("executing from block {}", safe.number + 1);
+        let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe), stored, awaited };
+        loop {
+            match feed.next().await.context("the feed has ended")? {
+                Ok((cursor, event)) => run.apply(cursor, event).await?,
+                Err(Error::LostCursor) => bail!(Error::LostCursor),
+                Err(error) => warn!("cannot read the log: {error}"),
+            }
+        }
+    }
+}
+
+/// The driver's work between two failures.
+struct Run<'a> {
+    driver: &'a Driver,
+    chain: Chain,
+    /// The engine has blocks up to this number from an earlier run. Its head stays there, unless one of them has lost.
+    stored: u64,
+    /// The slot in which the log ended when this run began, until its block is final. A branch that loses may close it early.
+    awaited: Option<Slot>,
+}
+
+impl Run<'_> {
+    async fn apply(&mut self, cursor: Cursor, event: Event) -> Result<()> {
+        let (before, mut made_final) = (self.chain.fork_choice(), Vec::new());
+        match event {
+            Event::Slot { slot, time_ms, .. } => self.chain.draft = Draft { slot, time_ms, offers: Vec::new() },
+            Event::Message(message) => self.offer(cursor, None, &message.payload),
+            Event::Fragment { entries, .. } => {
+                entries.iter().for_each(|(id, entry)| self.offer(cursor, Some(*id), entry.payload()))
+            }
+            Event::SlotClosed { .. } => self.close(cursor).await?,
+            Event::Final { .. } => made_final = self.chain.finalize(cursor),
+            Event::Settled { .. } => self.chain.settle(cursor),
+            Event::Rewind { .. } => {
+                let head = self.chain.head().number;
+                self.chain.rewind(cursor);
+                warn!(undone_blocks = head - self.chain.head().number, "saved entries have lost");
+            }
+        }
+        let (fork, head) = (self.chain.fork_choice(), self.chain.head());
+        if fork != before && head.number >= self.stored {
+            self.stored = 0;
+            self.driver.engine.choose(fork).await?;
+        }
+        if made_final.last().map(|draft| draft.slot) >= self.awaited {
+            self.awaited = None;
+        }
+        if self.awaited.is_none() && self.driver.head.borrow().as_ref() != Some(head) {
+            self.driver.head.send_replace(Some(head.clone()));
+        }
+        made_final.iter().for_each(|draft| self.driver.pool.finalize(draft));
+        Ok(())
+    }
+
+    fn offer(&mut self, cursor: Cursor, entry: Option<Hash>, payload: &[u8]) {
+        if decode(payload, self.driver.chain_id).is_ok() {
+            self.chain.draft.offers.push(Offer { cursor, entry, raw: Bytes::copy_from_slice(payload) });
+        }
+    }
+
+    async fn close(&mut self, closed: Cursor) -> Result<()> {
+        let (engine, parent, origin) = (&self.driver.engine, self.chain.head(), Origin::from(closed));
+        if parent.number < self.stored {
+            let block = engine.block((parent.number + 1).into()).await?;
+            if block.origin == origin {
+                self.chain.extend(closed, block);
+                return Ok(());
+            }
+            self.stored = 0;
+        }
+        let Draft { slot, time_ms, offers } = &self.chain.draft;
+        let offered = Vec::from_iter(offers.iter().map(|offer| offer.raw.clone()));
+        let (block, ran) = engine.execute(parent, *time_ms, origin, &offered).await?;
+        debug!(number = block.number, %slot, ran, skipped = offered.len() - ran, "executed a block");
+        self.chain.extend(closed, block);
+        Ok(())
+    }
+}

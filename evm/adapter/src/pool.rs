@@ -1,0 +1,240 @@
+//! Takes wallets' transactions to the gateways, each account's in the order of its nonces, and knows them until they are final.
+
+mod queue;
+mod states;
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use alloy_consensus::{Transaction as _, TxEnvelope, transaction::SignerRecoverable};
+use alloy_primitives::{Address, B256};
+use parking_lot::Mutex;
+use tidewater_client::{Client, Error, OrderedSender, Promise, SecretKey, Sent, Transaction, unix_ms};
+use tidewater_rules::Refusal;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, SetOnce, watch},
+    time::{Instant, sleep_until, timeout_at},
+};
+
+use self::{
+    queue::{Queue, Verdict},
+    states::{State, States},
+};
+use crate::{
+    block::Block,
+    chain::Draft,
+    engine::Engine,
+    error::RpcError,
+    transaction::{Claim, check_limits, decode},
+};
+
+/// How long a transaction waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// All that is pending must fit in one block, so that none is skipped for want of space, and the engine cannot fall far
+/// behind. The room is counted in a block's bytes, and gas as the same share of them.
+const ROOM: u64 = 8_000_000;
+
+pub struct Pool {
+    client: Client,
+    key: SecretKey,
+    chain_id: u64,
+    head: watch::Receiver<Option<Block>>,
+    states: States,
+    room: Arc<Semaphore>,
+    /// An account lives as long as a call or a pending transaction holds it.
+    accounts: Mutex<HashMap<Address, Weak<Account>>>,
+    pending: Mutex<HashMap<B256, Held>>,
+}
+
+#[derive(Default)]
+struct Account {
+    queue: Mutex<Queue>,
+    /// Held from a verdict until its transaction is in the queue.
+    turn: tokio::sync::Mutex<Turn>,
+}
+
+#[derive(Default)]
+struct Turn {
+    sender: Option<OrderedSender>,
+    /// With the hash of the head at which it was read.
+    state: Option<(B256, State)>,
+}
+
+struct Held {
+    pending: Arc<Pending>,
+    account: Arc<Account>,
+    _room: OwnedSemaphorePermit,
+}
+
+pub struct Pending {
+    pub transaction: TxEnvelope,
+    pub from: Address,
+    /// The entry of the log that carries it.
+    pub entry: Transaction,
+    promise: SetOnce<Result<Promise, RpcError>>,
+    /// Set when it leaves the pool: its entry is final, has expired, or got no promise.
+    pub has_left: SetOnce<()>,
+}
+
+impl Pending {
+    pub async fn saved(&self) -> Result<&Promise, RpcError> {
+        self.promise.wait().await.as_ref().map_err(RpcError::clone)
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.account.queue.lock().remove(self.pending.transaction.nonce());
+        _ = self.pending.has_left.set(());
+    }
+}
+
+impl Pool {
+    pub fn new(
+        client: Client,
+        key: SecretKey,
+        chain_id: u64,
+        engine: Engine,
+        head: watch::Receiver<Option<Block>>,
+    ) -> Pool {
+        let (room, (accounts, pending)) = (Arc::new(Semaphore::new(ROOM as usize)), Default::default());
+        Pool { client, key, chain_id, head, states: States::new(engine), room, accounts, pending }
+    }
+
+    pub fn get(&self, hash: &B256) -> Option<Arc<Pending>> {
+        self.pending.lock().get(hash).map(|held| held.pending.clone())
+    }
+
+    /// Starts a transaction on its way, unless it already is. After an error, nothing was sent.
+    pub async fn submit(self: &Arc<Self>, raw: &[u8]) -> Result<Arc<Pending>, RpcError> {
+        let refused = |why: anyhow::Error| RpcError::refused(format_args!("{why:#}"));
+        let transaction = decode(raw, self.chain_id).map_err(refused)?;
+        let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
+        let (hash, claim) = (*transaction.tx_hash(), Claim::of(&transaction, from));
+        let (account, mut heads, deadline) = (self.account(from), self.head.clone(), Instant::now() + PATIENCE);
+        loop {
+            let mut turn = account.turn.lock().await;
+            if let Some(repeated) = self.get(&hash) {
+                return Ok(repeated);
+            }
+            let judge = |head: &Block, state: &State| {
+                check_limits(&transaction, head).map_err(refused)?;
+                account.queue.lock().judge(claim, state).map(|verdict| (verdict, head.gas_limit))
+            };
+            match self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await?? {
+                (Verdict::Next, block_gas) => {
+                    let share = (transaction.gas_limit() * ROOM).div_ceil(block_gas).max(raw.len() as u64 + 4);
+                    let room = timeout_at(deadline, self.room.clone().acquire_many_owned(share as u32)).await;
+                    let room = room.ok().and_then(Result::ok).ok_or_else(|| RpcError::overloaded("txpool is full"))?;
+                    let sent = self.send(&mut turn.sender, raw).await.map_err(RpcError::unavailable)?;
+                    let (entry, (promise, has_left)) = (sent.transaction.clone(), Default::default());
+                    let pending = Arc::new(Pending { transaction, from, entry, promise, has_left });
+                    account.queue.lock().insert(claim);
+                    let held = Held { pending: pending.clone(), account: account.clone(), _room: room };
+                    self.pending.lock().insert(hash, held);
+                    tokio::spawn(self.clone().await_promise(pending.clone(), sent));
+                    return Ok(pending);
+                }
+                (Verdict::Early { next, turn: mut earlier }, _) => {
+                    drop(turn);
+                    tokio::select! {
+                        biased;
+                        _ = earlier.changed() => {}
+                        () = sleep_until(deadline) => return Err(RpcError::nonce_gap(next, claim.nonce)),
+                        _ = heads.changed() => {}
+                    }
+                }
+            }
+        }
+    }
+
+    pub async fn next_nonce(&self, address: Address) -> Result<u64, RpcError> {
+        let (account, deadline) = (self.account(address), Instant::now() + PATIENCE);
+        let next = |_: &Block, state: &State| account.queue.lock().next(state).0;
+        self.at_head(address, &mut self.head.clone(), &mut None, deadline, next).await
+    }
+
+    /// Lets go of what a final block has run or skipped, and of what can no longer be ordered.
+    pub fn finalize(&self, block: &Draft) {
+        let entries: HashSet<_> = block.offers.iter().filter_map(|offer| offer.entry).collect();
+        let is_open = |entry: &Transaction| !entries.contains(&entry.id()) && entry.fields().last_slot() > block.slot;
+        self.pending.lock().retain(|_, held| is_open(&held.pending.entry));
+    }
+
+    fn account(&self, address: Address) -> Arc<Account> {
+        let mut accounts = self.accounts.lock();
+        if let Some(account) = accounts.get(&address).and_then(Weak::upgrade) {
+            return account;
+        }
+        if accounts.len() == accounts.capacity() {
+            accounts.retain(|_, account| account.strong_count() > 0);
+            let living = accounts.len();
+            accounts.reserve(living);
+        }
+        let account = Arc::default();
+        accounts.insert(address, Arc::downgrade(&account));
+        account
+    }
+
+    /// Looks at an account's state while the head stands still. With an older state, a transaction that has left the queue
+    /// would seem never to have been sent.
+    async fn at_head<T>(
+        &self,
+        address: Address,
+        heads: &mut watch::Receiver<Option<Block>>,
+        known: &mut Option<(B256, State)>,
+        deadline: Instant,
+        look: impl Fn(&Block, &State) -> T,
+    ) -> Result<T, RpcError> {
+        let looking = async {
+            loop {
+                let head = heads.borrow_and_update().clone();
+                if let Some(head) = head {
+                    let state = match *known {
+                        Some((hash, state)) if hash == head.hash => state,
+                        _ => self.states.read(address).await?,
+                    };
+                    // An engine that has crashed can be behind, until the driver notices.
+                    if state.block >= head.number {
+                        *known = Some((head.hash, state));
+                        let seen = look(&head, &state);
+                        if !heads.has_changed().unwrap_or(false) {
+                            return Ok(seen);
+                        }
+                    }
+                }
+                heads.changed().await.map_err(RpcError::unavailable)?;
+            }
+        };
+        let late = |_| RpcError::unavailable("the engine has not caught up with the log");
+        timeout_at(deadline, looking).await.map_err(late)?
+    }
+
+    /// Each entry names the account's last as its predecessor, so no leader can change their order.
+    async fn send(&self, sender: &mut Option<OrderedSender>, raw: &[u8]) -> Result<Sent, Error> {
+        // A transaction that is sent again after it was skipped must be a new entry.
+        let nonce = unix_ms();
+        if let Some(sender) = sender {
+            match sender.send(nonce, raw).await {
+                Err(Error::Refused(Refusal::PredecessorMissing)) => {}
+                sent => return sent,
+            }
+        }
+        sender.insert(self.client.ordered(self.key.clone())).send(nonce, raw).await
+    }
+
+    async fn await_promise(self: Arc<Self>, pending: Arc<Pending>, sent: Sent) {
+        let promise = sent.promise().await;
+        if promise.is_err() {
+            let (mut all, hash) = (self.pending.lock(), pending.transaction.tx_hash());
+            if all.get(hash).is_some_and(|held| Arc::ptr_eq(&held.pending, &pending)) {
+                all.remove(hash);
+            }
+        }
+        let unsaved = |why| RpcError::unavailable(format_args!("not saved, but it may run; send it again: {why}"));
+        _ = pending.promise.set(promise.map_err(unsaved));
+    }
+}

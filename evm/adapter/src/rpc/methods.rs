@@ -1,0 +1,183 @@
+//! The calls that the adapter answers, and those that it passes to the engine.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_consensus::Transaction;
+use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::{json, value::to_raw_value};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::{Instant, timeout_at},
+};
+
+use super::{Preconfirmations, Raw};
+use crate::{
+    block::Block,
+    engine::{Engine, NO_PARAMS},
+    error::RpcError,
+    pool::{Pending, Pool},
+};
+
+/// The engine takes any call from the adapter, so nothing is passed on that is not listed here.
+const PUBLIC: [&str; 31] = [
+    "eth_blobBaseFee",
+    "eth_blockNumber",
+    "eth_call",
+    "eth_chainId",
+    "eth_config",
+    "eth_createAccessList",
+    "eth_estimateGas",
+    "eth_feeHistory",
+    "eth_gasPrice",
+    "eth_getBalance",
+    "eth_getBlockByHash",
+    "eth_getBlockByNumber",
+    "eth_getBlockReceipts",
+    "eth_getBlockTransactionCountByHash",
+    "eth_getBlockTransactionCountByNumber",
+    "eth_getCode",
+    "eth_getFilterChanges",
+    "eth_getLogs",
+    "eth_getProof",
+    "eth_getStorageAt",
+    "eth_getTransactionByBlockHashAndIndex",
+    "eth_getTransactionByBlockNumberAndIndex",
+    "eth_getTransactionByHash",
+    "eth_getTransactionCount",
+    "eth_getTransactionReceipt",
+    "eth_maxPriorityFeePerGas",
+    "eth_newFilter",
+    "eth_uninstallFilter",
+    "net_peerCount",
+    "net_version",
+    "web3_clientVersion",
+];
+/// How many of those the engine works on at once.
+const MAX_PASSED: usize = 16;
+const RECEIPT_WAIT_MS: u64 = 30_000;
+
+pub struct Methods {
+    engine: Engine,
+    pool: Arc<Pool>,
+    preconfirmations: Preconfirmations,
+    pub(super) head: watch::Receiver<Option<Block>>,
+    passed: Semaphore,
+}
+
+impl Methods {
+    pub fn new(
+        engine: Engine,
+        pool: Arc<Pool>,
+        preconfirmations: Preconfirmations,
+        head: watch::Receiver<Option<Block>>,
+    ) -> Methods {
+        Methods { engine, pool, preconfirmations, head, passed: Semaphore::new(MAX_PASSED) }
+    }
+
+    pub(super) async fn call(&self, method: &str, params: &[Raw]) -> Result<Raw, RpcError> {
+        match method {
+            "eth_sendRawTransaction" => reply(self.send(param(params, 0)?).await?),
+            "eth_sendRawTransactionSync" => self.send_for_receipt(param(params, 0)?, param(params, 1)?).await,
+            "eth_getTransactionCount" if param(params, 1) == Ok("pending".to_string()) => {
+                reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
+            }
+            "eth_getTransactionByHash" => self.transaction(param(params, 0)?).await,
+            "eth_accounts" => reply(NO_PARAMS),
+            "eth_syncing" => self.syncing().await,
+            "tw_getPreconfirmation" => {
+                let hash = param(params, 0)?;
+                let found = self.preconfirmations.find(hash, self.pool.get(&hash)).await;
+                reply(found.map_err(RpcError::unavailable)?)
+            }
+            _ => reply(self.pass(method, params).await?),
+        }
+    }
+
+    async fn pass(&self, method: &str, params: impl Serialize) -> Result<Option<Raw>, RpcError> {
+        if !PUBLIC.contains(&method) {
+            return Err(RpcError::no_such_method(method));
+        }
+        let _turn = self.passed.acquire().await;
+        self.engine.call(method, params).await
+    }
+
+    /// `None` if it has run already. So a wallet that repeats a call after a timeout gets the same answer.
+    async fn submit(&self, raw: &Bytes) -> Result<Option<Arc<Pending>>, RpcError> {
+        match self.pool.submit(raw).await {
+            Err(refusal) if refusal.code == RpcError::REFUSED => {
+                self.pass("eth_getTransactionByHash", [keccak256(raw)]).await?.map(|_| None).ok_or(refusal)
+            }
+            submitted => submitted.map(Some),
+        }
+    }
+
+    async fn send(&self, raw: Bytes) -> Result<B256, RpcError> {
+        if let Some(pending) = self.submit(&raw).await? {
+            pending.saved().await?;
+        }
+        Ok(keccak256(raw))
+    }
+
+    async fn send_for_receipt(&self, raw: Bytes, wait_ms: Option<U64>) -> Result<Raw, RpcError> {
+        let wait_ms = wait_ms.map(|ms| ms.to()).filter(|ms| (1..RECEIPT_WAIT_MS).contains(ms));
+        let deadline = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(RECEIPT_WAIT_MS));
+        let (hash, pending) = (keccak256(&raw), self.submit(&raw).await?);
+        timeout_at(deadline, self.receipt(hash, pending)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
+    }
+
+    async fn receipt(&self, hash: B256, pending: Option<Arc<Pending>>) -> Result<Raw, RpcError> {
+        let look = || self.pass("eth_getTransactionReceipt", [hash]);
+        let Some(pending) = pending else { return look().await?.ok_or_else(|| RpcError::no_receipt_yet(hash)) };
+        pending.saved().await?;
+        let mut heads = self.head.clone();
+        loop {
+            heads.mark_unchanged();
+            let has_left = pending.has_left.initialized();
+            // An engine that is making up for a crash lacks the receipts of what has run.
+            if has_left && self.pool.next_nonce(pending.from).await.is_err() {
+                return Err(RpcError::no_receipt_yet(hash));
+            }
+            match look().await {
+                Ok(Some(receipt)) => return Ok(receipt),
+                Ok(None) if has_left => return Err(RpcError::refused("the transaction was saved, but has not run")),
+                _ if has_left => return Err(RpcError::no_receipt_yet(hash)),
+                _ => {}
+            }
+            tokio::select! {
+                Ok(()) = heads.changed() => {}
+                _ = pending.has_left.wait() => {}
+            }
+        }
+    }
+
+    async fn transaction(&self, hash: B256) -> Result<Raw, RpcError> {
+        let (pending, executed) = (self.pool.get(&hash), self.pass("eth_getTransactionByHash", [hash]).await?);
+        let (Some(pending), None) = (pending, &executed) else { return reply(executed) };
+        let mut fields = json!(pending.transaction);
+        fields["from"] = json!(pending.from);
+        fields["gasPrice"] = json!(U128::from(pending.transaction.max_fee_per_gas()));
+        for place in ["blockHash", "blockNumber", "transactionIndex"] {
+            fields[place] = json!(null);
+        }
+        reply(fields)
+    }
+
+    /// Nobody knows how many of the slots ahead are blocks, so the highest is only said to be beyond the current one.
+    async fn syncing(&self) -> Result<Raw, RpcError> {
+        if self.head.borrow().is_some() {
+            return reply(false);
+        }
+        let current: U64 = self.engine.call("eth_blockNumber", NO_PARAMS).await?;
+        reply(json!({ "startingBlock": U64::ZERO, "currentBlock": current, "highestBlock": current + U64::ONE }))
+    }
+}
+
+fn param<T: DeserializeOwned>(params: &[Raw], place: usize) -> Result<T, RpcError> {
+    let parsed = serde_json::from_str(params.get(place).map_or("null", |raw| raw.get()));
+    parsed.map_err(|why| RpcError::invalid_params(format_args!("argument {place}: {why}")))
+}
+
+fn reply(result: impl Serialize) -> Result<Raw, RpcError> {
+    to_raw_value(&result).map_err(RpcError::unavailable)
+}

@@ -1,0 +1,70 @@
+//! From an Ethereum hash to Tidewater's promise for the entry that carries it.
+//!
+//! There is no index. The engine knows the transaction's block, and the block before it says where to read.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::{B256, U64, keccak256};
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use tidewater_client::{Client, Event, FeedOptions, Level, Preconfirmation, Transaction};
+use tokio::{sync::Semaphore, time::timeout};
+
+use crate::{engine::Engine, pool::Pending};
+
+const MAX_SEARCHES: usize = 4;
+const SEARCH_TIME: Duration = Duration::from_secs(30);
+
+pub struct Preconfirmations {
+    client: Client,
+    engine: Engine,
+    searches: Semaphore,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Executed {
+    block_number: U64,
+}
+
+impl Preconfirmations {
+    pub fn new(client: Client, engine: Engine) -> Preconfirmations {
+        Preconfirmations { client, engine, searches: Semaphore::new(MAX_SEARCHES) }
+    }
+
+    pub async fn find(&self, hash: B256, pending: Option<Arc<Pending>>) -> Result<Option<Preconfirmation>> {
+        let (promise, entry) = match pending {
+            Some(pending) => (pending.saved().await?.clone(), pending.entry.clone()),
+            None => {
+                let found = timeout(SEARCH_TIME, self.search(hash)).await.context("the log was not read in time")?;
+                let Some((index, entry)) = found? else { return Ok(None) };
+                let promise = self.client.promise_at(index, Level::Saved, Duration::ZERO).await?;
+                (promise.filter(|promise| promise.id == entry.id()).context("its place has changed; ask again")?, entry)
+            }
+        };
+        Ok(Some(self.client.preconfirmation(promise, Some(&entry)).await?))
+    }
+
+    /// The first entry with that payload in the slot in which it ran, and its index.
+    async fn search(&self, hash: B256) -> Result<Option<(u64, Transaction)>> {
+        let _turn = self.searches.acquire().await?;
+        let Some(Executed { block_number }) = self.engine.call("eth_getTransactionByHash", [hash]).await? else {
+            return Ok(None);
+        };
+        let parent = self.engine.block(block_number.to::<u64>().saturating_sub(1).into()).await?;
+        let mut feed = self.client.feed(FeedOptions { after: parent.closed()?, ..FeedOptions::default() });
+        while let Some((_, event)) = feed.next().await.transpose()? {
+            match event {
+                Event::Fragment { first_index, entries, .. } => {
+                    let mut placed = (first_index..).zip(entries.transactions());
+                    if let Some(found) = placed.find(|(_, entry)| keccak256(entry.fields().payload()) == hash) {
+                        return Ok(Some(found));
+                    }
+                }
+                Event::SlotClosed { .. } => break,
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,44 @@
+//! Opens the store, in whatever state a crash has left it.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use ethrex_blockchain::{Blockchain, BlockchainOptions};
+use ethrex_common::types::{BlockHeader, Genesis};
+use ethrex_storage::{EngineType, Store};
+
+pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain>)> {
+    ensure!(
+        genesis.config.is_osaka_activated(genesis.timestamp) && genesis.config.amsterdam_time.is_none(),
+        "the genesis file must begin at the Osaka fork, and name no later one"
+    );
+    let mut store = Store::new(dir, EngineType::RocksDB)?;
+    store.add_initial_state(genesis).await?;
+    let blockchain = Arc::new(Blockchain::new(store.clone(), BlockchainOptions::default()));
+    let head = header(&store, store.get_latest_block_number().await?)?;
+    regenerate_state(&store, &blockchain, head.number).await?;
+
+    // Fork choices reach the disk before their blocks do.
+    let at_most_head = |number: Option<u64>| Some(number.unwrap_or(0).min(head.number));
+    let safe = at_most_head(store.get_safe_block_number().await?);
+    let finalized = at_most_head(store.get_finalized_block_number().await?);
+    store.forkchoice_update(Vec::new(), head.number, head.hash(), safe, finalized).await?;
+    Ok((store, blockchain))
+}
+
+fn header(store: &Store, number: u64) -> Result<BlockHeader> {
+    store.get_block_header(number)?.with_context(|| format!("it lacks block {number}"))
+}
+
+/// Ethrex keeps the state of its last 128 blocks in memory only.
+async fn regenerate_state(store: &Store, blockchain: &Blockchain, head: u64) -> Result<()> {
+    let mut stored = head;
+    while !store.has_state_root(header(store, stored)?.state_root)? {
+        stored = stored.checked_sub(1).context("it has the state of no block; delete it to execute the log anew")?;
+    }
+    for number in stored + 1..=head {
+        let block = store.get_block_by_number(number).await?.with_context(|| format!("it lacks block {number}"))?;
+        blockchain.add_block_pipeline(block, None)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! `tidewater-ethrex`: ethrex's storage, EVM and JSON-RPC as one program, with no peers.
+
+mod build;
+mod chain;
+mod context;
+mod server;
+
+use std::{
+    fs,
+    io::{IsTerminal, Write},
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use alloy_rpc_types_engine::JwtSecret;
+use anyhow::{Context, Result};
+use clap::Parser;
+use tokio::net::TcpListener;
+use tracing_subscriber::EnvFilter;
+
+/// Run the ethrex execution client for tidewater-evm. Prints its URL. It is safe to kill.
+#[derive(Parser)]
+#[command(version)]
+struct Args {
+    /// An Ethereum genesis file, in geth's format.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// Holds the blocks and the state.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The secret that every call must be signed with. It is made if it is missing.
+    #[arg(long, value_name = "FILE")]
+    jwt_secret: PathBuf,
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8551")]
+    listen: SocketAddr,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let Args { genesis, dir, jwt_secret, listen } = Args::parse();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(std::io::stderr().is_terminal());
+    log.with_writer(std::io::stderr).init();
+
+    let read_genesis = || anyhow::Ok(serde_json::from_slice(&fs::read(&genesis)?)?);
+    let genesis = read_genesis().with_context(|| format!("{} is no Ethereum genesis file", genesis.display()))?;
+    let (store, blockchain) =
+        chain::open(&dir, genesis).await.with_context(|| format!("cannot open {}", dir.display()))?;
+    let secret = secret(&jwt_secret).with_context(|| format!("cannot use the secret {}", jwt_secret.display()))?;
+    let router = server::router(context::without_peers(store, blockchain, dir).await?, secret);
+    let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+    println!("http://{}", listener.local_addr()?);
+    Ok(axum::serve(listener, router).await?)
+}
+
+fn secret(path: &Path) -> Result<JwtSecret> {
+    if !path.exists() {
+        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(format!("{:x}", ethrex_common::H256::from_slice(JwtSecret::random().as_bytes())).as_bytes())?;
+        file.sync_all()?;
+    }
+    Ok(JwtSecret::from_file(path)?)
+}
