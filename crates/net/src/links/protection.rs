@@ -16,6 +16,7 @@ use crate::{
 const COVERED_SENDS: (usize, usize) = (2, 8);
 /// From this loss on, every send has some parity.
 const NOTABLE_RATE: f32 = 0.001;
+const CHEAP_PARITY_BYTES: usize = 1 << 10;
 /// A send is echoed until it and its echoes would all be lost this rarely, but no more often than that.
 const ECHO_AIM: f32 = 0.002;
 const MAX_ECHOES: i32 = 4;
@@ -52,6 +53,12 @@ pub fn parity_beside(loss: Loss, aim: Aim, symbols: usize) -> usize {
     if loss.is_by_datagram { loss.shards(aim, symbols) - symbols } else { 0 }
 }
 
+/// The most parity for a light send of `symbols` that are so long. In runs of losses its aim would take eight copies of one,
+/// which only the shortest get.
+pub fn most_light_parity(symbols: usize, symbol_bytes: usize) -> usize {
+    (2 * symbols + 2).max(CHEAP_PARITY_BYTES / symbol_bytes.max(1))
+}
+
 /// Whether anything that is to arrive must go in several sends.
 pub fn needs_echoes(loss: Loss) -> bool {
     !loss.is_by_datagram && loss.rate > ECHO_AIM
@@ -70,8 +77,9 @@ impl Protection {
             self.gap = now.saturating_sub(std::mem::replace(&mut self.news_at, now));
             let mut echoes_left = 0;
             if loss.is_by_datagram {
-                // After a pause, a next send that would mend this one is not to be counted on.
-                let least = if self.gap > STEADY_GAP { parity_beside(loss, Aim::Sure, new) } else { 0 };
+                // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
+                let is_lone = self.gap > STEADY_GAP && matches!(aim, Aim::FirstSend);
+                let least = if is_lone { parity_beside(loss, Aim::Sure, new) } else { 0 };
                 count = parity_beside(loss, aim, new).max(least).max(usize::from(loss.rate > NOTABLE_RATE));
             } else {
                 let is_needed = |echoes: &i32| loss.rate * loss.send_stay.powi(*echoes) > ECHO_AIM;

@@ -5,7 +5,7 @@ use std::{iter::repeat_n, ops::Range};
 use super::{
     backlog::{Backlog, Cut},
     format::{Acknowledgement, Content, OVERHEAD_BYTES, PART_HEADER_BYTES, decode_holes},
-    protection::{Protection, aim, parity_beside},
+    protection::{Protection, aim, most_light_parity, parity_beside},
     receiver::MAX_ACKNOWLEDGEMENT_DELAY,
     window::Window,
 };
@@ -90,7 +90,10 @@ impl Sender {
         let new = backlog.map_or(0, |backlog| self.plan_news(step, backlog, plan));
         if new > 0 || now >= self.protection.top_up_at(self.window.span().start) {
             let loss = step.path.loss(now, step.shared);
-            let (span, count) = self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new);
+            let (span, mut count) = self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new);
+            if loss.is_by_datagram && !plan.cut.is_sure {
+                count = count.min(most_light_parity(new, plan.payload_bytes));
+            }
             // Where the throttle holds up data, parity would only take its place.
             let is_displacing = self.resume_at == now && step.path.throttle.spacing(now).is_some();
             self.plan_parity(step, span, if is_displacing { 0 } else { count }, plan);

@@ -104,10 +104,7 @@ fn light_redundancy_halves_any_loss_at_least_and_only_light_messages_are_repaire
     ] {
         for (way, most_missing) in [(Link(Effort::Once), most_lost), (Link(Effort::Light), 0)] {
             let outcome = stream(&mut lossy(unit, 0.2, burst), way, 250, 2 * MS);
-            // It takes eight copies for runs of four to cost only three first sends in 100.
-            let outlasts_runs = matches!(way, Link(Effort::Light)) && unit == LossUnit::Datagram && burst > 1.0;
-            let is_cheap =
-                outcome.sends_per_message < 1.3 && outcome.bytes_per_byte < if outlasts_runs { 10.5 } else { 6.5 };
+            let is_cheap = outcome.sends_per_message < 1.3 && outcome.bytes_per_byte < 6.5;
             assert!(is_cheap && outcome.missing <= most_missing, "{way:?} by {unit:?} in runs of {burst}: {outcome:?}");
         }
     }
