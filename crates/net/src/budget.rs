@@ -43,6 +43,7 @@ const USED_UP: f64 = 0.8;
 const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 /// A measurement is forgotten when the line has not been full for this long.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
+const HICCUPS_APART: Micros = 5 * SECOND;
 const AFTERMATH: Micros = 1_500 * MS;
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
@@ -144,6 +145,7 @@ pub struct Budget {
     easing_to: Option<f64>,
     /// How many periods in a row have raised it.
     raises: u32,
+    next_excuse_at: Micros,
     /// In fractions of microseconds, since a fast line takes less than one for a datagram.
     idle_at: f64,
     /// When the tiers below redundancy will have been sent less than their assured share.
@@ -165,6 +167,7 @@ impl Budget {
             bytes_per_s: stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S),
             easing_to: None,
             raises: 0,
+            next_excuse_at: 0,
             idle_at: 0.0,
             owed_at: 0.0,
             period: Period::default(),
@@ -288,6 +291,7 @@ impl Budget {
                 self.raise(sent.min(carried));
             }
             self.forget_if_outdated(now);
+            self.excuse_hiccup(now);
         } else if period.common_queue().is_none() {
             self.full_bytes_per_s = None;
         } else if let Some(carried_before) = self.full_bytes_per_s.replace(carried) {
@@ -335,6 +339,15 @@ impl Budget {
         self.raises = MAX_RAISES.min(self.raises + 1);
         let raised = self.bytes_per_s * (1.0 + GROWTH_STEP * f64::from(self.raises));
         self.set_rate(if self.measured.is_some() { raised } else { raised.max(carried_bytes_per_s) });
+    }
+
+    /// A busy machine delays all its links for a moment, as a full line does, and what it carries then is only its load. So a cut
+    /// is taken back if the queue has gone before the rate was sure. A thin line soon fills again, and that cut stays.
+    fn excuse_hiccup(&mut self, now: Micros) {
+        if now >= self.next_excuse_at && self.measured.take_if(|cut| cut.full_periods < PERIODS_TO_BE_SURE).is_some() {
+            self.next_excuse_at = now + HICCUPS_APART;
+            self.set_rate(self.bytes_per_s.max(self.stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S)));
+        }
     }
 
     fn forget_if_outdated(&mut self, now: Micros) {

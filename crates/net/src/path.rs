@@ -22,6 +22,8 @@ const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
 const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 /// The queueing delay at which windows shrink.
 const QUEUEING: Micros = 25 * MS;
+/// A link gives way only to a queue that has stood for this long. A machine that stalls leaves one that is gone sooner.
+const LASTING: Micros = 120 * MS;
 /// A line that drops most of a window has a queue too short for it, and perhaps too short to show as delay. For this
 /// long `Bulk` then goes a block at a time.
 const CHOKED_FOR: Micros = SECOND;
@@ -72,6 +74,8 @@ pub struct Path {
     windows: [(usize, Micros); 2],
     /// The standing queue on the way to the peer, by its last report.
     queueing: Micros,
+    /// Since when every report has shown one.
+    queued_since: Option<Micros>,
     /// The part of the reported delay that is taken for distance, and the budget's verdict that this follows.
     added_length: Micros,
     most_added_length: Micros,
@@ -105,6 +109,7 @@ impl Path {
             share_at: 0,
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
+            queued_since: None,
             added_length: 0,
             most_added_length: 0,
             lengthening: None,
@@ -151,12 +156,17 @@ impl Path {
         let is_first = std::mem::replace(&mut self.heard_in, period) != period;
         budget.hear(Evidence { peer, queueing, round_trip: self.round_trip, fate, carried_bytes, is_first });
         self.queueing = queueing;
+        self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
         if queueing < QUEUED {
             self.redundancy_share = (self.redundancy_share + elapsed as f32 / SHARE_RECOVERY as f32).min(1.0);
-        } else if now >= self.halve_at {
+        } else if now >= self.halve_at && self.has_lasting_queue() {
             self.redundancy_share /= 2.0;
             self.halve_at = now + self.timeout(Class::Urgent);
         }
+    }
+
+    fn has_lasting_queue(&self) -> bool {
+        self.queued_since.is_some_and(|since| self.reported_at >= since + LASTING)
     }
 
     /// The link's new length is the least delay that it has reported since the verdict, and the growth that this allows.
@@ -240,7 +250,8 @@ impl Path {
     /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
     /// So both together halve it, and only `Bulk` gives way to delay.
     pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
-        let (lane, queued) = (class as usize, self.queueing >= QUEUEING);
+        let gives_way = class == Class::Bulk || !self.priority || self.has_lasting_queue();
+        let (lane, queued) = (class as usize, gives_way && self.queueing >= QUEUEING);
         let (full, delayed) = (lost && queued, class == Class::Bulk && queued);
         let (window, shrink_at) = &mut self.windows[lane];
         if !full && !delayed {

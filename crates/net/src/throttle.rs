@@ -8,7 +8,10 @@
 //!
 //! Many paths share one limit, and would fill the room that one of them leaves. So they hold their lulls together.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 
@@ -19,6 +22,10 @@ const SUSPECT_LOSS: f32 = 0.35;
 /// Loss counts as beyond the floor from this much more on, and so many standard errors.
 const MARGIN: f32 = 0.02;
 const STANDARD_ERRORS: f32 = 2.5;
+/// The first cut needs suspect loss twice, this far apart. A limit's goes on, and a busy machine's is over sooner.
+const CONFIRMED_WITHIN: Range<Micros> = 200 * MS..SECOND;
+/// The first guess at the floor is the least loss of about this long.
+const USUAL_OVER: Micros = 30 * SECOND;
 /// Fewer runs of losses are outages, however much they take.
 const LEAST_RUNS: f32 = 6.0;
 /// Counts are judged once they cover this many datagrams, and begun anew after that many.
@@ -142,9 +149,37 @@ struct State {
     next_call_at: Micros,
     pause: Micros,
     floor: Option<f32>,
+    usual: UsualLoss,
+    /// When suspect loss was first seen, and when it was last acted on.
+    noticed_at: Option<Micros>,
     suspected_at: Option<Micros>,
     /// The datagrams a second, and from when on that grows.
     cut: Option<(f32, Micros)>,
+}
+
+/// The least that ample counts have lately shown, with its margin of error.
+#[derive(Clone, Copy, Default)]
+struct UsualLoss {
+    counts: Tally,
+    least: f32,
+    holds_until: Micros,
+}
+
+impl UsualLoss {
+    fn add(&mut self, new: Tally) {
+        self.counts = self.counts.plus(new);
+        if self.counts.datagrams >= EVIDENCE_DATAGRAMS.1 {
+            let (loss, error) = loss_and_error(std::mem::take(&mut self.counts));
+            if loss + error < SUSPECT_LOSS && (loss + error <= self.least || new.at >= self.holds_until) {
+                (self.least, self.holds_until) = (loss + error, new.at + USUAL_OVER);
+            }
+        }
+    }
+}
+
+fn loss_and_error(Tally { datagrams, lost, bursts, .. }: Tally) -> (f32, f32) {
+    let loss = lost / datagrams;
+    (loss, STANDARD_ERRORS * loss * (2.0 * (1.0 - loss) / bursts.max(1.0)).sqrt())
 }
 
 fn per_second(datagrams: f32, span: Micros) -> f32 {
@@ -161,8 +196,9 @@ impl State {
     fn on_counts(&mut self, new: Tally, round_trip: Micros, call: &Call) {
         let now = new.at;
         if self.suspected_at.is_some_and(|at| now > at + REMEMBERED_FOR) {
-            *self = Self { counts_from: now + 1, ..Self::default() };
+            *self = Self { counts_from: now + 1, usual: self.usual, ..Self::default() };
         }
+        self.usual.add(new);
         self.evidence = self.evidence.plus(new);
         self.latest = (now, per_second(new.datagrams, now.saturating_sub(self.latest.0).max(COUNTS_LAG / 2)));
         if now < self.counts_from || self.judge(now, round_trip, call) {
@@ -189,9 +225,9 @@ impl State {
             return false;
         }
         // The evidence may begin with an idle spell.
-        let (loss, sent) = (lost / datagrams, per_second(datagrams, now.saturating_sub(since)).max(self.latest.1));
+        let sent = per_second(datagrams, now.saturating_sub(since)).max(self.latest.1);
+        let (loss, error) = loss_and_error(self.evidence);
         self.arriving = sent * (1.0 - loss);
-        let error = STANDARD_ERRORS * loss * (2.0 * (1.0 - loss) / bursts.max(1.0)).sqrt();
         if self.lull_ends_at.take().is_some() {
             self.floor = Some(if loss < MARGIN { 0.0 } else { loss + error });
             // Sending less has not helped.
@@ -208,10 +244,15 @@ impl State {
             self.floor = self.floor.map(|floor| if is_ample { floor.min(loss + error) } else { floor });
             return is_ample || lost == 0.0 && self.floor.is_none_or(|floor| floor == 0.0);
         }
-        // The first guess is that the path loses nothing by itself. If the first cuts bear that out, it needs no lull.
-        let floor = *self.floor.get_or_insert(0.0);
+        self.noticed_at.take_if(|at| now >= *at + CONFIRMED_WITHIN.end);
+        let Some(noticed_at) = self.noticed_at.or(self.suspected_at) else {
+            (self.noticed_at, self.counts_from) = (Some(now), now + CONFIRMED_WITHIN.start);
+            return true;
+        };
+        // If the first cuts bear the guess out, the path needs no lull.
+        let floor = *self.floor.get_or_insert(self.usual.least);
         if self.suspected_at.replace(now).is_none() {
-            self.next_call_at = now + FIRST_CALL_AFTER;
+            self.next_call_at = noticed_at + FIRST_CALL_AFTER;
         } else if now >= self.next_call_at {
             call.raise(now);
         }

@@ -7,6 +7,7 @@ mod followers;
 mod formats;
 mod guards;
 mod handshakes;
+mod hiccups;
 mod limited;
 mod link_guards;
 mod links;
