@@ -9,6 +9,8 @@
 //! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
 //! Links that get longer look the same at first, and [`Distance`] takes back the cuts that they cause.
 
+use std::collections::BTreeMap;
+
 use tidewater_rules::PublicKey;
 
 use crate::{
@@ -97,16 +99,13 @@ pub struct Evidence {
     pub fate: Fate,
     /// The bytes that have left the line for this link since its last report, with those that were lost later.
     pub carried_bytes: usize,
-    /// The link has not reported before in this period.
-    pub is_first: bool,
 }
 
 #[derive(Default)]
 struct Period {
     started_at: Micros,
-    /// The standing queue that each link reported first.
-    queues: Vec<Micros>,
-    least_queueing: Option<Micros>,
+    /// The standing queue that each peer reported last.
+    queues: BTreeMap<PublicKey, Micros>,
     least_round_trip: Option<Micros>,
     carried_bytes: usize,
     /// All that was sent, and the part of it that went to links that report.
@@ -115,12 +114,23 @@ struct Period {
 }
 
 impl Period {
+    fn sorted_queues(&self) -> Vec<Micros> {
+        let mut queues = Vec::from_iter(self.queues.values().copied());
+        queues.sort_unstable();
+        queues
+    }
+
+    /// The delay that over three quarters of the peers report. The rest may have had nothing since the queue formed.
+    fn queueing(&self) -> Option<Micros> {
+        let queues = self.sorted_queues();
+        queues.get(queues.len().saturating_sub(1) / knob("quant", 4) as usize).copied()
+    }
+
     /// The median of the links' delays, if they can be those of one queue that all share.
     fn common_queue(&self) -> Option<Micros> {
-        let mut queues = self.queues.clone();
-        queues.sort_unstable();
+        let queues = self.sorted_queues();
         let median = *queues.get(queues.len() / 2)?;
-        let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * median as f64;
+        let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * knob("alike", 3) as f64 / 3.0 * median as f64;
         let alike = queues.iter().filter(is_alike).count();
         (alike >= LEAST_LINKS && 3 * alike >= 2 * queues.len()).then_some(median)
     }
@@ -240,31 +250,29 @@ impl Budget {
     /// Notes a send of `bytes` on the line, of which `granted_bytes` are paid for. A `watched` link gives evidence.
     pub fn settle(&mut self, now: Micros, bytes: usize, granted_bytes: usize, watched: bool) {
         self.charge(now, bytes.saturating_sub(granted_bytes));
-        self.period(now);
+        self.end_period_if_over(now);
         self.period.sent_bytes += bytes;
         self.period.watched_bytes += if watched { bytes } else { 0 };
     }
 
-    /// Ends the period if it is over, and returns when the running one began.
-    pub fn period(&mut self, now: Micros) -> Micros {
+    fn end_period_if_over(&mut self, now: Micros) {
         if now >= self.period.started_at + PERIOD {
             let period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
             self.judge(now, &period);
         }
-        self.period.started_at
     }
 
-    pub fn hear(&mut self, evidence: Evidence) {
+    pub fn hear(&mut self, now: Micros, evidence: Evidence) {
+        self.end_period_if_over(now);
         let period = &mut self.period;
-        period.queues.extend(evidence.is_first.then_some(evidence.queueing));
+        period.queues.insert(evidence.peer, evidence.queueing);
         period.carried_bytes += evidence.carried_bytes;
-        period.least_queueing = Some(period.least_queueing.unwrap_or(Micros::MAX).min(evidence.queueing));
         period.least_round_trip = Some(period.least_round_trip.unwrap_or(Micros::MAX).min(evidence.round_trip));
         self.distance.hear(evidence.peer, evidence.fate);
     }
 
     fn judge(&mut self, now: Micros, period: &Period) {
-        if let Some((delay, round_trip)) = period.least_queueing.zip(period.least_round_trip)
+        if let Some((delay, round_trip)) = period.queueing().zip(period.least_round_trip)
             && let Some((measured, bytes_per_s)) = self.distance.judge(now, delay, round_trip)
         {
             return self.go_back(now, measured, bytes_per_s);
@@ -273,13 +281,18 @@ impl Budget {
         let all_per_watched = period.sent_bytes.max(1) as f64 / period.watched_bytes.max(1) as f64;
         let carried = period.carried_bytes as f64 * all_per_watched / seconds;
         let sent = period.sent_bytes as f64 / seconds;
+        if knob("trace", 0) > 0 {
+            let mut queues = Vec::from_iter(period.queues.values().map(|queue| queue / MS));
+            queues.sort_unstable();
+            eprintln!("B {:p} {} sent {:.1} carried {:.1} rate {:.1} full {:?} least {:?} {queues:?}", self, now / MS, sent / 1e6, carried / 1e6, self.bytes_per_s / 1e6, self.measured.map(|m| m.full_periods), period.queueing());
+        }
         if let Some(target) = self.easing_to.filter(|_| !self.distance.is_dropping()) {
             let is_held_up = sent >= USED_UP * self.bytes_per_s;
             self.bytes_per_s = if is_held_up { target.min(EASING * self.bytes_per_s) } else { target };
             self.easing_to.take_if(|_| self.bytes_per_s >= target);
         }
         // A node without watched links, such as a follower, has no way to find its line full.
-        let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
+        let Some(queueing) = period.queueing().or((period.watched_bytes == 0).then_some(0)) else { return };
         let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
@@ -303,7 +316,7 @@ impl Budget {
             // A line that idles between bursts has queues too, but carries far less than it could.
             // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
             let is_overrun = falls_behind && !self.distance.delivers_on_trial();
-            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE) {
+            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE / 30 * knob("long", 30)) {
                 let uncut = (self.measured, self.easing_to.take().unwrap_or(self.bytes_per_s));
                 self.tighten(now, queueing, carried, falls_behind);
                 self.distance.on_cut(now, uncut, (self.measured, self.bytes_per_s));
@@ -344,7 +357,7 @@ impl Budget {
     /// A busy machine delays all its links for a moment, as a full line does, and what it carries then is only its load. So a cut
     /// is taken back if the queue has gone before the rate was sure. A thin line soon fills again, and that cut stays.
     fn excuse_hiccup(&mut self, now: Micros) {
-        if now >= self.next_excuse_at && self.measured.take_if(|cut| cut.full_periods < PERIODS_TO_BE_SURE).is_some() {
+        if knob("excuse", 1) > 0 && now >= self.next_excuse_at && self.measured.take_if(|cut| cut.full_periods < PERIODS_TO_BE_SURE).is_some() {
             self.next_excuse_at = now + HICCUPS_APART;
             self.set_rate(self.bytes_per_s.max(self.stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S)));
         }
@@ -365,4 +378,10 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
+}
+
+/// A setting of the trial, from the variable `K`.
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
+    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }

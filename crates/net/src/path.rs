@@ -87,8 +87,6 @@ pub struct Path {
     /// How much of the redundancy that the loss calls for is sent, and when that may next be halved.
     redundancy_share: f32,
     halve_at: Micros,
-    /// The start of the budget's period in which this link last gave evidence.
-    heard_in: Option<Micros>,
     pub pace: Bucket,
     pub throttle: Arc<Throttle>,
 }
@@ -118,7 +116,6 @@ impl Path {
             choked_until: None,
             redundancy_share: 1.0,
             halve_at: 0,
-            heard_in: None,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             throttle: Arc::default(),
         }
@@ -151,10 +148,8 @@ impl Path {
         }
         let carried_bytes = (fate.arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
         let mut budget = shared.budget.lock();
-        let period = Some(budget.period(now));
         let queueing = self.less_distance(delay, elapsed, budget.lengthening());
-        let is_first = std::mem::replace(&mut self.heard_in, period) != period;
-        budget.hear(Evidence { peer, queueing, round_trip: self.round_trip, fate, carried_bytes, is_first });
+        budget.hear(now, Evidence { peer, queueing, round_trip: self.round_trip, fate, carried_bytes });
         self.queueing = queueing;
         self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
         if queueing < QUEUED {
