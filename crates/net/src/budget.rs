@@ -45,6 +45,9 @@ const USED_UP: f64 = 0.8;
 const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 /// A measurement is forgotten when the line has not been full for this long.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
+/// A hiccup ends within so many full periods, at no more than this multiple of the usual load, and comes no more often than this.
+const HICCUP_PERIODS: u32 = 4;
+const HICCUP_LOAD: f64 = 1.5;
 const HICCUPS_APART: Micros = 5 * SECOND;
 const AFTERMATH: Micros = 1_500 * MS;
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
@@ -144,6 +147,8 @@ struct Measurement {
     floor_bytes_per_s: f64,
     at: Micros,
     full_periods: u32,
+    /// No surge had come before the first of them, and no other hiccup.
+    may_be_hiccup: bool,
 }
 
 pub struct Budget {
@@ -161,6 +166,8 @@ pub struct Budget {
     /// When the tiers below redundancy will have been sent less than their assured share.
     owed_at: f64,
     period: Period,
+    /// A moving average over the periods without a queue.
+    usual_bytes_per_s: f64,
     /// The rate at which the period before sent.
     sent_bytes_per_s: f64,
     /// The rate at which the line carried bytes in the period before, if it was full then.
@@ -181,6 +188,7 @@ impl Budget {
             idle_at: 0.0,
             owed_at: 0.0,
             period: Period::default(),
+            usual_bytes_per_s: 0.0,
             sent_bytes_per_s: 0.0,
             full_bytes_per_s: None,
             distance: Distance::new(),
@@ -297,6 +305,7 @@ impl Budget {
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
         if queueing < QUEUED {
+            self.usual_bytes_per_s += (sent_before - self.usual_bytes_per_s) / 8.0;
             self.full_bytes_per_s = None;
             if !is_used_up {
                 self.raises = 0;
@@ -343,7 +352,9 @@ impl Budget {
         // Two periods give a rough figure, so it is averaged with the earlier ones, unless the line has slowed down.
         let earlier = self.measured.as_ref().filter(|_| !falls_behind).map_or(bytes_per_s, |old| old.bytes_per_s);
         let mean = earlier.midpoint(bytes_per_s);
-        self.measured = Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods });
+        let is_like_hiccup = now >= self.next_excuse_at && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
+        let may_be_hiccup = self.measured.map_or(is_like_hiccup, |old| old.may_be_hiccup);
+        self.measured = Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
         self.set_rate(bytes_per_s * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE)));
         self.raises = 0;
     }
@@ -354,10 +365,11 @@ impl Budget {
         self.set_rate(if self.measured.is_some() { raised } else { raised.max(carried_bytes_per_s) });
     }
 
-    /// A busy machine delays all its links for a moment, as a full line does, and what it carries then is only its load. So a cut
-    /// is taken back if the queue has gone before the rate was sure. A thin line soon fills again, and that cut stays.
+    /// A busy machine delays all its links for a moment, as a full line does, and what it carries then is only its usual load.
+    /// Such a cut is taken back once the queue has gone. A line that has really slowed down fills again, and that cut stays.
     fn excuse_hiccup(&mut self, now: Micros) {
-        if knob("excuse", 1) > 0 && now >= self.next_excuse_at && self.measured.take_if(|cut| cut.full_periods < PERIODS_TO_BE_SURE).is_some() {
+        let is_hiccup = |cut: &mut Measurement| cut.full_periods <= HICCUP_PERIODS && cut.may_be_hiccup;
+        if knob("excuse", 1) > 0 && self.measured.take_if(is_hiccup).is_some() {
             self.next_excuse_at = now + HICCUPS_APART;
             self.set_rate(self.bytes_per_s.max(self.stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S)));
         }
