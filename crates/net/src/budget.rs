@@ -3,8 +3,8 @@
 //! The budget keeps the time at which the line would be idle again. Each [`Tier`] may send while that is near enough, and
 //! a lower one needs it nearer. So the line's own queue stays short, and the waiting is done here, in order of priority.
 //!
-//! The rate starts as the operator's, or else as a gigabit. The line is full when every link that reports has a standing
-//! queue: one prompt link clears it, so no slow or lying peer can make it look full. Most links must also report about
+//! The rate starts as the operator's, or else as a gigabit. The line is full when over three quarters of the peers that
+//! report have a standing queue, so a few slow or lying ones cannot make it look full. Most must also report about
 //! the same delay, which peers that are all short of processor time do not. What arrives meanwhile is the line's
 //! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
 //! Links that get longer look the same at first, and [`Distance`] takes back the cuts that they cause.
@@ -126,14 +126,14 @@ impl Period {
     /// The delay that over three quarters of the peers report. The rest may have had nothing since the queue formed.
     fn queueing(&self) -> Option<Micros> {
         let queues = self.sorted_queues();
-        queues.get(queues.len().saturating_sub(1) / knob("quant", 4) as usize).copied()
+        queues.get(queues.len().saturating_sub(1) / 4).copied()
     }
 
     /// The median of the links' delays, if they can be those of one queue that all share.
     fn common_queue(&self) -> Option<Micros> {
         let queues = self.sorted_queues();
         let median = *queues.get(queues.len() / 2)?;
-        let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * knob("alike", 3) as f64 / 3.0 * median as f64;
+        let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * median as f64;
         let alike = queues.iter().filter(is_alike).count();
         (alike >= LEAST_LINKS && 3 * alike >= 2 * queues.len()).then_some(median)
     }
@@ -289,11 +289,6 @@ impl Budget {
         let all_per_watched = period.sent_bytes.max(1) as f64 / period.watched_bytes.max(1) as f64;
         let carried = period.carried_bytes as f64 * all_per_watched / seconds;
         let sent = period.sent_bytes as f64 / seconds;
-        if knob("trace", 0) > 0 {
-            let mut queues = Vec::from_iter(period.queues.values().map(|queue| queue / MS));
-            queues.sort_unstable();
-            eprintln!("B {:p} {} sent {:.1} carried {:.1} rate {:.1} full {:?} least {:?} {queues:?}", self, now / MS, sent / 1e6, carried / 1e6, self.bytes_per_s / 1e6, self.measured.map(|m| m.full_periods), period.queueing());
-        }
         if let Some(target) = self.easing_to.filter(|_| !self.distance.is_dropping()) {
             let is_held_up = sent >= USED_UP * self.bytes_per_s;
             self.bytes_per_s = if is_held_up { target.min(EASING * self.bytes_per_s) } else { target };
@@ -325,7 +320,7 @@ impl Budget {
             // A line that idles between bursts has queues too, but carries far less than it could.
             // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
             let is_overrun = falls_behind && !self.distance.delivers_on_trial();
-            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE / 30 * knob("long", 30)) {
+            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE) {
                 let uncut = (self.measured, self.easing_to.take().unwrap_or(self.bytes_per_s));
                 self.tighten(now, queueing, carried, falls_behind);
                 self.distance.on_cut(now, uncut, (self.measured, self.bytes_per_s));
@@ -354,7 +349,8 @@ impl Budget {
         let mean = earlier.midpoint(bytes_per_s);
         let is_like_hiccup = now >= self.next_excuse_at && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
         let may_be_hiccup = self.measured.map_or(is_like_hiccup, |old| old.may_be_hiccup);
-        self.measured = Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
+        self.measured =
+            Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
         self.set_rate(bytes_per_s * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE)));
         self.raises = 0;
     }
@@ -369,7 +365,7 @@ impl Budget {
     /// Such a cut is taken back once the queue has gone. A line that has really slowed down fills again, and that cut stays.
     fn excuse_hiccup(&mut self, now: Micros) {
         let is_hiccup = |cut: &mut Measurement| cut.full_periods <= HICCUP_PERIODS && cut.may_be_hiccup;
-        if knob("excuse", 1) > 0 && self.measured.take_if(is_hiccup).is_some() {
+        if self.measured.take_if(is_hiccup).is_some() {
             self.next_excuse_at = now + HICCUPS_APART;
             self.set_rate(self.bytes_per_s.max(self.stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S)));
         }
@@ -390,10 +386,4 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
-}
-
-/// A setting of the trial, from the variable `K`.
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }

@@ -129,7 +129,7 @@ impl Credit {
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
     pub fn bytes_after(&self, silence: Span, line: &Line) -> usize {
-        let usual = self.trip() + SILENCE_MARGIN * knob("silence", 1);
+        let usual = self.trip() + SILENCE_MARGIN;
         let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
         bytes.min(self.line_bytes(line))
     }
@@ -217,15 +217,8 @@ impl Credit {
         } else {
             fitting.clamp(self.bytes, self.bytes + self.bytes / 8) + step_bytes
         };
-        let spare = scale(in_flight, Span::from_ms(knob("spare", 0)), self.trip()).max(in_flight / 2);
-        self.bytes = next.min(idle_bytes.max(in_flight + spare)).clamp(LEAST_BYTES, max_bytes);
+        self.bytes = next.min(idle_bytes.max(in_flight + in_flight / 2)).clamp(LEAST_BYTES, max_bytes);
     }
-}
-
-/// A setting of the trial, from the variable `K`.
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }
 
 #[cfg(test)]
