@@ -23,6 +23,9 @@ use crate::{
     rejection::{ensure, valid},
 };
 
+/// A replica that is up answers a roll call within this time.
+const ANSWER_MS: u64 = 4_000;
+
 /// A node's word for the highest version of the rules that its program runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Readiness {
@@ -82,6 +85,8 @@ pub struct NodeReadiness {
     pub rules: u32,
     /// Whether it has said what the order needs or, with no order, what the newest epoch does.
     pub ready: bool,
+    /// Whether it is to speak in every block, as replicas are while one of them is not ready for an order.
+    pub roll_call: bool,
     /// What it last named, if it has ever reached the ledger.
     pub release: Option<Release>,
 }
@@ -108,7 +113,9 @@ impl AdoptionStatus {
     /// Whether the node with `key`, whose program runs `rules`, has something new to tell the ledger.
     pub fn awaits_word(&self, key: &PublicKey, rules: u32) -> bool {
         let needed = self.ordered.as_ref().map_or(self.terms.rules, |ordered| ordered.terms.rules);
-        self.nodes.iter().any(|node| node.key == *key && (node.rules != rules || !node.ready && rules >= needed))
+        self.nodes
+            .iter()
+            .any(|node| node.key == *key && (node.roll_call || node.rules != rules || !node.ready && rules >= needed))
     }
 
     /// Whether the ledger lists the node with `key`, and not as running `release`.
@@ -137,6 +144,9 @@ pub(crate) struct Adoption {
     ordered: Option<Ordered>,
     words: BTreeMap<PublicKey, Readiness>,
     pub history: TermsHistory,
+    /// As of the block that is being sealed.
+    #[borsh(skip)]
+    replicas_are_ready: bool,
 }
 
 /// The gateways that are kept out of new sets until they say that they run the rules.
@@ -222,8 +232,15 @@ impl Adoption {
         }
     }
 
-    fn replicas_are_ready(&self, schedule: &Schedule) -> bool {
-        schedule.genesis().ledger.iter().all(|replica| self.is_ready(schedule, &replica.key))
+    /// Whether the ledger goes on under the ordered version, as of the block at `height`. A replica that lacks that stops, so one
+    /// that is up is waited for. One that has long been silent is not, while a majority shows that it is ready and up.
+    fn can_spare_unready_replicas(&self, schedule: &Schedule, height: u64, grace_blocks: u64) -> bool {
+        let (genesis, since) = (schedule.genesis(), self.ordered.as_ref().map_or(height, |ordered| ordered.height));
+        let silence = |key: &PublicKey| height - self.words.get(key).map_or(since, |word| word.height.max(since));
+        let keys = genesis.ledger.iter().map(|replica| replica.key);
+        let (ready, unready): (Vec<_>, Vec<_>) = keys.partition(|key| self.is_ready(schedule, key));
+        let up = ready.iter().filter(|key| silence(key) <= 1 + ANSWER_MS.div_ceil(genesis.block_ms)).count();
+        unready.iter().all(|key| silence(key) > grace_blocks && 2 * up > genesis.ledger.len())
     }
 
     /// Counts the votes for the block at `height`, and tells the registry who lags.
@@ -239,12 +256,13 @@ impl Adoption {
             self.votes.clear();
             self.ordered = (terms != current).then_some(Ordered { terms, height, drop_height: None });
         }
+        // As long as a silent gateway gets. It is counted in blocks, so a ledger that is down uses none of it up.
+        let grace_blocks = (absent_slots(&current) * SLOT_MS).div_ceil(genesis.block_ms);
+        self.replicas_are_ready = self.can_spare_unready_replicas(schedule, height, grace_blocks);
         // Only then is it sure that the version exists, and that the chain can do without the others.
         let ready = set.members.iter().filter(|member| self.is_ready(schedule, &member.key)).count();
-        let may_drop = self.replicas_are_ready(schedule) && ready >= set.quorum();
+        let may_drop = self.replicas_are_ready && ready >= set.quorum();
         if let Some(ordered) = self.ordered.as_mut() {
-            // As long as a silent gateway gets. It is counted in blocks, so a ledger that is down uses none of it up.
-            let grace_blocks = (absent_slots(&current) * SLOT_MS).div_ceil(genesis.block_ms);
             ordered.drop_height = may_drop.then(|| ordered.drop_height.unwrap_or(height + grace_blocks));
         }
         let is_overdue = self.raising(schedule).and_then(|ordered| ordered.drop_height).is_some_and(|at| at <= height);
@@ -282,7 +300,7 @@ impl Adoption {
         let members: BTreeSet<_> = unsettled.flat_map(|epoch| &epoch.members).map(|m| (m.id, m.key)).collect();
         let is_slashed = |id| registry.gateways.get(id).is_some_and(|gateway| gateway.standing == Standing::Slashed);
         let can_begin = self.raising(schedule).is_none()
-            || self.replicas_are_ready(schedule)
+            || self.replicas_are_ready
                 && members.iter().all(|(id, key)| is_slashed(id) || self.is_ready(schedule, key));
         self.ordered.take_if(|_| can_begin).map_or_else(|| schedule.newest_terms(), |ordered| ordered.terms)
     }
@@ -292,11 +310,15 @@ impl Adoption {
         let replicas = genesis.ledger.iter().map(|replica| (&replica.name, replica.key));
         let gateways = registry.gateways.values().filter(|gateway| gateway.standing != Standing::Slashed);
         let nodes = replicas.chain(gateways.map(|gateway| (&gateway.member.name, gateway.member.key)));
+        let is_replica = |key| genesis.ledger.iter().any(|replica| replica.key == key);
+        let awaits_replica = self.raising(schedule).is_some()
+            && genesis.ledger.iter().any(|replica| !self.is_ready(schedule, &replica.key));
         let node = |(name, key): (&String, PublicKey)| NodeReadiness {
             name: name.clone(),
             key,
             rules: self.runs(genesis, &key, 0),
             ready: self.is_ready(schedule, &key) && !registry.by_key(&key).is_some_and(|own| registry.is_unproven(own)),
+            roll_call: awaits_replica && is_replica(key),
             release: self.words.get(&key).map(|word| word.release),
         };
         AdoptionStatus {

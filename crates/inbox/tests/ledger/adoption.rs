@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_inbox::{Action, Command, Fate, Order, Readiness, Rejection, Request, Standing, State};
-use tidewater_rules::{Epoch, GatewayId, Genesis, LATEST_RULES, Slot, Terms, WitnessRule, quorum};
+use tidewater_rules::{Epoch, GatewayId, Genesis, LATEST_RULES, Replica, Slot, Terms, WitnessRule, quorum};
 
 use crate::{
     membership::{join, newest_set},
@@ -140,6 +140,32 @@ fn every_replica_must_be_ready() {
     world.say([REPLICA], LATEST_RULES);
     world.run(20);
     assert_eq!(world.newest_rules(), LATEST_RULES);
+}
+
+#[test]
+fn a_replica_that_is_down_is_waited_for_only_for_a_while_and_one_that_is_up_for_good() {
+    let replica = |n| Replica { name: format!("l{n}"), key: public(REPLICA - n), address: format!("l{n}.invalid:1") };
+    let genesis = Genesis { ledger: (0..3).map(replica).collect(), ..World::of_version(4, 8).state.genesis().clone() };
+    // Two replicas say that they are ready. From then on each runs these rules, or is down.
+    let slots_to_adopt = |running: [Option<u32>; 3]| {
+        let mut world = World { chain: genesis.chain(), state: State::new(genesis.clone()), ..World::new(8) };
+        world.vote_for(0..8, &world.latest_terms());
+        world.say((0..8).chain([REPLICA, REPLICA - 1]), LATEST_RULES);
+        (0..A_WHILE).find(|_| {
+            for (node, rules) in (0..).map(|n| REPLICA - n).zip(running) {
+                if let Some(rules) = rules.filter(|rules| world.state.adoption().awaits_word(&public(node), *rules)) {
+                    world.say([node], rules);
+                }
+            }
+            world.run(1);
+            world.restart();
+            world.newest_rules() == LATEST_RULES
+        })
+    };
+    let ready = Some(LATEST_RULES);
+    assert!(slots_to_adopt([ready, ready, None]).unwrap() > slots_to_adopt([ready; 3]).unwrap());
+    assert_eq!(slots_to_adopt([ready, ready, Some(4)]), None, "the third would stop");
+    assert_eq!(slots_to_adopt([ready, None, None]), None, "the ledger runs, so it has the third, which says nothing");
 }
 
 /// It may have gone back to its earlier program since.
