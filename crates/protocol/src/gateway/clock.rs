@@ -19,6 +19,8 @@ const JUMP_MS: u64 = SLOT_MS;
 const LASTING: Span = Span::from_ms(30_000);
 /// So many slots are left for takeovers when the ledger's time stands in.
 const LAST_SLOTS: u64 = 4;
+/// Half the default lookahead. One slot lasts as long as the lead once the clocks are set right, so a longer one allows no more.
+const MOST_LEAD_SLOTS: u64 = 75;
 /// Failed leaders alone put the log no further ahead of the time.
 const MOST_EARLY_MS: u64 = (MAX_EARLY_SLOTS + 1) * SLOT_MS;
 /// The chain keeps a lead over the ledger's time in whole steps, so that all gateways agree on it. A step leaves room for
@@ -88,7 +90,8 @@ impl Clock {
     fn stand_in(&self, ctx: &Context, wall: i64, by_the_log: i64) -> Option<i64> {
         let ((word, heard_at), genesis) = (ctx.ledger, ctx.schedule.genesis());
         let ledger = Reading::lead(ctx, word.unix_ms?.saturating_add(ctx.since(heard_at).ms()));
-        let limit = ledger.saturating_add((ctx.schedule.newest_terms().lookahead_slots / 2 * SLOT_MS) as i64);
+        let most_slots = MOST_LEAD_SLOTS.min(ctx.schedule.newest_terms().lookahead_slots / 2);
+        let limit = ledger.saturating_add((most_slots * SLOT_MS) as i64);
         let unexplained_ms = by_the_log.max(ledger).abs_diff(ledger).saturating_sub(MOST_EARLY_MS);
         let kept_ms = unexplained_ms.div_ceil(LEAD_STEP_MS).saturating_mul(LEAD_STEP_MS);
         let stand_in = ledger.saturating_add_unsigned(kept_ms).min(limit);

@@ -74,6 +74,20 @@ fn clocks_that_are_overruled_leave_the_chain_about_the_lead_that_it_has() {
     }
 }
 
+#[test]
+fn a_long_lookahead_gives_wrong_clocks_no_more_lead() {
+    let (mut rig, mut clock) = (Rig::voting(), Clock::default());
+    let ctx = &mut rig.base.ctx;
+    ctx.schedule = Schedule::new(Genesis { lookahead_slots: 1_800, ..ctx.schedule.genesis().clone() });
+    for true_ms in (2_000..60_000).step_by(1_000) {
+        ctx.set_time(Now { at: Moment::from_ms(true_ms), unix_ms: true_ms + 1_200_000 });
+        ctx.ledger = (crate::LedgerWord { unix_ms: Some(true_ms), ..Default::default() }, ctx.now);
+        let running = ctx.schedule.genesis().slot_at(true_ms);
+        clock.set(ctx, &[Reading::new(ctx, ctx.unix_ms, true_ms); 5], running);
+        assert_eq!(clock.unix_ms(ctx), true_ms);
+    }
+}
+
 /// Slot 63 is due by fast clocks, which then go back by 60 slots.
 #[test]
 fn a_head_start_leaves_out_the_slots_that_takeovers_had_gained_on_the_fast_clocks() {
