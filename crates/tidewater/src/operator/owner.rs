@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 pub use key::OwnerKey;
 use order_file::OrderFile;
 use tidewater_client::{keys, read_genesis, unix_ms};
-use tidewater_inbox::{DAY_MS, Gateway, OwnerAction, OwnerOrder, Ownership, Query, Request};
+use tidewater_inbox::{DAY_MS, Gateway, OwnerAction, OwnerOrder, Ownership, Query, Request, Standing};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_rules::{GatewayId, PublicKey};
 
@@ -146,7 +146,8 @@ impl Holding {
         );
         for Gateway { member, standing, first_slot, end_slot, unlock_height, .. } in &self.entries {
             let slots = first_slot.map_or("in no epoch".into(), |first| format!("slots {first} to {}", *end_slot - 1));
-            let lock = unlock_height.map(|height| format!(", locked until block {height}")).unwrap_or_default();
+            let lock = unlock_height.filter(|_| *standing != Standing::Slashed);
+            let lock = lock.map(|height| format!(", locked until block {height}")).unwrap_or_default();
             rows.push(("node's key", format!("{}: id {}, {}, {slots}{lock}", member.key, member.id, standing.name())));
         }
         rows.extend(last_order.map(|last| ("last order", format!("{}, in block {}", last.kind.name(), last.height))));

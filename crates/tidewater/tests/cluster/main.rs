@@ -9,6 +9,7 @@ mod hosts;
 mod operators;
 mod ordered;
 mod orders;
+mod owners;
 mod queue;
 mod releases;
 mod restarts;
