@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use anyhow::{Result, ensure};
 use clap::Args;
 use tidewater_client::{Client, Level, Update, wire::Entry};
+use tokio::task::spawn_blocking;
 
 use super::{LevelName, Network, Output};
 
@@ -32,8 +33,11 @@ impl Log {
             return self.follow(&client, level).await;
         }
         let mut range = client.range(self.from, level).await?;
-        while let Some(entries) = range.next().await? {
-            self.print(entries.into_iter())?;
+        let (mut next, as_json) = (range.next().await?, self.output.json);
+        while let Some(entries) = next {
+            let (printed, fetched) = tokio::join!(spawn_blocking(move || print(entries, as_json)), range.next());
+            printed??;
+            next = fetched?;
         }
         Ok(())
     }
@@ -43,7 +47,7 @@ impl Log {
         loop {
             match subscription.next().await {
                 Ok(Update::Entries(entries)) => {
-                    self.print(entries.into_iter())?;
+                    print(entries, self.output.json)?;
                     warned = false;
                 }
                 Ok(Update::Rewind { index }) => self.output.print(&serde_json::json!({ "rewind": index }), || {
@@ -54,20 +58,20 @@ impl Log {
             }
         }
     }
+}
 
-    fn print(&self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
-        let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        for entry in entries {
-            write_entry(&mut out, entry, self.output.json)?;
-            writeln!(out)?;
-        }
-        out.flush()
+fn print(entries: Vec<Entry>, as_json: bool) -> io::Result<()> {
+    let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    for entry in entries {
+        write_entry(&mut out, entry, as_json)?;
+        writeln!(out)?;
     }
+    out.flush()
 }
 
 pub fn write_entry(out: &mut impl Write, Entry { index, slot, transaction }: Entry, as_json: bool) -> io::Result<()> {
     let fields = transaction.fields();
-    let (id, sender, payload) = (transaction.id(), fields.sender(), hex::encode(fields.payload()));
+    let (id, sender, payload) = (transaction.id(), fields.sender(), const_hex::encode(fields.payload()));
     if !as_json {
         return write!(out, "{index} {id} {sender} {payload}");
     }
