@@ -14,8 +14,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Hash, Header, Offence, POST_BYTES, Position, Post,
-    PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind, walk::passes_tails_on,
+    Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Hash, Header, MAX_FRAGMENT_BYTES, MAX_OPENING_BYTES,
+    Offence, POST_BYTES, Position, Post, PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind,
+    walk::passes_tails_on,
 };
 
 use self::tails::Tails;
@@ -35,8 +36,12 @@ pub const GRACE_MS: u64 = 4_000;
 const TICK_MS: u64 = 1_000;
 /// The first tick may come at once, so it does not count.
 const GRACE_TICKS: u64 = GRACE_MS / TICK_MS + 1;
-/// The grace period while a tail is on its way. The largest fragment of entries crosses a line of 100 kbit/s in that time.
+/// The grace period while a tail is on its way. Its sender starts that anew by repeating its notice.
 const UPLOAD_TICKS: u64 = 60;
+/// Nothing shows that such a notice is true. So together they gain only the time that the slowest line which replicas serve needs
+/// for the certified fragments that have come, and for one more request of the largest size.
+const SLOWEST_BYTES_PER_TICK: u64 = 2_000;
+const FIRST_CREDIT_TICKS: u64 = (MAX_OPENING_BYTES + MAX_FRAGMENT_BYTES) as u64 / SLOWEST_BYTES_PER_TICK;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Order {
@@ -67,6 +72,8 @@ pub(crate) struct Stall {
     halted: BTreeSet<PublicKey>,
     /// Ticks since the order, or since more of the log came.
     quiet_ticks: u64,
+    /// How much longer repeated notices may put the sign-off off.
+    credit_ticks: u64,
     /// The most certified bytes since the last batch. Fragments that only displace others are not more of the log.
     most_bytes: u64,
     ticked_ms: u64,
@@ -172,6 +179,11 @@ impl Stall {
         tip: &Header,
     ) -> Result<(), Rejection> {
         valid(self.announced.is_some() || self.ordered.is_some(), "no takeover is announced and no sign-off ordered")?;
+        if fragments.is_none() && anchor.tip().is_some_and(|end| self.tails.awaited(tip).any(|id| id == end)) {
+            ensure(self.quiet_ticks > 0 && self.credit_ticks > 0, Rejection::NothingNew)?;
+            self.credit_ticks = self.credit_ticks.saturating_sub(std::mem::take(&mut self.quiet_ticks));
+            return Ok(());
+        }
         let mut tails = self.tails.clone();
         tails.noticed.extend(anchor.tip().filter(|_| fragments.is_none()));
         match anchor {
@@ -197,6 +209,7 @@ impl Stall {
         if tails.certified_bytes > self.most_bytes || tails.floor(tip) > self.tails.floor(tip) {
             self.quiet_ticks = 0;
         }
+        self.credit_ticks += tails.certified_bytes.saturating_sub(self.most_bytes).div_ceil(SLOWEST_BYTES_PER_TICK);
         (self.most_bytes, self.tails) = (self.most_bytes.max(tails.certified_bytes), tails);
         Ok(())
     }
@@ -209,7 +222,7 @@ impl Stall {
         self.orders.insert(id, order);
         let ordered = reached_by_quorum(schedule, &self.orders.iter().map(|(id, order)| (*id, order.slot)).collect());
         if ordered > self.ordered {
-            (self.ordered, self.quiet_ticks) = (ordered, 0);
+            (self.ordered, self.quiet_ticks, self.credit_ticks) = (ordered, 0, FIRST_CREDIT_TICKS);
             self.halted.clear();
         }
         Ok(())
@@ -282,7 +295,7 @@ impl Stall {
         let count = |ticks: u64, anew: bool| if anew { 1 } else { ticks + 1 };
         self.quiet_ticks = count(self.quiet_ticks, after_outage || waits_for_room);
         self.announced_ticks = count(self.announced_ticks, after_outage);
-        let grace_ticks = if self.tails.awaits_more(tip) { UPLOAD_TICKS } else { GRACE_TICKS };
+        let grace_ticks = if self.tails.awaited(tip).next().is_some() { UPLOAD_TICKS } else { GRACE_TICKS };
         let is_due = |slot: &Slot| self.quiet_ticks >= grace_ticks && self.has_halted(*slot, schedule, tip);
         if let Some(slot) = self.ordered.filter(is_due) {
             self.sign_off(slot + 1, schedule, tip);

@@ -235,7 +235,8 @@ pub enum Post {
         signer: PublicKey,
         signature: Signature,
     },
-    /// A node is about to post this tail, and its line may be slow. A sign-off waits longer while some of it is missing.
+    /// A node is about to post this tail, and its line may be slow. A sign-off waits longer while some of it is missing, so the
+    /// node repeats this for as long as a request is under way.
     Notice(Anchor),
 }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
-use tidewater_rules::{Board, Errand, Notes, POST_BYTES, Post, Verify};
+use tidewater_rules::{Anchor, Board, Errand, Notes, POST_BYTES, Post, Verify};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
@@ -18,6 +18,8 @@ const STALLED_AFTER: Duration = Duration::from_millis(1_500);
 const ANSWER_WAIT: Duration = Duration::from_millis(50);
 /// A node answers each reading with a few errands, and repeats those that are dropped.
 const MAX_ERRANDS: usize = 16;
+/// A notice holds for a minute, and may itself wait on a full line.
+const NOTICE_EVERY: Duration = Duration::from_secs(15);
 
 impl Settler {
     /// As they were last [kept](Errand::Keep).
@@ -97,6 +99,15 @@ impl Tasks<'_> {
         Ok(has_worked)
     }
 
+    async fn repeat_notice(&self, anchor: Option<Anchor>) -> std::convert::Infallible {
+        let Some(anchor) = anchor else { return std::future::pending().await };
+        let notice = Request::Stall(StallRequest::Post(Post::Notice(anchor)));
+        loop {
+            sleep(NOTICE_EVERY).await;
+            _ = self.shared.client.submit(&notice).await;
+        }
+    }
+
     /// A refusal usually means that another node is bringing the same.
     async fn post_on_board(&self, posts: Vec<Post>) -> Result<bool, Error> {
         let mut has_worked = false;
@@ -105,7 +116,13 @@ impl Tasks<'_> {
             {
                 break;
             }
-            match self.shared.client.submit(&Request::Stall(StallRequest::Post(post))).await {
+            let anchor = if let Post::Tail { anchor, .. } = &post { Some(anchor.clone()) } else { None };
+            let request = Request::Stall(StallRequest::Post(post));
+            let outcome = tokio::select! {
+                outcome = self.shared.client.submit(&request) => outcome,
+                never = self.repeat_notice(anchor) => match never {},
+            };
+            match outcome {
                 Ok(_) => has_worked = true,
                 Err(Error::Rejected(_)) => break,
                 Err(error) => return Err(error),

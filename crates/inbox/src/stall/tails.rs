@@ -113,10 +113,10 @@ impl Tails {
         found.map_or(base, |(id, _)| *id)
     }
 
-    /// Whether part of a tail that it has had notice of is missing.
-    pub fn awaits_more(&self, tip: &Header) -> bool {
+    /// The ends of the tails that it has had notice of, and of which a part is missing.
+    pub fn awaited(&self, tip: &Header) -> impl Iterator<Item = FragmentId> {
         let whole = self.above(tip.id());
-        self.noticed.iter().any(|id| !whole.contains(&id.hash))
+        self.noticed.iter().copied().filter(move |id| !whole.contains(&id.hash))
     }
 
     /// What a sign-off keeps: final fragments first, and then saved ones.

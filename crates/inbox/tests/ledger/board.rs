@@ -280,6 +280,34 @@ fn a_sign_off_waits_for_a_large_fragment_that_is_on_its_way() {
     }
 }
 
+/// Eight final fragments of 480 KB take 32 minutes at 16 kbit/s. The sender repeats its notice meanwhile.
+#[test]
+fn a_sign_off_waits_for_the_slowest_line_and_for_false_notices_only_as_long_as_for_one_fragment() {
+    for arrives in [true, false] {
+        let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 0);
+        let chain = world.chain;
+        let large = |nonce| Transaction::sign(&chain, &key(100), nonce, Slot(9), &[0; 120_000]).unwrap();
+        let tail = Vec::from_iter((0..8).map(|n| world.extend(&Vec::from_iter((4 * n..4 * n + 4).map(large)))));
+        let anchor = Anchor::Certificate(world.certificate(VoteKind::Checkpoint, &tail[7]));
+        world.order_as_quorum(Slot(2));
+        let mut waited_s = 0;
+        for post in world.board().posts(anchor.clone(), tail.iter().rev().cloned()) {
+            let seconds = borsh::object_length(&post).unwrap() as u64 / 2_000;
+            for _ in 0..seconds / 15 {
+                world.tick(15);
+                waited_s += 15 * u64::from(world.board().sign_offs.is_empty());
+                _ = world.send(StallRequest::Post(Post::Notice(anchor.clone())));
+            }
+            if arrives || seconds == 0 {
+                world.send(StallRequest::Post(post)).unwrap();
+            }
+        }
+        world.wait_out_grace();
+        assert_eq!(world.board().sign_offs[0].floor == tail[7].id(), arrives);
+        assert_eq!(waited_s / 60, if arrives { 32 } else { 22 });
+    }
+}
+
 #[test]
 fn only_what_is_vouched_for_takes_room_and_a_witness_has_a_limit() {
     let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 2);
