@@ -11,6 +11,8 @@ use crate::{Moment, Span, node::Base};
 const CLEAN_EARLY_SLOTS: u64 = 6;
 /// A gateway that has only just started cannot tell the dead from those that are starting too.
 const STARTING_EARLY_SLOTS: u64 = 2;
+/// A slot that opens long after its time is the last in which much of the backlog is valid. Windows need a few trips to open.
+const LEAST_LATE_TURN: Span = Span::from_ms(500);
 
 /// What a gateway asks of the others.
 #[derive(Clone, Copy, Default)]
@@ -54,7 +56,8 @@ impl Succession<'_> {
         let epoch = ctx.schedule.epoch(running).ok()?;
         let given_up = *roster.ranked(ctx, epoch, |presence| presence.give_up).get(epoch.quorum() - 1)?;
         let content = Wishes { wish: bound, give_up: voter.votes().sealed };
-        let is_over = failed || due > running || chain.best().header.closing;
+        let clears_backlog = due > running + 1 && self.age < LEAST_LATE_TURN;
+        let is_over = failed || (due > running && !clears_backlog) || chain.best().header.closing;
         let is_agreed = !failed && bound > running.max(due.saturating_sub(1));
         if is_agreed || !(is_over || self.is_declined) {
             return Some(content);

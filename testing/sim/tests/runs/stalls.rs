@@ -37,3 +37,9 @@ fn a_leader_that_waits_for_a_quorum_signs_no_more_the_longer_it_waits() {
     // 40 a second for 10 s, and 2.5 a second up to ten minutes. To go on to the end would make 2,150.
     assert!((1_800..2_000).contains(&outcomes[0].most_fragments), "{outcomes:?}");
 }
+
+/// A wait of 70 s ends in slot 10, and slot 43 is due. A gateway's backlog is more than its first window.
+#[test]
+fn a_slot_that_opens_long_after_its_time_lasts_until_the_backlog_is_ordered() {
+    each_seed(1, |_| Plan::of(913_000_049, tidewater_sim::Mix::Crashes));
+}
