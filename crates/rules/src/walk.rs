@@ -135,12 +135,6 @@ impl Counting {
         let witnesses = counted.seals.iter().copied().filter(|seal| duty.witnesses.contains(&seal.signer)).collect();
         let mut heard = Heard { slot, rule: duty.rule, witnesses, passed_on: Vec::new(), signed_off: false };
         let mut has_witnesses = heard.witnesses.len() >= duty.rule.seals;
-        if schedule.rules(slot)? >= PASSING_ON_RULES {
-            // Any restarted witness may be on a snapshot. So either a holder that has stayed up is heard, or every witness is.
-            let steady = heard.witnesses.iter().filter(|seal| seal.restarted_below <= slot).count();
-            let sealed = seals.iter().filter(|seal| duty.witnesses.contains(&seal.signer)).count();
-            has_witnesses &= steady > duty.rule.spare() || sealed == duty.rule.witnesses;
-        }
         if self == Counting::WithLateSeals {
             has_witnesses |= late::widen(epoch, duty, &counted, seals, &mut heard);
         }
