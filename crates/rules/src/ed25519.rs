@@ -14,6 +14,7 @@ pub fn all() -> impl Iterator<Item = (&'static str, &'static dyn Scheme)> {
     #[cfg(target_arch = "x86_64")]
     let schemes: [(_, Detect); _] = [
         ("ifma", vector::ifma),
+        ("avx512", vector::avx512),
         ("avx2", vector::avx2),
         ("zebra", || Some(&Zebra)),
         ("commonware", || Some(&Commonware)),
@@ -39,22 +40,29 @@ mod vector {
     /// `None` if the processor lacks AVX-512 IFMA.
     pub fn ifma() -> Option<&'static dyn Scheme> {
         static SCHEME: LazyLock<Option<Vector>> = LazyLock::new(|| {
-            Some(Vector { verifier: tidewater_sigcheck::ifma()?, alone: &Commonware, checks_per_ms: 300 })
+            Some(Vector { verifier: tidewater_sigcheck::ifma()?, alone: Some(&Commonware), checks_per_ms: 300 })
         });
+        Some(SCHEME.as_ref()?)
+    }
+
+    /// `None` if the processor lacks AVX-512.
+    pub fn avx512() -> Option<&'static dyn Scheme> {
+        static SCHEME: LazyLock<Option<Vector>> =
+            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::avx512()?, alone: None, checks_per_ms: 160 }));
         Some(SCHEME.as_ref()?)
     }
 
     /// `None` if the processor lacks AVX2.
     pub fn avx2() -> Option<&'static dyn Scheme> {
         static SCHEME: LazyLock<Option<Vector>> =
-            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::avx2()?, alone: &Zebra, checks_per_ms: 80 }));
+            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::avx2()?, alone: None, checks_per_ms: 120 }));
         Some(SCHEME.as_ref()?)
     }
 
     struct Vector {
         verifier: Box<dyn Verifier>,
-        /// The libraries are quicker for a single signature by a key that has no table.
-        alone: &'static dyn Scheme,
+        /// A library that is quicker for a single signature by a key that has no table.
+        alone: Option<&'static dyn Scheme>,
         checks_per_ms: usize,
     }
 
@@ -80,8 +88,8 @@ mod vector {
 
         fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
             let regulars = checks.iter().all(|check| check.purpose.is_for_members());
-            if !regulars && checks.len() == 1 {
-                return self.alone.verify(chain, checks);
+            if let Some(alone) = self.alone.filter(|_| !regulars && checks.len() == 1) {
+                return alone.verify(chain, checks);
             }
             with_signed(chain, checks, |batch| {
                 if regulars { self.verifier.verify_regulars(batch) } else { self.verifier.verify(batch) }

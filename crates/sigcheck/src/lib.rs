@@ -1,4 +1,4 @@
-//! Checks Ed25519 signatures under the ZIP-215 rules, on x86 processors with AVX-512 IFMA or AVX2.
+//! Checks Ed25519 signatures under the ZIP-215 rules, on x86 processors with AVX2 or AVX-512.
 //!
 //! Its running time depends on its input, so it is for public data only. It cannot sign and never sees a secret key.
 
@@ -7,18 +7,25 @@
 
 #[expect(unsafe_code)]
 mod avx2;
-mod challenge;
+#[expect(unsafe_code)]
+mod avx512;
+mod backend;
+#[expect(unsafe_code)]
+mod columns;
 mod each;
+mod floats;
 #[expect(unsafe_code)]
 mod ifma;
+mod integers;
+#[expect(unsafe_code)]
+mod lanes;
 mod scalar;
+mod weight;
 
 use smallvec::SmallVec;
 
 use crate::scalar::Factor;
 
-/// One bit for each lane, the first lane lowest.
-type Mask = u8;
 /// A list that stays on the stack for a small batch. In a node that has just woken, each allocation misses the cache.
 type Few<T> = SmallVec<[T; 8]>;
 
@@ -59,6 +66,11 @@ pub trait Verifier: Send + Sync {
 /// `None` if the processor lacks AVX-512 IFMA.
 pub fn ifma() -> Option<Box<dyn Verifier>> {
     Some(Box::new(ifma::engine::Engine::detect()?))
+}
+
+/// `None` if the processor lacks AVX-512.
+pub fn avx512() -> Option<Box<dyn Verifier>> {
+    Some(Box::new(avx512::engine::Engine::detect()?))
 }
 
 /// `None` if the processor lacks AVX2 or FMA.

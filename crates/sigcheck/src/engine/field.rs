@@ -1,38 +1,39 @@
-//! Eight numbers modulo p = 2^255 - 19, one in each lane, as five limbs of weights 2^0, 2^51, ... 2^204.
+//! Numbers modulo p = 2^255 - 19, one in each lane, as five limbs of weights 2^0, 2^51, ... 2^204.
 //!
-//! Limbs must be small to be multiplied, so only a [`Tight`] can be multiplied, and only [`Loose::carry`] makes one
-//! from the result of arithmetic. Limbs never overflow, by these bounds:
-//!
-//! | value | each limb is below |
-//! | --- | --- |
-//! | a [`Tight`] | 2^51 + 2^18 |
-//! | a product, as each `multiply` shows | 2^59 |
-//! | what is subtracted: at most three products | 2^61 - 2^15, the least limb of the multiple of p that is added first |
-//! | a sum or difference: at most four products and two such multiples | 2^63 |
-//!
-//! The tests of this crate assert the last two at each operation.
+//! Limbs must be small to be multiplied, so only a [`Tight`] can be multiplied, and [`Limbs::carry`] makes one. No sum has
+//! more than four products in it before that, and the tests assert the arithmetic's bounds at each operation.
 
 use std::ops::{Add, Mul, Sub};
 
-use super::lanes::{Lanes, Mask, each, multiply, square, vectorized};
-
-const LOW_51: u64 = (1 << 51) - 1;
-const LIMB: Lanes = Lanes::splat(LOW_51);
-const NINETEEN: Lanes = Lanes::splat(19);
-/// 1024 p.
-const BIAS: [u64; 5] = [(LOW_51 - 18) << 10, LOW_51 << 10, LOW_51 << 10, LOW_51 << 10, LOW_51 << 10];
+use super::{Wide, arithmetic, vectorized};
+use crate::{
+    each::each,
+    integers::{LOW_51, canonical},
+    lanes::{Lanes, Mask},
+};
 
 #[derive(Clone, Copy)]
-pub struct Limbs<const TIGHT: bool>(pub [Lanes; 5]);
-pub type Tight = Limbs<true>;
-pub type Loose = Limbs<false>;
+pub struct Limbs<const TIGHT: bool, L = Wide>(pub [L; 5]);
+pub type Tight<L = Wide> = Limbs<true, L>;
+pub type Loose<L = Wide> = Limbs<false, L>;
+pub type Product<L = Wide> = Limbs<{ arithmetic::PRODUCTS_ARE_TIGHT }, L>;
 
 impl<const TIGHT: bool> Limbs<TIGHT> {
     pub const ZERO: Self = Self::constant([0; 5]);
     pub const ONE: Self = Self::constant([1, 0, 0, 0, 0]);
+    pub const TWO: Self = Self::constant([2, 0, 0, 0, 0]);
 
     pub const fn constant(limbs: [u64; 5]) -> Self {
-        Limbs(each!(n < 5 => Lanes::splat(limbs[n])))
+        Limbs(each!(n < 5 => Wide::new([arithmetic::constant(limbs)[n]; _])))
+    }
+}
+
+impl<const TIGHT: bool, L: Lanes> Limbs<TIGHT, L> {
+    #[inline(always)]
+    fn checked(limbs: [L; 5]) -> Self {
+        #[cfg(test)]
+        super::tests::assert_within_bounds(TIGHT, &limbs);
+        Limbs(limbs)
     }
 
     #[inline(always)]
@@ -41,78 +42,20 @@ impl<const TIGHT: bool> Limbs<TIGHT> {
     }
 
     #[inline(always)]
-    pub fn permute(self, from: Lanes) -> Self {
-        Limbs(each!(n < 5 => self.0[n].permute(from)))
+    pub fn carry(self) -> Tight<L> {
+        if TIGHT { Limbs(self.0) } else { Limbs::checked(arithmetic::carry(self.0)) }
     }
 
+    /// The unsigned limbs of the one representative below p.
     #[inline(always)]
-    pub fn merge(self, other: Self, from: [u64; 8]) -> Self {
-        Limbs(each!(n < 5 => self.0[n].merge(other.0[n], from)))
-    }
-
-    #[inline(always)]
-    pub fn loose(self) -> Loose {
-        Limbs(self.0)
-    }
-}
-
-impl<const A: bool, const B: bool> Add<Limbs<B>> for Limbs<A> {
-    type Output = Loose;
-
-    #[inline(always)]
-    fn add(self, other: Limbs<B>) -> Loose {
-        let sum = each!(n < 5 => self.0[n] + other.0[n]);
-        #[cfg(test)]
-        super::lanes::assert_below(63, [self.0, other.0, sum].as_flattened());
-        Limbs(sum)
-    }
-}
-
-impl<const A: bool, const B: bool> Sub<Limbs<B>> for Limbs<A> {
-    type Output = Loose;
-
-    /// The sum with `other` negated, which asserts in tests that no limb of `other` is above the bias.
-    #[inline(always)]
-    fn sub(self, other: Limbs<B>) -> Loose {
-        self + Limbs::<false>(each!(n < 5 => Lanes::splat(BIAS[n]) - other.0[n]))
-    }
-}
-
-impl Loose {
-    /// Right for any limbs: each keeps 51 bits and gains under 19 * 2^13.
-    #[inline(always)]
-    pub fn carry(self) -> Tight {
-        let low = each!(n < 5 => self.0[n] & LIMB);
-        let high = each!(n < 5 => self.0[n] >> 51);
-        Limbs([
-            low[0].add_product(high[4], NINETEEN),
-            low[1] + high[0],
-            low[2] + high[1],
-            low[3] + high[2],
-            low[4] + high[3],
-        ])
-    }
-
-    /// The limbs of the one representative below p.
-    #[inline(always)]
-    pub fn canonical(self) -> [Lanes; 5] {
-        // A tight value is below 2p, and it is p or more exactly if adding 19 reaches 2^255.
-        let mut limbs = self.carry().0;
-        let mut over = NINETEEN;
-        for limb in limbs {
-            over = (limb + over) >> 51;
-        }
-        let mut carry = Lanes::ZERO.add_product(over, NINETEEN);
-        for limb in &mut limbs {
-            (*limb, carry) = ((*limb + carry) & LIMB, (*limb + carry) >> 51);
-        }
-        limbs
+    pub fn canonical(self) -> [L; 5] {
+        canonical(arithmetic::to_integers(self.carry().0))
     }
 
     #[inline(always)]
     pub fn is_zero(self) -> Mask {
         let [a, b, c, d, e] = self.canonical();
-        (a | b | c | d | e).equals(Lanes::ZERO)
+        (a | b | c | d | e).equals(L::splat(0))
     }
 
     #[inline(always)]
@@ -121,14 +64,44 @@ impl Loose {
     }
 }
 
-impl Mul for Tight {
-    type Output = Loose;
+impl<const A: bool, const B: bool, L: Lanes> Add<Limbs<B, L>> for Limbs<A, L> {
+    type Output = Loose<L>;
 
     #[inline(always)]
-    fn mul(self, other: Tight) -> Loose {
+    fn add(self, other: Limbs<B, L>) -> Loose<L> {
+        Limbs::checked(arithmetic::add(self.0, other.0))
+    }
+}
+
+impl<const A: bool, const B: bool, L: Lanes> Sub<Limbs<B, L>> for Limbs<A, L> {
+    type Output = Loose<L>;
+
+    #[inline(always)]
+    fn sub(self, other: Limbs<B, L>) -> Loose<L> {
         #[cfg(test)]
-        super::lanes::assert_below(52, [self.0, other.0].as_flattened());
-        Limbs(multiply(&self.0, &other.0))
+        Loose::checked(arithmetic::subtract([L::splat(0); 5], other.0));
+        Limbs::checked(arithmetic::subtract(self.0, other.0))
+    }
+}
+
+impl<L: Lanes> Mul for Tight<L> {
+    type Output = Product<L>;
+
+    #[inline(always)]
+    fn mul(self, other: Tight<L>) -> Product<L> {
+        Limbs::checked(arithmetic::multiply(&self.0, &other.0))
+    }
+}
+
+impl<L: Lanes> Tight<L> {
+    #[inline(always)]
+    pub fn square(self) -> Product<L> {
+        Limbs::checked(arithmetic::square(&self.0))
+    }
+
+    #[inline(always)]
+    pub fn product(self) -> Product<L> {
+        Limbs(self.0)
     }
 }
 
@@ -139,20 +112,17 @@ impl Tight {
     /// Twice that.
     pub const TWO_D: Tight =
         Tight::constant([0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff]);
+    /// 1/d.
+    pub const INVERSE_D: Tight = Tight::constant([0xf276cdc9f843, 0x3084f2a85c4bc, 0x6e73d982d775a, 0x721958b108a66, 0x40907ed214d5c]);
     /// 2^((p-1)/4).
     pub const SQRT_MINUS_ONE: Tight =
         Tight::constant([0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d]);
 
     /// The low 255 bits of four words, the least first.
     #[inline(always)]
-    pub fn from_words([a, b, c, d]: [Lanes; 4]) -> Tight {
+    pub fn from_words([a, b, c, d]: [Wide; 4]) -> Tight {
         let limbs = [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12];
-        Limbs(each!(n < 5 => limbs[n] & LIMB))
-    }
-
-    #[inline(always)]
-    pub fn square(self) -> Loose {
-        Limbs(square(&self.0))
+        Limbs(arithmetic::from_integers(each!(n < 5 => limbs[n] & Wide::splat(LOW_51))))
     }
 
     /// 1/x, as x^(p-2) = (x^((p-5)/8))^8 * x^3.

@@ -1,21 +1,21 @@
-//! Eight points of the curve -x² + y² = 1 + dx²y², one in each lane.
+//! Points of the curve -x² + y² = 1 + dx²y², one in each lane.
 //!
 //! The formulas are those of RFC 8032, section 5.1.4. They hold for every pair of points on the curve, whatever their
 //! order, so there are no special cases.
 
 use super::{
-    field::{Limbs, Loose, Tight, root_power},
-    lanes::{Lanes, Mask, each, transpose, vectorized},
+    field::{Limbs, Product, Tight, root_power},
+    LANES, Wide, each_lane, vectorized,
 };
-use crate::Few;
+use crate::{each::each, lanes::{Four, Lanes, Mask}};
 
-/// x = X/Z, y = Y/Z and xy = T/Z. No coordinate's limbs are larger than those of one product.
+/// x = X/Z, y = Y/Z and xy = T/Z.
 #[derive(Clone, Copy)]
 pub struct Point {
-    pub x: Loose,
-    pub y: Loose,
-    pub z: Loose,
-    pub t: Loose,
+    pub x: Product,
+    pub y: Product,
+    pub z: Product,
+    pub t: Product,
 }
 
 /// The point (x, y) made ready to be added: y + x, y - x and 2dxy.
@@ -33,50 +33,43 @@ pub struct Addend {
     pub two_z: Tight,
 }
 
-/// The limbs of a single point side by side, for tables from which each lane reads its own entry.
+/// The limbs of a single point, for tables from which each lane reads its own entry. The coordinates alternate.
 #[derive(Clone, Copy)]
-pub struct Row<const REGISTERS: usize>([Lanes; REGISTERS]);
-pub type AffineRow = Row<2>;
-pub type PointRow = Row<3>;
+pub struct Row<const REGISTERS: usize>(pub [Four; REGISTERS]);
+pub type AffineRow = Row<4>;
+/// Each register has a limb of the difference, the sum, 2Z and the product.
+pub type AddendRow = Row<5>;
 
 impl<const REGISTERS: usize> Row<REGISTERS> {
     #[inline(always)]
-    fn gather<const N: usize>(rows: [&Self; 8]) -> [[Lanes; 5]; N] {
-        let mut coordinates = [[Lanes::ZERO; 5]; N];
-        each!(register in 0 1 2 => if register < REGISTERS {
-            let limbs = transpose(each!(lane < 8 => rows[lane].0[register]));
-            each!(n < 8 => if let Some(limb) = coordinates.as_flattened_mut().get_mut(8 * register + n) {
-                *limb = limbs[n];
+    fn gather<const N: usize>(rows: [&Self; LANES]) -> [Tight; N] {
+        let mut coordinates = [Tight::ZERO; N];
+        each!(register < 5 => if register < REGISTERS {
+            let words = Wide::gather(each_lane!(lane => rows[lane].0[register]));
+            each!(n < 4 => if let Some(limb) = coordinates[(4 * register + n) % N].0.get_mut((4 * register + n) / N) {
+                *limb = words[n];
             });
         });
         coordinates
     }
 
     #[inline(always)]
-    fn scatter<const N: usize>(coordinates: [[Lanes; 5]; N]) -> [Self; 8] {
-        let mut rows = [Row([Lanes::ZERO; REGISTERS]); 8];
-        each!(register in 0 1 2 => if register < REGISTERS {
-            let limbs = each!(n < 8 => *coordinates.as_flattened().get(8 * register + n).unwrap_or(&Lanes::ZERO));
-            let words = transpose(limbs);
-            each!(lane < 8 => rows[lane].0[register] = words[lane]);
+    fn scatter<const N: usize>(coordinates: [Tight; N]) -> [Self; LANES] {
+        let mut rows = [Row([Four::splat(0); REGISTERS]); LANES];
+        each!(register < 5 => if register < REGISTERS {
+            let words = Wide::scatter(each!(n < 4 => coordinates[(4 * register + n) % N].0[(4 * register + n) / N % 5]));
+            each_lane!(lane => rows[lane].0[register] = words[lane]);
         });
         rows
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        for register in &self.0 {
-            register.prefetch();
-        }
     }
 }
 
 impl Point {
-    pub const NEUTRAL: Point = Point { x: Loose::ZERO, y: Loose::ONE, z: Loose::ONE, t: Loose::ZERO };
+    pub const NEUTRAL: Point = Point { x: Limbs::ZERO, y: Limbs::ONE, z: Limbs::ONE, t: Limbs::ZERO };
 
     /// Adds `other`, or subtracts it in the lanes of `negate`. `two_zz` is at most two products.
     #[inline(always)]
-    fn add_with(&self, other: &Affine, two_zz: Loose, negate: Mask) -> Point {
+    fn add_with<const TIGHT: bool>(&self, other: &Affine, two_zz: Limbs<TIGHT>, negate: Mask) -> Point {
         // Negating x exchanges the sum with the difference, and changes the sign of `c`, which exchanges `f` with `g`.
         let a = (self.y - self.x).carry() * other.difference.blend(negate, other.sum);
         let b = (self.y + self.x).carry() * other.sum.blend(negate, other.difference);
@@ -119,22 +112,42 @@ impl Point {
         })
     }
 
-    /// See [`Lanes::merge`].
+    /// See [`Lanes::unzip`].
     #[inline(always)]
-    pub fn merge(&self, other: &Point, from: [u64; 8]) -> Point {
-        let (x, y) = (self.x.merge(other.x, from), self.y.merge(other.y, from));
-        Point { x, y, z: self.z.merge(other.z, from), t: self.t.merge(other.t, from) }
+    pub fn unzip(&self, other: &Point) -> [Point; 2] {
+        let pairs = [(self.x, other.x), (self.y, other.y), (self.z, other.z), (self.t, other.t)];
+        each!(odd < 2 => {
+            let [x, y, z, t] = each!(c < 4 => Limbs(each!(n < 5 => pairs[c].0.0[n].unzip(pairs[c].1.0[n])[odd])));
+            Point { x, y, z, t }
+        })
+    }
+}
+
+impl Addend {
+    #[inline(always)]
+    pub fn gather(rows: [&AddendRow; LANES]) -> Addend {
+        let [difference, sum, two_z, product] = Row::gather(rows);
+        Addend { scaled: Affine { sum, difference, product }, two_z }
     }
 
     #[inline(always)]
-    pub fn gather(rows: [&PointRow; 8]) -> Point {
-        let [x, y, z, t] = Row::gather(rows);
-        Point { x: Limbs(x), y: Limbs(y), z: Limbs(z), t: Limbs(t) }
+    pub fn rows(&self) -> [AddendRow; LANES] {
+        Row::scatter([self.scaled.difference, self.scaled.sum, self.two_z, self.scaled.product])
     }
 
     #[inline(always)]
-    pub fn rows(&self) -> [PointRow; 8] {
-        Row::scatter([self.x.0, self.y.0, self.z.0, self.t.0])
+    pub fn negated(&self, mask: Mask) -> Addend {
+        let Affine { sum, difference, product } = self.scaled;
+        let product = product.blend(mask, (Tight::ZERO - product).carry());
+        let scaled = Affine { sum: sum.blend(mask, difference), difference: difference.blend(mask, sum), product };
+        Addend { scaled, ..*self }
+    }
+
+    #[inline(always)]
+    pub fn point(&self) -> Point {
+        let Affine { sum, difference, product } = self.scaled;
+        let (x, y) = ((sum - difference).carry().product(), (sum + difference).carry().product());
+        Point { x, y, z: self.two_z.product(), t: product * Tight::INVERSE_D }
     }
 }
 
@@ -142,59 +155,61 @@ impl Affine {
     pub const NEUTRAL: Affine = Affine { sum: Tight::ONE, difference: Tight::ONE, product: Tight::ZERO };
 
     #[inline(always)]
-    pub fn new(x: Loose, y: Loose, xy: Loose) -> Affine {
+    pub fn new(x: Product, y: Product, xy: Product) -> Affine {
         Affine { sum: (y + x).carry(), difference: (y - x).carry(), product: (xy.carry() * Tight::TWO_D).carry() }
     }
 
     #[inline(always)]
-    pub fn gather(rows: [&AffineRow; 8]) -> Affine {
-        let [sum, difference, product] = Row::gather(rows);
-        Affine { sum: Limbs(sum), difference: Limbs(difference), product: Limbs(product) }
+    pub fn addend(&self) -> Addend {
+        Addend { scaled: *self, two_z: Tight::TWO }
     }
 
-    /// One point in every lane.
     #[inline(always)]
-    pub fn splat(row: &AffineRow) -> Affine {
-        let [sum, difference, product] = each!(c in 0 1 2 => {
-            Limbs(each!(n < 5 => Lanes::splat(row.0[(5 * c + n) / 8].words()[(5 * c + n) % 8])))
-        });
+    pub fn gather(rows: [&AffineRow; LANES]) -> Affine {
+        let [sum, difference, product] = Row::gather(rows);
         Affine { sum, difference, product }
     }
 
     #[inline(always)]
-    pub fn rows(&self) -> [AffineRow; 8] {
-        Row::scatter([self.sum.0, self.difference.0, self.product.0])
+    pub fn rows(&self) -> [AffineRow; LANES] {
+        Row::scatter([self.sum, self.difference, self.product])
     }
 }
 
-/// The point that each encoding stands for, if any.
-///
-/// As ZIP-215 demands, y may be p or more, and the sign bit may be set when x is zero.
-pub fn decompress(encodings: &[&[u8; 32]]) -> Few<Option<AffineRow>> {
-    let mut points = Few::with_capacity(encodings.len().next_multiple_of(8));
-    for group in encodings.chunks(16) {
-        if group.len() > 8 {
+/// Points read from their encodings.
+pub struct Decompressed {
+    pub rows: Vec<AddendRow>,
+    /// The places of the encodings that stand for no point, in order. Their rows are meaningless.
+    pub invalid: Vec<usize>,
+}
+
+/// As ZIP-215 demands, y may be p or more, and the sign bit may be set when x is zero. There is `room` for more rows.
+pub fn decompress(encodings: &[&[u8; 32]], room: usize) -> Decompressed {
+    let mut points = Decompressed { rows: Vec::with_capacity(encodings.len() + LANES + room), invalid: Vec::new() };
+    for group in encodings.chunks(2 * LANES) {
+        if group.len() > LANES {
             decompress_group::<2>(group, &mut points)
         } else {
             decompress_group::<1>(group, &mut points)
         }
     }
-    points.truncate(encodings.len());
+    points.rows.truncate(encodings.len());
     points
 }
 
-fn decompress_group<const N: usize>(encodings: &[&[u8; 32]], points: &mut Few<Option<AffineRow>>) {
+/// Spare lanes hold y = 0, which is on the curve.
+fn decompress_group<const N: usize>(encodings: &[&[u8; 32]], points: &mut Decompressed) {
     vectorized!({
-        let mut words = [[[0; 8]; 4]; N];
+        let mut words = [[[0; LANES]; 4]; N];
         for (n, encoding) in encodings.iter().enumerate() {
-            for (word, bytes) in words[n / 8].iter_mut().zip(encoding.as_chunks().0) {
-                word[n % 8] = u64::from_le_bytes(*bytes);
+            for (word, bytes) in words[n / LANES].iter_mut().zip(encoding.as_chunks().0) {
+                word[n % LANES] = u64::from_le_bytes(*bytes);
             }
         }
         // x² = u/v, where v is never zero because -1/d is not a square.
         let [mut y, mut u, mut v, mut uv] = [[Tight::ZERO; N]; 4];
         for n in 0..N {
-            y[n] = Tight::from_words(each!(word < 4 => Lanes::new(words[n][word])));
+            y[n] = Tight::from_words(each!(word < 4 => Wide::new(words[n][word])));
             let yy = y[n].square().carry();
             (u[n], v[n]) = ((yy - Tight::ONE).carry(), (yy * Tight::D + Tight::ONE).carry());
             uv[n] = (u[n] * v[n]).carry();
@@ -204,11 +219,14 @@ fn decompress_group<const N: usize>(encodings: &[&[u8; 32]], points: &mut Few<Op
             let x = (u[n] * power).carry();
             let vxx = v[n] * x.square().carry();
             let (right, opposite) = ((vxx - u[n]).is_zero(), (vxx + u[n]).is_zero());
-            let x = x.loose().blend(opposite, x * Tight::SQRT_MINUS_ONE);
-            let x = x.blend(x.is_odd() ^ Lanes::new(words[n][3]).negative(), Loose::ZERO - x).carry();
-            for (lane, row) in Affine::new(x.loose(), y[n].loose(), x * y[n]).rows().into_iter().enumerate() {
-                points.push(((right | opposite) >> lane & 1 == 1).then_some(row));
+            let x = x.blend(opposite, (x * Tight::SQRT_MINUS_ONE).carry());
+            let x = x.blend(x.is_odd() ^ Wide::new(words[n][3]).negative(), (Tight::ZERO - x).carry());
+            for lane in 0..LANES {
+                if (right | opposite) >> lane & 1 == 0 {
+                    points.invalid.push(points.rows.len() + lane);
+                }
             }
+            points.rows.extend(Affine::new(x.product(), y[n].product(), x * y[n]).addend().rows());
         }
     })
 }

@@ -1,117 +1,210 @@
 //! The sum of many points, each times its own factor.
 //!
-//! The lanes hold eight digit positions, not eight points. So no lane is idle however few the points, no two lanes
-//! ever want the same bucket, and the doublings are all left to one [`Chain`] at the end.
+//! Every factor is written with as few digits as can be, and each digit puts a multiple of its point on the list of its bit
+//! position. Each lane adds up one list, beside lists of about the same length. The doublings are all left to one [`Chain`]
+//! at the end.
 
 use super::{
+    LANES,
     chain::Chain,
-    field::{Limbs, Tight},
-    lanes::{Lanes, each, eight_digits, transpose, vectorized},
-    point::{Addend, Affine, AffineRow, Point},
+    each_lane,
+    point::{Addend, AddendRow, Affine, Point},
+    vectorized,
 };
-use crate::scalar::{Digits, Factor};
+use crate::{
+    scalar::Factor,
+    weight::{self, Weight},
+};
 
-pub struct Term<'a> {
-    pub point: &'a AffineRow,
-    pub factor: Factor,
+const POSITIONS: usize = 256;
+const WIDTH: usize = 5;
+/// The multiples 1, 3, ... 15 are kept.
+const MULTIPLES: usize = 1 << (WIDTH - 2);
+const MOST_DIGITS: usize = POSITIONS.div_ceil(WIDTH);
+
+pub type Multiples = [AddendRow; MULTIPLES];
+
+pub fn multiples(point: AddendRow) -> Multiples {
+    let points = Points::new(vec![point], 0, &[point; MULTIPLES]);
+    std::array::from_fn(|n| points.rows[points.multiples_of(0) + n])
 }
 
-/// From this many terms, buckets cost less than tables.
-const MANY_TERMS: usize = 300;
-
-/// The sum, in every lane. The factors of the first `short` terms are below 2^126.
-pub fn sum(terms: &[Term], short: usize) -> Point {
-    if terms.len() < MANY_TERMS { by_tables(terms, short) } else { by_buckets(terms, short) }
+/// The points that sums are made of: the given ones, the neutral point, the base's multiples, and each key's.
+pub struct Points {
+    rows: Vec<AddendRow>,
+    neutral: usize,
 }
 
-/// Straus's method: makes the first eight multiples of each point, and adds one for each digit of four bits.
-pub fn by_tables(terms: &[Term], short: usize) -> Point {
-    vectorized!({
-        let mut positions = [Point::NEUTRAL; Digits::<4>::RUNS];
-        let mut tables = [[Tight::ZERO; 4]; 8];
-        for (first, group) in (0..).step_by(8).zip(terms.chunks(8)) {
-            let points = Affine::gather(each!(lane < 8 => group[lane.min(group.len() - 1)].point));
-            fill_multiples(&mut tables, &points);
-            for ((n, term), multiples) in (first..).zip(group).zip(&tables) {
-                let digits = term.factor.digits::<4>();
-                let runs = if n < short { positions.len() / 2 } else { positions.len() };
-                for (run, position) in positions[..runs].iter_mut().enumerate() {
-                    let digits = eight_digits(&digits, run);
-                    *position = position.add_addend(&pick(multiples, digits), digits.negative());
+impl Points {
+    /// How many rows [`Points::new`] appends at most.
+    pub fn room(keys: usize) -> usize {
+        1 + MULTIPLES * (keys + LANES)
+    }
+
+    /// The given `rows` are keys from `first_key` on.
+    pub fn new(mut rows: Vec<AddendRow>, first_key: usize, base: &Multiples) -> Points {
+        vectorized!({
+            let neutral = rows.len();
+            rows.push(Affine::NEUTRAL.addend().rows()[0]);
+            rows.extend(base);
+            let mut tables = [*base; LANES];
+            for first in (first_key..neutral).step_by(LANES) {
+                let mut step = Addend::gather(each_lane!(lane => &rows[neutral.min(first + lane)]));
+                let (key, own) = (step.point(), step.rows());
+                each_lane!(lane => tables[lane][0] = own[lane]);
+                let mut multiple = key;
+                // The first pass makes the step twice the key.
+                #[expect(clippy::needless_range_loop, reason = "it indexes each lane's table")]
+                for n in 0..MULTIPLES {
+                    multiple = multiple.add_addend(&step, 0);
+                    let addend = multiple.addend();
+                    if n == 0 {
+                        (multiple, step) = (key, addend);
+                    } else {
+                        let own = addend.rows();
+                        each_lane!(lane => tables[lane][n] = own[lane]);
+                    }
                 }
+                rows.extend(tables.as_flattened());
             }
-        }
-        combine(&positions, 4)
-    })
+            Points { rows, neutral }
+        })
+    }
+
+    fn multiples_of(&self, key: usize) -> usize {
+        self.neutral + 1 + MULTIPLES * (key + 1)
+    }
 }
 
-/// For each of eight points, its multiples 1 to 8 in the eight lanes.
-fn fill_multiples(table: &mut [[Tight; 4]; 8], points: &Affine) {
-    vectorized!({
-        let mut multiple = Point::NEUTRAL;
-        for entry in &mut *table {
-            multiple = multiple.add_affine(points, 0);
-            let Addend { scaled, two_z } = multiple.addend();
-            *entry = [scaled.sum, scaled.difference, scaled.product, two_z];
-        }
-        for n in 0..20 {
-            let (coordinate, limb) = (n / 5, n % 5);
-            let turned = transpose(each!(n < 8 => table[n][coordinate].0[limb]));
-            each!(n < 8 => table[n][coordinate].0[limb] = turned[n]);
-        }
-    })
+#[derive(Clone, Copy)]
+struct Entry {
+    /// Twice the place of a row, and one more if it is to be negated.
+    signed_row: u16,
+    next: u16,
 }
 
-/// In each lane, the multiple that the size of its digit names.
-#[inline(always)]
-fn pick(multiples: &[Tight; 4], digits: Lanes) -> Addend {
-    const NEUTRAL: [Tight; 4] = [Tight::ONE, Tight::ONE, Tight::ZERO, Limbs::constant([2, 0, 0, 0, 0])];
-    let (from, nonzero) = (digits.abs() - Lanes::splat(1), !digits.equals(Lanes::ZERO));
-    let [sum, difference, product, two_z] = each!(n < 4 => NEUTRAL[n].blend(nonzero, multiples[n].permute(from)));
-    Addend { scaled: Affine { sum, difference, product }, two_z }
+impl Entry {
+    #[inline(always)]
+    fn row(self) -> usize {
+        usize::from(self.signed_row / 2)
+    }
+
+    #[inline(always)]
+    fn negate(self) -> bool {
+        self.signed_row % 2 == 1
+    }
 }
 
-/// Pippenger's method: adds each point to the bucket that its digit of eight bits names, then weighs the buckets.
-pub fn by_buckets(terms: &[Term], short: usize) -> Point {
-    vectorized!({
-        let digits: Vec<Digits<8>> = terms.iter().map(|term| term.factor.digits()).collect();
-        let mut positions = [Point::NEUTRAL; Digits::<8>::RUNS];
-        // By size of digit, then by lane. Those of size zero are never read back.
-        let mut buckets = Vec::new();
-        for (run, position) in positions.iter_mut().enumerate() {
-            buckets.clear();
-            buckets.resize(129, Point::NEUTRAL.rows());
-            let first = if run < Digits::<8>::RUNS / 2 { 0 } else { short };
-            for (term, digits) in terms[first..].iter().zip(&digits[first..]) {
-                let digits = eight_digits(digits, run);
-                let sizes = *digits.abs().words();
-                let held = Point::gather(each!(lane < 8 => &buckets[sizes[lane] as usize][lane]));
-                let rows = held.add_affine(&Affine::splat(term.point), digits.negative()).rows();
-                each!(lane < 8 => buckets[sizes[lane] as usize][lane] = rows[lane]);
-            }
-            let mut larger = Point::NEUTRAL;
-            for bucket in buckets[1..].iter().rev() {
-                larger.add(&Point::gather(bucket.each_ref()), 0);
-                position.add(&larger, 0);
-            }
-        }
-        combine(&positions, 8)
-    })
+#[derive(Clone, Copy, Default)]
+struct List {
+    first: u16,
+    length: u16,
 }
 
-/// Horner's rule over the digit positions, which are `bits` apart.
-fn combine(positions: &[Point], bits: usize) -> Point {
-    vectorized!({
-        let mut chain = Chain::start(&Point::NEUTRAL, 0);
-        for (run, eight) in positions.iter().enumerate().rev() {
-            let eight = eight.addend();
-            for lane in (0..8).rev() {
-                chain = chain.add(&eight, lane);
-                for _ in 0..if (run, lane) == (0, 0) { 0 } else { bits } {
-                    chain = chain.double();
-                }
-            }
+pub struct Sum<'a> {
+    points: &'a Points,
+    /// The first is the neutral point, which ends every list and leads to itself.
+    entries: Vec<Entry>,
+    lists: [List; POSITIONS],
+}
+
+impl<'a> Sum<'a> {
+    /// The most weighted points, and the most keys. Their rows still fit a core's second cache, and their places 16 bits.
+    pub const MAX_TERMS: usize = 256;
+
+    #[inline(always)]
+    pub fn new(points: &'a Points, terms: usize) -> Sum<'a> {
+        assert!(terms <= Sum::MAX_TERMS && points.rows.len() < 1 << 15);
+        let mut entries = Vec::with_capacity((terms + 1) * (MOST_DIGITS + weight::DIGITS));
+        entries.push(Entry { signed_row: 2 * points.neutral as u16, next: 0 });
+        Sum { points, entries, lists: [List::default(); POSITIONS] }
+    }
+
+    #[inline(always)]
+    fn push(&mut self, position: usize, row: usize, negate: bool) {
+        let list = &mut self.lists[position % POSITIONS];
+        let entry = Entry { signed_row: 2 * row as u16 + u16::from(negate), next: list.first };
+        *list = List { first: self.entries.len() as u16, length: list.length + 1 };
+        self.entries.push(entry);
+    }
+
+    /// Adds the given point at `place`, times `weight`.
+    #[inline(always)]
+    pub fn add_weighted(&mut self, place: usize, weight: &Weight) {
+        for (position, negate) in weight.digits() {
+            self.push(position, place, negate);
         }
-        chain.point()
-    })
+    }
+
+    pub fn add_key(&mut self, key: usize, factor: &Factor) {
+        self.add_multiple(self.points.multiples_of(key), factor);
+    }
+
+    pub fn add_base(&mut self, factor: &Factor) {
+        self.add_multiple(self.points.neutral + 1, factor);
+    }
+
+    fn add_multiple(&mut self, multiples: usize, factor: &Factor) {
+        vectorized!({
+            factor.sparse_digits(WIDTH, |position, digit| {
+                self.push(position, multiples + digit.unsigned_abs() as usize / 2, digit < 0)
+            })
+        })
+    }
+
+    /// The sum, in every lane.
+    pub fn total(&self) -> Point {
+        // Each is a length followed by a position's byte. A list of one needs no lane.
+        let mut long = Vec::with_capacity(POSITIONS + LANES);
+        long.extend((0..).zip(self.lists).filter(|(_, list)| list.length > 1).map(|(n, list)| u32::from(list.length) << 8 | n));
+        long.sort_unstable_by_key(|long| std::cmp::Reverse(long >> 8));
+
+        let (mut sums, mut places) = (Vec::with_capacity(long.len() + LANES), [0; POSITIONS]);
+        for group in long.chunks(LANES) {
+            let mut firsts = [0; LANES];
+            for (lane, long) in group.iter().enumerate() {
+                let position = *long as usize % POSITIONS;
+                (firsts[lane], places[position]) = (self.lists[position].first, (sums.len() + lane) as u8);
+            }
+            self.add_up(firsts, group[0] >> 8, &mut sums);
+        }
+        self.combine(&sums, &places)
+    }
+
+    /// Appends the sum of one list for each lane.
+    fn add_up(&self, mut places: [u16; LANES], longest: u32, sums: &mut Vec<AddendRow>) {
+        vectorized!({
+            let mut sum = Point::NEUTRAL;
+            for n in 0..longest {
+                let mut negate = 0;
+                let addend = Addend::gather(each_lane!(lane => {
+                    let entry = self.entries[usize::from(places[lane])];
+                    (places[lane], negate) = (entry.next, negate | u8::from(entry.negate()) << lane);
+                    &self.points.rows[entry.row()]
+                }));
+                sum = if n == 0 { addend.negated(negate).point() } else { sum.add_addend(&addend, negate) };
+            }
+            sums.extend(sum.addend().rows());
+        })
+    }
+
+    /// Horner's rule over the positions.
+    fn combine(&self, sums: &[AddendRow], places: &[u8; POSITIONS]) -> Point {
+        let used = self.lists.iter().rposition(|list| list.length > 0).map_or(0, |top| top + 1);
+        vectorized!({
+            let mut chain = Chain::NEUTRAL;
+            for position in (0..used).rev() {
+                chain = chain.double();
+                let list = self.lists[position];
+                let first = self.entries[usize::from(list.first)];
+                let (row, negate) = match list.length {
+                    0 => continue,
+                    1 => (&self.points.rows[first.row()], first.negate()),
+                    _ => (&sums[usize::from(places[position])], false),
+                };
+                chain = chain.add(row, negate);
+            }
+            chain.point()
+        })
+    }
 }

@@ -2,41 +2,48 @@
 //!
 //! Each signature's error R + kA - sB is worked out by itself, so the answer involves no chance.
 
-use smallvec::SmallVec;
-
 use super::{
+    LANES,
     chain::Chain,
+    challenge::challenges,
+    each_lane,
     field::Tight,
-    lanes::{Lanes, Mask, each, eight_digits, vectorized},
-    point::{Affine, AffineRow, Point, decompress},
+    point::{Addend, AddendRow, Affine, AffineRow, Point, decompress},
+    vectorized,
 };
-use crate::{Few, Signed, challenge::challenges, scalar::Digits};
+use crate::{Few, Signed, lanes::Mask, scalar::Factor};
+
+/// So that a row lies in two lines of the cache.
+#[repr(align(128))]
+struct Aligned([AffineRow; LANES]);
 
 /// A point times every digit at every position: 65 KiB with digits of four bits, and 513 KiB with eight.
-pub struct Table<const BITS: u64> {
+pub struct Table<const BITS: usize> {
     /// By run of positions, then by size of digit from one, then by position. The last is for the digit zero.
-    rows: Vec<[AffineRow; 8]>,
+    rows: Vec<Aligned>,
 }
 
 pub type KeyTable = Table<4>;
 pub type BaseTable = Table<8>;
 
-impl<const BITS: u64> Table<BITS> {
+impl<const BITS: usize> Table<BITS> {
     const SIZES: usize = 1 << (BITS - 1);
+    /// A run has one position for each lane.
+    const RUNS: usize = 254_usize.div_ceil(BITS * LANES);
 
-    pub fn new(point: &AffineRow) -> Self {
+    pub fn new(point: &AddendRow) -> Self {
         vectorized!({
-            let mut chain = Chain::start(&Point::NEUTRAL.add_affine(&Affine::splat(point), 0), 0);
-            let mut multiples = Vec::with_capacity(Digits::<BITS>::RUNS * Self::SIZES + 1);
-            for _ in 0..Digits::<BITS>::RUNS {
-                let mut units = Point::NEUTRAL;
-                for _ in 0..8 {
-                    units = units.merge(&chain.point(), [1, 2, 3, 4, 5, 6, 7, 8]);
+            let mut chain = Chain::NEUTRAL.add(point, false);
+            let mut multiples = Vec::with_capacity(Self::RUNS * Self::SIZES + 1);
+            for _ in 0..Self::RUNS {
+                let mut units = [*point; LANES];
+                for unit in &mut units {
+                    *unit = chain.point().addend().rows()[0];
                     for _ in 0..BITS {
                         chain = chain.double();
                     }
                 }
-                let (unit, mut multiple) = (units.addend(), Point::NEUTRAL);
+                let (unit, mut multiple) = (Addend::gather(units.each_ref()), Point::NEUTRAL);
                 for _ in 0..Self::SIZES {
                     multiple = multiple.add_addend(&unit, 0);
                     multiples.push(multiple);
@@ -47,24 +54,29 @@ impl<const BITS: u64> Table<BITS> {
         })
     }
 
-    /// Eight of the rows that add up to the point times a factor.
+    /// Appends the rows that add up to the point times a factor.
     #[inline(always)]
-    fn look_up(&self, factor: &Digits<BITS>, run: usize) -> Found<'_> {
-        let digits = eight_digits(factor, run);
-        let (sizes, zero) = (digits.abs(), Lanes::splat(self.rows.len() as u64 - 1));
-        let at = sizes + Lanes::splat((run * Self::SIZES) as u64) - Lanes::splat(1);
-        let at = at.blend(sizes.equals(Lanes::ZERO), zero);
-        Found { rows: each!(lane < 8 => &self.rows[at.words()[lane] as usize][lane]), negate: digits.negative() }
+    fn look_up<'a>(&'a self, factor: &Factor, found: &mut Vec<Found<'a>>) {
+        for run in 0..Self::RUNS {
+            let mut negate = 0;
+            let rows = each_lane!(lane => {
+                let digit = factor.digit(BITS, run * LANES + lane);
+                negate |= Mask::from(digit < 0) << lane;
+                let after = if digit == 0 { self.rows.len() } else { run * Self::SIZES + digit.unsigned_abs() as usize };
+                &self.rows[after - 1].0[lane]
+            });
+            found.push(Found { rows, negate });
+        }
     }
 }
 
 struct Found<'a> {
-    rows: [&'a AffineRow; 8],
+    rows: [&'a AffineRow; LANES],
     negate: Mask,
 }
 
 /// Divides every point by its Z, with one inversion of the product of them all.
-fn normalize(points: &[Point]) -> Vec<[AffineRow; 8]> {
+fn normalize(points: &[Point]) -> Vec<Aligned> {
     vectorized!({
         let (mut product, mut before) = (Tight::ONE, Vec::with_capacity(points.len()));
         for point in points {
@@ -75,55 +87,62 @@ fn normalize(points: &[Point]) -> Vec<[AffineRow; 8]> {
         for (point, before) in points.iter().zip(before).rev() {
             let scale = (inverse * before).carry();
             inverse = (inverse * point.z.carry()).carry();
-            rows.push(Affine::new(point.x.carry() * scale, point.y.carry() * scale, point.t.carry() * scale).rows());
+            let point = Affine::new(point.x.carry() * scale, point.y.carry() * scale, point.t.carry() * scale);
+rows.push(Aligned(point.rows()));
         }
         rows.reverse();
         rows
     })
 }
 
-/// Whether all of one to eight signatures are valid. `keys` has the table of each one's key.
+/// Whether all signatures are valid. `keys` has the table of each one's key.
 pub fn verify(minus_base: &BaseTable, batch: &[Signed], keys: &[&KeyTable]) -> bool {
     vectorized!({
-        const LOOK_UPS: usize = Digits::<4>::RUNS + Digits::<8>::RUNS;
+        const LOOK_UPS: usize = KeyTable::RUNS + BaseTable::RUNS;
         /// Tables are seldom in the cache, so rows are fetched this many additions before they are needed.
         const AHEAD: usize = 4;
 
-        let mut found = SmallVec::<[Found; 8 * LOOK_UPS]>::new();
+        let mut found = Vec::with_capacity(batch.len() * LOOK_UPS);
         for (n, k) in challenges(batch).iter().enumerate() {
             let Some(s) = batch[n].s() else { return false };
-            let (k, s) = (k.digits(), s.digits());
-            for run in 0..Digits::<4>::RUNS {
-                found.push(keys[n].look_up(&k, run));
-            }
-            for run in 0..Digits::<8>::RUNS {
-                found.push(minus_base.look_up(&s, run));
-            }
+            keys[n].look_up(k, &mut found);
+            minus_base.look_up(&s, &mut found);
         }
-        let prefetch = |n: usize| found.get(n).iter().flat_map(|found| found.rows).for_each(AffineRow::prefetch);
+        let prefetch = |n: usize| {
+            for row in found.get(n).iter().flat_map(|found| found.rows) {
+                row.0.iter().step_by(2).for_each(|line| line.prefetch());
+            }
+        };
         (0..AHEAD).for_each(prefetch);
-        let rs = decompress(&batch.iter().map(Signed::r).collect::<Few<_>>());
-        let Some(rs) = rs.iter().map(Option::as_ref).collect::<Option<Few<_>>>() else { return false };
+        let rs = decompress(&batch.iter().map(Signed::r).collect::<Few<_>>(), 0);
+        if !rs.invalid.is_empty() {
+            return false;
+        }
 
-        let mut sums = Few::from_elem(Point::NEUTRAL, batch.len());
-        for (n, Found { rows, negate }) in found.iter().enumerate() {
-            prefetch(n + AHEAD);
-            let sum = &mut sums[n / LOOK_UPS];
-            *sum = sum.add_affine(&Affine::gather(*rows), *negate);
-        }
-        // Each round adds neighbouring lanes and packs two sums into one. After three, lane n holds all of signature n's.
-        for _ in 0..3 {
-            let half = sums.len().div_ceil(2);
-            for n in 0..half {
-                let (a, b) = (&sums[2 * n], sums.get(2 * n + 1).unwrap_or(&Point::NEUTRAL));
-                let mut even = a.merge(b, [0, 2, 4, 6, 8, 10, 12, 14]);
-                even.add(&a.merge(b, [1, 3, 5, 7, 9, 11, 13, 15]), 0);
-                sums[n] = even;
+        let neutral = Affine::NEUTRAL.addend().rows()[0];
+        for (group, rs) in rs.rows.chunks(LANES).enumerate() {
+            let mut sums = Few::from_elem(Point::NEUTRAL, rs.len());
+            let first = group * LANES * LOOK_UPS;
+            for (n, Found { rows, negate }) in found[first..][..rs.len() * LOOK_UPS].iter().enumerate() {
+                prefetch(first + n + AHEAD);
+                let sum = &mut sums[n / LOOK_UPS];
+                *sum = sum.add_affine(&Affine::gather(*rows), *negate);
             }
-            sums.truncate(half);
+            // Each round adds neighbouring lanes and packs two sums into one. In the end lane n holds all of signature n's.
+            for _ in 0..LANES.ilog2() {
+                let half = sums.len().div_ceil(2);
+                for n in 0..half {
+                    let [mut even, odd] = sums[2 * n].unzip(sums.get(2 * n + 1).unwrap_or(&Point::NEUTRAL));
+                    even.add(&odd, 0);
+                    sums[n] = even;
+                }
+                sums.truncate(half);
+            }
+            let rs = Addend::gather(each_lane!(lane => rs.get(lane).unwrap_or(&neutral)));
+            if sums[0].add_affine(&rs.scaled, 0).has_small_order().count_ones() as usize != LANES {
+                return false;
+            }
         }
-        let neutral = Affine::NEUTRAL.rows()[0];
-        let rs = Affine::gather(each!(lane < 8 => rs.get(lane).copied().unwrap_or(&neutral)));
-        sums[0].add_affine(&rs, 0).has_small_order() == !0
+        true
     })
 }

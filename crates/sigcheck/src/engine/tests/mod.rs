@@ -5,6 +5,26 @@ mod verdicts;
 
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 
+use crate::lanes::Lanes;
+
+const ARE_FLOATS: bool = super::arithmetic::PRODUCTS_ARE_TIGHT;
+const MAX_TIGHT: u64 = if ARE_FLOATS { (1 << 50) + (1 << 9) } else { (1 << 51) + (1 << 18) - 1 };
+const MAX_PRODUCT: u64 = if ARE_FLOATS { MAX_TIGHT } else { (1 << 59) - 1 };
+const MAX_LOOSE: u64 = if ARE_FLOATS { 7 * MAX_TIGHT } else { (1 << 63) - 1 };
+
+/// Kept out of line, or the tests would take minutes to compile.
+#[inline(never)]
+pub fn assert_within_bounds<L: Lanes>(tight: bool, limbs: &[L; 5]) {
+    super::vectorized!({
+        let max = if tight { MAX_TIGHT } else { MAX_LOOSE };
+        for &limb in limbs {
+            // Without their signs, floats are in the order of their bits.
+            let (size, max) = if ARE_FLOATS { (limb << 1 >> 1, L::float(max as f64)) } else { (limb, L::splat(max)) };
+            assert_eq!((size | (max - size)).negative(), 0);
+        }
+    })
+}
+
 /// Defines a seeded test that may use the instructions. A processor without them never runs this copy of the engine.
 macro_rules! engine_test {
     (fn $name:ident($random:ident) $body:block) => {

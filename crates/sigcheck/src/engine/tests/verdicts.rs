@@ -144,7 +144,7 @@ engine_test! { fn one_bad_signature_is_found_at_every_place_in_every_small_batch
 
 engine_test! { fn large_batches_agree_whatever_share_is_bad(random) {
     let verifier = Engine::detect().unwrap();
-    for (size, keys) in [(64, 1), (149, 149), (150, 150), (297, 1), (298, 1), (700, 400)] {
+    for (size, keys) in [(64, 1), (150, 150), (256, 256), (257, 257), (298, 1), (700, 400)] {
         let good = good_cases(size, keys, random);
         for bad in [0, 1, 2, size / 3, size] {
             let mut cases = good.clone();
