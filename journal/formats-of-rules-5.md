@@ -104,15 +104,6 @@ the layout of an item that every state answer can have as a neighbour.
 
 The model check comes first. If the lists miss 0.4.0 they are version 6, which costs an adoption and no new mechanism.
 
-**Owners' keys.** The owner is in no epoch, since no client needs it to verify. It is a map beside the registry with appended orders, `NameOwner` and
-`ReplaceKey`, and works on any version. To prove it to readers takes a new kind of state item, which must appear only under version 5, since an old
-client fails on any answer that has one as a neighbour.
-
-**Replaced node keys.** `Member.key` may differ from epoch to epoch under version 5, with no new layout. What changes is the look-up:
-`Schedule::key(id)` becomes the key in the epoch of the slot that is signed for. Three traps:
-
-- A seal or arming vote for slot t speaks for earlier sets too. It takes the signer's key in the last epoch up to t that has the signer.
-- A proof convicts a key only for its own epochs, and only until evidence about them is no longer taken.
-- The new key's folder must not count as having a record of the old key's slots, unless it is moved as any folder is.
+**Owners' keys and replaced node keys** were planned here, with a key for each epoch. [As built](owners.md) they need no format and no version.
 
 Readiness is signed by the node's key and votes by the owner's, so a stolen node key can delay an adoption and cannot order one.

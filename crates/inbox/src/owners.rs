@@ -145,7 +145,7 @@ pub struct Ownership {
     pub next_owner: Option<NextOwner>,
     /// How many orders of its owners have been carried out.
     pub orders: u64,
-    /// No rule may read this: older snapshots lack it, so it depends on where a replay began.
+    /// Older snapshots lack this, so without an owner it depends on where a replay began.
     pub last_order: Option<LastOrder>,
 }
 

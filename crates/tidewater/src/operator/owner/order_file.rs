@@ -7,7 +7,7 @@ use chrono::DateTime;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tidewater_inbox::{OwnerAction, OwnerOrder};
-use tidewater_rules::{Genesis, Hash, Signature, naming::check_label};
+use tidewater_rules::{Genesis, Hash, Signature};
 
 use super::OwnerKey;
 use crate::operator::rules::words;
@@ -33,8 +33,6 @@ impl OrderFile {
             let file: OrderFile = serde_json::from_slice(&fs::read(path)?).context("not an owner's order")?;
             ensure!(file.version == VERSION, "the order's version is not {VERSION}");
             ensure!(file.chain == genesis.chain().hash, "the order is for another chain than this genesis");
-            // These leave no text that could redraw the signer's terminal.
-            check_label("name", &file.order.name).map_err(anyhow::Error::msg)?;
             file.order.action.check()?;
             Ok(file)
         };
@@ -61,6 +59,8 @@ impl OrderFile {
     /// All that the signature covers.
     pub fn describe(&self, genesis: &Genesis) -> String {
         let OwnerOrder { gateway, name, number, until_ms, action, .. } = &self.order;
+        // The action's texts have been checked. An old genesis can have any name, which must not redraw the terminal.
+        let name = name.escape_debug();
         let what = match action {
             OwnerAction::Leave => "Leave the set of gateways".into(),
             OwnerAction::Rejoin => "Rejoin the set of gateways".into(),
