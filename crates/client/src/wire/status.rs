@@ -79,6 +79,7 @@ pub struct RulesStatus {
     /// The replicas and gateways that have not said that they run the ordered or the published version.
     pub not_ready: Vec<String>,
     /// What the replicas and gateways run, the newest release first.
+    #[serde(default)]
     pub programs: Vec<Program>,
 }
 
