@@ -282,6 +282,7 @@ impl Turns for Driver {
                     limit_bytes_per_s: self.shared.network().limit_bytes_per_s(),
                 },
             );
+            self.machine.handle(started, Input::Stalled(Span::from_micros(self.shared.protocol.take_stalled())));
             let UsualLoss { datagrams, run, .. } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run }));
             let tick = Span::from_micros(self.shared.links().shortest_tick());

@@ -23,6 +23,8 @@ const STRANGERS_EACH_TURN: (usize, usize) = (64, 256 << 10);
 const SLACK_MICROS: u64 = 20;
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
+/// A wake-up that is later than the first of these was stalled. It counts as the second at most, so that one long stall is soon forgotten.
+const STALL_MICROS: (u64, u64) = (500, 8_000);
 
 pub trait Turns: Send + 'static {
     type Input: Send + 'static;
@@ -71,6 +73,9 @@ struct Waiting<I> {
     read_at: u64,
     /// What the timer is set for, unless it has fired.
     alarm: Option<u64>,
+    /// While the loop's thread sleeps: since when it has slept with that setting.
+    asleep_since: Option<u64>,
+    stalled: u64,
 }
 
 impl<I> Waiting<I> {
@@ -109,8 +114,17 @@ impl<T: Turns> Pump<T> {
     /// Inputs wait until [`Pump::start`].
     pub fn new(runtime: Runtime) -> Arc<Pump<T>> {
         let strangers = Strangers { batches: VecDeque::new(), count: 0, bytes: 0 };
-        let waiting =
-            Waiting { inputs: Vec::new(), strangers, bytes: 0, taken: true, due: 0, read_at: u64::MAX, alarm: None };
+        let waiting = Waiting {
+            inputs: Vec::new(),
+            strangers,
+            bytes: 0,
+            taken: true,
+            due: 0,
+            read_at: u64::MAX,
+            alarm: None,
+            asleep_since: None,
+            stalled: 0,
+        };
         let (sources, machine, timer, brake) = Default::default();
         Arc::new(Pump { sources, waiting: Mutex::new(waiting), machine, timer, brake, runtime })
     }
@@ -149,6 +163,11 @@ impl<T: Turns> Pump<T> {
         let waiting = &mut *self.waiting.lock();
         waiting.read_at = 0;
         self.set_timer(waiting);
+    }
+
+    /// By how many microseconds stalls have delayed the loop's wake-ups since the last call. None of its own work is in that.
+    pub fn take_stalled(&self) -> u64 {
+        std::mem::take(&mut self.waiting.lock().stalled)
     }
 
     /// Ends the turns, after the one that is running.
@@ -245,6 +264,7 @@ impl<T: Turns> Pump<T> {
             })
         {
             waiting.alarm = Some(at);
+            waiting.asleep_since = waiting.asleep_since.map(|_| self.runtime.micros());
             self.timer.wait().set(at);
         }
     }
@@ -256,7 +276,10 @@ impl<T: Turns> Pump<T> {
         match *phase {
             Phase::Read => {
                 (*phase, waiting.read_at) = (Phase::Turn, u64::MAX);
-                waiting.alarm.take_if(|alarm| *alarm <= now);
+                if let Some((at, since)) = waiting.alarm.take_if(|at| *at <= now).zip(waiting.asleep_since.take()) {
+                    let late = now.saturating_sub(at.max(since));
+                    waiting.stalled += if late < STALL_MICROS.0 { 0 } else { late.min(STALL_MICROS.1) };
+                }
                 drop(waiting);
                 self.sources.lock().iter_mut().for_each(|source| source.read());
             }
@@ -282,6 +305,7 @@ impl<T: Turns> Pump<T> {
                 if !has_work && now < waiting.read_at {
                     waiting.taken &= !std::mem::take(has_turn);
                     self.set_timer(&mut waiting);
+                    waiting.asleep_since = Some(self.runtime.micros());
                     self.timer.wait().watch(watch);
                     return Next::WhenWoken;
                 }

@@ -101,6 +101,8 @@ pub enum Input {
     Distance(Span),
     /// The line bears no more than one send to each peer in this time.
     ShortestTick(Span),
+    /// For how long the machine has kept the sleeping loop from waking, since the last such input.
+    Stalled(Span),
     /// What the links to other gateways lose.
     Loss(Loss),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
