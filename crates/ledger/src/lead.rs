@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use futures_util::StreamExt;
 use tidewater_inbox::StallRequest;
 use tidewater_rules::{Hash, Signature};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     peer::Message,
@@ -13,19 +13,21 @@ use crate::{
     state::{Command, Unsigned},
 };
 
-/// The longest sleep, after which a replica looks again whether it leads.
-const POLL_MS: u64 = 50;
+/// The longest sleep, after which the leader looks again whether anything is due.
+const POLL: Duration = Duration::from_millis(50);
 
 pub async fn run(shared: Arc<Shared>) {
     let genesis = shared.base.genesis();
     loop {
+        shared.until_leading(0).await;
         match step(&shared).await {
             Ok(true) => continue,
             Ok(false) => {}
             Err(error) => tracing::warn!(%error, "a block is delayed"),
         }
         let into_block = shared.now().map_or(0, |now| now.saturating_sub(genesis.time_ms) % genesis.block_ms);
-        sleep(Duration::from_millis(POLL_MS.min(genesis.block_ms - into_block))).await;
+        let next_block = Duration::from_millis(genesis.block_ms - into_block);
+        timeout(next_block, shared.next_beat(POLL)).await.ok();
     }
 }
 
@@ -50,7 +52,7 @@ async fn step(shared: &Shared) -> io::Result<bool> {
     // On slow disks each further try would seal one more block, and all that is posted would wait behind those.
     let term_is_over = async {
         while shared.status().term == status.term {
-            sleep(Duration::from_millis(POLL_MS)).await;
+            sleep(POLL).await;
         }
     };
     tokio::select! {

@@ -24,9 +24,9 @@ use tidewater_names::Names;
 use tidewater_rules::{Genesis, Hash, PublicKey, Schedule, SecretKey, Slot, encode};
 use tidewater_store::{Disk, claim_folder};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -156,6 +156,7 @@ pub(crate) struct Shared {
     pub trees: Trees,
     pub healing: Healing,
     pub history: History,
+    pub started: Instant,
     wall: Clock,
     clock: Mutex<LedgerClock>,
     gateway_clocks: Mutex<GatewayClocks>,
@@ -166,6 +167,8 @@ pub(crate) struct Shared {
     pub contacts: Mutex<Contacts>,
     /// It leaves the lead to a replica that is better linked.
     yielding: AtomicBool,
+    /// The term in which it leads and is ready.
+    reign: watch::Sender<Option<u64>>,
     /// The Raft node, or why there is none.
     raft: Mutex<Result<Raft, String>>,
     /// What its journal is marked with.
@@ -313,10 +316,12 @@ impl Shared {
             history,
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
             gateway_clocks: Mutex::default(),
+            started: Instant::now(),
             stuck: false.into(),
             stalled: false.into(),
             contacts: Mutex::new(Contacts::new(replicas)),
             yielding: false.into(),
+            reign: watch::Sender::default(),
             raft: Mutex::new(Err("it has just started".into())),
             stop: CancellationToken::new(),
             tasks: TaskTracker::new(),
@@ -339,12 +344,24 @@ impl Shared {
         self.tasks.spawn(async move { drop(stop.run_until_cancelled(task).await) });
     }
 
+    /// Sleeps until the next multiple of `period` since the start, so that periodic tasks share their wake-ups.
+    pub async fn next_beat(&self, period: Duration) {
+        let beats = self.started.elapsed().as_nanos() / period.as_nanos() + 1;
+        sleep_until((self.started + Duration::from_nanos_u128(beats * period.as_nanos())).into()).await;
+    }
+
     pub fn raft(&self) -> Option<Raft> {
         self.raft.lock().as_ref().ok().cloned()
     }
 
     pub fn takes_part(&self) -> bool {
         self.raft.lock().is_ok() && !self.stalled.load(Relaxed)
+    }
+
+    /// Waits until it leads in a term above `after`, and gives that. It may have lost the lead a moment ago.
+    pub async fn until_leading(&self, after: u64) -> u64 {
+        let term = self.reign.subscribe().wait_for(|term| *term > Some(after)).await.ok().and_then(|term| *term);
+        term.expect("the sender lives as long as the replica")
     }
 
     /// Ledger time.
@@ -435,7 +452,7 @@ impl Shared {
             {
                 tracing::warn!(file = %file.display(), "the disk does not answer");
             }
-            sleep(PING_EVERY).await;
+            self.next_beat(PING_EVERY).await;
         }
     }
 
@@ -450,7 +467,7 @@ impl Shared {
                 let times = Times { ledger_ms, gateways_ms: self.times().gateways_ms };
                 self.clock.lock().observe(Instant::now(), replica, wall_ms, times);
             }
-            sleep(PING_EVERY).await;
+            self.next_beat(PING_EVERY).await;
         }
     }
 
@@ -532,18 +549,22 @@ impl Shared {
                 patience.sync_time = self.journal.sync_time();
                 let may_stand = patience.may_stand(vote, metrics.local_committed, Instant::now());
                 raft.runtime_config().elect(may_stand && !stalled && !yielding);
+                let status = self.status();
+                let reign = (status.is_leader && status.ready).then_some(status.term);
+                self.reign.send_if_modified(|known| std::mem::replace(known, reign) != reign);
                 probe.try_join_next();
                 if probe.is_empty()
                     && patience.wants_probe(self.journal.idle_time(), Instant::now())
-                    && self.status().leader.is_none()
+                    && status.leader.is_none()
                 {
                     probe.spawn(probe_disk(self.files.clone(), self.journal.clone()));
                 }
-                sleep(WATCH_EVERY).await;
+                self.next_beat(WATCH_EVERY).await;
             }
         };
         let result = self.stop.run_until_cancelled(run).await.unwrap_or(Ok(()));
         self.stuck.store(false, Relaxed);
+        self.reign.send_replace(None);
         self.wait_for("Raft is stopping".into());
         raft.shutdown().await.ok();
         result

@@ -18,13 +18,13 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tidewater_rules::LedgerStatement;
 use tokio::{
-    sync::Semaphore,
+    sync::{Notify, Semaphore},
     time::{Instant, sleep, timeout},
 };
 
 use self::census::Census;
 use crate::{
-    files::{Extent, Key, Record, blocking},
+    files::{Extent, Files, Key, Record, blocking},
     peer::Message,
     raft::replay::Mismatch,
     replica::Shared,
@@ -35,8 +35,9 @@ const RETRY: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 /// How long an accepted piece may still be on its way from the leader.
 const DELIVERY_TIME: Duration = Duration::from_secs(1);
-/// The patrol's time for each file.
+/// The patrol's time for each file, and how many it looks for at once.
 const PATROL_PACE: Duration = Duration::from_millis(10);
+const PATROL_FILES: u32 = 50;
 /// How often a replica that lacks much looks for an archive to go on from.
 const SKIP_EVERY: Duration = Duration::from_secs(5);
 pub const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3_600);
@@ -47,13 +48,15 @@ pub struct Healing {
     /// The replica that gave the last file.
     source: AtomicUsize,
     fetches: Semaphore,
+    /// A file could not be read, so the census may have work.
+    has_missed: Notify,
 }
 
 impl Healing {
     pub fn new(floor: Extent) -> Healing {
         let (fetches, mut census) = (Semaphore::new(PARALLEL_FETCHES), Census::default());
         census.raise_floor(floor);
-        Healing { census: Mutex::new(census), healed: 0.into(), source: 0.into(), fetches }
+        Healing { census: Mutex::new(census), healed: 0.into(), source: 0.into(), fetches, has_missed: Notify::new() }
     }
 
     pub fn whole(&self) -> u64 {
@@ -102,7 +105,7 @@ impl Shared {
     pub async fn own_file(&self, key: Key) -> Option<Bytes> {
         let bytes = self.files.load(key).await;
         if bytes.is_none() {
-            self.healing.census.lock().note_unreadable(key, self.files.doubts(key));
+            self.note_unreadable(key, self.files.doubts(key));
         }
         bytes
     }
@@ -188,14 +191,14 @@ impl Shared {
 
     /// The files of a block, as far as the records here tell.
     async fn own_files(&self, height: u64) -> Option<Vec<Key>> {
-        let read = async |height| Record::try_from_slice(&self.own_file(Key::Block(height)).await?).ok();
-        let floor = self.history.floor();
-        let epoch = match height - 1 {
-            below if below < floor.height => return Some(Vec::new()),
-            below if below == floor.height => floor.epoch,
-            below => read(below).await?.head.epoch,
-        };
-        Some(read(height).await?.files(epoch))
+        let (files, floor) = (self.files.clone(), self.history.floor().extent());
+        let listed = blocking(move || list_files(&files, floor, height)).await;
+        listed.inspect_err(|key| self.note_unreadable(*key, self.files.doubts(*key))).ok()
+    }
+
+    fn note_unreadable(&self, key: Key, damaged: bool) {
+        self.healing.census.lock().note_unreadable(key, damaged);
+        self.healing.has_missed.notify_one();
     }
 
     /// The last signed block's height, and the pieces that have been accepted since.
@@ -245,7 +248,10 @@ pub async fn fill(shared: Arc<Shared>) {
         let round = shared.healing.census.lock().next_round(height);
         if round.is_empty() {
             warned = false;
-            timeout(POLL, head.changed()).await.ok();
+            tokio::select! {
+                _ = head.changed() => {}
+                () = shared.healing.has_missed.notified() => {}
+            }
         }
         let mut failed = false;
         for (height, outcome) in
@@ -269,18 +275,35 @@ pub async fn fill(shared: Arc<Shared>) {
 pub async fn patrol(shared: Arc<Shared>) {
     let mut height = 0;
     loop {
-        let (whole, mut looked_at) = (shared.healing.whole(), 2);
-        height = (if height < whole { height } else { 0 }).max(shared.history.floor().height) + 1;
-        if height <= whole
-            && let Some(keys) = shared.own_files(height).await
-        {
-            looked_at += keys.len() as u32;
-            for key in shared.absent(keys).await {
-                shared.healing.census.lock().note_unreadable(key, false);
+        let (files, whole, floor) = (shared.files.clone(), shared.healing.whole(), shared.history.floor().extent());
+        height = (if height < whole { height } else { 0 }).max(floor.height);
+        let look = move || {
+            let (mut count, mut missing) = (0, Vec::new());
+            while height < whole && count < PATROL_FILES {
+                height += 1;
+                let listed = list_files(&files, floor, height);
+                let keys = listed.inspect_err(|key| missing.push((*key, files.doubts(*key)))).unwrap_or_default();
+                count += 2 + keys.len() as u32;
+                missing.extend(keys.into_iter().filter(|key| !files.holds(*key)).map(|key| (key, false)));
             }
-        }
-        sleep(PATROL_PACE * looked_at).await;
+            (height, count, missing)
+        };
+        let (reached, count, missing) = blocking(look).await;
+        missing.into_iter().for_each(|(key, damaged)| shared.note_unreadable(key, damaged));
+        height = reached;
+        sleep(PATROL_PACE * count.max(PATROL_FILES)).await;
     }
+}
+
+/// The files of a block above `floor`, or the record that cannot be read.
+fn list_files(files: &Files, floor: Extent, height: u64) -> Result<Vec<Key>, Key> {
+    let read = |height| files.decode::<Record>(Key::Block(height)).ok_or(Key::Block(height));
+    let epoch = match height - 1 {
+        below if below < floor.height => return Ok(Vec::new()),
+        below if below == floor.height => floor.epoch,
+        below => read(below)?.head.epoch,
+    };
+    Ok(read(height)?.files(epoch))
 }
 
 /// Reads the files back from the newest block to the oldest. What is damaged becomes the census's to replace.

@@ -59,20 +59,21 @@ impl Needed {
 }
 
 pub async fn run(shared: Arc<Shared>) {
-    let (began, genesis) = (Instant::now(), shared.base.genesis());
+    let genesis = shared.base.genesis();
     let (replicas, majority) = (genesis.ledger.len(), genesis.ledger_majority());
     if majority == replicas {
         return;
     }
     loop {
-        sleep(POLL).await;
+        shared.until_leading(0).await;
+        shared.next_beat(POLL).await;
         let Some(raft) = shared.raft().filter(|_| shared.leading().is_ok()) else { continue };
         let (present, now) = (raft.metrics().borrow_watched().membership_config.clone(), Instant::now());
         let (needed, heirs) = (Needed::by(present.membership()), shared.contacts.lock().heirs.clone());
         let mut heard = shared.contacts.lock().heard_by_any(now);
         heard.insert(shared.me as u64);
         // One that has just started has not been listening, but those who were bound have.
-        let is_silence_long = now >= began + SILENCE || !needed.bound.is_empty();
+        let is_silence_long = now >= shared.started + SILENCE || !needed.bound.is_empty();
         let wanted = match heard.len() {
             _ if !heirs.is_empty() => heirs,
             count if count > majority => Places::new(),

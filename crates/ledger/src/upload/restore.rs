@@ -9,7 +9,7 @@ use std::{
 
 use futures_util::{StreamExt, future::join_all, stream};
 use tidewater_rules::{Position, Schedule};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{decode, describe, stage::Part};
 use crate::{
@@ -18,7 +18,6 @@ use crate::{
     replica::Shared,
 };
 
-const POLL: Duration = Duration::from_millis(50);
 /// How long the replicas beyond a majority have to list their pieces.
 const STRAGGLER_TIME: Duration = Duration::from_millis(300);
 /// The quotas of 16 gateways in the smallest pieces, or 250 GiB in the largest.
@@ -27,13 +26,11 @@ const PARALLEL_READS: usize = 8;
 
 pub async fn restore_stage(shared: Arc<Shared>) {
     loop {
-        let status = shared.status();
-        if status.is_leader && status.ready && *shared.uploads.restored_term.borrow() < status.term {
-            shared.restore().await;
-            shared.uploads.restored_term.send_replace(status.term);
-            shared.uploads.postings.changed.notify_one();
-        }
-        sleep(POLL).await;
+        let restored = *shared.uploads.restored_term.borrow();
+        let term = shared.until_leading(restored).await;
+        shared.restore().await;
+        shared.uploads.restored_term.send_replace(term);
+        shared.uploads.postings.changed.notify_one();
     }
 }
 
