@@ -51,8 +51,8 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// The latest block of the ledger that the node has heard of.
-    fn ledger_head(&self) -> Option<Block> {
-        None
+    fn ledger_head(&self) -> tokio::sync::watch::Receiver<Option<Block>> {
+        tokio::sync::watch::channel(None).1
     }
 
     fn registration(&self) -> Option<Registration> {

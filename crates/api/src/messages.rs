@@ -7,13 +7,12 @@ use std::{
 };
 
 use tidewater_client::wire::{Messages, MessagesFrom, RpcError};
-use tidewater_rules::{Hash, Queue};
+use tidewater_rules::{Block, Hash, Queue};
 
 use crate::{Backend, Ledger, listener::Peer};
 
 /// Those of so many blocks: 18 MB at most.
 const KEPT_BLOCKS: usize = 64;
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(1);
 
 /// By the number of each block's first.
@@ -55,10 +54,10 @@ impl KeptMessages {
 
     /// Fetches each block's messages as the node hears of it, which is before any slot brings them into the feed.
     pub async fn follow(&self, backend: &dyn Backend) {
-        let mut next = None;
+        let (mut next, mut head) = (None, backend.ledger_head());
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
-            let Some(block) = backend.ledger_head() else { continue };
+            let has_news = |head: &Option<Block>| head.map(|block| count(block.queue)) > next;
+            let Some(block) = head.wait_for(has_news).await.ok().and_then(|head| *head) else { return };
             let number = next.get_or_insert(count(block.queue).saturating_sub(1));
             if *number < count(block.queue) {
                 match self.fetch(backend.ledger(), MessagesFrom { number: *number, height: block.height }).await {

@@ -103,6 +103,13 @@ impl Path {
     }
 }
 
+impl Request {
+    /// How many times the usual time may pass between a replica's keep-alives. Every node is always waiting for a block.
+    pub fn slack(&self) -> u32 {
+        if matches!(self, Request::BlockAbove(_)) { 3 } else { 1 }
+    }
+}
+
 pub(crate) type Reply = (Response, Bytes);
 
 async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result<Reply> {
@@ -121,7 +128,7 @@ async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
         sent => sent?,
     }
-    let (head, body) = link.receive(link.patience, MAX_RESPONSE).await?;
+    let (head, body) = link.receive(link.patience.max(PATIENCE * request.slack()), MAX_RESPONSE).await?;
     let response = Response::try_from_slice(&head)?;
     link.is_spent = is_piece && !matches!(response, Response::Ready);
     Ok((response, body))

@@ -324,6 +324,11 @@ impl Link {
 
     /// Sends keep-alives until `work` is done. That goes on, and frees what it holds, while the other end takes none.
     pub async fn busy<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
+        self.busy_for(1, work).await
+    }
+
+    /// The same for a caller with [`slack`](crate::wire::Request::slack) times the usual patience.
+    pub async fn busy_for<T>(&mut self, slack: u32, work: impl Future<Output = T>) -> io::Result<T> {
         let (mut work, done) = (pin!(work), Notify::new());
         let work = async {
             let result = work.as_mut().await;
@@ -331,7 +336,7 @@ impl Link {
             Ok(result)
         };
         let tell = async {
-            while timeout(KEEP_ALIVE, done.notified()).await.is_err() {
+            while timeout(KEEP_ALIVE * slack, done.notified()).await.is_err() {
                 self.send(&[], &[]).await?;
             }
             io::Result::Ok(())

@@ -145,7 +145,7 @@ impl Backend for NodeBackend {
         attendance::peers(&self.core.shared, status)
     }
 
-    fn ledger_head(&self) -> Option<Block> {
+    fn ledger_head(&self) -> tokio::sync::watch::Receiver<Option<Block>> {
         self.settler.head()
     }
 

@@ -151,6 +151,7 @@ impl Tasks<'_> {
         }
         client.hold(block);
         *self.shared.block.lock() = Some(block);
+        self.shared.heads.send_replace(Some(block));
         Ok(())
     }
 

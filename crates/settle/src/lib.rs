@@ -141,6 +141,8 @@ struct Shared {
     line_until: Mutex<Option<Instant>>,
     /// The end of the settled log, as far as the node has been given its epochs.
     tip: watch::Sender<Position>,
+    /// The last block that was accepted, for those who wait for the next.
+    heads: watch::Sender<Option<Block>>,
 }
 
 impl Shared {
@@ -243,6 +245,7 @@ impl Settler {
             epochs: Mutex::new(epochs),
             epochs_file: file(epochs::path(&config.dir)),
             block: Mutex::new(block),
+            heads: watch::Sender::new(block),
             reports: Reports::open(file(config.dir.join("proofs"))),
             notes_file: file(config.dir.join("notes")),
             errands: Mutex::default(),
@@ -305,8 +308,8 @@ impl Settler {
     }
 
     /// The highest block that the node has accepted.
-    pub fn head(&self) -> Option<Block> {
-        *self.0.block.lock()
+    pub fn head(&self) -> watch::Receiver<Option<Block>> {
+        self.0.heads.subscribe()
     }
 
     /// As a gateway last read it from the ledger.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tidewater_ledger_client::{ClockReport, Times};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Tasks;
 
@@ -40,11 +40,14 @@ impl Tasks<'_> {
         let chain = client.genesis().chain();
         let report = || Some(ClockReport::sign(&chain, &config.key, (config.clock)()));
         let keep_telling = async |replica| {
+            // The reports to all replicas leave in one wake-up.
+            let mut beats = interval(REPORT_EVERY);
+            beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
             loop {
+                beats.tick().await;
                 if let Ok(times) = client.times(replica, report).await {
                     self.shared.times.note(times);
                 }
-                sleep(REPORT_EVERY).await;
             }
         };
         join_all((0..client.genesis().ledger.len()).map(keep_telling)).await;

@@ -13,6 +13,7 @@ use std::{
 
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
+use tokio::sync::Notify;
 
 /// The least that QUIC allows. It fits any path, and loss would mislead a search for more.
 pub const PACKET_BYTES: u64 = 1_200;
@@ -42,6 +43,8 @@ pub struct Flow {
     /// Counts the acknowledgements.
     pub acks: AtomicU64,
     pub is_unacknowledged: AtomicBool,
+    /// Nothing is in flight any more.
+    pub drained: Notify,
     /// What may be sent beyond the window, until the next acknowledgement.
     pub slack: AtomicU64,
 }
@@ -194,6 +197,9 @@ impl Controller for Window {
         self.flow.acks.fetch_add(1, Relaxed);
         self.flow.is_unacknowledged.store(in_flight > 0, Relaxed);
         self.flow.slack.store(0, Relaxed);
+        if in_flight == 0 {
+            self.flow.drained.notify_waiters();
+        }
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent: bool, lost_bytes: u64) {

@@ -24,7 +24,7 @@ use quinn::{AckFrequencyConfig, TransportConfig, VarInt};
 use tidewater_rules::PublicKey;
 use tokio::{
     sync::{Mutex, MutexGuard, Notify, OwnedSemaphorePermit, Semaphore},
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 use self::congestion::{Flow, PACKET_BYTES, Window};
@@ -196,7 +196,8 @@ async fn probe(quic: quinn::Connection, flow: Arc<Flow>, written: Arc<Notify>) {
         let mut probes = 0;
         while flow.is_unacknowledged.load(Relaxed) && probes < MAX_PROBES {
             let (acks, trip) = (flow.acks.load(Relaxed), quic.rtt());
-            sleep(if probes == 0 { trip + trip / 4 + PROBE_EVERY } else { PROBE_EVERY.max(trip / 4) }).await;
+            let wait = if probes == 0 { trip + trip / 4 + PROBE_EVERY } else { PROBE_EVERY.max(trip / 4) };
+            _ = timeout(wait, flow.drained.notified()).await;
             probes = if flow.acks.load(Relaxed) == acks { probes + 1 } else { 0 };
             if probes > 0 {
                 flow.slack.fetch_add(PACKET_BYTES, Relaxed);
