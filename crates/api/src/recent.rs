@@ -161,7 +161,7 @@ impl Recent {
             let lengths = changes.borrow_and_update().entries;
             self.reach(lengths);
             tokio::time::sleep(LOG_PAUSE).await;
-            if changes.changed().await.is_err() {
+            if changes.wait_for(|now| now.entries != lengths).await.is_err() {
                 return;
             }
         }

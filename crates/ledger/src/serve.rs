@@ -151,7 +151,7 @@ impl Shared {
                 },
                 _ if lengths.body > 0 => return Err(invalid("the request takes no body")),
                 Request::Forward(leader) => return Ok(leader),
-                request => link.busy(self.answer_in_turn(caller, &request)).await?,
+                request => link.busy_for(request.slack(), self.answer_in_turn(caller, &request)).await?,
             };
             let reply = reply.unwrap_or_else(|failure| Reply::plain(self.refusal(failure)));
             *is_sending = true;

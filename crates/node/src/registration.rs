@@ -14,7 +14,6 @@ use crate::Core;
 
 /// The ledger is asked this often at most, and only after a new block.
 const CHECK_EVERY: Duration = Duration::from_secs(3);
-const BLOCK_POLL: Duration = Duration::from_millis(100);
 
 /// `None` until a block has listed the gateway's key. Clones share it.
 #[derive(Clone, Default)]
@@ -28,9 +27,7 @@ impl OwnRegistration {
     pub async fn follow(self, core: Core, ledger: Client, settler: Settler) {
         let mut read_at_height = 0;
         loop {
-            while settler.status().height <= read_at_height {
-                sleep(BLOCK_POLL).await;
-            }
+            _ = settler.head().wait_for(|head| head.is_some_and(|block| block.height > read_at_height)).await;
             // The settler logs a ledger that cannot be reached. A replica that is behind must not undo a move.
             if let Ok(Some((block, page))) = ledger.query(Query::GATEWAYS).await
                 && block.value.height > read_at_height

@@ -23,7 +23,7 @@ use self::{
 };
 use crate::Tasks;
 
-/// How often a gateway on duty looks for a new checkpoint.
+/// How often the poster looks for a new checkpoint, and the others on duty while one waits.
 const POLL: Duration = Duration::from_millis(20);
 /// How often it asks the ledger what is there.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -127,7 +127,11 @@ impl Poster<'_> {
                 false
             }
         };
-        let wait = if duty.is_some() { POLL } else { self.tasks.time_to_next_duty() };
+        let is_all_posted = |staged: &Staged| staged.tip.position() >= self.tasks.log.checkpoint().position();
+        let wait = match duty {
+            Some(duty) if duty.role == Role::Poster || !self.staged.as_ref().is_some_and(is_all_posted) => POLL,
+            _ => self.tasks.time_to_next_duty(),
+        };
         tokio::select! {
             biased;
             Some(done) = self.calls.join_next() => done.map_or(Ok(()), |done| self.finish(done)),
