@@ -276,7 +276,7 @@ pub async fn patrol(shared: Arc<Shared>) {
     let mut height = 0;
     loop {
         let (files, whole, floor) = (shared.files.clone(), shared.healing.whole(), shared.history.floor().extent());
-        height = (if height < whole { height } else { 0 }).max(floor.height);
+        height = floor.height.max(height);
         let look = move || {
             let (mut count, mut missing) = (0, Vec::new());
             while height < whole && count < PATROL_FILES {
@@ -290,7 +290,7 @@ pub async fn patrol(shared: Arc<Shared>) {
         };
         let (reached, count, missing) = blocking(look).await;
         missing.into_iter().for_each(|(key, damaged)| shared.note_unreadable(key, damaged));
-        height = reached;
+        height = if reached < whole { reached } else { 0 };
         sleep(PATROL_PACE * count.max(PATROL_FILES)).await;
     }
 }
