@@ -55,7 +55,7 @@ pub use links::{Effort, Links};
 pub use message::{Class, MAX_MESSAGE_BYTES};
 pub use network::Network;
 pub use route::{Arrival, Local, Route};
-pub use socket::{PROMPT_KIND, Socket, UdpSocket};
+pub use socket::{KERNEL_BUFFER_BYTES, PROMPT_KIND, Socket, UdpSocket};
 pub use stats::{LinkStats, Stats, UsualLoss};
 use tidewater_erasure as code;
 pub use wire::PLAIN_OVERHEAD_BYTES;

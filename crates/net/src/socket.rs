@@ -19,6 +19,7 @@ use quinn_udp::RecvMeta;
 use rustix::event::{PollFd, PollFlags, poll};
 use tidewater_runtime::Watch;
 
+pub use self::port::KERNEL_BUFFER_BYTES;
 use self::{port::Port, spares::Spares};
 use crate::{
     Micros,

@@ -16,7 +16,7 @@ use tidewater_ledger::Replica;
 use tidewater_rules::{
     FragmentId, GatewayId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind,
 };
-use tidewater_store::{Disk, Log, Options, OsDisk, Owner, Store, Writer, runs_note_of};
+use tidewater_store::{Contents, Disk, Log, Options, OsDisk, Owner, Store, Writer, runs_note_of};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{Config, Role};
@@ -42,6 +42,19 @@ pub fn has_journal(config: &Config, disk: &Arc<dyn Disk>) -> Result<bool> {
         Ok(own)
     };
     look().with_context(|| format!("cannot open {}", dir.display()))
+}
+
+/// What a stopped node's folder holds. It refuses another node's, and changes nothing.
+pub fn inspect_folder(config: &Config) -> Result<Contents> {
+    let (disk, dir): (Arc<dyn Disk>, _) = (Arc::new(OsDisk), &config.data_dir);
+    if !has_journal(config, &disk)? {
+        return Ok(Contents::Empty);
+    }
+    let contents = match config.role {
+        Role::Ledger => Ok(Contents::Own),
+        Role::Gateway | Role::Follower => Store::inspect(dir, &owner(config)?, disk),
+    };
+    contents.with_context(|| format!("cannot open {}", dir.display()))
 }
 
 /// See [`Options::runs_note`].

@@ -25,23 +25,41 @@ pub struct FirstBoot<'a> {
 }
 
 impl FirstBoot<'_> {
-    /// Writes nothing.
-    pub fn check(config: &Config) -> Result<FirstBoot<'_>> {
+    fn read(config: &Config) -> Result<FirstBoot<'_>> {
         let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?.public());
         let note = config.key.with_added_extension("chains");
         let chains = if note.exists() { read_text(&note)? } else { String::new() };
-        // Each line has a chain and a key. One from 0.2.0 or earlier has no key, and so counts for any.
-        let (chain, own) = (genesis.chain().hash.to_string(), key.to_string());
+        Ok(FirstBoot { config, genesis, key, note, chains })
+    }
+
+    /// Each line has a chain and a key. One from 0.2.0 or earlier has no key, and so counts for any.
+    fn is_noted(&self) -> bool {
+        let (chain, own) = (self.genesis.chain().hash.to_string(), self.key.to_string());
         let is_of_another_key = |line: &str| line.split_whitespace().nth(1).is_some_and(|noted| noted != own);
+        self.chains.lines().any(|line| line.contains(&chain) && !is_of_another_key(line))
+    }
+
+    fn has_journal(&self) -> Result<bool> {
+        data_folder::has_journal(self.config, &(Arc::new(OsDisk) as Arc<dyn Disk>))
+    }
+
+    /// Whether the node's own files show an earlier boot.
+    pub fn is_past(config: &Config) -> Result<bool> {
+        let boot = FirstBoot::read(config)?;
+        Ok(boot.is_noted() || boot.has_journal()?)
+    }
+
+    /// Writes nothing.
+    pub fn check(config: &Config) -> Result<FirstBoot<'_>> {
+        let boot = FirstBoot::read(config)?;
         ensure!(
-            chains.lines().all(|line| !line.contains(&chain) || is_of_another_key(line)),
+            !boot.is_noted(),
             "{} has had its first boot on this chain, says {}; if its disk is lost, run it without init and it recovers",
             config.name,
-            note.display()
+            boot.note.display()
         );
-        let is_used = data_folder::has_journal(config, &(Arc::new(OsDisk) as Arc<dyn Disk>))?;
-        ensure!(!is_used, "cannot initialise {}: it already holds a journal", config.data_dir.display());
-        Ok(FirstBoot { config, genesis, key, note, chains })
+        ensure!(!boot.has_journal()?, "cannot initialise {}: it already holds a journal", config.data_dir.display());
+        Ok(boot)
     }
 
     /// Marks these nodes, once it has tried for all of them what marking needs.

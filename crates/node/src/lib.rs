@@ -49,7 +49,7 @@ mod wire;
 mod wiring;
 
 pub use config::{Config, Role};
-pub use data_folder::mark_move;
+pub use data_folder::{inspect_folder, mark_move};
 pub use descriptors::allow_many_files;
 pub use environment::{Environment, WrapMachine, WrapRelayed, WrapSocket};
 pub use files::{read_json, read_text, read_toml, write_atomically, write_json};

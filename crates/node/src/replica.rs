@@ -12,7 +12,7 @@ use tidewater_inbox::AdoptionStatus;
 use tidewater_ledger::{Replica, Status};
 use tidewater_ledger_client::{Client, wire::HistoryStatus};
 use tidewater_names::Names;
-use tidewater_rules::{Genesis, SecretKey, Slot};
+use tidewater_rules::{Genesis, Hash, PublicKey, SecretKey, Slot};
 
 use crate::{
     Config, Environment, Role,
@@ -24,6 +24,7 @@ use crate::{
 
 struct Service {
     name: String,
+    key: PublicKey,
     /// Of all replicas, in the order of the genesis file.
     names: Vec<String>,
     hosts: Names,
@@ -36,7 +37,9 @@ struct Service {
 struct Report {
     name: String,
     role: Role,
+    key: PublicKey,
     version: &'static str,
+    chain: Hash,
     /// The last slot that the ledger has seen extend the log, with the names of its leader and witnesses.
     slot: Slot,
     leader: Option<String>,
@@ -61,7 +64,22 @@ impl Service {
         let clock_warning = self.replica.clock_offsets().warning();
         let (role, version) = (Role::Ledger, env!("CARGO_PKG_VERSION"));
         let rules = RulesStatus::of(&schedule, slot, self.adoption.lock().as_ref());
-        Report { rules, name, role, version, slot, leader, witnesses, saved, leader_name, clock_warning, status }
+        let (key, chain) = (self.key, schedule.chain().hash);
+        Report {
+            rules,
+            name,
+            role,
+            key,
+            chain,
+            version,
+            slot,
+            leader,
+            witnesses,
+            saved,
+            leader_name,
+            clock_warning,
+            status,
+        }
     }
 }
 
@@ -91,7 +109,8 @@ pub async fn run(
     };
     let replica = Replica::start(replica, disk).await.context("cannot start the ledger replica")?;
     tokio::spawn(address_book.keep());
-    let service = Arc::new(Service { name: config.name, names, hosts, replica, adoption: Mutex::default() });
+    let service =
+        Arc::new(Service { name: config.name, key: key.public(), names, hosts, replica, adoption: Mutex::default() });
     tokio::spawn(tidewater_api::replica::serve(bind_api(config.api.listen)?, service.clone()));
     tokio::spawn(give_readiness(service.clone(), client, key));
     let watched = service.clone();

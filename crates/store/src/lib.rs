@@ -13,6 +13,7 @@ mod folder;
 mod frame;
 mod health;
 mod index;
+mod inspect;
 mod intake;
 mod journal;
 mod log;
@@ -45,6 +46,7 @@ pub use crate::{
     folder::checksum,
     frame::MAX_COPIED_BYTES,
     health::WritePause,
+    inspect::Contents,
     log::{Log, Share},
     moving::TenureFile,
     runs::runs_note_of,

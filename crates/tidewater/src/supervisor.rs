@@ -10,7 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail, ensure};
+use http_body_util::{BodyExt, Limited};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tidewater_node::{Config, cluster::NodeEntry};
@@ -18,6 +19,8 @@ use tokio::signal::unix::{self, SignalKind, signal};
 
 /// How long nodes get to stop before they are killed.
 const STOP_WAIT: Duration = Duration::from_secs(5);
+const READINESS_WAIT: Duration = Duration::from_secs(2);
+const MAX_REASON_BYTES: usize = 64 << 10;
 const POLL: Duration = Duration::from_millis(50);
 
 /// Dropping it stops the nodes.
@@ -92,7 +95,7 @@ impl Supervisor {
     /// Calls `meanwhile` each time that it finds a node not ready.
     async fn poll_until_ready(&mut self, meanwhile: impl Fn(&mut Self, &NodeEntry) -> Result<()>) -> Result<()> {
         for node in self.nodes() {
-            while !is_ready(&node).await? {
+            while readiness(&node.api).await.is_err() {
                 meanwhile(self, &node)?;
                 tokio::time::sleep(POLL).await;
             }
@@ -178,10 +181,16 @@ impl Drop for Supervisor {
     }
 }
 
-async fn is_ready(node: &NodeEntry) -> Result<bool> {
+/// What `/readyz` says at a plain HTTP address.
+pub async fn readiness(api: &str) -> Result<()> {
     let http = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http::<String>();
-    let answer = tokio::time::timeout(Duration::from_secs(2), http.get(format!("{}/readyz", node.api).parse()?));
-    Ok(matches!(answer.await, Ok(Ok(answer)) if answer.status().is_success()))
+    let ask = async {
+        let (head, body) = http.get(format!("{api}/readyz").parse()?).await?.into_parts();
+        let text = Limited::new(body, MAX_REASON_BYTES).collect().await.map_err(Error::from_boxed)?.to_bytes();
+        ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&text));
+        Ok(())
+    };
+    tokio::time::timeout(READINESS_WAIT, ask).await?
 }
 
 /// Prints a line. Unlike `println!`, it does not end this process, and the nodes with it, if the output has closed.

@@ -9,7 +9,8 @@ use std::{
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Type};
 
-const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// What each socket asks the kernel for, each way.
+pub const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 
 pub struct Port {
     socket: std::net::UdpSocket,

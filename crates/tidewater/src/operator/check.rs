@@ -8,11 +8,15 @@ use tidewater_node::{Config, Role};
 use tidewater_rules::naming::{check_address, check_label};
 
 pub fn run(path: &Path) -> Result<()> {
+    print!("{}", load(path)?.to_toml()?);
+    Ok(())
+}
+
+pub fn load(path: &Path) -> Result<Config> {
     let config = Config::load(path)?;
     let faults = faults(&config);
     ensure!(faults.is_empty(), "a node cannot run with {}:\n  {}", path.display(), faults.join("\n  "));
-    print!("{}", config.to_toml()?);
-    Ok(())
+    Ok(config)
 }
 
 fn faults(config: &Config) -> Vec<String> {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use tidewater_inbox::Gateway;
 use tidewater_ledger_client::Client;
 use tidewater_node::{Config, FirstBoot, Role, cluster::NodeEntry};
 use tidewater_rules::{Genesis, Slot};
@@ -30,15 +31,18 @@ pub async fn mark(configs: &[Config]) -> Result<()> {
         if let Some(ledger) = ledger
             && let Some((gateway, settled)) = membership::registered(ledger, boot.key).await?
         {
-            let untouched = settled == Slot(0) || gateway.first_slot.is_none_or(|first| first > settled);
             let name = &boot.config.name;
             ensure!(
-                untouched,
+                !has_had_duties(&gateway, settled),
                 "{name}: the chain has run with this gateway in its set; run it without init and it recovers"
             );
         }
     }
     FirstBoot::mark_all(boots)
+}
+
+pub fn has_had_duties(gateway: &Gateway, settled: Slot) -> bool {
+    settled > Slot(0) && gateway.first_slot.is_some_and(|first| first <= settled)
 }
 
 /// [`mark`], for nodes of a `cluster.json`.

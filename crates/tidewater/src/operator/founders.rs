@@ -32,7 +32,7 @@ pub fn check(genesis: &Genesis) -> Result<()> {
 }
 
 /// The one spelling of a host, unless it stands for no machine or for many.
-fn one_machine(host: &str) -> Result<String> {
+pub fn one_machine(host: &str) -> Result<String> {
     let Ok(ip) = host.trim_matches(['[', ']']).parse::<IpAddr>() else {
         return Ok(host.trim_end_matches('.').to_ascii_lowercase());
     };

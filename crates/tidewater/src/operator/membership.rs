@@ -152,6 +152,14 @@ pub async fn registered(ledger: &Client, key: PublicKey) -> Result<Option<(Gatew
     Ok(gateway.map(|gateway| (gateway, block.value.tip.position.slot)))
 }
 
+pub fn registration(name: &str, zone: &str, addresses: &Addresses, stake: u64, owner: Option<OwnerKey>) -> Action {
+    let (name, zone, address, api) = (name.into(), zone.into(), addresses.address.clone(), addresses.api.clone());
+    match owner {
+        Some(OwnerKey(owner)) => Action::RegisterOwned { owner, stake, name, zone, address, api },
+        None => Action::Register { stake, name, zone, address, api },
+    }
+}
+
 pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     use Command::*;
     let (Register { node, .. }
@@ -165,18 +173,12 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
     let mut earlier = Vec::new();
     let (action, effect) = match command {
-        Register { zone, addresses: Addresses { address, api }, stake, owner, .. } => {
+        Register { zone, addresses, stake, owner, .. } => {
             let terms = ledger.adoption().await?.terms;
             let stake = stake.unwrap_or(terms.stake);
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
-            let register = |name: &str, zone: &str| {
-                let (name, zone, address, api) = (name.into(), zone.into(), address.clone(), api.clone());
-                match owner {
-                    Some(OwnerKey(owner)) => Action::RegisterOwned { owner, stake, name, zone, address, api },
-                    None => Action::Register { stake, name, zone, address, api },
-                }
-            };
+            let register = |name: &str, zone: &str| registration(name, zone, &addresses, stake, owner);
             let action = register(&config.name, zone_among(members.clone().map(|member| &*member.zone), &zone));
             // Since the first try, a block may have brought another spelling, and the name may have been edited.
             earlier.push(register(&config.name, &zone));

@@ -1,11 +1,13 @@
 //! The commands of those who run nodes.
 
 mod check;
+mod doctor;
 mod enqueue;
 pub mod first_boots;
 mod founders;
 mod founding;
 mod hosts;
+mod join;
 mod membership;
 mod moving;
 mod owner;
@@ -23,6 +25,10 @@ use crate::block_on;
 pub enum Command {
     /// Run a gateway, a follower or a ledger replica. SIGTERM hands its duties over first; SIGINT does not.
     Run(NodeArgs),
+    /// Set a new gateway's folder up, pay its stake and register it. After a failure, run it again.
+    Join(join::Args),
+    /// Say what is wrong with a node, running or not, and the next safe step. It fails unless nothing is.
+    Doctor(doctor::Args),
     /// Mark a node's first boot on a chain. Never for a node that has lost its disk.
     Init(NodeArgs),
     /// Mark a stopped gateway's data folder before you move or copy it, so that the gateway keeps its votes.
@@ -85,6 +91,8 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Run(node) => tidewater_node::run(Config::load(&node.config)?, Environment::default()),
+            Command::Join(args) => block_on(join::run(args)),
+            Command::Doctor(args) => block_on(doctor::run(args)),
             Command::Init(node) => block_on(init(&node.config)),
             Command::Move(node) => mark_move(&node.gateway()?),
             Command::Config(ConfigCommand::Defaults) => {
@@ -116,4 +124,9 @@ fn mark_move(config: &Config) -> Result<()> {
     tidewater_node::mark_move(config)?;
     println!("Marked {}. Move or copy it whole, and start {} on it.", config.data_dir.display(), config.name);
     Ok(())
+}
+
+/// A path as part of a command that is printed for someone to run.
+fn shell_word(path: &Path) -> String {
+    shlex::try_quote(&path.to_string_lossy()).unwrap_or_default().into()
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use tidewater_inbox::Gateway;
 use tidewater_ledger_client::Client;
 use tidewater_rules::{Member, PublicKey};
 use tokio::time::{sleep, timeout};
@@ -16,16 +17,23 @@ const GRACE: Duration = Duration::from_secs(15);
 
 /// Waits for the block that has the gateway at `address` and `api`. The order stands even if none comes.
 pub async fn until_listed(ledger: &Client, key: PublicKey, address: &str, api: &str) -> Result<()> {
-    let has_moved = |member: &Member| member.address == address && member.api == api;
+    match await_entry(ledger, key, |member| member.address == address && member.api == api).await? {
+        Some(_) => println!("A block has it."),
+        None => eprintln!("No block has it yet. Move no other gateway until `gateway show` does."),
+    }
+    Ok(())
+}
+
+/// The key's entry in the registry, once a block has one that `fits`. `None` if that is overdue.
+pub async fn await_entry(ledger: &Client, key: PublicKey, fits: impl Fn(&Member) -> bool) -> Result<Option<Gateway>> {
     let listed = async {
-        while !matches!(registered(ledger, key).await, Ok(Some((entry, _))) if has_moved(&entry.member)) {
-            sleep(POLL).await;
+        loop {
+            match registered(ledger, key).await {
+                Ok(Some((entry, _))) if fits(&entry.member) => return entry,
+                _ => sleep(POLL).await,
+            }
         }
     };
     let patience = Duration::from_millis(ledger.genesis().block_ms) + GRACE;
-    match until_interrupted(async { Ok(timeout(patience, listed).await) }).await? {
-        Some(Ok(())) => println!("A block has it."),
-        _ => eprintln!("No block has it yet. Move no other gateway until `gateway show` does."),
-    }
-    Ok(())
+    Ok(until_interrupted(async { Ok(timeout(patience, listed).await.ok()) }).await?.flatten())
 }

@@ -1,9 +1,6 @@
 //! `tidewater sign-off`: shows who is missing and what may be lost, and gives the ledger this operator's order.
 
-use std::{
-    io::{IsTerminal, Write, stderr, stdin},
-    net::{Ipv4Addr, Ipv6Addr},
-};
+use std::io::{IsTerminal, Write, stderr, stdin};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{
@@ -30,12 +27,8 @@ pub struct Args {
 
 pub async fn run(Args { node, slot, dry_run }: Args) -> Result<()> {
     let config = node.gateway()?;
-    let mut api = config.api.listen;
-    if api.ip().is_unspecified() {
-        api.set_ip(if api.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
-    }
     let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?);
-    let rpc = Rpc::new(&format!("http://{api}"))?;
+    let rpc = Rpc::new(&config.api.local_url())?;
     let status = rpc.status().await?;
     eprintln!("{}\n\n{}\n", situation(&status), consequences(slot));
     if dry_run {

@@ -1,0 +1,144 @@
+//! Whether the node runs and is ready, and if it does not run, how to start it on the folder that it has.
+
+use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path};
+
+use serde_json::{Value, json};
+use tidewater_client::{Error, Rpc, wire::Status};
+use tidewater_node::{FirstBoot, Role, inspect_folder};
+use tidewater_store::Contents;
+
+use super::{Check, Finding, Ledger, Patient};
+use crate::{operator::first_boots::has_had_duties, supervisor::readiness};
+
+pub enum Process {
+    Stopped,
+    /// Something holds the folder or the API's port, and does not answer.
+    Silent,
+    /// Another node, or another program, has the API's port.
+    Other(String),
+    Running {
+        /// A replica's has other fields.
+        status: Option<Box<Status>>,
+        release: String,
+        readiness: anyhow::Result<()>,
+    },
+}
+
+impl Process {
+    pub async fn find(Patient { config, genesis, key, .. }: &Patient) -> Process {
+        let url = config.api.local_url();
+        let ask = async { Rpc::new(&url)?.call::<Value>("tw_status", [(); 0]).await };
+        let status = match ask.await {
+            Ok(status) => status,
+            Err(_) if is_locked(&config.data_dir) => return Process::Silent,
+            Err(Error::Unreachable { .. }) => return Process::Stopped,
+            Err(_) => return Process::Other("another program".into()),
+        };
+        if status["key"] != json!(key) || status["chain"] != json!(genesis.chain().hash) {
+            return Process::Other(format!("the node {}, with another key or chain,", status["name"]));
+        }
+        let release = status["version"].as_str().unwrap_or_default().into();
+        Process::Running { status: serde_json::from_value(status).ok(), release, readiness: readiness(&url).await }
+    }
+
+    pub fn status(&self) -> Option<&Status> {
+        if let Process::Running { status, .. } = self { status.as_deref() } else { None }
+    }
+}
+
+/// Trying the lock could make a node fail that starts at this moment, so it reads the kernel's list.
+fn is_locked(dir: &Path) -> bool {
+    let (Ok(folder), Ok(locks)) = (fs::metadata(dir), fs::read_to_string("/proc/locks")) else { return false };
+    let (major, minor) = (rustix::fs::major(folder.dev()), rustix::fs::minor(folder.dev()));
+    locks.contains(&format!(" {major:02x}:{minor:02x}:{} ", folder.ino()))
+}
+
+pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> Vec<Finding> {
+    let api = patient.config.api.listen;
+    match process {
+        Process::Stopped => examine_stopped(patient, ledger),
+        Process::Silent => vec![Check::Process.wrong(
+            format!("a process holds the data folder, but no node answers at {api}"),
+            "If it has just started, give it a minute. Otherwise read its log, and restart it. Start no second one.",
+        )],
+        Process::Other(who) => vec![
+            Check::Process
+                .wrong(format!("{who} listens at {api}"), "Give this node another api.listen, or stop the other."),
+        ],
+        Process::Running { status, release, readiness } => {
+            let ready = match readiness {
+                Err(why) => Check::Ready
+                    .wrong(why.to_string(), "If it has just started or joined, wait. Otherwise read its log."),
+                Ok(()) => match status.as_ref().and_then(|status| status.declines.as_ref()) {
+                    Some(why) => Check::Ready
+                        .note(format!("it is ready, but declines to lead, since {why}"))
+                        .then("If that lasts, give it a faster line, or a machine that does not stutter."),
+                    None => Check::Ready.ok("it is ready"),
+                },
+            };
+            let own = env!("CARGO_PKG_VERSION");
+            let runs = match release == own {
+                true => Check::Process.ok(format!("it runs release {release}")),
+                false => Check::Process.note(format!("it runs release {release}, and this program is {own}")),
+            };
+            vec![Check::Folder.ok("the node has it open, and watches it"), runs, ready]
+        }
+    }
+}
+
+fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
+    let stopped = |step: String| Check::Process.wrong("it is not running", step);
+    let run = format!("by its service or with {}", patient.command("run"));
+    let start = format!("Make sure that it runs nowhere else, and start it, {run}.");
+    let contents = match inspect_folder(&patient.config) {
+        Ok(contents) => contents,
+        Err(error) => {
+            let step = "Point data_dir at this node's own folder. If that is lost, use an empty one, without `init`.";
+            return vec![Check::Folder.wrong(format!("{error:#}"), step), stopped(start)];
+        }
+    };
+    let folder = match contents {
+        Contents::Empty if patient.config.role == Role::Follower => Check::Folder.ok("it is empty"),
+        Contents::Empty => {
+            let init = patient.command("init");
+            let step = match has_run(patient, ledger) {
+                Some(true) => format!(
+                    "This node has run before. If its folder still exists, point data_dir at it. \
+                     Then start it, {run}. Do not run `init`."
+                ),
+                _ => format!("Run {init}, but only if this key has never run on this chain. Then start it, {run}."),
+            };
+            return vec![Check::Folder.note("it is empty"), stopped(step)];
+        }
+        Contents::Copy if patient.is_gateway() => Check::Folder.wrong(
+            "it is a copy that was not marked for a move, so a start on it gives up the gateway's votes",
+            "Run `tidewater move` on the original, and copy that again. Start on this one only if the original is lost.",
+        ),
+        Contents::WithoutVotes if patient.is_gateway() => {
+            Check::Folder.note("it has no record of the gateway's votes, so the gateway recovers from its peers")
+        }
+        Contents::Moved => Check::Folder.ok("it was marked for a move, and its first start needs the ledger"),
+        _ => Check::Folder.ok("it holds this node's journal"),
+    };
+    let mut findings = vec![folder];
+    findings.extend(foreign_address("api.listen", patient.config.api.listen));
+    findings.extend(foreign_address("network.listen", patient.config.network.listen));
+    findings.push(stopped(start));
+    findings
+}
+
+fn foreign_address(setting: &str, address: SocketAddr) -> Option<Finding> {
+    let error = std::net::UdpSocket::bind((address.ip(), 0)).err()?;
+    let step = format!("Give {setting} an address of this machine, or 0.0.0.0.");
+    Some(Check::Process.wrong(format!("it cannot listen on {address}: {error}"), step))
+}
+
+/// What the guards of `init` would say, as far as that can be known.
+fn has_run(patient: &Patient, ledger: &Ledger) -> Option<bool> {
+    if FirstBoot::is_past(&patient.config).ok()? {
+        return Some(true);
+    }
+    let (block, _) = ledger.registry.as_ref()?;
+    let had_duties = ledger.entry(&patient.key).is_some_and(|entry| has_had_duties(entry, block.tip.position.slot));
+    Some(had_duties || patient.config.role == Role::Ledger)
+}

@@ -1,0 +1,91 @@
+//! `tidewater doctor`.
+
+use std::{fs, path::Path, process::Command};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tidewater_node::{Config, cluster::Ports};
+
+use crate::harness::*;
+
+pub struct Report(Vec<Value>);
+
+impl Report {
+    pub fn of(config: &Path) -> Report {
+        let output = command(Path::new("/"), &format!("doctor --json --config {}", config.display())).output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let findings = report["findings"].as_array().unwrap().clone();
+        let first_fault = findings.iter().find(|finding| finding["verdict"] == "wrong");
+        assert_eq!(output.status.success(), first_fault.is_none());
+        assert_eq!(&report["next_step"], first_fault.map_or(&Value::Null, |fault| &fault["step"]));
+        println!("{report}");
+        Report(findings)
+    }
+
+    /// Without those of the machine that the tests run on.
+    pub fn faults(&self) -> Vec<&str> {
+        let wrong = self.0.iter().filter(|finding| finding["verdict"] == "wrong");
+        let checks = wrong.map(|finding| finding["check"].as_str().unwrap());
+        checks.filter(|check| !["disk", "syncs", "buffers"].contains(check)).collect()
+    }
+
+    pub fn says(&self, check: &str, words: &str) -> bool {
+        self.0.iter().any(|finding| finding["check"] == check && finding.to_string().contains(words))
+    }
+}
+
+pub async fn diagnosed(config: &Path, faults: &[&str], check: &str, words: &str) {
+    let fits = |report: Report| (report.faults() == faults && report.says(check, words)).then_some(());
+    eventually(&format!("the doctor finds {faults:?} and says {words:?}"), async || fits(Report::of(config))).await;
+}
+
+fn contents(dir: &Path) -> Vec<u8> {
+    Command::new("tar").args(["-c", "--sort=name", "--mtime=@0", "."]).current_dir(dir).output().unwrap().stdout
+}
+
+#[tokio::test]
+async fn the_doctor_passes_sound_nodes_and_guides_operators_through_a_stopped_chain() {
+    let mut bench = Bench::start(8, 1).await;
+    for name in ["gateway-0", "ledger-0", "follower-0"] {
+        diagnosed(&bench.node(name).config, &[], "clock", "within").await;
+    }
+    let stopped = ["gateway-4", "gateway-5", "gateway-6", "gateway-7"];
+    for name in stopped {
+        bench.stop(name, Signal::KILL).await;
+    }
+    diagnosed(&bench.node("gateway-0").config, &["chain", "ready"], "chain", "sign-off --dry-run --slot").await;
+    diagnosed(&bench.node("gateway-4").config, &["process", "chain"], "chain", "waits for this gateway").await;
+    stopped.iter().for_each(|name| bench.restart(name));
+    diagnosed(&bench.node("gateway-4").config, &[], "registration", "active").await;
+}
+
+#[tokio::test]
+async fn the_doctor_judges_a_stopped_nodes_folder_and_port_and_changes_nothing() {
+    let (mut bench, spare) = (Bench::start(9, 0).await, Ports::claim(1).unwrap());
+    diagnosed(&bench.node("gateway-0").config, &[], "ledger", "all 3 replicas").await;
+    for name in ["gateway-0", "ledger-0"] {
+        bench.stop(name, Signal::KILL).await;
+    }
+    let edited = |name: &str, edit: &dyn Fn(&mut Config)| {
+        let (mut config, file) =
+            (Config::load(&bench.node(name).config).unwrap(), bench.folder.path().join("edited.toml"));
+        edit(&mut config);
+        fs::write(&file, config.to_toml().unwrap()).unwrap();
+        file
+    };
+    let on_folder = |name, dir: &Path| Report::of(&edited(name, &|config| config.data_dir = dir.into()));
+    let (node, copy) = (bench.node("gateway-0"), bench.folder.path().join("copy"));
+    assert!(Command::new("cp").arg("-a").args([&node.data_dir, &copy]).status().unwrap().success());
+    let before = contents(&copy);
+
+    diagnosed(&node.config, &["process"], "inbound", "calls arrive").await;
+    assert!(on_folder("gateway-0", &copy).says("folder", "gives up the gateway's votes"));
+    assert!(on_folder("gateway-0", &copy.join("none")).says("process", "Do not run `init`"));
+    assert!(on_folder("ledger-0", &copy).says("folder", "belongs to a gateway"));
+    assert!(contents(&copy) == before && contents(&node.data_dir) == before);
+
+    // It calls the others and so becomes ready, but no follower could find it.
+    let moved = edited("gateway-0", &|config| config.network.listen.set_port(spare.list()[0]));
+    let _process = Process::start(bench.folder.path(), "run --config edited.toml");
+    diagnosed(&moved, &["inbound"], "inbound", "answers no call").await;
+}

@@ -1,0 +1,103 @@
+//! `tidewater join`.
+
+use std::{fs, time::Duration};
+
+use tidewater_client::{keys, read_genesis};
+use tidewater_inbox::Query;
+use tidewater_ledger_client::Client;
+use tidewater_node::cluster::Ports;
+use tidewater_rules::{PublicKey, SecretKey};
+
+use crate::{doctor::diagnosed, harness::*};
+
+const STAKE: u64 = 1_000_000_000;
+const BANK: [u8; 32] = [7; 32];
+
+async fn funded_chain() -> Bench {
+    let mut bench = Bench::planned(8, 0, |plan| {
+        (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (2, 4);
+        plan.genesis.balances.push((SecretKey::from_seed(BANK).public(), 5 * STAKE));
+    });
+    keys::create_from_seed(&bench.folder.path().join("bank.key"), BANK).unwrap();
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    balance(&bench, keys::generate().public()).await;
+    bench
+}
+
+/// As of a block that is made after the call.
+async fn balance(bench: &Bench, key: PublicKey) -> u64 {
+    let ledger = Client::new(read_genesis(&bench.cluster.genesis).unwrap());
+    let read = async || ledger.query(Query::account(key)).await.ok().flatten();
+    let height = eventually("there is a block", async || ledger.latest().await.ok().flatten()).await.block.value.height;
+    let later = async || read().await.filter(|(block, _)| block.value.height > height + 1);
+    eventually("there is a later block", later).await.1.accounts.iter().map(|account| account.balance).sum()
+}
+
+fn join_line(ports: &Ports, dir: &str, name: &str) -> String {
+    let addresses = format!("--address 127.0.0.1:{} --api http://127.0.0.1:{}", ports.list()[0], ports.list()[1]);
+    format!("join --genesis genesis.json --dir {dir} --name {name} --zone north {addresses}")
+}
+
+/// Runs the line until the ledger has answered, and gives all that it said last.
+async fn outcome(bench: &Bench, line: &str) -> String {
+    let run = async || {
+        let output = command(bench.folder.path(), line).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).ok().filter(|said| !said.contains("not finished"))
+    };
+    eventually("the ledger answers", run).await
+}
+
+async fn says(bench: &Bench, line: &str, words: &str) {
+    let said = outcome(bench, line).await;
+    assert!(said.contains(words), "`{line}` said: {said}");
+}
+
+#[tokio::test]
+async fn a_join_that_fails_is_finished_by_the_next_and_the_gateway_saves() {
+    let (bench, ports) = (funded_chain().await, Ports::claim(2).unwrap());
+    let (dir, line) = (bench.folder.path(), join_line(&ports, "oslo", "oslo"));
+    says(&bench, &join_line(&ports, "oslo", "gateway-1"), "another gateway has the name").await;
+    says(&bench, &join_line(&ports, "oslo", "olso"), &format!("lacks {STAKE} of its stake")).await;
+    keys::create(&dir.join("poor.key")).unwrap();
+    says(&bench, &format!("{line} --key poor.key"), "cannot pay the stake from --key").await;
+
+    let (config, key) = (dir.join("oslo/config.toml"), fs::read(dir.join("oslo/node.key")).unwrap());
+    let edited = fs::read_to_string(&config).unwrap() + "threads = 1\n";
+    fs::write(&config, &edited).unwrap();
+    says(&bench, &join_line(&ports, "oslo", "bergen"), "has the name oslo").await;
+    let line =
+        format!("{line} --key bank.key --owner {}", succeeds(dir, "owner new owner.key").lines().next().unwrap());
+    says(&bench, &line, "as gateway 8").await;
+    says(&bench, &line, "registered already").await;
+    let other_owner = succeeds(dir, "owner new other.key");
+    says(&bench, &format!("{} --owner {other_owner}", join_line(&ports, "oslo", "oslo")), "not with that owner").await;
+    assert_eq!((fs::read_to_string(&config).unwrap(), fs::read(dir.join("oslo/node.key")).unwrap()), (edited, key));
+
+    let _gateway = Process::start(&dir.join("oslo"), "run --config config.toml");
+    diagnosed(&config, &[], "api", "it answers at").await;
+    save(&client(&bench.cluster.genesis, [format!("http://127.0.0.1:{}", ports.list()[1])]), "hello").await;
+    assert_eq!(balance(&bench, SecretKey::from_seed(BANK).public()).await, 4 * STAKE);
+}
+
+#[tokio::test]
+async fn joins_that_are_killed_or_overlap_pay_one_stake() {
+    let (bench, ports) = (funded_chain().await, Ports::claim(2).unwrap());
+    let (dir, paying) = (bench.folder.path(), |folder: &str, name| join_line(&ports, folder, name) + " --key bank.key");
+    for ms in 0..40 {
+        let _killed = Process::start(dir, &paying("killed", "killed"));
+        tokio::time::sleep(Duration::from_millis(3 * ms)).await;
+    }
+    says(&bench, &paying("killed", "killed"), "as gateway 8").await;
+
+    // Each copy of the folder stands for a run that has ended while its payment is still on its way.
+    let copies = ["a", "b", "c", "d"].map(|copy| {
+        fs::create_dir(dir.join(copy)).unwrap();
+        keys::create_from_seed(&dir.join(copy).join("node.key"), [8; 32]).unwrap();
+        paying(copy, "twice")
+    });
+    for run in copies.each_ref().map(|line| Process::start(dir, line)) {
+        run.exit().await;
+    }
+    says(&bench, &copies[0], "as gateway 9").await;
+    assert_eq!(balance(&bench, SecretKey::from_seed(BANK).public()).await, 3 * STAKE);
+}
