@@ -142,7 +142,8 @@ async fn the_whole_log_outlives_a_bucket_that_is_down_and_every_replicas_disk() 
     let (data, credentials) = (dir.path().join("data"), dir.path().join("credentials"));
     fs::create_dir_all(data.join("history")).unwrap();
     fs::write(&credentials, format!("tester\n{secret}\n")).unwrap();
-    let address = (20_000..30_000).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()?.local_addr().ok());
+    // Below the ports that clusters claim, since those may run meanwhile.
+    let address = (12_000..16_000).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()?.local_addr().ok());
     let (address, mut server) = (address.unwrap(), None);
     let mut switch = async |is_up: bool| {
         let mut minio = Command::new("minio");

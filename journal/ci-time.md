@@ -1,0 +1,21 @@
+# A quick and steady CI
+
+## Time
+
+`.ci/run` took over 25 minutes on 32 cores. Cargo runs test programs one after another, and each waits for its slowest test.
+
+| Part | Before | Cause | Change |
+| --- | --: | --- | --- |
+| Clippy and the tests' build | up to 580 s for the build | They shared a target folder and its lock | A folder for clippy, and all builds start at once (`1dac5e9c`) |
+| Demo, guides, web tests, audit | | One after another, though they mostly wait | Side by side from 16 cores on |
+| The simulator's runs | 305 s | A test played its seeds on one thread | The same seeds on all cores (`c2e99401`) |
+| The lab's runs | 175 s | One cluster at a time | One for each eight cores |
+| Cluster tests, ledger tests | 113 and 108 s | One fault test each that waits that long | None, since their timing is the test |
+
+A runner with a process for each test would overlap those last two. It was not taken: CI must run the README's command, and real clusters would share their cores with the simulator.
+
+## A test that failed now and then
+
+A client's test stopped its gateway, and expected that nobody could prove the promise. In CI the promise was proved, and it had a fragment of three entries, where the test had saved one.
+Another test's node had been given the freed port, and all tests share a genesis and make the same transactions. With 300 ephemeral ports the old test failed in 1 of 14 runs.
+Since `20a9de34` each server that stops has a loopback address of its own.
