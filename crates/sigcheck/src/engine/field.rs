@@ -89,11 +89,17 @@ impl<L: Lanes> Mul for Tight<L> {
 
     #[inline(always)]
     fn mul(self, other: Tight<L>) -> Product<L> {
-        Limbs::checked(arithmetic::multiply(&self.0, &other.0))
+        self.times(&other)
     }
 }
 
 impl<L: Lanes> Tight<L> {
+    /// With floats the second factor is read from memory, so this saves a copy of one that lies there.
+    #[inline(always)]
+    pub fn times(self, other: &Tight<L>) -> Product<L> {
+        Limbs::checked(arithmetic::multiply(&self.0, &other.0))
+    }
+
     #[inline(always)]
     pub fn square(self) -> Product<L> {
         Limbs::checked(arithmetic::square(&self.0))

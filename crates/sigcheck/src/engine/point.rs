@@ -42,6 +42,13 @@ pub type AddendRow = Row<5>;
 
 impl<const REGISTERS: usize> Row<REGISTERS> {
     #[inline(always)]
+    pub fn prefetch(&self) {
+        for line in self.0.iter().step_by(2) {
+            line.prefetch();
+        }
+    }
+
+    #[inline(always)]
     fn gather<const N: usize>(rows: [&Self; LANES]) -> [Tight; N] {
         let mut coordinates = [Tight::ZERO; N];
         each!(register < 5 => if register < REGISTERS {
@@ -74,9 +81,10 @@ impl Point {
         let a = (self.y - self.x).carry() * other.difference.blend(negate, other.sum);
         let b = (self.y + self.x).carry() * other.sum.blend(negate, other.difference);
         let (e, h) = ((b - a).carry(), (b + a).carry());
-        let c = self.t.carry() * other.product;
+        let c = self.t.carry().times(&other.product);
         let (f, g) = ((two_zz - c).carry(), (two_zz + c).carry());
-        Point { z: f * g, t: e * h, x: e * f.blend(negate, g), y: g.blend(negate, f) * h }
+        let (f, g) = (f.blend(negate, g), g.blend(negate, f));
+        Point { z: f.times(&g), y: h.times(&g), x: f.times(&e), t: h.times(&e) }
     }
 
     #[inline(always)]
@@ -86,7 +94,7 @@ impl Point {
 
     #[inline(always)]
     pub fn add_addend(&self, other: &Addend, negate: Mask) -> Point {
-        self.add_with(&other.scaled, self.z.carry() * other.two_z, negate)
+        self.add_with(&other.scaled, self.z.carry().times(&other.two_z), negate)
     }
 
     pub fn add(&mut self, other: &Point, negate: Mask) {

@@ -108,11 +108,7 @@ pub fn verify(minus_base: &BaseTable, batch: &[Signed], keys: &[&KeyTable]) -> b
             keys[n].look_up(k, &mut found);
             minus_base.look_up(&s, &mut found);
         }
-        let prefetch = |n: usize| {
-            for row in found.get(n).iter().flat_map(|found| found.rows) {
-                row.0.iter().step_by(2).for_each(|line| line.prefetch());
-            }
-        };
+        let prefetch = |n: usize| found.get(n).iter().flat_map(|found| found.rows).for_each(AffineRow::prefetch);
         (0..AHEAD).for_each(prefetch);
         let rs = decompress(&batch.iter().map(Signed::r).collect::<Few<_>>(), 0);
         if !rs.invalid.is_empty() {
