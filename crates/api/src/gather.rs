@@ -117,7 +117,8 @@ impl Source for Rounds {
             return round.submit(&server, verdicts);
         }
         self.checking = Some(self.runtime.spawn(async move {
-            let verdicts = check_aside(&server, &round.transactions).await;
+            let verdicts;
+            (round.transactions, verdicts) = check_aside(&server, round.transactions).await;
             round.submit(&server, verdicts);
         }));
     }
@@ -152,9 +153,9 @@ impl Round {
     }
 }
 
-async fn check_aside(server: &Server, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
+async fn check_aside(server: &Server, transactions: Vec<Transaction>) -> (Vec<Transaction>, Vec<Result<(), Refusal>>) {
     let threads = (transactions.len() / SHARE).clamp(1, MAX_CHECKERS);
-    let shares = transactions.chunks(transactions.len().div_ceil(threads));
-    let checked = join_all(shares.map(|share| server.check_aside(share.to_vec()))).await;
-    checked.into_iter().flat_map(|(_, verdicts)| verdicts).collect()
+    let (size, mut rest) = (transactions.len().div_ceil(threads), transactions.into_iter());
+    let checked = join_all((0..threads).map(|_| server.check_aside(rest.by_ref().take(size).collect()))).await;
+    checked.into_iter().flat_map(|(share, verdicts)| share.into_iter().zip(verdicts)).collect()
 }

@@ -249,6 +249,17 @@ impl Message {
         }
     }
 
+    /// The users' transactions that it carries outside a fragment.
+    fn entries(&self) -> Option<&Entries> {
+        match self {
+            Message::Forward { entries, .. } | Message::Appeal { entries, .. } | Message::Supply { entries, .. } => {
+                Some(entries)
+            }
+            Message::Outline(outline) => Some(&outline.rest),
+            _ => None,
+        }
+    }
+
     /// Tells `origin` where its transactions are. `None` if they are not within the fragment.
     pub fn placed(
         fragment: &Fragment,
@@ -378,6 +389,16 @@ pub fn check(
     me: &PublicKey,
     messages: Vec<(PublicKey, Message)>,
 ) -> Vec<Result<Checked, Invalid>> {
+    // Those that pass remember it, here and in the safety core. The others fail again below, with their messages.
+    let lists = Vec::from_iter(
+        messages
+            .iter()
+            .filter_map(|(_, message)| message.entries())
+            .filter(|entries| entries.bytes().len() <= MAX_FRAGMENT_BYTES),
+    );
+    if Entries::check_together(schedule.chain(), &lists).is_err() && lists.len() > 1 {
+        lists.iter().for_each(|entries| _ = Entries::check_together(schedule.chain(), &[entries]));
+    }
     let mut batch = Batch::default();
     let mut collect = |(from, message): (PublicKey, Message)| {
         let start = batch.0.len();

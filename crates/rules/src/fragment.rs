@@ -21,6 +21,8 @@ pub struct Fragment {
     header: SignedHeader,
     opening: Option<Opening>,
     entries: Entries,
+    /// Their signatures had passed before they were put in it.
+    entries_checked: bool,
     id: FragmentId,
     tree: OnceLock<Arc<merkle::Tree>>,
     verdict: OnceLock<Result<(), Invalid>>,
@@ -45,7 +47,7 @@ impl Fragment {
         key: &SecretKey,
         parent: &Header,
         opening: Option<(Slot, Opening)>,
-        entries: Entries,
+        mut entries: Entries,
         closing: bool,
         time_ms: u64,
     ) -> Fragment {
@@ -67,7 +69,15 @@ impl Fragment {
             ledger_height: block.map_or(parent.ledger_height, |block| block.value.height),
         };
         let (id, header) = (header.id(), SignedHeader::sign(chain, key, header));
-        Fragment { header, opening, entries, id, tree: tree.into(), verdict: OnceLock::new() }
+        Fragment {
+            header,
+            opening,
+            entries_checked: entries.take_mark(),
+            entries,
+            id,
+            tree: tree.into(),
+            verdict: OnceLock::new(),
+        }
     }
 
     /// It keeps the tree that it builds for the check, since whoever assembles a fragment will answer from it.
@@ -82,13 +92,21 @@ impl Fragment {
         header: SignedHeader,
         opening: Option<Opening>,
         root: Hash,
-        entries: Entries,
+        mut entries: Entries,
     ) -> Result<Fragment, Invalid> {
         require(entries.bytes().len() <= MAX_FRAGMENT_BYTES, "the fragment is too large")?;
         require(header.opening == opening.as_ref().map(Opening::hash), "the opening does not match the header")?;
         let matches = header.count as usize == entries.len() && header.entries_root == root;
         require(matches, "the entries do not match the header")?;
-        Ok(Fragment { id: header.id(), header, opening, entries, tree: OnceLock::new(), verdict: OnceLock::new() })
+        Ok(Fragment {
+            id: header.id(),
+            header,
+            opening,
+            entries_checked: entries.take_mark(),
+            entries,
+            tree: OnceLock::new(),
+            verdict: OnceLock::new(),
+        })
     }
 
     pub fn header(&self) -> &SignedHeader {
@@ -127,26 +145,17 @@ impl Fragment {
     ///
     /// The verdict is remembered, so a worker thread can pay for it ahead of the protocol's thread.
     pub fn check_contents(&self, schedule: &Schedule) -> Result<(), Invalid> {
-        self.check(schedule, true)
-    }
-
-    /// Settles the verdict of [`Fragment::check_contents`], for a caller that has checked each entry's chain and signature.
-    pub fn check_all_but_entry_signatures(&self, schedule: &Schedule) {
-        let _ = self.check(schedule, false);
-    }
-
-    fn check(&self, schedule: &Schedule, entry_signatures: bool) -> Result<(), Invalid> {
         if let Some(verdict) = self.verdict.get() {
             return verdict.clone();
         }
-        let verdict = self.judge_contents(schedule, entry_signatures);
+        let verdict = self.judge_contents(schedule);
         if verdict.as_ref().err().is_none_or(Invalid::is_senders_fault) {
             self.verdict.get_or_init(|| verdict.clone());
         }
         verdict
     }
 
-    fn judge_contents(&self, schedule: &Schedule, entry_signatures: bool) -> Result<(), Invalid> {
+    fn judge_contents(&self, schedule: &Schedule) -> Result<(), Invalid> {
         let mut batch = Batch::default();
         if let Some(opening) = &self.opening {
             opening.collect(&self.header, schedule, &mut batch)?;
@@ -156,7 +165,9 @@ impl Fragment {
             require(entry.is_valid_in(slot), "an entry's expiry does not fit the slot")?;
             require(entry.is_known_to(rules), "an entry's version is too high for the slot's rules")?;
         }
-        if entry_signatures {
+        if self.entries_checked {
+            self.entries.check_chain(schedule.chain())?;
+        } else {
             self.entries.collect(schedule.chain(), &mut batch)?;
         }
         batch.verify(schedule.chain())

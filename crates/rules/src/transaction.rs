@@ -4,14 +4,18 @@
 //! the sender's signature of all that (64). Integers are little-endian. The id is the SHA-256 of the whole.
 //! In version 2 the id (32) and the expiry slot (8) of a predecessor come before the payload.
 
-use std::io::{self, Read};
+use std::{
+    io::{self, Read},
+    slice,
+    sync::OnceLock,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
     Batch, ChainId, Hash, Invalid, MAX_FRAGMENT_BYTES, PublicKey, Purpose, Refusal, SecretKey, Signature, Slot,
-    error::require,
+    error::require, verified,
 };
 
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
@@ -138,11 +142,35 @@ impl<'a> TransactionRef<'a> {
     }
 }
 
+/// Says that a signature has passed in this process. Only the checks in this module set it, and no encoding carries it.
+///
+/// It follows a transaction into and out of [`Entries`], so whoever needs a valid one can ask for the check at no cost.
+#[derive(Clone, Debug, Default, Eq)]
+struct Mark(OnceLock<()>);
+
+impl Mark {
+    fn is_set(&self) -> bool {
+        self.0.get().is_some()
+    }
+
+    fn set(&self) {
+        _ = self.0.set(());
+    }
+}
+
+/// It is no part of the value.
+impl PartialEq for Mark {
+    fn eq(&self, _: &Mark) -> bool {
+        true
+    }
+}
+
 /// A well-formed transaction, whose signature may still be wrong.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
     bytes: Bytes,
     id: Hash,
+    checked: Mark,
 }
 
 impl Transaction {
@@ -182,7 +210,7 @@ impl Transaction {
         if TransactionRef::first_in(&bytes)?.0.len() != bytes.len() {
             return Err(Refusal::Malformed);
         }
-        Ok(Transaction { id: Hash::of(&bytes), bytes })
+        Ok(Transaction { id: Hash::of(&bytes), bytes, checked: Mark::default() })
     }
 
     pub fn id(&self) -> Hash {
@@ -197,10 +225,18 @@ impl Transaction {
         TransactionRef(&self.bytes)
     }
 
-    /// Checks each transaction's chain and signature.
+    /// Checks its chain and signature.
+    pub fn check(&self, chain: &ChainId) -> Result<(), Refusal> {
+        if self.checked.is_set() && self.fields().is_for(chain) {
+            return Ok(());
+        }
+        Transaction::check_each(chain, slice::from_ref(self))[0]
+    }
+
+    /// [`Transaction::check`] for each, in one batch.
     pub fn check_each(chain: &ChainId, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
         let mut verdicts = vec![Ok(()); transactions.len()];
-        let (mut batch, mut owners) = (Batch::default(), Vec::new());
+        let (mut batch, mut owners) = (Batch(Vec::with_capacity(verdicts.len())), Vec::with_capacity(verdicts.len()));
         for (n, transaction) in transactions.iter().enumerate() {
             if transaction.fields().is_for(chain) {
                 transaction.fields().collect(&transaction.bytes, &mut batch);
@@ -212,6 +248,9 @@ impl Transaction {
         for failed in chain.failures(&batch.0) {
             verdicts[owners[failed]] = Err(Refusal::BadSignature);
         }
+        let passed = || transactions.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
+        passed().for_each(|(transaction, _)| transaction.checked.set());
+        verified::note_submitted(&chain.hash, passed().map(|(transaction, _)| &transaction.id));
         verdicts
     }
 }
@@ -221,6 +260,7 @@ impl Transaction {
 pub struct Entries {
     bytes: Bytes,
     ids: Vec<Hash>,
+    checked: Mark,
 }
 
 impl Entries {
@@ -232,7 +272,7 @@ impl Entries {
             transactions.push(transaction);
             rest = &rest[transaction.len()..];
         }
-        Ok(Entries { ids: Hash::of_each(&transactions), bytes })
+        Ok(Entries { ids: Hash::of_each(&transactions), bytes, checked: Mark::default() })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -262,24 +302,55 @@ impl Entries {
 
     /// The entries as transactions that share this buffer.
     pub fn transactions(&self) -> impl Iterator<Item = Transaction> {
-        self.iter().map(|(id, transaction)| Transaction { bytes: self.bytes.slice_ref(transaction.0), id: *id })
+        self.iter().map(|(id, transaction)| Transaction {
+            bytes: self.bytes.slice_ref(transaction.0),
+            id: *id,
+            checked: self.checked.clone(),
+        })
     }
 
-    /// Checks every entry's chain, and adds their signatures to `batch`.
+    /// Whether the signatures have passed, which it then forgets.
+    pub(crate) fn take_mark(&mut self) -> bool {
+        std::mem::take(&mut self.checked).is_set()
+    }
+
+    pub(crate) fn check_chain(&self, chain: &ChainId) -> Result<(), Invalid> {
+        require(self.iter().all(|(_, transaction)| transaction.is_for(chain)), "a transaction is for another chain")
+    }
+
+    /// Checks every entry's chain, and adds to `batch` the signatures that this process does not know to be valid.
     pub fn collect(&self, chain: &ChainId, batch: &mut Batch) -> Result<(), Invalid> {
-        batch.0.reserve(self.len());
-        for (_, transaction) in self.iter() {
-            require(transaction.is_for(chain), "a transaction is for another chain")?;
-            transaction.collect(&self.bytes, batch);
+        self.check_chain(chain)?;
+        if !self.checked.is_set() {
+            batch.0.reserve(self.len());
+            let mut known = verified::were_submitted(&chain.hash, &self.ids).into_iter();
+            for (_, transaction) in self.iter().filter(|_| known.next() != Some(true)) {
+                transaction.collect(&self.bytes, batch);
+            }
         }
+        Ok(())
+    }
+
+    /// Checks the chain and signature of every entry of `lists`, in one batch. If all pass, no later check costs anything.
+    pub fn check_together(chain: &ChainId, lists: &[&Entries]) -> Result<(), Invalid> {
+        let mut batch = Batch::default();
+        lists.iter().try_for_each(|entries| entries.collect(chain, &mut batch))?;
+        batch.verify(chain)?;
+        lists.iter().for_each(|entries| entries.checked.set());
         Ok(())
     }
 }
 
 impl<'a> FromIterator<&'a Transaction> for Entries {
     fn from_iter<I: IntoIterator<Item = &'a Transaction>>(transactions: I) -> Entries {
-        let (parts, ids): (Vec<&[u8]>, Vec<Hash>) = transactions.into_iter().map(|t| (&t.bytes[..], t.id)).unzip();
-        Entries { bytes: parts.concat().into(), ids }
+        let mut all_checked = true;
+        let transactions = transactions.into_iter().inspect(|t| all_checked &= t.checked.is_set());
+        let (parts, ids): (Vec<&[u8]>, Vec<Hash>) = transactions.map(|t| (&t.bytes[..], t.id)).unzip();
+        Entries {
+            bytes: parts.concat().into(),
+            ids,
+            checked: if all_checked { Mark(().into()) } else { Mark::default() },
+        }
     }
 }
 

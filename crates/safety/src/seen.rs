@@ -13,7 +13,9 @@ use std::{
 };
 
 use foldhash::{HashMap, HashMapExt};
-use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS};
+use tidewater_rules::{
+    Basis, ChainId, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS,
+};
 
 use self::table::Table;
 use crate::{Chain, Core};
@@ -43,6 +45,7 @@ pub enum Validity {
 pub struct Draft<'a> {
     /// It is at the leader's tip.
     seen: &'a Seen,
+    chain: ChainId,
     slot: Slot,
     rules: u32,
     expiries: HashMap<Key, Slot>,
@@ -52,7 +55,7 @@ pub struct Draft<'a> {
 impl Draft<'_> {
     pub(crate) fn new<'a>(core: &Core, seen: &'a Seen, slot: Slot) -> Draft<'a> {
         let rules = core.schedule.rules(slot).unwrap_or(0);
-        Draft { seen, slot, rules, expiries: HashMap::new(), entries: Vec::new() }
+        Draft { seen, chain: *core.schedule.chain(), slot, rules, expiries: HashMap::new(), entries: Vec::new() }
     }
 
     /// The ids up to the fragment that it follows.
@@ -73,6 +76,7 @@ impl Draft<'_> {
             && fields.is_known_to(self.rules)
             && self.seen.index_of(&transaction.id(), fields.expiry()).is_none()
             && fields.after().is_none_or(is_before)
+            && transaction.check(&self.chain).is_ok()
     }
 
     /// Appends a transaction, and says whether it was valid there.

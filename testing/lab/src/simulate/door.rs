@@ -35,7 +35,7 @@ const PRESSURE: Micros = 3_000_000;
 /// How long the evidence for a repeat is waited for.
 const LOOKUP_PATIENCE: Micros = 10_000_000;
 
-type Verdicts = Vec<Result<(), Refusal>>;
+type Verdicts = Vec<Result<Transaction, Refusal>>;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -174,12 +174,12 @@ impl Door {
         for (place, share) in shares.enumerate().rev() {
             let share: Vec<Transaction> = share.iter().map(|(_, transaction)| transaction.clone()).collect();
             if submissions.len() <= SHARE {
-                verdicts[0] = Some(Transaction::check_each(&self.chain, &share));
+                verdicts[0] = Some(checked(&self.chain, share));
                 continue;
             }
             let door = self.clone();
             cause(Effect::Delegate(Box::new(move || {
-                let verdicts = Transaction::check_each(&door.chain, &share);
+                let verdicts = checked(&door.chain, share);
                 RUNTIME.then(move || {
                     let mut state = door.state.lock().unwrap();
                     state.round.as_mut().expect("a round waits for all its shares").verdicts[place] = Some(verdicts);
@@ -189,6 +189,12 @@ impl Door {
         }
         Round { submissions, verdicts }
     }
+}
+
+/// The very transactions that were checked go on, since they remember it.
+fn checked(chain: &ChainId, share: Vec<Transaction>) -> Vec<Result<Transaction, Refusal>> {
+    let verdicts = Transaction::check_each(chain, &share);
+    share.into_iter().zip(verdicts).map(|(transaction, verdict)| verdict.map(|()| transaction)).collect()
 }
 
 impl State {
@@ -251,9 +257,11 @@ impl State {
 
     fn submit(&mut self, core: &Core, Round { submissions, verdicts }: Round) {
         let mut passed = Vec::with_capacity(submissions.len());
-        for ((ticket, transaction), verdict) in submissions.into_iter().zip(verdicts.into_iter().flatten().flatten()) {
+        for ((ticket, _), verdict) in submissions.into_iter().zip(verdicts.into_iter().flatten().flatten()) {
             match verdict {
-                Ok(()) => passed.push(Submission { ticket, client: self.session(ticket).client(), transaction }),
+                Ok(transaction) => {
+                    passed.push(Submission { ticket, client: self.session(ticket).client(), transaction })
+                }
                 Err(refusal) => self.refuse(ticket, refusal),
             }
         }

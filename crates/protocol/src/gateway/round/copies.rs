@@ -78,11 +78,7 @@ impl Copies {
                 return true;
             }
             let known = chain.link(&outline.header.hash()).map(|link| link.fragment.clone());
-            let filled = || {
-                let fragment = waiting.lacking.is_empty().then(|| outline.fill(&waiting.found))??;
-                fragment.check_all_but_entry_signatures(&ctx.schedule);
-                Some(Arc::new(fragment))
-            };
+            let filled = || waiting.lacking.is_empty().then(|| outline.fill(&waiting.found))?.map(Arc::new);
             if let Some(fragment) = known.or_else(filled) {
                 complete.push((duty.leader, Message::Propose { fragment, origins: outline.origins() }));
                 return false;
