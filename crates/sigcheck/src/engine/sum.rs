@@ -180,7 +180,6 @@ impl<'a> Sum<'a> {
                 let addend = Addend::gather(each_lane!(lane => {
                     let entry = self.entries[usize::from(places[lane])];
                     (places[lane], negate) = (entry.next, negate | u8::from(entry.negate()) << lane);
-                    self.points.rows[self.entries[usize::from(entry.next)].row()].prefetch();
                     &self.points.rows[entry.row()]
                 }));
                 sum = if n == 0 { addend.negated(negate).point() } else { sum.add_addend(&addend, negate) };
