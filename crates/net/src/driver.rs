@@ -9,7 +9,7 @@ use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, SyncSender},
     },
     thread,
@@ -40,6 +40,10 @@ const ROUND_BYTES: usize = 128 << 10;
 const UNSPACED_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_WAITING_HELLOS: usize = 512;
+/// A gigabit line brings one send's datagrams in this time.
+const GATHER: Micros = 500;
+/// A reading that finds this many batches may have left more.
+const FULL_READING: usize = 32;
 /// The worker that runs the timers, and the other.
 const BACKGROUND: usize = 0;
 const URGENT: usize = 1;
@@ -104,6 +108,7 @@ pub struct Driver {
     runtime: Runtime,
     stopping: AtomicBool,
     warned: AtomicBool,
+    gathers_until: AtomicU64,
     allowance: Allowance,
 }
 
@@ -117,6 +122,7 @@ impl Driver {
             wake_links: OnceLock::new(),
             stopping: AtomicBool::new(false),
             warned: AtomicBool::new(false),
+            gathers_until: AtomicU64::new(0),
             allowance: Allowance::default(),
         }
     }
@@ -145,9 +151,9 @@ impl Driver {
                 self.start(name, Priority::Inherited, move |driver| driver.work(index, &reception, &mut out))?;
             threads.push(worker.thread.get_or_init(|| thread).clone());
         }
-        let mut out = Output::default();
-        threads
-            .push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&reception, &mut out))?);
+        let (mut out, mut batches) = (Output::default(), 0);
+        let receive = move |driver: &Driver| driver.receive(&reception, &mut out, &mut batches);
+        threads.push(self.start("net-receive", Priority::Inherited, receive)?);
         Ok(())
     }
 
@@ -171,6 +177,10 @@ impl Driver {
 
     pub fn stats(&self) -> Stats {
         Stats { receive_overflows: self.socket.overflows().into(), ..self.endpoint.shared.counters.read() }
+    }
+
+    pub fn gather(&self) {
+        self.gathers_until.store(self.now() + GATHER, Relaxed);
     }
 
     pub fn now(&self) -> Micros {
@@ -345,9 +355,15 @@ impl Driver {
 
     /// Takes what has come, and hands its messages over together: a check of signatures and a turn of the protocol cost
     /// little more for twenty than for one.
-    fn receive(&self, reception: &Reception, out: &mut Output) -> Next {
-        let result =
-            self.socket.receive(&mut |arrival, batch, segment| self.take(reception, arrival, batch, segment, out));
+    fn receive(&self, reception: &Reception, out: &mut Output, batches: &mut usize) -> Next {
+        let gathers_until = self.gathers_until.swap(0, Relaxed);
+        if std::mem::take(batches) < FULL_READING && self.now() < gathers_until {
+            return Next::At(gathers_until);
+        }
+        let result = self.socket.receive(&mut |arrival, batch, segment| {
+            *batches += 1;
+            self.take(reception, arrival, batch, segment, out)
+        });
         if let Err(error) = result {
             tracing::warn!(%error, "cannot receive");
             thread::sleep(Duration::from_millis(10));

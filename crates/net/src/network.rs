@@ -104,6 +104,12 @@ impl Network {
         self.driver.endpoint.shared.budget.lock().admits_plain(self.driver.now(), waited, bytes)
     }
 
+    /// Says that a burst of plain datagrams is arriving piecemeal. The receiving thread then rests for a moment, and reads the
+    /// others together. Links are not held up.
+    pub fn gather(&self) {
+        self.driver.gather();
+    }
+
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.
     pub fn line_bytes_per_s(&self) -> Option<u64> {
         self.driver.endpoint.shared.budget.lock().line_bytes_per_s()

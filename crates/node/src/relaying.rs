@@ -12,7 +12,10 @@ use tidewater_relay::{Datagrams, Output, Relay};
 use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot};
 use tidewater_runtime::Work;
 
-use crate::{DecodeBundle, WrapRelayed, connectivity::Look, parcels::ParcelSender, pump::Turns, shared::Shared, wire};
+use crate::{
+    DecodeBundle, WrapRelayed, connectivity::Look, parcels::ParcelSender, pump::Turns, shared::Shared,
+    starvation::Backlog, wire,
+};
 
 /// How often the relay is told what the protocol knows.
 const REFRESH_MICROS: u64 = 200_000;
@@ -29,6 +32,7 @@ pub struct Relayer {
     relay: Relay,
     wrap: WrapRelayed,
     refresh_at: u64,
+    backlog: Backlog,
     decode: DecodeBundle,
     parcels: ParcelSender,
 }
@@ -38,7 +42,7 @@ impl Relayer {
         let runtime = shared.runtime;
         relay.set_interner(move |bytes| runtime.intern(bytes));
         let parcels = ParcelSender::start(shared.clone())?;
-        Ok(Relayer { shared, relay, wrap, refresh_at: 0, decode, parcels })
+        Ok(Relayer { shared, relay, wrap, refresh_at: 0, backlog: Backlog::default(), decode, parcels })
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -62,6 +66,14 @@ impl Relayer {
             } else {
                 self.relay.set_far_behind(is_line_taken || status.is_nearly_full);
             }
+        }
+    }
+
+    fn watch_backlog(&mut self, now: Now, jobs: &[Job]) {
+        let waiting = jobs.iter().map(|job| if let Job::Receive(_, bytes) = job { bytes.len() } else { 0 });
+        let bytes = waiting.sum::<usize>() + self.shared.unread_bytes.load(Relaxed);
+        if !self.shared.gateway && self.backlog.has_grown(bytes, self.shared.network().stats().receive_overflows) {
+            self.relay.shed_load(now);
         }
     }
 
@@ -153,9 +165,13 @@ impl Turns for Relayer {
         let now = self.shared.clocks.now();
         if now.at.micros() >= self.refresh_at {
             self.refresh(now);
+            self.watch_backlog(now, &jobs);
         }
         self.relay.set_read_delay(self.shared.read_delay.load(Relaxed));
         jobs.into_iter().for_each(|job| self.handle(now, job));
+        if self.relay.take_is_amid_parcel() {
+            self.shared.network().gather();
+        }
         self.relay.tick(now);
         self.flush();
         *self.shared.assembling_since.lock() = self.relay.assembling_since();

@@ -43,6 +43,8 @@ pub struct Shared {
     pub connectivity: Mutex<Connectivity>,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
+    /// The size of the shards that wait in a follower's lane.
+    pub unread_bytes: AtomicUsize,
     /// See [`Input::Assembling`].
     pub assembling_since: Mutex<Option<Moment>>,
     /// See [`Input::Unrelayed`].

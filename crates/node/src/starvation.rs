@@ -9,6 +9,23 @@ const LOOK_EVERY_MICROS: u64 = 100_000;
 const HALF_STARVED_MICROS: u64 = 100_000;
 const MAX_DELAY_MICROS: u64 = 3_000_000;
 const HALF_LIFE_MICROS: f64 = 500_000.0;
+/// Two of a leader's largest usual bundles.
+const SMALL_BACKLOG_BYTES: usize = 2 << 20;
+
+/// Tells a follower that gets more than it can handle from one that only has to wait for its turns.
+#[derive(Default)]
+pub struct Backlog {
+    bytes: usize,
+    overflows: u64,
+}
+
+impl Backlog {
+    /// Takes the size of the unread shards, and the socket's count of overflows.
+    pub fn has_grown(&mut self, bytes: usize, overflows: u64) -> bool {
+        let before = std::mem::replace(self, Backlog { bytes, overflows });
+        overflows != before.overflows || bytes > before.bytes.max(SMALL_BACKLOG_BYTES)
+    }
+}
 
 /// Estimates how late the thread that receives datagrams reads them.
 #[derive(Default)]
@@ -56,6 +73,14 @@ mod tests {
     #[test]
     fn the_delay_follows_the_wait_for_a_core_and_fades() {
         assert_eq!(delays([(10, 2), (10, 50), (20, 90), (50, 100), (10, 0), (60, 0)]), [2, 100, 900, 3_000, 749, 0]);
+    }
+
+    #[test]
+    fn a_backlog_counts_only_while_it_is_large_and_grows_or_spills() {
+        let mut backlog = Backlog::default();
+        let looks = [(1, 0), (3, 0), (9, 0), (8, 0), (0, 5), (0, 5)];
+        let grown = looks.map(|(mib, overflows)| backlog.has_grown(mib << 20, overflows));
+        assert_eq!(grown, [false, true, true, false, true, false]);
     }
 
     #[test]

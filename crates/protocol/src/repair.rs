@@ -2,8 +2,9 @@
 //!
 //! A node is often behind because it is overloaded, and every answer adds to its load. So the search for the end of the
 //! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
-//! brings nothing makes the node wait longer.
+//! brings nothing makes the node wait longer. A follower's further [`gaps`] are likewise asked for only as answers come.
 
+mod gaps;
 mod pages;
 mod sources;
 
@@ -17,6 +18,7 @@ use tidewater_safety::Chain;
 use tidewater_time::RateLimiter;
 
 use self::{
+    gaps::{AT_ONCE, Gaps},
     pages::Pages,
     sources::{Sources, is_excused, is_on_duty, spare_gateways},
 };
@@ -136,6 +138,7 @@ pub(crate) struct Repair {
     /// By the tip wanted; `None` stands for the end of the log.
     wants: BTreeMap<Option<Hash>, Want>,
     sources: Sources,
+    gaps: Gaps,
     pages: Pages,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
@@ -146,6 +149,8 @@ pub(crate) struct Repair {
     seeking_fork: bool,
     /// A follower has just started, or its last answer was one page of more. It asks without waiting for the relay.
     paging: bool,
+    /// An answer has brought something since the last request.
+    has_gained: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
     asked: VecDeque<(PublicKey, Moment)>,
     /// When the latest of them may be repeated.
@@ -256,6 +261,12 @@ impl Repair {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
+            let gaps = if tip.is_none() { chain.gaps(AT_ONCE) } else { Vec::new() };
+            if let Some(until) = gaps.first().and_then(|(_, lowest)| self.gaps.awaited_until(ctx.now, *lowest)) {
+                want.next_at = until.min(ctx.now + NEXT_PEER);
+                continue;
+            }
+            want.sources.retain(|peer| !self.gaps.is_busy(ctx.now, peer));
             want.next_at = ctx.now
                 + ctx.line.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
                 + ctx.line.slack() / 2;
@@ -271,10 +282,20 @@ impl Repair {
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
+                self.gaps.end(&source);
             }
-            // An answer has all that lies below its tip, so only the lowest gap can be had without what the node holds.
+            if ctx.me.is_none() && std::mem::take(&mut self.has_gained) {
+                let is_free = |peer: &PublicKey| self.asked.iter().all(|(asked, _)| asked != peer);
+                let peers = Vec::from_iter(want.sources.iter().copied().filter(is_free));
+                // The relay may yet close a gap that it has left only lately.
+                let settled_at = assembling_since.unwrap_or(ctx.now);
+                let old = self.ahead.iter().rfind(|(_, at)| *at + relay_wait + self.read_delay <= settled_at);
+                for gap in gaps.iter().skip(1).filter(|(after, _)| old.is_some_and(|(end, _)| after < end)) {
+                    self.gaps.ask(ctx, *gap, &peers, ctx.now + PAGE_WAIT + backoff + self.read_delay);
+                }
+            }
             let tip = tip
-                .or_else(|| chain.lowest_gap())
+                .or(gaps.first().map(|(_, lowest)| *lowest))
                 .or((best > held).then(|| chain.best().header.hash()))
                 .and_then(|tip| chain.missing(&tip));
             let resume = self.resume.take().filter(|resume| self.seeking_fork || *resume > held);
@@ -288,6 +309,10 @@ impl Repair {
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
     pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
+        self.has_gained |= news;
+        if self.gaps.end(&from) {
+            return;
+        }
         let Some(last) = answer.fragments.last() else {
             // The peer has declined, so nothing is on its way.
             if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {

@@ -33,6 +33,10 @@ const BUNDLES_PER_ASK: usize = 4;
 pub(crate) struct AskDebt(usize);
 
 impl AskDebt {
+    pub fn is_nearly_spent(&self) -> bool {
+        self.0 > ASK_BURST * BUNDLES_PER_ASK * 3 / 4
+    }
+
     /// Stripes that were lost, and not merely late, have added nothing to the load.
     pub fn forgive(&mut self, stripes: usize) {
         self.0 = self.0.saturating_sub(stripes * BUNDLES_PER_ASK);
@@ -59,7 +63,7 @@ impl Relay {
     pub(crate) fn lacking(&self, at: usize) -> usize {
         let passing = &self.bundles.passing[at];
         match self.only_stripe(at) {
-            _ if (passing.held && self.children.is_empty()) || self.parents.own.is_far_behind => 0,
+            _ if (passing.held && self.children.is_empty()) || self.parents.own.rests => 0,
             Some(stripe) => passing.bundle.on_stripe(stripe).filter(|index| !passing.bundle.has(*index)).count(),
             None => passing.bundle.needs(),
         }
@@ -68,6 +72,10 @@ impl Relay {
     pub(crate) fn ask_for_missing(&mut self) {
         for at in 0..self.bundles.passing.len() {
             if self.bundles.passing[at].ask_at.is_none_or(|due| due > self.io.read_until()) {
+                continue;
+            }
+            if self.parents.own.rests {
+                self.bundles.passing[at].ask_at = None;
                 continue;
             }
             let wishes = if self.gateways.seated() { self.gateway_wishes(at) } else { self.follower_wishes(at) };

@@ -19,6 +19,10 @@ const FOLLOWER_FANOUT: usize = 8;
 pub(crate) const LEASE: u64 = 3_500 * MS;
 /// A follower that has lost a child for being late opens one more place after each such time.
 const REOPEN: u64 = 5_000 * MS;
+/// One that is overloaded waits this long for the effect of what it has shed.
+const SHED_EVERY: u64 = 500 * MS;
+/// With no child left, it takes no shards for this long.
+const REST: u64 = 700 * MS;
 
 struct Child {
     contact: Contact,
@@ -55,15 +59,18 @@ pub(crate) struct Offer {
     pub path: Vec<PublicKey>,
 }
 
-/// How many children a follower takes. One whose line or processor is too slow learns it from those that leave.
+/// How many children a follower takes. One whose line or processor is too slow learns it from its backlog, or from
+/// those that leave.
 pub(crate) struct Capacity {
     pub places: usize,
     reopen_at: u64,
+    sheds_at: u64,
+    rests_until: u64,
 }
 
 impl Capacity {
     pub fn new() -> Capacity {
-        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0 }
+        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0, sheds_at: 0, rests_until: 0 }
     }
 
     /// Whether it is worth a place high in its tree.
@@ -74,6 +81,22 @@ impl Capacity {
     /// A child has left for lateness. Those that remain are as many as can be fed.
     pub fn close(&mut self, now: u64, children: usize) {
         (self.places, self.reopen_at) = (children, now + REOPEN);
+    }
+
+    /// It gets more than it can handle, so it gives up a third of its children, or else rests.
+    pub fn shed(&mut self, now: u64, children: usize) {
+        if now < self.sheds_at {
+            return;
+        }
+        self.close(now, children * 2 / 3);
+        self.sheds_at = now + SHED_EVERY;
+        if children == 0 {
+            self.rests_until = now + REST;
+        }
+    }
+
+    pub fn rests(&self, now: u64) -> bool {
+        now < self.rests_until
     }
 
     pub fn review(&mut self, now: u64) {

@@ -70,6 +70,8 @@ pub struct Stats {
     pub unknown: u64,
     /// Shards dropped for their slot, or because their leader was over its rate.
     pub refused: u64,
+    /// Times that a follower has had more to read than it could.
+    pub overloads: u64,
     pub parent_changes: u64,
     pub parents: usize,
     /// How many more a follower needs to get all of the log from the relay.

@@ -129,8 +129,11 @@ pub(crate) struct Own {
     /// Nobody can call it, so it could not get children from a high place.
     pub is_hidden: bool,
     pub has_children: bool,
-    /// See [`crate::Relay::set_far_behind`].
-    pub is_far_behind: bool,
+    pub has_room: bool,
+    /// It is short of processor time, so a stripe to spare would only make the others later.
+    pub is_starved: bool,
+    /// It could not read or keep the stream, and takes only what its children need.
+    pub rests: bool,
 }
 
 #[derive(Default)]
@@ -161,15 +164,14 @@ impl Parents {
 
     /// What this node wants in a stripe. Four sound stripes are enough, so the fifth then rests.
     fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
-        let is_sound = |feed: &Feed| feed.parent.as_ref().is_some_and(|parent| parent.lateness < SUSPECT);
+        let Own { is_weak, is_hidden, has_children, has_room, is_starved, rests } = self.own;
+        let is_sound = |feed: &Feed| feed.parent.as_ref().is_some_and(|parent| is_starved || parent.lateness < SUSPECT);
         let mut others = self.feeds.iter().zip(0..).filter(|(_, other)| *other != stripe);
-        let Own { is_weak, is_hidden, has_children, is_far_behind } = self.own;
         let is_home = stripe == home_stripe(me);
         match () {
             () if is_home && has_children && !is_weak => Part::Feeder,
-            () if is_home && has_children => Part::Leaf,
-            () if is_far_behind => Part::Resting,
-            () if is_home && !is_weak && !is_hidden => Part::Reserve,
+            () if rests && !(is_home && has_children) => Part::Resting,
+            () if is_home && has_room && !is_hidden => Part::Reserve,
             () if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) => Part::Standby,
             () => Part::Leaf,
         }

@@ -27,6 +27,8 @@ const REVIEW: u64 = 100 * MS;
 const BAN: u64 = 30_000 * MS;
 /// A new follower claims to relay for this long without having been called. The claim has its address passed on.
 const PROBATION: u64 = 10_000 * MS;
+/// The read delay of a follower that waits for a core half of the time.
+const STARVED: u64 = 100 * MS;
 /// Bundles are taken from this many slots behind and ahead of the present one.
 const SLOTS_BEHIND: u64 = 4;
 const SLOTS_AHEAD: u64 = 8;
@@ -64,7 +66,9 @@ pub struct Relay {
     pub(crate) ask_debt: AskDebt,
     pub(crate) inbox: Inbox,
     pub(crate) outbox: Outbox,
-    capacity: Capacity,
+    pub(crate) capacity: Capacity,
+    is_far_behind: bool,
+    is_amid_parcel: bool,
     is_callable: bool,
     probation_ends: u64,
     banned: Shunned,
@@ -87,6 +91,8 @@ impl Relay {
             inbox: Inbox::new(),
             outbox: Outbox::new(config.datagram_bytes, config.seed as u16),
             capacity: Capacity::new(),
+            is_far_behind: false,
+            is_amid_parcel: false,
             is_callable: false,
             probation_ends: now.at.micros() + PROBATION,
             banned: Shunned::default(),
@@ -143,7 +149,17 @@ impl Relay {
     /// Whether this follower is so far behind that it could not keep what the relay brings. It then takes only what its
     /// children need.
     pub fn set_far_behind(&mut self, is_far_behind: bool) {
-        self.parents.own.is_far_behind = is_far_behind;
+        self.is_far_behind = is_far_behind;
+    }
+
+    /// Makes a follower cheaper that gets more than it can handle. Call it again for as long as its backlog grows.
+    pub fn shed_load(&mut self, now: Now) {
+        self.advance(now);
+        self.io.stats.overloads += 1;
+        self.capacity.shed(self.io.now, self.children.len());
+        let home = home_stripe(&self.io.me);
+        self.children.shed(&mut self.io, home, self.capacity.places);
+        self.review_at = self.io.now;
     }
 
     /// Whether others have reached this node unasked. One behind a NAT or a firewall leaves the high places to those.
@@ -262,7 +278,9 @@ impl Relay {
             match Record::take(&mut datagrams).ok_or(Junk)? {
                 (Record::TopUp(request), _) => self.outbox.top_up(&mut self.io, from, request),
                 (Record::Symbol { label, block, index }, symbol) if is_source => {
-                    let Some(bytes) = self.inbox.add(self.io.now, from, label, block, index, symbol) else { continue };
+                    let message = self.inbox.add(self.io.now, from, label, block, index, symbol);
+                    self.is_amid_parcel = datagrams.is_empty() && self.inbox.lacks(&from, label);
+                    let Some(bytes) = message else { continue };
                     let bytes = (self.io.intern)(bytes);
                     let Some((Message::Shards { manifest, indices, errand }, shards)) = Message::decode(&bytes) else {
                         return Err(Junk);
@@ -342,6 +360,11 @@ impl Relay {
             self.capacity.review(io.now);
             self.gateways.zones.scout(io);
             self.parents.own.is_weak = !self.capacity.is_ample();
+            self.parents.own.has_room = self.children.len() < self.capacity.places;
+            self.parents.own.is_starved = io.read_delay >= STARVED;
+            // Too few stripes are of no use, unless others make up for the rest.
+            let is_in_vain = self.parents.keys().count() < DATA_STRIPES && self.ask_debt.is_nearly_spent();
+            self.parents.own.rests = self.is_far_behind || is_in_vain || self.capacity.rests(io.now);
             self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
             self.parents.review(io);
@@ -390,6 +413,11 @@ impl Relay {
     pub fn assembling_since(&self) -> Option<Moment> {
         let oldest = self.bundles.passing.iter().find(|passing| passing.ask_at.is_some())?;
         Some(Moment::from_micros(oldest.first_seen))
+    }
+
+    /// Whether the last symbol since the last call has left its parcel unfinished, so that more are about to come.
+    pub fn take_is_amid_parcel(&mut self) -> bool {
+        std::mem::take(&mut self.is_amid_parcel)
     }
 
     /// The nodes that feed this one.

@@ -14,8 +14,9 @@ use crate::{
 };
 
 const MAX_WAITING: usize = 32;
-/// What a follower may send, in streams, and what a gateway may send to repair other gateways.
-const FOLLOWER_STREAMS: usize = 3;
+/// What a follower may send for each of its places, in eighths of the stream.
+const EIGHTHS_PER_PLACE: usize = 3;
+/// What a gateway may send to repair other gateways, in streams.
 const GATEWAY_REPAIR_STREAMS: usize = 2;
 /// What a gateway may send to repair followers, in quarters of the stream.
 const GATEWAY_SPARE_QUARTERS: usize = 2;
@@ -122,7 +123,7 @@ impl Relay {
         if !bundle.manifest.is_whole() {
             self.for_followers.earn(match self.gateways.seated() {
                 true => (self.children.len() + GATEWAY_SPARE_QUARTERS) * length / DATA_STRIPES,
-                false => FOLLOWER_STREAMS * length,
+                false => self.capacity.places * EIGHTHS_PER_PLACE * length / 8,
             });
             self.for_gateways.earn(GATEWAY_REPAIR_STREAMS * length);
         }

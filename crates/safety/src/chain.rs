@@ -196,12 +196,16 @@ impl Chain {
         Some(lowest.map_or(*tip, |link| link.fragment.header().parent)).filter(|hash| self.connected(hash).is_none())
     }
 
-    /// The absent parent of the lowest fragment above the end of the log that has one.
-    pub fn lowest_gap(&self) -> Option<Hash> {
+    /// The first `most` gaps above the end of the log: the last position that is here below each, and the fragment at its top.
+    pub fn gaps(&self, most: usize) -> Vec<(Position, Hash)> {
+        let held = self.held_id.position;
         let open = self.orphans.iter().filter(|(parent, _)| !self.links.contains_key(parent));
-        let above = open.flat_map(|(_, children)| children).map(|child| &self.links[child].fragment);
-        let above = above.filter(|child| child.id().position > self.held_id.position);
-        above.min_by_key(|child| child.id()).map(|child| child.header().parent)
+        let children = open.flat_map(|(_, children)| children).map(|child| &self.links[child].fragment);
+        let mut tops = Vec::from_iter(children.map(|child| (child.id().position, child.header().parent)));
+        tops.retain(|(above, _)| *above > held);
+        tops.sort_unstable();
+        let below = |above| self.links.values().map(|link| link.fragment.id().position).filter(move |at| *at < above);
+        tops.into_iter().take(most).map(|(above, top)| (below(above).fold(held, Position::max), top)).collect()
     }
 
     /// Whether a follower has nearly as much above a gap as it can keep.

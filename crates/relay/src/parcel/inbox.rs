@@ -100,8 +100,7 @@ impl Inbox {
 
     /// Takes a symbol, and gives the message that it completes.
     pub fn add(&mut self, now: u64, from: PublicKey, label: Label, at: u8, index: u8, symbol: &[u8]) -> Option<Bytes> {
-        let known = self.arrivals.iter().rposition(|arrival| arrival.label == label && arrival.from == from);
-        let place = known.unwrap_or_else(|| self.begin(now, from, label));
+        let place = self.find(&from, label).unwrap_or_else(|| self.begin(now, from, label));
         let arrival = &mut self.arrivals[place];
         if let Some(asked_at) = arrival.asked_at.take() {
             if self.round_trips.len() == MAX_ROUND_TRIPS {
@@ -129,6 +128,14 @@ impl Inbox {
             arrival.top_up_at = None;
             arrival.take_message()
         })
+    }
+
+    pub fn lacks(&self, from: &PublicKey, label: Label) -> bool {
+        self.find(from, label).is_some_and(|place| !self.arrivals[place].blocks.is_empty())
+    }
+
+    fn find(&self, from: &PublicKey, label: Label) -> Option<usize> {
+        self.arrivals.iter().rposition(|arrival| arrival.label == label && arrival.from == *from)
     }
 
     fn begin(&mut self, now: u64, from: PublicKey, label: Label) -> usize {
