@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
+    sync::atomic::AtomicU64,
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
@@ -50,6 +51,8 @@ pub struct Shared {
     pub reach: Reach,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
     pub feeders: RwLock<HashSet<PublicKey>>,
+    /// See [`Network::take_least_wait`](crate::Network::take_least_wait).
+    pub least_plain_wait: AtomicU64,
     pub handover: Handover,
     pub call_for_lull: Call,
 }
@@ -65,6 +68,7 @@ impl Shared {
             pool: Pool::default(),
             reach: Reach::default(),
             feeders: RwLock::default(),
+            least_plain_wait: NEVER.into(),
             handover: Handover::default(),
             call_for_lull: Call::default(),
         }

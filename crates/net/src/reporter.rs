@@ -68,7 +68,8 @@ impl Reporter {
         self.arrivals.is_new(number)
     }
 
-    /// Takes an authentic datagram for which `is_new` held, from a peer with `priority` or without.
+    /// Takes an authentic datagram for which `is_new` held, from a peer with `priority` or without. Returns how long it
+    /// has waited in all.
     ///
     /// What it has `waited` in the socket is no queue in the network. But the socket may have overflowed meanwhile, so
     /// what is missing beside it is not taken for loss either.
@@ -80,7 +81,7 @@ impl Reporter {
         body: &Body,
         line_bytes: usize,
         priority: bool,
-    ) {
+    ) -> Micros {
         let queued_from = if priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
         let queueing = self.transit.record(now.saturating_sub(waited), body.stamp);
         self.arrivals.record(now, number, queueing + waited >= queued_from, body.follows, self.transit.jitter());
@@ -90,6 +91,7 @@ impl Reporter {
         if priority && self.transit.standing >= QUEUED {
             self.report_by(last_tick_for(Class::Urgent, now));
         }
+        queueing + waited
     }
 
     pub fn on_ask(&mut self, now: Micros) {

@@ -326,7 +326,10 @@ impl Session {
         let line_bytes = datagram.len() + UDP_IP_HEADER_BYTES;
         let Some(body) = self.keys.cipher.open(Kind::Sealed, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
-        self.reporter.on_datagram(now, waited, number, &body, line_bytes, step.path.priority);
+        let waited = self.reporter.on_datagram(now, waited, number, &body, line_bytes, step.path.priority);
+        if !body.plain.is_empty() {
+            step.shared.least_plain_wait.fetch_min(waited, Relaxed);
+        }
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
         self.offers.hear(number, body.offers_link);
         if body.ask {

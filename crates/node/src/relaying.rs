@@ -71,8 +71,13 @@ impl Relayer {
 
     fn watch_backlog(&mut self, now: Now, jobs: &[Job]) {
         let waiting = jobs.iter().map(|job| if let Job::Receive(_, bytes) = job { bytes.len() } else { 0 });
-        let bytes = waiting.sum::<usize>() + self.shared.unread_bytes.load(Relaxed);
-        if !self.shared.gateway && self.backlog.has_grown(bytes, self.shared.network().stats().receive_overflows) {
+        let backlog = Backlog {
+            bytes: waiting.sum::<usize>() + self.shared.unread_bytes.load(Relaxed),
+            least_wait: self.shared.network().take_least_wait().unwrap_or(0),
+            socket_overflows: self.shared.network().stats().receive_overflows,
+            received_bytes: self.relay.stats().bytes_received,
+        };
+        if backlog.has_grown_since(std::mem::replace(&mut self.backlog, backlog)) && !self.shared.gateway {
             self.relay.shed_load(now);
         }
     }

@@ -48,6 +48,8 @@ pub(crate) const GAP_WAIT: Span = Span::from_ms(4);
 /// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
 pub(crate) const REORDER_WAIT: Span = Span::from_ms(60);
 const RETRY: Span = Span::from_ms(40);
+/// These waits allow for a round trip of this length, and grow with a longer one.
+const NEAR: Span = Span::from_ms(20);
 /// The wait after a peer has declined. It doubles with every third.
 const NEXT_PEER: Span = Span::from_ms(10);
 /// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
@@ -65,8 +67,8 @@ const MAX_AHEAD: usize = 4_096;
 const SERVING_RATES: [u64; 2] = [72, 250];
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
 const SLOWDOWNS: [u64; 2] = [15, 24];
-/// A gateway that has lacked a saved fragment for this long serves no follower. A follower then serves as little as a
-/// gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
+/// A gateway that has lacked a saved fragment for this long serves no follower. A follower that also reads so late serves
+/// as little as a gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
 const TOO_BUSY: Span = Span::from_ms(300);
 
 /// The fragments with enough of their certificates to make each of them saved.
@@ -225,11 +227,12 @@ impl Repair {
         let is_patient = ctx.me.is_some() && !has_duty && self.relayed_until <= held;
         let relayed_at =
             self.relayed_at.map_or(Moment::START, |at| at + if is_patient { RELAY_PAUSE } else { relay_wait });
+        let slack = ctx.line.slack() + 2 * ctx.distance.round_trip.saturating_sub(NEAR);
         // Each gap has its own age, so the waits for several do not add up.
         self.ahead.drain(..self.ahead.partition_point(|(end, _)| *end <= held));
         let passed_at = self.ahead.front().map_or(Moment::NEVER, |(_, at)| *at + relay_wait);
         let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff);
-        let overdue_at = idle_at.min(passed_at.min(idle_at) + backoff) + self.read_delay + ctx.line.slack();
+        let overdue_at = idle_at.min(passed_at.min(idle_at) + backoff) + self.read_delay + slack;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging = (self.paging || is_new) && (is_old || best > held);
@@ -267,9 +270,8 @@ impl Repair {
                 continue;
             }
             want.sources.retain(|peer| !self.gaps.is_busy(ctx.now, peer));
-            want.next_at = ctx.now
-                + ctx.line.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
-                + ctx.line.slack() / 2;
+            want.next_at =
+                ctx.now + ctx.line.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3)) + slack / 2;
             want.tries += 1;
             let source = match ctx.me {
                 None if tip.is_none() => self.sources.choose(ctx, &want.sources, want.tries),
@@ -301,7 +303,9 @@ impl Repair {
             let resume = self.resume.take().filter(|resume| self.seeking_fork || *resume > held);
             // A follower is often declined, and a long tail has no certificate to move the end of its log. But any
             // leader can sign a fragment for a slot to come, and nobody has anything after that.
-            self.resume = resume.filter(|resume| ctx.me.is_none() && *resume < best);
+            let is_past =
+                |resume: &Position| *resume < best || resume.slot < ctx.schedule.genesis().slot_at(ctx.unix_ms);
+            self.resume = resume.filter(|resume| ctx.me.is_none() && is_past(resume));
             let after = resume.unwrap_or(held).max(chain.root().position);
             ctx.send_keys(vec![source], delivery, Message::Fetch { after, tip });
         }
@@ -409,7 +413,7 @@ impl Repair {
         } else if spent {
             return;
         }
-        let sparing = class == 0 && (ctx.me.is_some() || behind);
+        let sparing = class == 0 && (ctx.me.is_some() || (behind && self.read_delay > TOO_BUSY));
         let rate = SERVING_RATES[class] / if sparing { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
         let page = match (sparing, class) {
             (true, _) => Some(SMALL_PAGE_BYTES),

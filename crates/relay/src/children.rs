@@ -8,7 +8,7 @@ use tidewater_shares::Source;
 
 use crate::{
     MS,
-    bundle::{Stripe, home_stripe},
+    bundle::{STRIPES, Stripe, home_stripe},
     io::Io,
     wire::{Contact, MAX_CONTACTS, Message, Part},
 };
@@ -19,10 +19,8 @@ const FOLLOWER_FANOUT: usize = 8;
 pub(crate) const LEASE: u64 = 3_500 * MS;
 /// A follower that has lost a child for being late opens one more place after each such time.
 const REOPEN: u64 = 5_000 * MS;
-/// One that is overloaded waits this long for the effect of what it has shed.
-const SHED_EVERY: u64 = 500 * MS;
-/// With no child left, it takes no shards for this long.
-const REST: u64 = 700 * MS;
+/// One that is overloaded takes only what its children need for this long.
+const REST: u64 = 500 * MS;
 
 struct Child {
     contact: Contact,
@@ -64,13 +62,12 @@ pub(crate) struct Offer {
 pub(crate) struct Capacity {
     pub places: usize,
     reopen_at: u64,
-    sheds_at: u64,
     rests_until: u64,
 }
 
 impl Capacity {
     pub fn new() -> Capacity {
-        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0, sheds_at: 0, rests_until: 0 }
+        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0, rests_until: 0 }
     }
 
     /// Whether it is worth a place high in its tree.
@@ -83,16 +80,11 @@ impl Capacity {
         (self.places, self.reopen_at) = (children, now + REOPEN);
     }
 
-    /// It gets more than it can handle, so it gives up a third of its children, or else rests.
-    pub fn shed(&mut self, now: u64, children: usize) {
-        if now < self.sheds_at {
-            return;
-        }
-        self.close(now, children * 2 / 3);
-        self.sheds_at = now + SHED_EVERY;
-        if children == 0 {
-            self.rests_until = now + REST;
-        }
+    /// It gets more than it can handle, so it rests from all but its own stripe. It gives up only the children beyond
+    /// its share, since the trees need those places.
+    pub fn shed(&mut self, now: u64) {
+        self.close(now, self.places.min(STRIPES.into()));
+        self.rests_until = now + REST;
     }
 
     pub fn rests(&self, now: u64) -> bool {

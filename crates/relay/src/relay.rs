@@ -156,7 +156,7 @@ impl Relay {
     pub fn shed_load(&mut self, now: Now) {
         self.advance(now);
         self.io.stats.overloads += 1;
-        self.capacity.shed(self.io.now, self.children.len());
+        self.capacity.shed(self.io.now);
         let home = home_stripe(&self.io.me);
         self.children.shed(&mut self.io, home, self.capacity.places);
         self.review_at = self.io.now;
