@@ -151,7 +151,7 @@ pub(crate) struct Repair {
     seeking_fork: bool,
     /// A follower has just started, or its last answer was one page of more. It asks without waiting for the relay.
     paging: bool,
-    /// An answer has brought something since the last request.
+    /// A short answer has brought something since the last request.
     has_gained: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
     asked: VecDeque<(PublicKey, Moment)>,
@@ -313,7 +313,8 @@ impl Repair {
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
     pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
-        self.has_gained |= news;
+        // Several large pages at once would overflow the socket.
+        self.has_gained = (self.has_gained || news) && answer.size() < SEGMENT_BYTES * 3 / 4;
         if self.gaps.end(&from) {
             return;
         }
@@ -398,14 +399,19 @@ impl Repair {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
         let spent = self.serving[class].debt(ctx.now) > 250 * MS;
         let behind = self.lag(ctx) > TOO_BUSY;
-        // What lies above a gap here would not fit a follower's log either.
+        // Followers that are all behind have their gaps in different places.
+        let is_above = class == 0 && ctx.me.is_none() && after > chain.held().position();
+        let mut stretch = if is_above { chain.stretch_after(after) } else { Vec::new() };
+        stretch.truncate(stretch.iter().position(|f| Some(f.id().hash) == tip).map_or(usize::MAX, |last| last + 1));
         let tip = tip.filter(|tip| class == 1 || chain.link(tip).is_none() || chain.connected(tip).is_some());
         // One fragment of another branch would make the whole answer invalid.
         let frontier = self.frontier.filter(|end| class == 0 && chain.descends(end, &chain.held_id()));
         let fetched = frontier.iter().flat_map(|end| chain.ancestry(end)).map(|link| &link.fragment);
-        let fetched: Vec<_> = fetched.take_while(|f| f.id().position > after.max(chain.held().position())).collect();
+        let fetched =
+            fetched.take_while(|fragment| !is_above && fragment.id().position > after.max(chain.held().position()));
+        stretch.extend(Vec::from_iter(fetched).into_iter().rev());
         let lacks =
-            after >= chain.held().position() && fetched.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
+            after >= chain.held().position() && stretch.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
         let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
         let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
         if class == 0 && (spent || lacks || excused || (behind && ctx.me.is_some())) {
@@ -444,7 +450,7 @@ impl Repair {
                     }
                     segment_within(chain, branch.into_iter().rev(), page)
                 }
-                None => segment_within(chain, chain.log_after(after).chain(fetched.into_iter().rev()), page),
+                None => segment_within(chain, chain.log_after(after).chain(stretch), page),
             };
             // Later fragments overtake one that is being dealt, and every witness would fetch it whole.
             let (dealt, until) = ctx.line.dealt;

@@ -33,10 +33,6 @@ const BUNDLES_PER_ASK: usize = 4;
 pub(crate) struct AskDebt(usize);
 
 impl AskDebt {
-    pub fn is_nearly_spent(&self) -> bool {
-        self.0 > ASK_BURST * BUNDLES_PER_ASK * 3 / 4
-    }
-
     /// Stripes that were lost, and not merely late, have added nothing to the load.
     pub fn forgive(&mut self, stripes: usize) {
         self.0 = self.0.saturating_sub(stripes * BUNDLES_PER_ASK);

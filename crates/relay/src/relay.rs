@@ -362,9 +362,7 @@ impl Relay {
             self.parents.own.is_weak = !self.capacity.is_ample();
             self.parents.own.has_room = self.children.len() < self.capacity.places;
             self.parents.own.is_starved = io.read_delay >= STARVED;
-            // Too few stripes are of no use, unless others make up for the rest.
-            let is_in_vain = self.parents.keys().count() < DATA_STRIPES && self.ask_debt.is_nearly_spent();
-            self.parents.own.rests = self.is_far_behind || is_in_vain || self.capacity.rests(io.now);
+            self.parents.own.rests = self.is_far_behind || self.capacity.rests(io.now);
             self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
             self.parents.review(io);

@@ -208,6 +208,17 @@ impl Chain {
         tops.into_iter().take(most).map(|(above, top)| (below(above).fold(held, Position::max), top)).collect()
     }
 
+    /// The consecutive fragments that are here from just above `after`, whether or not they are connected.
+    pub fn stretch_after(&self, after: Position) -> Vec<&Arc<Fragment>> {
+        let mut above = Vec::from_iter(self.links.values().map(|link| &link.fragment));
+        above.retain(|fragment| fragment.id().position >= after);
+        above.sort_unstable_by_key(|fragment| fragment.id());
+        let run = above.chunk_by(|parent, child| child.header().parent == parent.id().hash).next().unwrap_or_default();
+        let next = Position { sequence: after.sequence.saturating_add(1), ..after };
+        let adjoins = run.first().is_some_and(|first| first.id().position <= next);
+        run.iter().copied().filter(|fragment| adjoins && fragment.id().position > after).collect()
+    }
+
     /// Whether a follower has nearly as much above a gap as it can keep.
     pub fn is_nearly_full(&self) -> bool {
         self.best.position() > self.held.position()

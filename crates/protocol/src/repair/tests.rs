@@ -388,22 +388,15 @@ fn a_gateway_without_a_duty_waits_for_a_slow_relay_unless_that_has_left_a_gap() 
     assert_eq!(times, [70, 400, 150]);
 }
 
-/// The relay brings every other fragment of a log. A peer answers in 10 ms.
-#[test]
-fn a_follower_with_many_gaps_fetches_just_those_and_waits_for_the_relay_only_once() {
-    let (mut holder, mut asker, peer) = (Follower::holding(40), Follower::new(101), key(100).public());
-    asker.repair.started = true;
-    for fragment in holder.chain.log_after(Position::default()).skip(1).step_by(2) {
-        let (Follower { ctx, chain, repair }, bundle) = (&mut asker, segment(&holder.chain, [fragment].into_iter()));
-        chain.insert(ctx, fragment.clone(), false);
-        chain.certify(ctx, bundle.certificates[0].clone());
-        repair.relayed(ctx, chain, &bundle, true);
-    }
+/// The relay brings every other fragment of 40, and so many `peers` answer in 10 ms. Gives how many are fetched, and by when.
+fn fetch_many_gaps(peers: GatewayId) -> (usize, u64) {
+    let (mut holder, peers) = (Follower::holding(40), Vec::from_iter((110..110 + peers).map(|n| key(n).public())));
+    let mut asker = relayed(&holder, |n| n % 2 == 1);
     let mut fetched = 0;
     while asker.chain.held_id() != holder.chain.held_id() {
-        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![peer]);
+        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| peers.clone());
         asker.ctx.now += 10 * MS;
-        for (_, request) in asker.sent() {
+        for (peer, request) in asker.sent() {
             let Message::Fetch { after, tip } = request else { panic!("a request") };
             Repair::default().serve(&mut holder.ctx, &holder.chain, key(101).public(), after, tip);
             let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
@@ -411,7 +404,12 @@ fn a_follower_with_many_gaps_fetches_just_those_and_waits_for_the_relay_only_onc
             asker.take(peer, answer);
         }
     }
-    assert_eq!((fetched, asker.ctx.now.ms()), (20, 150 + 20 * 10));
+    (fetched, asker.ctx.now.ms())
+}
+
+#[test]
+fn a_follower_with_many_gaps_fetches_just_those_and_waits_for_the_relay_only_once() {
+    assert_eq!([1, 8].map(fetch_many_gaps), [(20, 150 + 20 * 10), (20, 150 + 5 * 10)]);
 }
 
 #[test]
@@ -427,4 +425,45 @@ fn a_follower_is_nearly_full_well_before_it_drops_what_lies_above_a_gap() {
     assert!((700..800).contains(&with_room.count()));
     chain.insert(ctx, log[0].clone(), false);
     assert!(chain.held_id() == holder.chain.held_id() && !chain.is_nearly_full());
+}
+
+/// One that the relay has brought only these of a log's fragments.
+fn relayed(holder: &Follower, is_brought: impl Fn(usize) -> bool) -> Follower {
+    let mut follower = Follower::new(101);
+    let Follower { ctx, chain, repair } = &mut follower;
+    repair.started = true;
+    for (_, fragment) in holder.chain.log_after(Position::default()).enumerate().filter(|(n, _)| is_brought(*n)) {
+        let bundle = segment(&holder.chain, [fragment].into_iter());
+        chain.insert(ctx, fragment.clone(), false);
+        chain.certify(ctx, bundle.certificates[0].clone());
+        repair.relayed(ctx, chain, &bundle, true);
+    }
+    follower
+}
+
+#[test]
+fn a_follower_serves_what_it_holds_above_a_gap_if_that_adjoins_the_askers_log() {
+    let holder = Follower::holding(9);
+    let ids = Vec::from_iter(holder.chain.log_after(Position::default()).map(|fragment| fragment.id()));
+    let mut peer = relayed(&holder, |n| (3..7).contains(&n) || n == 8);
+    let served = [(1, 8), (2, 8), (3, 5), (6, 8)].map(|(after, tip)| {
+        Repair::default().serve(
+            &mut peer.ctx,
+            &peer.chain,
+            key(102).public(),
+            ids[after].position,
+            Some(ids[tip].hash),
+        );
+        let [(_, Message::Log(answer))] = &peer.sent()[..] else { panic!("one answer") };
+        Vec::from_iter(answer.fragments.iter().map(|fragment| fragment.header().sequence))
+    });
+    assert_eq!(served, [vec![], vec![3, 4, 5, 6], vec![4, 5], vec![]]);
+}
+
+#[test]
+fn a_distant_node_gives_the_relay_and_an_answer_longer() {
+    let mut follower = Follower::holding(1);
+    (follower.repair.started, follower.ctx.distance.round_trip) = (true, 220 * MS);
+    follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held().clone());
+    assert_eq!(first_requests(&mut follower, |_, _| {}), [550, 830]);
 }
