@@ -269,7 +269,11 @@ impl Gateway {
             rules: running_rules(base),
             service: Service {
                 windows: Windows::new(credit.uncongested_bytes(), credit.base_trip()),
-                trip: credit.base_trip(),
+                trip: if self.refused.is_empty() || super::credit::knob("actual", 0) == 0 {
+                    credit.base_trip()
+                } else {
+                    credit.trip() * super::credit::knob("actual", 0)
+                },
                 stalled_at,
             },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),
@@ -314,7 +318,9 @@ impl Gateway {
             _ if !clients.has_room_for(base.ctx.now, client, transaction, ahead, conditions.service) => {
                 Refusal::Overloaded
             }
-            _ if is_repeat && !clients.has_spare_credit(client, ahead, conditions.service) => Refusal::Overloaded,
+            _ if is_repeat && !clients.has_spare_credit(client, ahead, self.outbox.credit.queueless_bytes()) => {
+                Refusal::Overloaded
+            }
             _ => return Verdict::Take,
         };
         if refusal == Refusal::Overloaded {

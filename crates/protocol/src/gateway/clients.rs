@@ -184,7 +184,11 @@ impl Clients {
         if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
             return false;
         }
-        let max_sojourn = if self.is_small(new, ahead) { 2 * MAX_SOJOURN } else { MAX_SOJOURN };
+        let max_sojourn = if self.is_small(new, ahead) {
+            super::credit::knob("small", 2000) * MS
+        } else {
+            super::credit::knob("big", 1000) * MS
+        };
         let oldest = account.and_then(|account| account.held.front());
         let sojourn = oldest.map_or(Span::ZERO, |(came_at, _)| now.since(service.stalled_at.max(*came_at)));
         let share = service.windows.all_bytes / (self.holding + usize::from(oldest.is_none()));
@@ -194,9 +198,9 @@ impl Clients {
     }
 
     /// Whether `client` can send more and still leave new transactions a quarter of the credit.
-    pub fn has_spare_credit(&self, client: Client, ahead: &Usage, service: Service) -> bool {
+    pub fn has_spare_credit(&self, client: Client, ahead: &Usage, credit_bytes: usize) -> bool {
         self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
-            && self.used_bytes(client) + ahead.total.bytes < service.windows.all_bytes / 4 * 3
+            && self.used_bytes(client) + ahead.total.bytes < credit_bytes / 4 * 3
     }
 
     /// How much of the credit is taken, for `client`. Appeals get what its own clients leave, and take nothing from them.

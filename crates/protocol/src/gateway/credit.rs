@@ -110,6 +110,13 @@ impl Credit {
         self.bytes.max(self.terms.idle_bytes)
     }
 
+    /// The part of that which adds hardly anything to the trip.
+    pub fn queueless_bytes(&self) -> usize {
+        let fitting =
+            scale(self.last_round.most_in_flight, self.base_trip + Span::from_ms(knob("short", 25)), self.trip());
+        fitting.clamp(self.terms.idle_bytes / knob("floor", 1) as usize, self.uncongested_bytes())
+    }
+
     /// The mean trip of the last round.
     pub fn trip(&self) -> Span {
         self.last_round.mean_trip()
@@ -129,7 +136,7 @@ impl Credit {
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
     pub fn bytes_after(&self, silence: Span, line: &Line) -> usize {
-        let usual = self.trip() + SILENCE_MARGIN;
+        let usual = self.trip() + SILENCE_MARGIN * knob("silence", 1);
         let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
         bytes.min(self.line_bytes(line))
     }
@@ -165,6 +172,20 @@ impl Credit {
         }
         self.bytes = self.bytes.min(ceiling);
         if ends_round {
+            if knob("trace", 0) > 0 {
+                eprintln!(
+                    "C {:p} {} {} slot {slot} bytes {} flight {} trip {} base {} limit {:?} doubt {}",
+                    self,
+                    now.ms(),
+                    self.terms.tolerance.ms(),
+                    self.bytes >> 10,
+                    self.last_round.most_in_flight >> 10,
+                    self.trip().ms(),
+                    self.base_trip.ms(),
+                    line.limit_bytes_per_s,
+                    line.is_in_doubt
+                );
+            }
             self.round = Round::new(now, self.bytes);
         }
     }
@@ -215,10 +236,17 @@ impl Credit {
         } else if self.trip() > self.tolerated_trip() {
             self.bytes.midpoint(fitting.min(self.bytes + step_bytes))
         } else {
-            fitting.clamp(self.bytes, self.bytes + self.bytes / 8) + step_bytes
+            fitting.clamp(self.bytes, self.bytes + self.bytes / knob("grow", 8) as usize) + step_bytes
         };
-        self.bytes = next.min(idle_bytes.max(in_flight + in_flight / 2)).clamp(LEAST_BYTES, max_bytes);
+        let spare = scale(in_flight, Span::from_ms(knob("spare", 0)), self.trip()).max(in_flight / 2);
+        self.bytes = next.min(idle_bytes.max(in_flight + spare)).clamp(LEAST_BYTES, max_bytes);
     }
+}
+
+/// A setting of the trial, from the variable `K`.
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
+    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }
 
 #[cfg(test)]

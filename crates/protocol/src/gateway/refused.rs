@@ -28,6 +28,10 @@ impl Refused {
         (word, id.0[4..9].iter().fold(0, |bits, byte| bits | 1 << (byte % 64)))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.filters.iter().all(Vec::is_empty)
+    }
+
     pub fn contains(&self, id: &Hash) -> bool {
         let (word, bits) = Self::place(id);
         self.filters.iter().any(|filter| filter.get(word).is_some_and(|word| word & bits == bits))

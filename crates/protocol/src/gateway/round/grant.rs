@@ -40,7 +40,8 @@ pub(in crate::gateway) struct Grant {
 
 impl Grant {
     pub fn new(log_bytes_per_s: usize) -> Grant {
-        let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, MAX_BYTES);
+        let idle_bytes = (log_bytes_per_s * crate::gateway::credit::knob("first", 100) as usize / 1000)
+            .clamp(LEAST_FIRST_BYTES, MAX_BYTES);
         let terms = Terms {
             tolerance: TOLERANCE,
             line_time: LINE_TIME,
