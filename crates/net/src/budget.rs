@@ -289,18 +289,6 @@ impl Budget {
         let all_per_watched = period.sent_bytes.max(1) as f64 / period.watched_bytes.max(1) as f64;
         let carried = period.carried_bytes as f64 * all_per_watched / seconds;
         let sent = period.sent_bytes as f64 / seconds;
-        if knob("trace", 0) > 0 {
-            let queues = Vec::from_iter(period.sorted_queues().into_iter().map(|queue| queue / MS));
-            eprintln!(
-                "B {:p} {} sent {:.1} carried {:.1} rate {:.1} full {:?} {queues:?}",
-                self,
-                now / MS,
-                sent / 1e6,
-                carried / 1e6,
-                self.bytes_per_s / 1e6,
-                self.measured.map(|m| m.full_periods)
-            );
-        }
         if let Some(target) = self.easing_to.filter(|_| !self.distance.is_dropping()) {
             let is_held_up = sent >= USED_UP * self.bytes_per_s;
             self.bytes_per_s = if is_held_up { target.min(EASING * self.bytes_per_s) } else { target };
@@ -398,10 +386,4 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
-}
-
-/// A setting of the trial, from the variable `K`.
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }

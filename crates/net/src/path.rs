@@ -253,9 +253,6 @@ impl Path {
             *window += acknowledged / 4;
         } else if now >= *shrink_at && (full || acknowledged > 0) {
             *window = if full { in_flight.min(*window) / 2 } else { *window * 3 / 4 };
-            if crate::budget::knob("trace", 0) > 0 {
-                eprintln!("W {lane} {} {window}", now / MS);
-            }
             *shrink_at = now + self.round_trip;
         }
         *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);

@@ -215,9 +215,6 @@ impl State {
     }
 
     fn cut_from(&mut self, per_second: f32, grows_from: Micros) {
-        if crate::budget::knob("trace", 0) > 0 {
-            eprintln!("H {} {per_second}", grows_from / MS);
-        }
         self.cut = Some(((CUT_TO * per_second).max(RATES.0), grows_from));
     }
 

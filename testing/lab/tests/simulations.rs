@@ -86,6 +86,22 @@ fn a_takeover_keeps_to_its_wait_and_its_packets() {
     assert_within(&report, 88.0, 26_500.0);
 }
 
+/// On these machines a pause stops the network stack too. The busiest gateway has over half of all traffic.
+#[test]
+fn users_wait_for_a_hiccup_and_no_longer() {
+    let hiccups = [("busiest-gateway", "pause", 0.1), ("busiest-gateway", "mute", 0.1), ("leader", "pause", 0.04)];
+    hiccups.into_par_iter().for_each(|(target, action, for_s)| {
+        let fault = format!(
+            "fault=[{{ at_s = 0, offset_ms = 500, target = '{target}', action = '{action}', for_s = {for_s} }}]"
+        );
+        let lossy = ["cluster.machines=tunnelled", "network.loss_percent=20", "traffic.gateway_zipf=2", "duration_s=2"];
+        let report = report(&[&lossy[..], &[&fault]].concat());
+        // A calm run's longest wait, and a round trip for repairs.
+        let longest = report["saved_ms"]["max"].as_f64().unwrap();
+        assert!(longest <= 1_000.0 * for_s + 75.0 && report["takeovers"] == 0, "{longest} ms for {fault}");
+    });
+}
+
 /// The leaders of the slots that stayed empty.
 fn skipped_leaders(report: &Value) -> Vec<&Value> {
     let slots = report["slots"].as_array().unwrap();

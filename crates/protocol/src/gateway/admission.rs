@@ -269,11 +269,7 @@ impl Gateway {
             rules: running_rules(base),
             service: Service {
                 windows: Windows::new(credit.uncongested_bytes(), credit.base_trip()),
-                trip: if self.refused.is_empty() || super::credit::knob("actual", 0) == 0 {
-                    credit.base_trip()
-                } else {
-                    credit.trip() * super::credit::knob("actual", 0)
-                },
+                trip: credit.base_trip(),
                 stalled_at,
             },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),
@@ -308,6 +304,11 @@ impl Gateway {
         let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
         self.refused.age(base.ctx.now);
         let is_repeat = self.refused.contains(&transaction.id());
+        let (credit, mut service) = (&self.outbox.credit, conditions.service);
+        // A queue that has overflowed is served at its present pace, and shares that with others' retries once the flood is over.
+        if clients.has_overflowed(client) {
+            service.trip = 2 * credit.trip();
+        }
         let refusal = match (self.judge_by_log(base, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
@@ -315,15 +316,12 @@ impl Gateway {
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
             _ if expiry > base.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
             _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
-            _ if !clients.has_room_for(base.ctx.now, client, transaction, ahead, conditions.service) => {
-                Refusal::Overloaded
-            }
-            _ if is_repeat && !clients.has_spare_credit(client, ahead, self.outbox.credit.queueless_bytes()) => {
-                Refusal::Overloaded
-            }
+            _ if !clients.has_room_for(base.ctx.now, client, transaction, ahead, service) => Refusal::Overloaded,
+            _ if is_repeat && !clients.has_spare_credit(client, ahead, credit.prompt_bytes()) => Refusal::Overloaded,
             _ => return Verdict::Take,
         };
         if refusal == Refusal::Overloaded {
+            self.outbox.clients.note_overflow(client);
             self.refused.insert(base.ctx.now, &transaction.id());
         }
         Verdict::Refuse(refusal)

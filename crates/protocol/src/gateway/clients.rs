@@ -112,6 +112,8 @@ struct Account {
     in_flight_bytes: usize,
     /// Its place among the queues, which each byte that leaves its own moves back.
     turn: u64,
+    /// It has been refused since its queue began.
+    has_overflowed: bool,
 }
 
 /// How fast the queues are served when nothing is congested.
@@ -184,17 +186,21 @@ impl Clients {
         if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
             return false;
         }
-        let max_sojourn = if self.is_small(new, ahead) {
-            super::credit::knob("small", 2000) * MS
-        } else {
-            super::credit::knob("big", 1000) * MS
-        };
+        let max_sojourn = if self.is_small(new, ahead) { 2 * MAX_SOJOURN } else { MAX_SOJOURN };
         let oldest = account.and_then(|account| account.held.front());
         let sojourn = oldest.map_or(Span::ZERO, |(came_at, _)| now.since(service.stalled_at.max(*came_at)));
         let share = service.windows.all_bytes / (self.holding + usize::from(oldest.is_none()));
         let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;
         let is_short = held_bytes as u64 * service.trip <= share.min(service.windows.of(client)) as u64 * max_sojourn;
         service.stalled_at == now || (sojourn <= max_sojourn && is_short)
+    }
+
+    pub fn note_overflow(&mut self, client: Client) {
+        self.accounts.entry(client).and_modify(|account| account.has_overflowed = true);
+    }
+
+    pub fn has_overflowed(&self, client: Client) -> bool {
+        self.accounts.get(&client).is_some_and(|account| account.has_overflowed && !account.held.is_empty())
     }
 
     /// Whether `client` can send more and still leave new transactions a quarter of the credit.
@@ -242,7 +248,7 @@ impl Clients {
         }
         let account = self.accounts.entry(client).or_default();
         if is_first {
-            account.turn = account.turn.max(self.turn);
+            (account.turn, account.has_overflowed) = (account.turn.max(self.turn), false);
             self.turns.insert((account.turn, client));
             self.holding += 1;
         }

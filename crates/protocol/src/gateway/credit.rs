@@ -19,6 +19,10 @@ use crate::{Moment, Span, line::Line};
 const FIRST_TRIP: Span = Span::from_ms(25);
 /// A silence is unusual once it is this much longer than a trip.
 const SILENCE_MARGIN: Span = Span::from_ms(25);
+/// A window that is not used keeps room for this much more of its holder's traffic, so that a longer trip holds none back.
+const SPARE: Span = Span::from_ms(200);
+/// A queue that users hardly notice.
+const SLIGHT_QUEUE: Span = Span::from_ms(15);
 /// The narrowest window that the holder's own line sets.
 const LEAST_LINE_BYTES: usize = 4 << 10;
 /// The narrowest of all, for when many share a slow leader.
@@ -110,11 +114,10 @@ impl Credit {
         self.bytes.max(self.terms.idle_bytes)
     }
 
-    /// The part of that which adds hardly anything to the trip.
-    pub fn queueless_bytes(&self) -> usize {
-        let fitting =
-            scale(self.last_round.most_in_flight, self.base_trip + Span::from_ms(knob("short", 25)), self.trip());
-        fitting.clamp(self.terms.idle_bytes / knob("floor", 1) as usize, self.uncongested_bytes())
+    /// The part of that which makes no more than a slight queue.
+    pub fn prompt_bytes(&self) -> usize {
+        let fitting = scale(self.last_round.most_in_flight, self.base_trip + SLIGHT_QUEUE, self.trip());
+        fitting.clamp(self.terms.idle_bytes / 2, self.uncongested_bytes())
     }
 
     /// The mean trip of the last round.
@@ -136,7 +139,7 @@ impl Credit {
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
     pub fn bytes_after(&self, silence: Span, line: &Line) -> usize {
-        let usual = self.trip() + SILENCE_MARGIN * knob("silence", 1);
+        let usual = self.trip() + SILENCE_MARGIN;
         let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
         bytes.min(self.line_bytes(line))
     }
@@ -172,20 +175,6 @@ impl Credit {
         }
         self.bytes = self.bytes.min(ceiling);
         if ends_round {
-            if knob("trace", 0) > 0 {
-                eprintln!(
-                    "C {:p} {} {} slot {slot} bytes {} flight {} trip {} base {} limit {:?} doubt {}",
-                    self,
-                    now.ms(),
-                    self.terms.tolerance.ms(),
-                    self.bytes >> 10,
-                    self.last_round.most_in_flight >> 10,
-                    self.trip().ms(),
-                    self.base_trip.ms(),
-                    line.limit_bytes_per_s,
-                    line.is_in_doubt
-                );
-            }
             self.round = Round::new(now, self.bytes);
         }
     }
@@ -236,17 +225,11 @@ impl Credit {
         } else if self.trip() > self.tolerated_trip() {
             self.bytes.midpoint(fitting.min(self.bytes + step_bytes))
         } else {
-            fitting.clamp(self.bytes, self.bytes + self.bytes / knob("grow", 8) as usize) + step_bytes
+            fitting.clamp(self.bytes, self.bytes + self.bytes / 8) + step_bytes
         };
-        let spare = scale(in_flight, Span::from_ms(knob("spare", 0)), self.trip()).max(in_flight / 2);
-        self.bytes = next.min(idle_bytes.max(in_flight + spare)).clamp(LEAST_BYTES, max_bytes);
+        let spare_bytes = scale(in_flight, SPARE, self.trip()).max(in_flight / 2);
+        self.bytes = next.min(idle_bytes.max(in_flight + spare_bytes)).clamp(LEAST_BYTES, max_bytes);
     }
-}
-
-/// A setting of the trial, from the variable `K`.
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }
 
 #[cfg(test)]
@@ -396,6 +379,32 @@ mod tests {
             credit.saved(Moment::from_ms(ms), Slot(3), Moment::START, 100_000, &Line::default());
         }
         assert_eq!(credit.bytes, TERMS.idle_bytes);
+    }
+
+    /// A fifth of three times the peak, under a leader whose machine is suddenly busy.
+    #[test]
+    fn a_trip_that_gets_a_tenth_of_a_second_longer_holds_back_nothing_of_a_busy_gateway() {
+        const BYTES_PER_MS: u64 = 4_800;
+        let (mut credit, line) = (Credit::new(Terms { tolerance: 250 * MS, ..TERMS }), Line::default());
+        let mut saved_until = 0;
+        for ms in 35..5_000 {
+            let sent_at = ms - if ms < 3_000 { 35 } else { 135 };
+            let in_flight = ((ms - saved_until) * BYTES_PER_MS) as usize;
+            let silence = if sent_at > saved_until { Span::ZERO } else { (ms - saved_until - 35) * MS };
+            assert!(in_flight <= credit.bytes_after(silence, &line), "at {ms} ms");
+            if sent_at > saved_until {
+                credit.saved(Moment::from_ms(ms), Slot(1), Moment::from_ms(sent_at), in_flight, &line);
+                saved_until = sent_at;
+            }
+        }
+    }
+
+    #[test]
+    fn the_prompt_part_of_a_window_leaves_out_its_queue() {
+        let mut path = Path::new(1);
+        let trip = (0..5).map(|_| path.run_slot(100_000, 20 * MS)).last();
+        let prompt_trip = MS * path.holders[0].prompt_bytes() as u64 / 100_000;
+        assert!(trip > Some(44 * MS) && prompt_trip < 37 * MS, "{trip:?} and {prompt_trip:?}");
     }
 
     #[test]

@@ -391,7 +391,7 @@ impl Gateway {
                 if let Some(round) = self.rounds.begin(&base.ctx, slot)
                     && let Some(mut leader) = Leader::open(base, voter, slot, parent, opening, self.outbox.save_time)
                 {
-                    round.grant = Grant::new(self.logged.within(base.ctx.now, 1_000 * MS));
+                    round.grant = Grant::for_new_slot(&base.ctx, &self.logged);
                     leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
                     round.leader = Some(leader);
                 }

@@ -28,10 +28,6 @@ impl Refused {
         (word, id.0[4..9].iter().fold(0, |bits, byte| bits | 1 << (byte % 64)))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.filters.iter().all(Vec::is_empty)
-    }
-
     pub fn contains(&self, id: &Hash) -> bool {
         let (word, bits) = Self::place(id);
         self.filters.iter().any(|filter| filter.get(word).is_some_and(|word| word & bits == bits))
@@ -49,7 +45,13 @@ impl Refused {
 
     pub fn age(&mut self, now: Moment) {
         if now >= self.turn_at || self.count >= Self::MAX_COUNT {
-            self.filters[1] = std::mem::take(&mut self.filters[0]);
+            self.filters.swap(0, 1);
+            // Fresh pages cost more than clearing these, so they are kept while refusals go on.
+            if self.count == 0 {
+                self.filters[0] = Vec::new()
+            } else {
+                self.filters[0].fill(0)
+            }
             (self.count, self.turn_at) = (0, now + Self::TURN);
         }
     }

@@ -15,6 +15,7 @@ use crate::{
     context::{Context, Every},
     gateway::credit::{Credit, Terms},
     node::BEHIND,
+    pace::Fading,
 };
 
 /// Above what crowded machines and heavy loss add to a trip.
@@ -25,7 +26,10 @@ const STEP_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 6 << 20;
 /// The window while the relay catches up. The intake gives it to the lightest gateways first.
 const CATCH_UP_BYTES: usize = 128 << 10;
-/// A slot begins with what the log takes in a tenth of a second, and with this at least.
+/// A slot begins with what the log takes in this time and so many round trips, and with this much at least. A handoff's backlog
+/// and a dealt fragment's trip both grow with distance, and a far leader has too few rounds to open its window.
+const FIRST_TIME: Span = Span::from_ms(40);
+const FIRST_ROUND_TRIPS: u64 = 5;
 const LEAST_FIRST_BYTES: usize = 1 << 20;
 const SMALL_FIRST_BYTES: usize = 8 << 10;
 /// A gateway says that it is behind once it has lacked a saved fragment for this much longer than two trips.
@@ -39,9 +43,12 @@ pub(in crate::gateway) struct Grant {
 }
 
 impl Grant {
-    pub fn new(log_bytes_per_s: usize) -> Grant {
-        let idle_bytes = (log_bytes_per_s * crate::gateway::credit::knob("first", 100) as usize / 1000)
-            .clamp(LEAST_FIRST_BYTES, MAX_BYTES);
+    pub fn for_new_slot(ctx: &Context, logged: &Fading) -> Grant {
+        Grant::new(logged.within(ctx.now, FIRST_TIME + FIRST_ROUND_TRIPS * ctx.distance.round_trip))
+    }
+
+    pub fn new(first_bytes: usize) -> Grant {
+        let idle_bytes = first_bytes.clamp(LEAST_FIRST_BYTES, MAX_BYTES);
         let terms = Terms {
             tolerance: TOLERANCE,
             line_time: LINE_TIME,

@@ -23,6 +23,19 @@ fn a_leaders_window_opens_on_a_fast_line_however_far_its_witnesses_are() {
 }
 
 #[test]
+fn a_far_leaders_first_window_holds_a_handoffs_backlog_and_a_trip_of_the_log() {
+    let mut rig = Rig::voting();
+    let (ctx, mut logged) = (&mut rig.base.ctx, crate::pace::Fading::default());
+    // 2.4 MB a second.
+    logged.add(ctx.now, 4_800_000);
+    let [near, far] = [12, 200].map(|round_trip_ms| {
+        ctx.distance.round_trip = round_trip_ms * MS;
+        Grant::for_new_slot(ctx, &logged).bytes(ctx, Slot(1), Span::ZERO)
+    });
+    assert!(near == 1 << 20 && far >= 2_400_000, "{near} and {far}");
+}
+
+#[test]
 fn a_leaders_window_fits_a_slow_line_from_the_start_of_each_slot() {
     const BYTES_PER_MS: usize = 1_000;
     let mut rig = Rig::voting();
