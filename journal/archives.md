@@ -62,3 +62,9 @@ The same example reads 600 MB from the archive through the ledger's client, 60 m
 
 The depth doubles with each page, within what would take 2 s one by one, so a slow line still carries one page ahead. A miss is charged 2 MiB before it is fetched.
 Pages ahead are not charged, since only a reader that takes, and so pays for, whole pages gets any.
+
+## Two later faults
+
+- **A mark could vouch for an empty folder.** The copier looked whether the folder was still mounted, and then wrote its mark. With an unmount between the two, the mark landed beneath the volume, and all replicas went on
+  archiving and pruning there. The test of an unmounted folder showed that in 6 of 28 runs on an overloaded machine. No look beforehand can close that gap, so marks now count only beside one that the first copy leaves.
+- **A new disk stayed unready while the archive was down**, since it knew no mark to go on from. Since `b6b90d24` it also asks the others what has left their disks.

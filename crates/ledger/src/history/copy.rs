@@ -65,11 +65,15 @@ impl Shared {
         }
         self.make_sure_of(watched, keys).await?;
         let next = self.mark_at(height).await?;
-        // A folder may have been unmounted meanwhile, and the new mark would vouch for what lies beneath it.
-        if self.highest_mark(watched).await?.1.height < mark.height {
-            return Err(watched.error("its files have gone"));
+        let places = match self.highest_mark(watched).await?.1.height {
+            found if found < mark.height => return Err(watched.error("its files have gone")),
+            0 => 0..=self.base.genesis().ledger.len(),
+            _ => self.me..=self.me,
+        };
+        for place in places {
+            self.write_object(watched, Key::Mark(place), encode(&next).into()).await?;
         }
-        self.write_object(watched, Key::Mark(self.me), encode(&next).into()).await.map(|()| height)
+        Ok(height)
     }
 
     /// The files that the block at `height` has added.

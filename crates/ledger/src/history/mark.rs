@@ -61,13 +61,19 @@ impl Shared {
     }
 
     /// The highest of an archive's marks, and the first replica that has left it. Each writes one of its own.
+    ///
+    /// They count only beside the one that follows theirs, which the first round leaves. A folder can be unmounted just as a mark
+    /// is written, and that one would vouch for what lies beneath it.
     pub(super) async fn highest_mark(&self, watched: &Watched) -> io::Result<(usize, Mark)> {
         let read = async |replica: usize| {
             let mark = self.read_object(watched, Key::Mark(replica)).await?;
             let mark = mark.map(|bytes| Mark::try_from_slice(&bytes)).transpose()?;
             io::Result::Ok((replica, mark.unwrap_or(Mark::genesis(self.base.chain().hash))))
         };
-        let marks = try_join_all((0..self.base.genesis().ledger.len()).rev().map(read)).await?;
-        Ok(marks.into_iter().max_by_key(|(_, mark)| mark.height).expect("there is a replica"))
+        let marks = try_join_all((0..=self.base.genesis().ledger.len()).rev().map(read)).await?;
+        if marks[0].1.height == 0 {
+            return Ok((0, marks[0].1));
+        }
+        Ok(marks.into_iter().skip(1).max_by_key(|(_, mark)| mark.height).expect("there is a replica"))
     }
 }

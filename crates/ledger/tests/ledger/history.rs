@@ -127,6 +127,22 @@ async fn the_whole_log_outlives_a_folder_that_is_unmounted_and_every_replicas_di
     with_archives(3, &[folder(&point)], 0).await.outlive_an_outage_and_new_disks(mount).await;
 }
 
+/// That is what lies beneath a folder which was unmounted just before a mark was written.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_with_a_mark_and_nothing_else_does_not_pass_for_the_archive() {
+    let [volume, beneath] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut cluster = with_archives(1, &[folder(volume.path())], 0).await;
+    cluster.pruned().await;
+    cluster.stop(0).await;
+    let [from, to] = [&volume, &beneath].map(|dir| cluster.objects(dir.path()).join("marks"));
+    fs::create_dir_all(&to).and_then(|()| fs::copy(from.join("0"), to.join("0"))).unwrap();
+    cluster.set_archives(&[folder(beneath.path())], 0);
+    cluster.start(0).await;
+    cluster.settle().await;
+    cluster.until_archives(|archive| archive.fault.is_some() && archive.height == 0).await;
+    assert_eq!(pieces(&cluster.data(0)).len(), 1);
+}
+
 struct Server(Child);
 
 impl Drop for Server {
