@@ -22,6 +22,8 @@ use crate::{
     process::{Signals, Stop, bind_api},
 };
 
+const HANDOVER_TIME: Duration = Duration::from_secs(8);
+
 struct Service {
     name: String,
     key: PublicKey,
@@ -120,6 +122,9 @@ pub async fn run(
         if signals.next().await == Stop::AfterHandover {
             tokio::select! {
                 () = service.replica.hand_over() => {}
+                () = tokio::time::sleep(HANDOVER_TIME) => {
+                    tracing::warn!("the quorum has not changed in time, so the next start may wait for the silent replicas");
+                }
                 _ = signals.next() => {}
             }
         }

@@ -23,9 +23,8 @@ use super::{Raft, contact::SILENCE, image::Image};
 use crate::replica::Shared;
 
 const POLL: Duration = Duration::from_millis(100);
-/// How long a replica that is told to stop waits for each other's word, and for the change of the quorum.
+/// How long a replica that is told to stop waits for each other's word.
 const WORD_TIME: Duration = Duration::from_secs(1);
-const HANDOVER_TIME: Duration = Duration::from_secs(8);
 
 type Membership = openraft::Membership<u64, EmptyNode>;
 type Places = BTreeSet<u64>;
@@ -112,15 +111,9 @@ impl Shared {
     }
 
     /// Has the others bound if they are no majority without this replica. It can then start again on their word.
+    /// Returns early if they are too few to make one with it.
     pub async fn hand_over(&self) {
         self.contacts.lock().is_stopping = true;
-        if timeout(HANDOVER_TIME, self.bind_heirs()).await.is_err() {
-            tracing::warn!("the quorum has not changed in time, so the next start may wait for the silent replicas");
-        }
-    }
-
-    /// Returns early if the others are a majority, or too few to make one with it.
-    async fn bind_heirs(&self) {
         let majority = self.base.genesis().ledger_majority();
         let mut asked = Places::from_iter(self.peers.others().map(|replica| replica as u64));
         if asked.len() < majority {

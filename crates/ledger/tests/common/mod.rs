@@ -76,6 +76,14 @@ pub struct Node {
     pub skew_ms: Arc<AtomicI64>,
 }
 
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Some(replica) = self.replica.as_ref().filter(|_| std::thread::panicking()) {
+            eprintln!("{}: {:?}", self.config.listen, replica.status());
+        }
+    }
+}
+
 pub struct Cluster {
     pub genesis: Genesis,
     pub nodes: Vec<Node>,

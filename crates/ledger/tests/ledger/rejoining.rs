@@ -87,7 +87,7 @@ async fn vote_out_and_in(replicas: u32) {
 
 impl Cluster {
     async fn stop_in_order(&mut self, n: usize) {
-        self.nodes[n].replica.as_ref().unwrap().hand_over().await;
+        within(self.nodes[n].replica.as_ref().unwrap().hand_over()).await;
         self.stop(n).await;
     }
 }
