@@ -112,7 +112,7 @@ impl Manifest {
     pub fn admits(&self, indices: &[u8], bytes: usize) -> bool {
         let (length, data_shards) = (self.length as usize, usize::from(self.data_shards));
         (1..=MAX_BUNDLE_BYTES).contains(&length)
-            && data_shards == data_shards_for(length, 2 * data_shards)
+            && [1, 2].map(|least| data_shards_for(length, 2 * data_shards).max(least)).contains(&data_shards)
             && self.holders.len() <= MAX_GATEWAYS
             && self.leaves.len() == self.shards()
             && (data_shards..=self.shards()).contains(&self.spread_shards.into())

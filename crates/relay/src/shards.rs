@@ -29,7 +29,7 @@ pub(crate) struct Budget(usize);
 
 impl Budget {
     fn earn(&mut self, bytes: usize) {
-        self.0 = (self.0 + bytes).min(8 * bytes);
+        self.0 = (self.0 + bytes).min(8 * bytes).max(self.0);
     }
 
     fn spend(&mut self, bytes: usize) {

@@ -204,3 +204,13 @@ fn on_lossy_links_a_spare_shard_goes_to_all_at_once() {
     let [me, plain] = [1, 2].map(|n| (leader(SLOT) + n) % 8);
     assert_eq!(give_spare(&mut Bench::new(me), 1, &[plain]).0, [(key(plain).public(), 4)]);
 }
+
+#[test]
+fn a_leader_among_many_leaves_all_but_a_few_of_its_tiny_bundles_to_spreaders() {
+    let (mut leader, holders) = leader_among(64);
+    let sends = [0, 1, 2, 3, 4, 5].map(|seed| {
+        leader.wait(20);
+        publish(&mut leader, payload(seed, 1_000), &holders).sent.len()
+    });
+    assert_eq!(sends, [53, 6, 6, 6, 6, 53]);
+}

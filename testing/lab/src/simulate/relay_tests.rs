@@ -194,3 +194,13 @@ fn gateways_keep_up_while_25_of_64_die() {
 fn gateways_catch_up_when_the_25_that_die_force_a_takeover() {
     kill_25_of_64_gateways(["seed=2", "warmup_s=2"], 3, 1, 170.0);
 }
+
+#[test]
+fn a_thin_stream_is_not_held_back() {
+    for rate in ["rate=[[0, 20]]", "rate=[[0, 1000]]"] {
+        let network = "network={ zone_rtt_ms = 0, jitter_ms = 0, loss_percent = 0 }";
+        let played = play_with(&[network, "followers=6", "warmup_s=1", rate], |_| {});
+        let lag_ms = played.findings.lags.behind(&played.findings.saving).quantile_ms(0.5).unwrap();
+        assert!(lag_ms <= 15.0, "{lag_ms} ms with {rate}");
+    }
+}

@@ -182,7 +182,7 @@ impl Leader {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.next_cut
+        self.next_cut.min(self.publisher.deadline())
     }
 
     /// When to sign an empty fragment.
@@ -358,7 +358,7 @@ impl Leader {
         let held = chain.held();
         let is_new = held.position() > self.shown;
         if !(last_time || (is_new && (held.header.closing || self.beat.due(ctx.now, BEAT)))) {
-            return;
+            return self.publisher.publish(ctx, chain, Haste::BetweenBeats);
         }
         self.shown = held.position();
         let vote =

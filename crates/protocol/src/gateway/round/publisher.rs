@@ -6,7 +6,7 @@ use tidewater_rules::{Duty, Fragment, Header, Position, Slot};
 use tidewater_safety::Chain;
 
 use crate::{
-    Output, Span,
+    Moment, Output, Span,
     context::{Context, Every},
     node::Base,
     repair::segment,
@@ -15,6 +15,9 @@ use crate::{
 /// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
 const PUBLISH_EVERY: Span = Span::from_ms(100);
 const PUBLISH_BYTES: usize = 128 << 10;
+/// Gateways see an entry before anyone else, so in a thin stream it waits for only so many round trips, or this long.
+const THIN_ROUND_TRIPS: u64 = 4;
+const THIN_EVERY: Span = Span::from_ms(18);
 /// Of what a failed leader relayed last, this much may have reached only some nodes.
 const REPEATED_BYTES: usize = 256 << 10;
 /// An adopted tail is relayed by this much at a time, beyond what is new. That is three times the peak's stream in all.
@@ -22,6 +25,8 @@ const CATCH_UP_BYTES: usize = 448 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Haste {
+    /// Only a thin stream's entries may leave.
+    BetweenBeats,
     None,
     /// Some gateways need the log now.
     Pressing,
@@ -40,6 +45,8 @@ pub(super) struct Publisher {
     /// What was left over when it last published.
     backlog_bytes: usize,
     every: Every,
+    /// When a thin stream's entries are to leave.
+    due_at: Moment,
 }
 
 impl Publisher {
@@ -61,12 +68,26 @@ impl Publisher {
             unpublished.push_front(link.fragment.clone());
         }
         let (published_checkpoint, every) = Default::default();
-        Publisher { slot, duty, unpublished, queued: parent.position(), published_checkpoint, backlog_bytes, every }
+        Publisher {
+            slot,
+            duty,
+            unpublished,
+            queued: parent.position(),
+            published_checkpoint,
+            backlog_bytes,
+            every,
+            due_at: Moment::NEVER,
+        }
+    }
+
+    pub fn deadline(&self) -> Moment {
+        self.due_at
     }
 
     /// Relays the saved log, if it is time.
     pub fn publish(&mut self, ctx: &mut Context, chain: &Chain, haste: Haste) {
         let slot = self.slot;
+        self.due_at = Moment::NEVER;
         // Until the opening is saved, the log may still end on a branch that the takeover has left.
         if chain.held().header.slot < slot {
             return;
@@ -76,8 +97,18 @@ impl Publisher {
             self.unpublished.push_back(fragment.clone());
         }
         let mut unpublished_bytes: usize = self.unpublished.iter().map(|fragment| fragment.size()).sum();
-        let is_pressing = haste != Haste::None || unpublished_bytes >= PUBLISH_BYTES;
-        if !self.every.due(ctx.now, if is_pressing { Span::ZERO } else { PUBLISH_EVERY }) {
+        let is_thin = unpublished_bytes < PUBLISH_BYTES;
+        let has_entries = || self.unpublished.iter().any(|fragment| fragment.header().count > 0);
+        let is_prompt = is_thin && has_entries() && !ctx.line.is_narrow();
+        let period = match haste {
+            Haste::Pressing | Haste::Last => Span::ZERO,
+            _ if is_prompt => (THIN_ROUND_TRIPS * ctx.distance.round_trip).clamp(THIN_EVERY, PUBLISH_EVERY),
+            Haste::BetweenBeats => return,
+            Haste::None if is_thin => PUBLISH_EVERY,
+            Haste::None => Span::ZERO,
+        };
+        if !self.every.due(ctx.now, period) {
+            self.due_at = if is_prompt { self.every.next(period) } else { Moment::NEVER };
             return;
         }
         let kept_bytes = if haste == Haste::Last { 0 } else { self.backlog_bytes.saturating_sub(CATCH_UP_BYTES) };
