@@ -47,7 +47,7 @@ def integer(size: int) -> Codec:
     return Codec(encode, lambda cursor: int.from_bytes(cursor.take(size), "little"))
 
 
-U8, U32, U64 = integer(1), integer(4), integer(8)
+U8, U16, U32, U64 = integer(1), integer(2), integer(4), integer(8)
 
 
 def fixed(size: int) -> Codec:

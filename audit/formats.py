@@ -9,6 +9,7 @@ from .borsh import (
     BYTES,
     STRING,
     U8,
+    U16,
     U32,
     U64,
     Codec,
@@ -117,13 +118,15 @@ ITEM = enum(
         closes_height=optional(U64), closed=BOOL,
     ),
 )  # fmt: skip
+BENCH = U16
 REPORT = struct(ancestors=array(HEADER), tip=SIGNED_HEADER)
-SEAL = struct(
+SEAL = marked(
+    "benched", array(row(U64, BENCH)),
     slot=U64, signer=U32, covers_from=U64, restarted_below=U64, late_below=U64,
     signed_off_below=U64, floor=CERTIFICATE, armed=array(U64), reports=array(REPORT),
     passed_on=array(REPORT),
 )  # fmt: skip
-ARM_VOTE = struct(slot=U64, previous=U64, signer=U32, signature=SIG)
+ARM_VOTE = marked("benched", BENCH, slot=U64, previous=U64, signer=U32, signature=SIG)
 TAKEOVER = struct(floor=CERTIFICATE, seals=array(struct(seal=SEAL, signature=SIG)))
 OPENING = marked(
     "block", SIGNED_BLOCK, votes=array(ARM_VOTE), basis=enum(closing=HEADER, takeover=TAKEOVER)

@@ -43,6 +43,9 @@ def _vote(chain: Chain, vote: Json) -> int:
 def _arm(chain: Chain, vote: Json) -> int:
     require(vote["previous"] < vote["slot"], "an arming vote runs backwards")
     message = U64.encode(vote["slot"]) + U64.encode(vote["previous"])
+    if "benched" in vote:
+        require(vote["benched"] and chain.rules(vote["slot"]) >= 5, "a bench is not allowed")
+        message += f.BENCH.encode(vote["benched"])
     chain.signature(_key(chain, vote["signer"]), "arm", message, vote["signature"])
     return int(vote["signer"])
 
@@ -177,6 +180,26 @@ def _signed_off(chain: Chain, proof: Json) -> int:
     return int(witness)
 
 
+def _left_out(seal: Json, slot: int) -> int:
+    """A bit for each witness of the slot that the seal's signer says it did not admit."""
+    return int(dict(seal.get("benched", [])).get(slot, 0)) if slot in seal["armed"] else -1
+
+
+def _benched_signers(chain: Chain, slot: int, basis: Json, loss: Json) -> dict[int, int]:
+    """By place in the draw, the witnesses of a lost promise that a takeover took for benched."""
+    kind = _saved(loss)["backing"]["certificate"]["certificate"]["kind"]
+    duty, seals = chain.duty(slot), _counted(chain, slot, basis)
+    benched = {
+        place: witness
+        for place, witness in enumerate(duty.witnesses)
+        if _are_a_quorum(chain, slot, (s for s in seals if _left_out(s, slot) >> place & 1))
+    }
+    spare = duty.rule.witnesses - duty.rule.receipts
+    if kind != "receipt" or chain.rules(slot) < 5 or len(benched) > spare:
+        return {}
+    return {place: witness for place, witness in benched.items() if witness in _signers(loss)}
+
+
 def _denial(chain: Chain, signed: Json, statement: Json) -> int:
     """The slot of a statement that its signer's seal denies."""
     seal, (kind, denied) = signed["seal"], variant(statement)
@@ -184,7 +207,8 @@ def _denial(chain: Chain, signed: Json, statement: Json) -> int:
     chain.signature(_key(chain, seal["signer"]), "seal", message, signed["signature"])
     if kind == "arm":
         signer, slot = _arm(chain, denied), denied["slot"]
-        require(_covers(seal, slot) and slot not in seal["armed"], "the seal denies nothing")
+        denies = _left_out(seal, slot) & ~denied.get("benched", 0)
+        require(_covers(seal, slot) and denies, "the seal denies nothing")
     else:
         signer, slot = _vote(chain, denied), _position(denied["fragment"])[0]
         require(_denies_vote(seal, denied["kind"], denied["fragment"]), "the seal denies nothing")
@@ -224,7 +248,9 @@ def _lost_by_seal(chain: Chain, proof: Json) -> int:
     require(parent and parent[:2] < lost[:2], "a rival, and no seal, displaced the promise")
     if kind == "arm":
         unarmed = _are_a_quorum(chain, slot, (s for s in counted if slot not in s["armed"]))
-        hidden = slot == lost.slot and unarmed and parent and parent.slot < slot
+        bits = _left_out(own[0]["seal"], slot) & ~denied.get("benched", 0)
+        benched = any(bits >> place & 1 for place in _benched_signers(chain, slot, basis, proof))
+        hidden = slot == lost.slot and (benched or (unarmed and parent and parent.slot < slot))
     else:
         top = chain.certificate(_saved(proof)["backing"]["certificate"]["certificate"])
         hidden = top.id == denied["fragment"]
@@ -236,10 +262,16 @@ def _lost_by_seal(chain: Chain, proof: Json) -> int:
 def _hidden_slot(chain: Chain, proof: Json) -> int:
     (harm, shown), saved = variant(proof["unkept"]), {"saved": proof["saved"]}
     loss = {"loss": saved | {"winner": shown}} if harm == "displaced" else saved | {"block": shown}
-    slot, first = _lost(chain, loss).slot, _final_opening(chain, proof["next"])
-    parent = _parent(proof["next"])
-    require(parent and parent.slot < slot < first.slot, "the opening does not go round the slot")
+    lost, first = _lost(chain, loss), _final_opening(chain, proof["next"])
+    slot, parent = lost.slot, _parent(proof["next"])
     kind, basis = variant(proof["next"]["opening"]["basis"])
+    if named := proof.get("benched"):
+        require(kind == "takeover" and slot < first.slot, "another takeover")
+        require(parent and parent[:2] < lost[:2], "a rival displaced the promise")
+        benched = _benched_signers(chain, slot, basis, loss)
+        require(named == list(benched.values()), "the takeover benched other signers")
+        return int(named[0])
+    require(parent and parent.slot < slot < first.slot, "the opening does not go round the slot")
     if kind == "takeover":
         denials = (seal for seal in _counted(chain, slot, basis) if slot not in seal["armed"])
         require(_are_a_quorum(chain, slot, denials), "the takeover took the slot for armed")

@@ -188,6 +188,15 @@ def test_proofs_of_every_kind(chain: Chain) -> None:
             offences.offender(chain, case["offence"])
 
 
+def test_proofs_about_benched_witnesses() -> None:
+    chain = Chain(vectors("benches")["genesis"])
+    for case in vectors("benches")["valid"]:
+        assert offences.offender(chain, case["offence"]) == case["offender"], case["name"]
+    for case in vectors("benches")["invalid"]:
+        with pytest.raises(InvalidError):
+            offences.offender(chain, case["offence"])
+
+
 def test_stream_frames_decode_and_damaged_ones_are_refused() -> None:
     frames = vectors("stream")
     for kind in ("placed", "refused", "unknown"):

@@ -167,7 +167,7 @@ impl Book {
             });
         }
         let mut arms = std::mem::take(&mut self.arms);
-        arms.retain(|slot, _| *slot > tip.slot || self.in_slot(*slot).next().is_some());
+        arms.retain(|slot, _| *slot >= tip.slot || self.in_slot(*slot).next().is_some());
         self.arms = arms;
         let mut receipts = std::mem::take(&mut self.receipts);
         receipts.retain(|fragment, _| self.in_slot(fragment.position.slot).next().is_some());

@@ -85,7 +85,12 @@ impl Scene {
             opening: first.opening().unwrap().clone(),
         };
         let unkept = Unkept::Vacant(world.signed(*world.state.block().unwrap()));
-        let proof = Offence::HiddenSlot(Box::new(HiddenSlot { saved: claims[0].promise.clone(), unkept, next }));
+        let proof = Offence::HiddenSlot(Box::new(HiddenSlot {
+            saved: claims[0].promise.clone(),
+            unkept,
+            next,
+            benched: Vec::new(),
+        }));
         world.report(&proof, REPORTER).unwrap();
         assert!(world.claim(&claims).iter().all(Result::is_ok));
         first

@@ -7,9 +7,9 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Block, Epoch, Header, Opening};
+use crate::{ArmVote, Block, Epoch, Header, Opening, Seal};
 
-/// Stands in front of the longer layout. No height, epoch number or count of votes is this large.
+/// Stands in front of the longer layout. No height, slot, epoch number or count of votes is this large.
 const MARK: [u8; 8] = [0xff; 8];
 
 fn malformed(why: &str) -> io::Error {
@@ -46,6 +46,11 @@ macro_rules! marked_layout {
 marked_layout!(Epoch { number, first_slot, end_slot, seed, members } + terms);
 marked_layout!(Block { height, time_ms, parent, tip, settled, fragment_count, fragments_root, state_root } + queue);
 marked_layout!(Opening { votes, basis } + block);
+marked_layout!(ArmVote { slot, previous, signer, signature } + benched);
+marked_layout!(
+    Seal { slot, signer, covers_from, restarted_below, late_below, signed_off_below, floor, armed, reports, passed_on }
+        + benched
+);
 
 /// A header is sent with every answer, so its mark is a bit of the byte that held `closing` alone.
 const CLOSING: u8 = 1;

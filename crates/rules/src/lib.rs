@@ -4,6 +4,7 @@
 //! Nothing here does I/O. Every structure is encoded with Borsh, and JSON shows bytes as hex.
 
 mod arming;
+mod bench;
 mod block;
 mod board;
 mod certificate;
@@ -38,6 +39,7 @@ mod verified;
 pub mod walk;
 
 pub use arming::ArmVote;
+pub use bench::{BENCH_RULES, Bench};
 pub use block::{Block, LedgerSigned, LedgerStatement, SignedBlock, SignedEpoch};
 pub use board::{Anchor, Board, Errand, POST_BYTES, Post, SignOff};
 pub use certificate::{Certificate, Vote, VoteKind};

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::hidden::{HiddenSlot, Unkept};
 use crate::{
-    ArmVote, Backing, Basis, Batch, Certificate, Fragment, FragmentId, GatewayId, Invalid, Level, Offence, Opening,
-    Position, Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Statement, Verify, Vote, error::require,
-    walk::Counting,
+    ArmVote, Backing, Basis, Batch, Bench, Certificate, Fragment, FragmentId, GatewayId, Invalid, Level, Offence,
+    Opening, Position, Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Statement, Verify, Vote,
+    VoteKind, bench, error::require, walk::Counting,
 };
 
 /// The most epochs that one proof can need: those of the whole wait before its takeover. They double in length after every
@@ -159,7 +159,8 @@ impl Scene {
             let loss = Loss { saved: promise, harm: winner.map_or(Harm::Vacant(block), Harm::Displaced) };
             let (lies, sign_offs): (Vec<_>, Vec<_>) =
                 loss.against_signers(schedule, takeover)?.into_iter().partition(Offence::convicts);
-            let hidden = valid_among(schedule, [Offence::HiddenSlot(Box::new(HiddenSlot::new(loss, takeover)))])?;
+            let hidden =
+                valid_among(schedule, [Offence::HiddenSlot(Box::new(HiddenSlot::new(loss, takeover, schedule)?))])?;
             proofs.extend(lies.into_iter().chain(hidden.into_iter().chain(sign_offs).take(1)));
             proofs.extend(loss.denials_of_arming(schedule, takeover, arms)?);
         }
@@ -196,6 +197,18 @@ impl Loss<'_> {
             && takeover.seal_of(witness).is_none_or(|seal| seal.covers_from > self.saved.fragment.slot)
     }
 
+    /// Those who gave receipts for the promise, and whom `takeover` took for benched.
+    fn benched_signers(&self, takeover: &FinalOpening, schedule: &Schedule) -> Result<Option<Bench>, Invalid> {
+        let slot = self.saved.fragment.slot;
+        let Some(receipts) = self.certificate().filter(|found| found.kind == VoteKind::Receipt) else {
+            return Ok(None);
+        };
+        let (duty, counted) =
+            (schedule.duty(slot)?, Counting::Current.count(schedule.epoch(slot)?, slot, &takeover.seals()));
+        let benched = Vec::from_iter(Bench::witnesses(bench::by_seals(schedule, slot, &counted.seals)?, duty));
+        Ok(Bench::of(duty, |id| benched.contains(&id) && receipts.votes().any(|vote| vote.signer == id)))
+    }
+
     pub(crate) fn require_sign_off(&self, takeover: &FinalOpening, schedule: &Schedule) -> Result<(), Invalid> {
         let slot = self.saved.fragment.slot;
         let counted = Counting::Current.count(schedule.epoch(slot)?, slot, &takeover.seals());
@@ -218,7 +231,12 @@ impl Loss<'_> {
         let mattered = match denied {
             // A rival that reaches as far can win whatever the holders say, and then its leader answers.
             Statement::Vote(_) => built_on < self.saved.fragment.position(),
-            Statement::Arm(_) => built_on.slot < slot && counted.unarmed,
+            Statement::Arm(vote) => {
+                let denied = Bench::admitted(vote.benched) & !seal.admitted(slot);
+                let benched = !Bench::admitted(self.benched_signers(takeover, schedule)?);
+                (built_on.slot < slot && counted.unarmed)
+                    || (built_on < self.saved.fragment.position() && denied & benched != 0)
+            }
         };
         require(mattered && counted.seals.contains(&&seal.seal), "the takeover did not rely on the seal")?;
         Ok(seal)

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Header, HiddenSlot, Invalid, LostPromise,
+    ArmVote, Batch, Bench, Certificate, FinalOpening, FragmentId, GatewayId, Header, HiddenSlot, Invalid, LostPromise,
     Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
     error::require,
     loss::{Harm, Loss},
@@ -38,7 +38,7 @@ pub enum Offence {
     VacatedBySignOff { witness: GatewayId, saved: Box<Promise>, block: Arc<SignedBlock>, takeover: Box<FinalOpening> },
     /// [`Offence::LostBySeal`] for such a promise.
     VacatedBySeal { denied: Statement, saved: Box<Promise>, block: Arc<SignedBlock>, takeover: Box<FinalOpening> },
-    /// The slot of a saved promise passed for unarmed. Its signers pay until its opening shows who lied.
+    /// The slot of a saved promise passed for unarmed, or some of its signers for benched. Those signers pay until its opening shows who lied.
     HiddenSlot(Box<HiddenSlot>),
 }
 
@@ -93,7 +93,9 @@ impl Statement {
             && spoken_of.contains(&self.slot())
             && match self {
                 Statement::Vote(vote) => denies(seal, vote.kind, &vote.fragment),
-                Statement::Arm(vote) => !seal.armed.contains(&vote.slot),
+                Statement::Arm(vote) => {
+                    !seal.armed.contains(&vote.slot) || Bench::admitted(vote.benched) & !seal.admitted(vote.slot) != 0
+                }
             }
     }
 
@@ -167,13 +169,15 @@ impl Offence {
         !matches!(self, Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. } | Offence::HiddenSlot(_))
     }
 
-    /// For a sign-off, all those signers of the lost promise that its takeover did without. For a hidden slot, all its signers.
+    /// For a sign-off, all those signers of the lost promise that its takeover did without. For a hidden slot, the benched ones, or else all.
     pub fn absent_witnesses(&self) -> Vec<GatewayId> {
         let Some((loss, takeover)) = self.loss().filter(|_| !self.convicts()) else { return Vec::new() };
         let signers = loss.certificate().into_iter().flat_map(Certificate::votes).map(|vote| vote.signer);
-        signers
-            .filter(|signer| matches!(self, Offence::HiddenSlot(_)) || loss.went_unheard(*signer, takeover))
-            .collect()
+        match self {
+            Offence::HiddenSlot(hidden) if hidden.benched.is_empty() => signers.collect(),
+            Offence::HiddenSlot(hidden) => hidden.benched.clone(),
+            _ => signers.filter(|signer| loss.went_unheard(*signer, takeover)).collect(),
+        }
     }
 
     /// The slot that the lie is about.

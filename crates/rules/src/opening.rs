@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Batch, Certificate, FragmentId, Hash, Header, Invalid, Schedule, Seal, SignedBlock, SignedSeal, Slot,
-    Verify,
+    ArmVote, Batch, Bench, Certificate, FragmentId, Hash, Header, Invalid, Schedule, Seal, SignedBlock, SignedSeal,
+    Slot, Verify,
     error::{require, require_count},
     walk::Counting,
 };
@@ -79,6 +79,10 @@ impl Opening {
         require(self.size() <= MAX_OPENING_BYTES, "the opening is too large")?;
         require(self.votes.is_sorted_by(|a, b| a.signer < b.signer), "arming votes must be in order of signer")?;
         require(self.votes.iter().all(|vote| vote.slot == slot), "an arming vote is for another slot")?;
+        if let bench @ Some(_) = self.bench(slot, schedule)? {
+            let duty = schedule.duty(slot)?;
+            require(Bench::witnesses(bench, duty).count() <= duty.rule.spare(), "the votes admit too few witnesses")?;
+        }
         match &self.basis {
             Basis::Closing(closing) => {
                 require(closing.closing && closing.slot < slot, "a clean handoff needs an earlier slot's closing")?;

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Certificate, ChainId, FragmentId, GatewayId, Hash, Header, Invalid, Purpose, Schedule, SecretKey, Signature,
-    SignedHeader, Slot, Verify, error::require,
+    BENCH_RULES, Batch, Bench, Certificate, ChainId, FragmentId, GatewayId, Hash, Header, Invalid, Purpose, Schedule,
+    SecretKey, Signature, SignedHeader, Slot, Verify, error::require,
 };
 
 /// The longest report, and so the furthest that a witness runs ahead of the last fragment that it knows to be saved.
@@ -53,7 +53,7 @@ impl Report {
 /// "No more receipts, arming votes or checkpoint votes from me below `slot`", and what the signer did there.
 ///
 /// The lists speak of the slots from the floor's up to `slot`, in ascending order.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     pub slot: Slot,
     pub signer: GatewayId,
@@ -75,6 +75,9 @@ pub struct Seal {
     pub reports: Vec<Report>,
     /// Chains that others hold. The leader of `slot` passes on those that a sign-off has kept, and so did those late seals.
     pub passed_on: Vec<Report>,
+    /// Whom its votes for the `armed` slots benched. A slot that it leaves out, as after a restart, counts as one in which it admitted all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub benched: Option<Vec<(Slot, Bench)>>,
 }
 
 impl Seal {
@@ -91,6 +94,7 @@ impl Seal {
             armed: Vec::new(),
             reports: Vec::new(),
             passed_on: Vec::new(),
+            benched: None,
         }
     }
 
@@ -125,6 +129,11 @@ impl SignedSeal {
         schedule.epoch(self.slot)?;
         let within = |slot: &Slot| (floor.slot..self.slot).contains(slot);
         require(self.armed.is_sorted_by(|a, b| a < b) && self.armed.iter().all(within), "armed slots out of order")?;
+        if let Some(benched) = &self.benched {
+            require(schedule.rules(self.slot)? >= BENCH_RULES, "these rules bench no witness")?;
+            let are_armed = benched.iter().all(|(slot, _)| self.armed.binary_search(slot).is_ok());
+            require(are_armed && benched.is_sorted_by(|a, b| a.0 < b.0), "benches out of order")?;
+        }
         for reports in [&self.reports, &self.passed_on] {
             let ordered = reports.is_sorted_by(|a, b| a.tip.slot < b.tip.slot);
             require(ordered && reports.iter().all(|report| within(&report.tip.slot)), "reports out of order")?;

@@ -8,7 +8,7 @@ mod late;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::{Epoch, FragmentId, Header, Invalid, Report, Schedule, Seal, Slot, WitnessRule};
+use crate::{Bench, Epoch, FragmentId, Header, Invalid, Report, Schedule, Seal, Slot, WitnessRule, bench};
 
 /// What a takeover is still waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,8 @@ pub struct Outcome {
     pub signed_off: bool,
     /// The reports of the parent's slot disagree, and not all of its witnesses have been heard.
     pub contested: bool,
+    /// The lowest slot that it got past only since witnesses were benched.
+    pub short_handed: Option<Slot>,
 }
 
 /// Which seals count. See [`late`] for the second.
@@ -82,7 +84,8 @@ impl Counting {
     ) -> Result<Outcome, Invalid> {
         let floors = seals.iter().map(|seal| &seal.floor.header.header);
         let floor = floors.fold(floor, |best, other| if other.position() > best.position() { other } else { best });
-        let mut outcome = Outcome { parent: floor.id(), adopted: false, signed_off: false, contested: false };
+        let mut outcome =
+            Outcome { parent: floor.id(), adopted: false, signed_off: false, contested: false, short_handed: None };
         for looked_at in turning_points(schedule, slot, floor.slot, seals)?.into_iter().rev() {
             let floor = (looked_at == floor.slot).then_some(floor);
             if floor.is_some_and(|floor| floor.closing) {
@@ -90,6 +93,9 @@ impl Counting {
             }
             let Some(heard) = self.hear(schedule, looked_at, floor.is_some(), seals)? else { continue };
             outcome.signed_off |= heard.signed_off;
+            if !heard.signed_off && heard.witnesses.len() < heard.rule.seals {
+                outcome.short_handed = Some(looked_at);
+            }
             if let Some(tip) = heard.longest(floor.map(Header::id)) {
                 outcome.contested = heard.witnesses.len() < heard.rule.witnesses && heard.disagree();
                 outcome.adopted = tip != outcome.parent;
@@ -134,7 +140,10 @@ impl Counting {
         }
         let witnesses = counted.seals.iter().copied().filter(|seal| duty.witnesses.contains(&seal.signer)).collect();
         let mut heard = Heard { slot, rule: duty.rule, witnesses, passed_on: Vec::new(), signed_off: false };
-        let mut has_witnesses = heard.witnesses.len() >= duty.rule.seals;
+        // A benched witness holds nothing, whether or not it can say so.
+        let benched = Bench::witnesses(bench::by_seals(schedule, slot, &counted.seals)?, duty);
+        let benched = benched.filter(|id| heard.witnesses.iter().all(|seal| seal.signer != *id)).count();
+        let mut has_witnesses = benched + heard.witnesses.len() >= duty.rule.seals;
         if self == Counting::WithLateSeals {
             has_witnesses |= late::widen(epoch, duty, &counted, seals, &mut heard);
         }

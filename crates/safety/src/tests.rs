@@ -47,7 +47,7 @@ fn a_vote_is_released_only_by_a_sync_that_was_asked_for_after_its_record() {
     let _wish = voter.highest_wish(&mut core);
     let earlier = core.request_sync().unwrap();
     let agreed = wished_by(&core, &[0, 1, 2, 3, 4, 5], Slot(1)).unwrap();
-    assert!(voter.arm(&mut core, agreed));
+    assert!(voter.arm(&mut core, agreed, None));
     let vote = voter.arm_vote(&mut core).unwrap();
     let own = core.request_sync().unwrap();
     assert_eq!(core.request_sync(), None);

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    ArmVote, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Opening, Position, Post, Record,
-    Report, Seal, SignedSeal, Slot, VoteKind, Votes,
+    ArmVote, BENCH_RULES, Bench, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Opening,
+    Position, Post, Record, Report, Seal, SignedSeal, Slot, VoteKind, Votes,
 };
 
 use crate::{
@@ -20,6 +20,8 @@ use crate::{
 pub const MAX_REPORTS: usize = 2;
 /// The same for the slots that it has armed. A walk could pass so many only if they were void, and those are left out.
 pub const MAX_ARMED: usize = 512;
+/// It remembers the benches of this many slots. To forget one only makes a takeover wait for more witnesses.
+const MAX_BENCHES: usize = 8;
 
 pub struct Voter {
     me: GatewayId,
@@ -34,6 +36,8 @@ pub struct Voter {
     /// What the journal was last given.
     stored: Votes,
     arm_vote: Option<ArmVote>,
+    /// Whom its arming votes have benched in this run.
+    benches: BTreeMap<Slot, Bench>,
     /// The last slot that it has opened as a leader.
     opened: Slot,
 }
@@ -54,6 +58,7 @@ impl Voter {
             void: BTreeSet::new(),
             forgot_below: Slot(0),
             arm_vote: None,
+            benches: BTreeMap::new(),
             opened: Slot(0),
         };
         core.disk.begin_run(voter.fit_from);
@@ -124,16 +129,26 @@ impl Voter {
     }
 
     /// Says whether it has a new vote.
-    pub fn arm(&mut self, core: &mut Core, agreed: Agreed) -> bool {
+    pub fn arm(&mut self, core: &mut Core, agreed: Agreed, bench: Option<Bench>) -> bool {
         let (slot, previous) =
             (agreed.slot(), self.votes.armed.last().copied().unwrap_or(Slot(0)).max(self.fit_from - 1));
         let is_new = slot > previous && self.may_sign_in(slot);
         if is_new {
             self.votes.armed.push(slot);
             self.store(core);
-            self.arm_vote = Some(ArmVote::sign(core.schedule.chain(), &core.key, self.me, slot, previous));
+            let bench = bench.filter(|_| allows_benches(core, slot));
+            self.arm_vote = Some(ArmVote::benching(core.schedule.chain(), &core.key, self.me, slot, previous, bench));
+            self.benches.extend(bench.map(|bench| (slot, bench)));
+            if self.benches.len() > MAX_BENCHES {
+                self.benches.pop_first();
+            }
         }
         is_new
+    }
+
+    /// Whom its seals say that it has benched in `slot`.
+    pub fn bench(&self, slot: Slot) -> Option<Bench> {
+        self.benches.get(&slot).copied()
     }
 
     pub fn seal(&mut self, core: &mut Core, agreed: Agreed) {
@@ -245,6 +260,8 @@ impl Voter {
     fn signed_seal(&self, core: &Core, chain: &Chain, witness: &Witness, slot: Slot) -> Arc<SignedSeal> {
         let mut seal = self.make_seal(slot, chain.best.clone(), chain, witness.receipts());
         core.add_tails(chain, &mut seal);
+        let benched = Vec::from_iter(seal.armed.iter().filter_map(|armed| Some((*armed, self.bench(*armed)?))));
+        seal.benched = (!benched.is_empty() && allows_benches(core, slot)).then_some(benched);
         Arc::new(seal.sign(core.schedule.chain(), &core.key))
     }
 
@@ -284,6 +301,10 @@ impl Voter {
             ..Seal::blank(slot, self.me, floor)
         }
     }
+}
+
+fn allows_benches(core: &Core, slot: Slot) -> bool {
+    core.schedule.rules(slot).is_ok_and(|rules| rules >= BENCH_RULES)
 }
 
 /// The headers of `tip`'s slot from just above `floor` up to `tip`, if they are all here and are few enough.

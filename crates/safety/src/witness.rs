@@ -6,7 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    Anchor, Basis, Fragment, FragmentId, Header, MAX_REPORT_HEADERS, Position, Record, Seal, Slot, VoteKind, walk::walk,
+    Anchor, Basis, Bench, Fragment, FragmentId, Header, MAX_REPORT_HEADERS, Position, Record, Seal, Slot, VoteKind,
+    walk::walk,
 };
 
 use crate::{Chain, Core, Loser, Losses, Seen, Statement, Unsynced, Validity, Voter, dropped};
@@ -17,7 +18,7 @@ pub enum Verdict {
         receipt: Unsynced,
         is_new: bool,
     },
-    /// Fragments, receipts or an epoch have yet to arrive.
+    /// Fragments, receipts or an epoch have yet to arrive. Or the slot has just turned out not to be [open](Witness::is_open) to it.
     NotYet,
     Refused(String),
 }
@@ -26,7 +27,8 @@ pub enum Verdict {
 #[derive(Default)]
 pub struct Witness {
     receipts: BTreeMap<Slot, FragmentId>,
-    /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them.
+    /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them, and those whose
+    /// openings bench it. An opening that was final before this start is of a slot that it sits out.
     lost: BTreeSet<Slot>,
 }
 
@@ -43,6 +45,7 @@ impl Witness {
     /// Follows the checkpoint over `fragments`, and says which of the `losers` may hold saved promises.
     pub fn finalize(&mut self, core: &Core, fragments: &[Arc<Fragment>], losers: &[Loser]) -> Losses {
         let losses = dropped::losses(core, losers, &self.receipts, fragments);
+        self.lost.extend(fragments.iter().filter(|first| benches(core, first)).map(|first| first.header().slot));
         self.forget_through(fragments);
         losses
     }
@@ -82,6 +85,11 @@ impl Witness {
             Validity::Valid => {}
             Validity::NotYet => return Verdict::NotYet,
             Validity::Invalid(reason) => return Verdict::Refused(reason),
+        }
+        let in_slot = || chain.ancestry(&id.hash).map(|link| &link.fragment).take_while(|f| f.header().slot == slot);
+        if !self.receipts.contains_key(&slot) && in_slot().any(|first| benches(core, first)) {
+            self.lost.insert(slot);
+            return Verdict::NotYet;
         }
         let is_new = self.receipts.get(&slot).is_none_or(|last| last.position < id.position);
         if is_new {
@@ -138,6 +146,15 @@ impl Witness {
             validity => validity,
         }
     }
+}
+
+/// Whether a fragment is an opening that benches this gateway.
+fn benches(core: &Core, first: &Fragment) -> bool {
+    let slot = first.header().slot;
+    first.opening().is_some_and(|opening| match (opening.bench(slot, &core.schedule), core.duty(slot)) {
+        (Ok(bench), Some(duty)) => Bench::witnesses(bench, &duty).any(|id| Some(id) == core.me),
+        _ => true,
+    })
 }
 
 /// Whether the opening below `tip` is a takeover that would have come out otherwise with the receipts known here.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{Message, Output, deal};
-use tidewater_rules::{ArmVote, Fragment, Header, Position, Report, Segment, SignedHeader, Vote};
+use tidewater_rules::{ArmVote, BENCH_RULES, Bench, Fragment, Header, Position, Report, Segment, SignedHeader, Vote};
 
 use crate::{Lie, contraband, damage, stage::Stage};
 
@@ -109,6 +109,11 @@ fn own_fragment(stage: &mut Stage, model: &Arc<Fragment>) -> Arc<Fragment> {
     Fragment::assemble(header, model.opening().cloned(), model.entries().clone()).map_or(model.clone(), Arc::new)
 }
 
+fn any_bench(stage: &mut Stage) -> Option<Bench> {
+    stage.schedule.rules(stage.running).ok().filter(|rules| *rules >= BENCH_RULES)?;
+    stage.rng.u16(..).try_into().ok().map(Bench)
+}
+
 fn twisted(stage: &mut Stage, mut message: Message) -> Message {
     match &mut message {
         Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [&mut slot.0, stream, from, to]),
@@ -186,7 +191,8 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         }
         Message::Arm(vote) => {
             twist_all(stage, [&mut vote.slot.0, &mut vote.previous.0]);
-            *vote = ArmVote::sign(stage.chain(), &stage.key, vote.signer, vote.slot, vote.previous);
+            let bench = any_bench(stage);
+            *vote = ArmVote::benching(stage.chain(), &stage.key, vote.signer, vote.slot, vote.previous, bench);
         }
         Message::Seal(signed) => {
             let mut seal = signed.seal.clone();
@@ -202,7 +208,9 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
                     seal.passed_on = vec![Report { ancestors: Vec::new(), tip: own_header(stage, &model) }];
                     seal.reports = seal.passed_on.clone();
                 }
-                _ => {}
+                _ => {
+                    seal.benched = any_bench(stage).map(|bench| seal.armed.iter().map(|slot| (*slot, bench)).collect())
+                }
             }
             *signed = Arc::new(seal.sign(stage.chain(), &stage.key));
         }

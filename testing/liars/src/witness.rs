@@ -72,6 +72,7 @@ impl Witness {
                     armed: Vec::new(),
                     reports: Vec::new(),
                     passed_on: Vec::new(),
+                    benched: None,
                 };
                 let denial = Arc::new(denial.sign(stage.chain(), &stage.key));
                 stage.report(Lie::Lie, honest.slot, vec![Signed::Seal(denial.clone())]);

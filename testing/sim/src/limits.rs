@@ -187,7 +187,9 @@ impl World<'_> {
     pub fn count_takeovers(&mut self) {
         let mut paths = Vec::new();
         for pair in self.ledger.log.windows(2) {
-            let Some(Basis::Takeover { seals, .. }) = pair[1].opening().map(|opening| &opening.basis) else { continue };
+            let Some(Basis::Takeover { floor, seals }) = pair[1].opening().map(|opening| &opening.basis) else {
+                continue;
+            };
             let [from, to] = [&pair[0], &pair[1]].map(|fragment| fragment.header().slot);
             let (Ok(duty), Ok(next)) = (self.ledger.schedule.duty(from), self.ledger.schedule.duty(to)) else {
                 continue;
@@ -196,12 +198,19 @@ impl World<'_> {
                 || seals.iter().filter(|seal| seal.covers_from <= from && duty.witnesses.contains(&seal.signer));
             let restarted = || heard().filter(|seal| seal.restarted_below > from);
             let has_old_disk = |id| self.hosts[self.host_of(id)].troubles.iter().any(|(did, _)| did.is_old_disk());
+            let plain = Vec::from_iter(seals.iter().map(|signed| &signed.seal));
+            let is_short_handed = tidewater_rules::walk::walk(&self.ledger.schedule, to, &floor.header, &plain)
+                .is_ok_and(|outcome| outcome.short_handed.is_some());
             paths.extend([
                 (duty.witnesses.len() == 7, "takeover from seven witnesses"),
                 (duty.witnesses.len() > 7, "takeover from more witnesses"),
                 (duty.rule != next.rule, "takeover across a change of size"),
                 (heard().count() == duty.rule.seals, "takeover on the fewest seals"),
-                (heard().count() - restarted().count() < duty.rule.seals, "takeover on restarted seals"),
+                (is_short_handed, "takeover without benched witnesses"),
+                (
+                    !is_short_handed && heard().count() - restarted().count() < duty.rule.seals,
+                    "takeover on restarted seals",
+                ),
                 (restarted().any(|seal| has_old_disk(seal.signer)), "takeover with an old disk's seal"),
             ]);
         }

@@ -17,7 +17,7 @@ use crate::{
 const HIDDEN: Slot = Slot(2);
 
 /// A world whose nodes have no arming votes.
-fn forgetful(version: u32) -> Arc<World> {
+pub fn forgetful(version: u32) -> Arc<World> {
     let world = World::of(Genesis { version, grace_ms: 0, lookahead_slots: 40, ..genesis() });
     *world.arms_are_forgotten.lock().unwrap() = true;
     world
@@ -39,7 +39,7 @@ fn pass_blocks(world: &World, blocks: u64) {
     (0..blocks).for_each(|_| drop(world.settle()));
 }
 
-async fn overview(world: &World) -> Page {
+pub async fn overview(world: &World) -> Page {
     let state = world.query(Query::OVERVIEW).await.unwrap();
     let page = state.answer.verify(&Query::OVERVIEW, &state.block.value).unwrap();
     let totals = page.totals.unwrap();
@@ -48,7 +48,7 @@ async fn overview(world: &World) -> Page {
 }
 
 /// The gateways that have less than their whole stake.
-async fn poorer(world: &World) -> Vec<GatewayId> {
+pub async fn poorer(world: &World) -> Vec<GatewayId> {
     let gateways = overview(world).await.gateways.into_iter();
     gateways.filter(|gateway| gateway.stake < genesis().stake).map(|gateway| gateway.member.id).collect()
 }
@@ -71,13 +71,13 @@ async fn claim(world: &Arc<World>, promise: &Promise, transaction: &Transaction,
     assert_eq!(client.balance(user().public()).await.unwrap().1, before + amount);
 }
 
-fn report(world: &World, offence: Offence) -> Result<Outcome, Rejection> {
+pub fn report(world: &World, offence: Offence) -> Result<Outcome, Rejection> {
     world.apply(Request::Report { offence: Arc::new(offence), reporter: gateway_key(0).public() })
 }
 
 fn proof(loss: &LostPromise, next: &FinalOpening) -> HiddenSlot {
     let unkept = Unkept::Displaced(Box::new(loss.winner.clone()));
-    HiddenSlot { saved: loss.saved.clone(), unkept, next: next.clone() }
+    HiddenSlot { saved: loss.saved.clone(), unkept, next: next.clone(), benched: Vec::new() }
 }
 
 #[tokio::test]
@@ -150,7 +150,7 @@ async fn a_clean_handoff_that_goes_round_a_saved_slot_is_paid_for_and_its_openin
     let arm = |id, slot| ArmVote::sign(&world.chain, &gateway_key(id), id, slot, Slot(1));
     let opening = Opening::new(vec![arm(3, HIDDEN + 1), arm(4, HIDDEN + 1)], Basis::Closing(last.header().header));
     let next = FinalOpening { header: *first.header(), backing: Backing::None, opening };
-    let hidden = HiddenSlot { saved, unkept: Unkept::Vacant(world.settle()), next };
+    let hidden = HiddenSlot { saved, unkept: Unkept::Vacant(world.settle()), next, benched: Vec::new() };
     let culprits = hidden.culprits(&world.schedule(), &[arm(4, HIDDEN), arm(5, HIDDEN)]).unwrap();
     assert_eq!(culprits, [Offence::ConflictingArms { armed: arm(4, HIDDEN), denial: arm(4, HIDDEN + 1) }]);
 }

@@ -1,5 +1,6 @@
 //! The server and the client together, over real sockets, a real store and the ledger's real state.
 
+mod benches;
 mod calls;
 mod chains;
 mod charges;

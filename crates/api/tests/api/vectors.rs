@@ -401,7 +401,12 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
         })
     };
     let unopened = |(LostPromise { saved, winner }, next, _)| {
-        Offence::HiddenSlot(Box::new(HiddenSlot { saved, unkept: Unkept::Displaced(winner.into()), next }))
+        Offence::HiddenSlot(Box::new(HiddenSlot {
+            saved,
+            unkept: Unkept::Displaced(winner.into()),
+            next,
+            benched: Vec::new(),
+        }))
     };
     let hidden_slot = |denying| {
         let (loss, takeover, _) = hide(denying);

@@ -89,7 +89,8 @@ impl Gateway {
     /// A slot's witnesses if only they are lacking, and otherwise its whole set.
     fn needed(&self, base: &Base, top: Slot) -> Option<Needed> {
         let schedule = &base.ctx.schedule;
-        let unresolved = self.voter().and_then(|voter| impasse::unresolved(base, &self.roster, voter, top, Slot(0)));
+        let unresolved =
+            self.voter().and_then(|voter| impasse::unresolved(base, &self.roster, voter, top, Slot(0), false));
         if unresolved.is_none() && self.hears_quorum && impasse::is_held(base, &self.roster) {
             // No slot in reach can run, which may be for want of a coming set's members.
             return Some(Needed {

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
-    ArmVote, Basis, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES, MAX_SEAL_BYTES,
-    Opening, Schedule, Seal, SignedSeal, Slot,
+    ArmVote, Basis, Bench, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES,
+    MAX_SEAL_BYTES, Opening, Schedule, Seal, SignedSeal, Slot,
     walk::{Outcome, walk},
 };
 use tidewater_safety::{Seen, Validity, Voter};
@@ -185,7 +185,15 @@ impl Candidate {
         } else {
             (RESTARTED_WAIT, rests_on_restarted())
         };
-        let hopes_for_more = is_in_doubt && in_reach.iter().any(is_missing);
+        // Benches are for the dead. A witness in reach is given time to seal, and later votes to admit it.
+        let short_handed = outcome.short_handed.and_then(|slot| ctx.duty(slot));
+        let benches_the_living = || {
+            let votes = self.votes.values().filter(|vote| vote.slot == slot).copied().collect();
+            let bench = Opening::new(votes, Basis::Closing(*floor)).bench(slot, &ctx.schedule).unwrap_or(None);
+            ctx.duty(slot).is_some_and(|duty| Bench::witnesses(bench, &duty).any(|id| in_reach.contains(&id)))
+        };
+        let matters = |id: &&GatewayId| is_in_doubt || short_handed.is_some_and(|duty| duty.witnesses.contains(id));
+        let hopes_for_more = in_reach.iter().filter(matters).any(is_missing) || benches_the_living();
         let is_undecided = ctx.since(self.last_grown.1) < UNDECIDED_WAIT
             && Loser::find(&ctx.schedule, floor, seals, &outcome.parent).is_some_and(|loser| loser.can_win(is_missing));
         self.patient_since.take_if(|(of, _)| *of != slot);

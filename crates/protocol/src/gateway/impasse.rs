@@ -31,7 +31,7 @@ pub(super) fn is_bereft(base: &Base, roster: &Roster) -> bool {
 
 /// Whether the takeover that it has sealed for needs gateways that it does not hear.
 pub(super) fn is_stuck(base: &Base, roster: &Roster, voter: &Voter) -> bool {
-    is_bereft(base, roster) || unresolved(base, roster, voter, voter.votes().sealed - 1, Slot::MAX).is_some()
+    is_bereft(base, roster) || unresolved(base, roster, voter, voter.votes().sealed - 1, Slot::MAX, false).is_some()
 }
 
 /// Whether that takeover needs seals that may yet come by the board. They take a round trip over the ledger for each slot, so
@@ -45,13 +45,13 @@ pub(super) fn awaits_board(base: &Base, roster: &Roster, voter: &Voter) -> bool 
     };
     ctx.board.is_in_use()
         && sealed > base.chain.running()
-        && (unresolved(base, roster, voter, sealed - 1, sealed).is_some() || awaits_holder())
+        && (unresolved(base, roster, voter, sealed - 1, sealed, true).is_some() || awaits_holder())
 }
 
 /// What is missing, in words that end on the slot to sign off.
 pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<String> {
     let Base { ctx, chain, .. } = base;
-    let unresolved = unresolved(base, roster, voter, top, Slot(0));
+    let unresolved = unresolved(base, roster, voter, top, Slot(0), false);
     // Holders that came back on old disks look able to speak, so only time shows that they cannot serve it.
     if is_held(base, roster) || (unresolved.is_none() && ctx.since(chain.progress_at) <= 3 * BEHIND) {
         return unresolved.map(|why| why.to_string());
@@ -62,12 +62,16 @@ pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Op
 
 /// The highest slot up to `top` that no takeover can get past with the gateways that are up, and those that have
 /// posted a seal for `posted_from` or later.
+///
+/// If it `is_hopeful`, it counts those that it has benched itself. That is right for trying another slot, which takes a quorum of the
+/// hopeful. It would be wrong for asking the board or the operators, which takes a quorum too.
 pub(super) fn unresolved(
     Base { ctx, chain, .. }: &Base,
     roster: &Roster,
     voter: &Voter,
     top: Slot,
     posted_from: Slot,
+    is_hopeful: bool,
 ) -> Option<Unresolved> {
     let running = chain.running();
     let lowest = (running + u64::from(chain.best().header.closing)).max(voter.votes().signed_off_below);
@@ -79,7 +83,8 @@ pub(super) fn unresolved(
     let suspects: BTreeSet<Slot> =
         last_forgotten(ctx, roster, top).chain(epoch_ends).chain(armed.iter().copied()).collect();
     let lacks = |&slot: &Slot| {
-        roster.lacks_beside(ctx, slot, armed.contains(&slot), Slot::MAX, ctx.board.speakers(slot, posted_from))
+        let (posted, benched) = (ctx.board.speakers(slot, posted_from), voter.bench(slot).filter(|_| is_hopeful));
+        roster.lacks_beside(ctx, slot, armed.contains(&slot), Slot::MAX, posted, benched)
     };
     suspects.range(lowest..).rev().filter(|slot| **slot <= top).find_map(lacks)
 }

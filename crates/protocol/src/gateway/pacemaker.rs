@@ -231,7 +231,11 @@ impl Pacemaker {
             && ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
             && roster.can_run(ctx, slot, self.fresh_since(ctx))
         {
-            voter.arm(ctx, agreed);
+            // Votes that bench different witnesses can keep a slot from opening, so the next attempt benches none.
+            let is_first_attempt = voter.last_armed().is_none_or(|last| last <= self.running);
+            let has_listened = self.started_at.is_some_and(|at| ctx.since(at.max(ctx.pause.end)) > ALIVE_FOR);
+            let bench = roster.dead_witnesses(ctx, slot).filter(|_| is_first_attempt && has_listened);
+            voter.arm(ctx, agreed, bench);
         }
     }
 }

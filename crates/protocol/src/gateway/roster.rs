@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved};
+use tidewater_rules::{Bench, Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved};
 use tidewater_safety::ranked;
 
 use super::clock::{Clock, Reading};
@@ -248,6 +248,12 @@ impl Roster {
         free(&duty.leader).is_some_and(fit) && witnesses().filter(|peer| fit(peer)).count() >= duty.rule.receipts
     }
 
+    /// The witnesses of `slot` that are neither voting nor starting.
+    pub fn dead_witnesses(&self, ctx: &Context, slot: Slot) -> Option<Bench> {
+        let last_word = |id| self.last_heard(id).map(|(at, _)| at).max(self.last_asked(id));
+        Bench::of(&ctx.duty(slot)?, |id| last_word(id).is_none_or(|at| ctx.since(at) > ALIVE_FOR))
+    }
+
     /// Whether each set from `running`'s to `slot`'s has a quorum that has not passed `slot`, and does not sit it out after
     /// a restart.
     pub fn can_arm(&self, ctx: &Context, running: Slot, slot: Slot) -> bool {
@@ -261,10 +267,10 @@ impl Roster {
     /// What a takeover for `target` would lack to get past `slot`. A gateway that is bound to
     /// a slot above `target` does not seal for it.
     pub fn lacks(&self, ctx: &Context, slot: Slot, armed: bool, target: Slot) -> Option<Unresolved> {
-        self.lacks_beside(ctx, slot, armed, target, BTreeSet::new())
+        self.lacks_beside(ctx, slot, armed, target, BTreeSet::new(), None)
     }
 
-    /// The same if those that have `posted` their seals count too, unless it hears them and so knows better.
+    /// The same if those that have `posted` their seals count too, unless it hears them and so knows better. So do the `benched`.
     pub fn lacks_beside(
         &self,
         ctx: &Context,
@@ -272,6 +278,7 @@ impl Roster {
         armed: bool,
         target: Slot,
         posted: BTreeSet<GatewayId>,
+        benched: Option<Bench>,
     ) -> Option<Unresolved> {
         let (epoch, duty, mut speakers) = (ctx.schedule.epoch(slot).ok()?, ctx.duty(slot)?, posted);
         for (id, said) in self.alive(ctx.now) {
@@ -282,7 +289,8 @@ impl Roster {
             }
         }
         speakers.retain(|id| epoch.member(*id).is_some());
-        let witnesses = duty.witnesses.iter().filter(|id| speakers.contains(id));
+        let is_benched = |id: GatewayId| Bench::witnesses(benched, &duty).any(|benched| benched == id);
+        let witnesses = duty.witnesses.iter().filter(|id| speakers.contains(id) || is_benched(**id));
         if speakers.len() < epoch.quorum() {
             Some(Unresolved::Quorum(slot))
         } else {

@@ -1,6 +1,6 @@
 //! Chooses the slot that a gateway wishes to run next. It only reads, and has no timer of its own.
 
-use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
+use tidewater_rules::{Bench, MAX_EARLY_SLOTS, Slot};
 use tidewater_safety::Voter;
 
 use super::{ahead, impasse, roll_call::blocking, roster::Roster};
@@ -117,6 +117,7 @@ impl Succession<'_> {
         let has_too_few = ctx.duty(running).is_none_or(|duty| {
             let mut heard = ctx.board.speakers(running, running);
             heard.extend(self.roster.heard_since(self.dead_before_for(running)).map(|(id, _)| id));
+            heard.extend(Bench::witnesses(self.voter.bench(running), &duty));
             heard.iter().filter(|id| duty.witnesses.contains(id)).count() < duty.rule.seals
         });
         let needs_witnesses = !chain.best().header.closing && running >= self.voter.votes().signed_off_below;

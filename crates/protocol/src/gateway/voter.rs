@@ -5,7 +5,7 @@ use std::{
     ops::{Deref, DerefMut},
 };
 
-use tidewater_rules::{FragmentId, GatewayId, Slot, Votes};
+use tidewater_rules::{Bench, FragmentId, GatewayId, Slot, Votes};
 use tidewater_safety::{Agreed, Unsynced, Voter, Witness};
 
 use crate::{
@@ -79,8 +79,8 @@ impl VoteSender {
         }
     }
 
-    pub fn arm(&mut self, ctx: &mut Context, agreed: Agreed) {
-        if self.voter.arm(ctx, agreed) {
+    pub fn arm(&mut self, ctx: &mut Context, agreed: Agreed, bench: Option<Bench>) {
+        if self.voter.arm(ctx, agreed, bench) {
             self.repeat_arm = Every::default();
         }
     }

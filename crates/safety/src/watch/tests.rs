@@ -34,7 +34,7 @@ fn vote(kind: VoteKind, header: &Header) -> Vote {
 }
 
 fn arm(slot: Slot, previous: Slot) -> ArmVote {
-    ArmVote { slot, previous, signer: 1, signature: UNSIGNED }
+    ArmVote { slot, previous, signer: 1, signature: UNSIGNED, benched: None }
 }
 
 fn saved(header: &SignedHeader) -> Arc<Certificate> {

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod backups;
+mod benches;
 mod campaigns;
 mod claims;
 mod clocks;

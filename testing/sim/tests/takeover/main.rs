@@ -3,6 +3,7 @@
 //! The numbers of witnesses, receipts and seals come from the schedule, so other numbers are checked by changing them there.
 
 mod arming;
+mod benches;
 mod bounds;
 mod branches;
 mod sign_offs;
@@ -122,7 +123,7 @@ impl Cluster {
 }
 
 fn opening(slot: Slot, votes: &[(GatewayId, Slot)], basis: Basis) -> Opening {
-    let vote = |&(signer, previous)| ArmVote { slot, previous, signer, signature: UNCHECKED };
+    let vote = |&(signer, previous)| ArmVote { slot, previous, signer, signature: UNCHECKED, benched: None };
     let mut votes: Vec<ArmVote> = votes.iter().map(vote).collect();
     votes.sort_by_key(|vote| vote.signer);
     Opening::new(votes, basis)

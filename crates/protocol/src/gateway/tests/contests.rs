@@ -77,7 +77,7 @@ fn a_liar_cannot_prolong_the_wait_for_a_deciding_seal_with_old_receipts() {
         let held = witnesses.iter().position(|id| *id == signer).map(|place| reports[place / 4].clone());
         let (armed, reports) = (vec![Slot(1)], Vec::from_iter(held));
         let seal = Seal { armed, reports, ..Seal::blank(Slot(2), signer, floor.clone()) };
-        candidate.vote(&base.ctx, ArmVote { slot: Slot(2), previous: Slot(1), signer, signature });
+        candidate.vote(&base.ctx, ArmVote { slot: Slot(2), previous: Slot(1), signer, signature, benched: None });
         candidate.seal(&mut base.ctx, Arc::new(SignedSeal { seal, signature }));
     }
     let opened_after_s = (0..24).find(|second| {
@@ -121,7 +121,7 @@ fn a_successor_whose_seals_disagree_waits_for_a_gateway_that_may_have_the_receip
         let held = witnesses.iter().position(|id| *id == signer).map(|place| reports[place / 3].clone());
         let floor = if Some(signer) == late { receipts.clone() } else { floor.clone() };
         let seal = Seal { armed: vec![Slot(1)], reports: Vec::from_iter(held), ..Seal::blank(Slot(2), signer, floor) };
-        candidate.vote(&base.ctx, ArmVote { slot: Slot(2), previous: Slot(1), signer, signature });
+        candidate.vote(&base.ctx, ArmVote { slot: Slot(2), previous: Slot(1), signer, signature, benched: None });
         candidate.seal(&mut base.ctx, Arc::new(SignedSeal { seal, signature }));
         parents.extend(candidate.poll(base, seen, voter, in_reach.clone(), None).map(|(_, parent, _)| parent.id()));
     }

@@ -17,7 +17,7 @@ impl Rig {
         let (voter, base) = rig.voter();
         for slot in Slot(1).until(end) {
             let agreed = agreed(&base.ctx, slot);
-            voter.arm(&mut base.ctx, agreed);
+            voter.arm(&mut base.ctx, agreed, None);
         }
         let agreed = agreed(&base.ctx, end);
         voter.seal(&mut base.ctx, agreed);
@@ -57,7 +57,8 @@ impl Rig {
     /// Whether any of its arming votes or receipts proves the seal false.
     fn is_convicted_by(&self, seal: &Seal) -> bool {
         let signature = Signature([0; 64]);
-        let arm = |slot| Statement::Arm(ArmVote { slot, previous: slot - 1, signer: self.me, signature });
+        let arm =
+            |slot| Statement::Arm(ArmVote { slot, previous: slot - 1, signer: self.me, signature, benched: None });
         let receipt = |tip: &FragmentId| {
             Statement::Vote(Vote { kind: VoteKind::Receipt, fragment: *tip, signer: self.me, signature })
         };
@@ -148,7 +149,7 @@ fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
     let (floor, signature) = (rig.base.chain.held().clone(), Signature([0; 64]));
     let seal = Seal { armed: vec![Slot(1); tidewater_rules::MAX_SEAL_BYTES / 8], ..Seal::blank(slot, 5, floor) };
     for signer in 0..8 {
-        rig.hear(signer, Message::Arm(ArmVote { slot, previous: Slot(1), signer, signature }));
+        rig.hear(signer, Message::Arm(ArmVote { slot, previous: Slot(1), signer, signature, benched: None }));
         rig.hear(5, Message::Seal(Arc::new(SignedSeal { seal: seal.clone(), signature })));
     }
     rig.gateway.poll(&mut rig.base);

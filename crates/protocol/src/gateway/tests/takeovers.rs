@@ -66,7 +66,7 @@ fn a_slot_that_was_signed_off_ahead_of_time_never_runs() {
     rig.sign_off(Slot(9));
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
     for agreed in [Slot(9), Slot(10)].map(|slot| agreed(&rig.base.ctx, slot)) {
-        voter.arm(&mut rig.base.ctx, agreed);
+        voter.arm(&mut rig.base.ctx, agreed, None);
     }
     assert_eq!((voter.may_sign_in(Slot(9)), &voter.votes().armed[..]), (false, &[Slot(10)][..]));
 }
@@ -91,7 +91,13 @@ fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded(
     };
     let seals: Vec<_> = (0..256).filter(|id| !witnesses[6..].contains(id)).map(seal).collect();
     let votes: Vec<_> = (0..256)
-        .map(|signer| ArmVote { slot: Slot(2), previous: Slot(1), signer, signature: Signature([0; 64]) })
+        .map(|signer| ArmVote {
+            slot: Slot(2),
+            previous: Slot(1),
+            signer,
+            signature: Signature([0; 64]),
+            benched: None,
+        })
         .collect();
     let whole = Opening::new(votes.clone(), Basis::Takeover { floor: floor.clone(), seals: seals.clone() });
     assert!(whole.size() > MAX_OPENING_BYTES);
