@@ -3,6 +3,7 @@
 //! A seed gives a [`Plan`]: a cluster, traffic and faults. A run plays the faults, heals the cluster, demands progress,
 //! and holds everything that was signed and answered against the settled log.
 
+mod absences;
 mod adoption;
 mod agenda;
 mod board;

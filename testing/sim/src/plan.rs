@@ -228,13 +228,14 @@ impl Plan {
     pub fn of(seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
         let version = if rng.u32(..4) > 0 { LATEST_RULES } else { rng.u32(2..LATEST_RULES) };
-        spells::add_partition(
+        let plan = spells::add_partition(
             crate::folders::add_moves(crate::successors::add(
                 crate::adoption::add(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix),
                 mix,
             )),
             mix,
-        )
+        );
+        crate::absences::add(plan, mix)
     }
 
     /// The plan that a seed gave before version 5 of the rules. Tests and the journal name such seeds.
