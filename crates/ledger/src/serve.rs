@@ -34,6 +34,8 @@ pub const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 /// For all of a response it has that, and the time that a line of this rate needs.
 const SLOWEST_BYTES_PER_S: u64 = 12_000;
+/// The same for a request. It may bring the last copy of a fragment, and one that is this slow gives its room to whoever lacks it.
+const SLOWEST_SENDER_BYTES_PER_S: u64 = 2_000;
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub const DISPLACED: &str = "it is at its limit of clients or of their bytes, and another has taken this one's place";
 
@@ -169,7 +171,8 @@ impl Shared {
     }
 
     async fn read(&self, link: &mut Link, caller: &Caller, length: usize) -> io::Result<Option<(Bytes, Seat)>> {
-        timeout(TRANSFER_TIMEOUT, self.limits.read(link, (caller.source, &caller.occupant), length)).await?
+        let way = Duration::from_secs(length as u64 / SLOWEST_SENDER_BYTES_PER_S);
+        timeout(TRANSFER_TIMEOUT + way, self.limits.read(link, (caller.source, &caller.occupant), length)).await?
     }
 
     async fn submit_in_turn(self: &Arc<Self>, body: Bytes, seat: Seat) -> Result<Response, Failure> {

@@ -16,7 +16,7 @@ use crate::{
 pub const POST_BYTES: usize = 1 << 20;
 /// About how much it posts in one request.
 const RUN_BYTES: usize = 64 << 10;
-/// Only a whole request prolongs the grace period. So a node gives [notice](Post::Notice) of more than this.
+/// Only a whole request prolongs the grace period. So a node gives [notice](Post::Notice) of more than this, and of all that is final.
 const UNNOTICED_BYTES: usize = 16 << 10;
 
 /// The ledger's decision to do without the missing witnesses of the slots under `below`.
@@ -137,7 +137,9 @@ impl Board {
         }
         let is_long = runs.iter().flatten().map(|fragment| fragment.size()).sum::<usize>() > UNNOTICED_BYTES;
         let is_news = anchor.tip().is_some_and(|tip| !self.noticed.contains(&tip));
-        let notice = (is_long && is_news && self.ordered.is_some()).then(|| Post::Notice(anchor.clone()));
+        let is_final = matches!(&anchor, Anchor::Certificate(certificate) if certificate.is_checkpoint());
+        let notice = ((is_long || (is_final && !runs.is_empty())) && is_news && self.ordered.is_some())
+            .then(|| Post::Notice(anchor.clone()));
         if runs.is_empty() && !is_known {
             runs.push(Vec::new());
         }

@@ -74,7 +74,8 @@ impl Tasks<'_> {
         if board.ordered.is_some() && self.log.checkpoint().position() > board.finalized {
             let (log, board) = (self.log.clone(), board.clone());
             match spawn_blocking(move || board.final_posts(|after| log.read_after(after, POST_BYTES))).await {
-                Ok(Ok(posts)) => errands.push(Errand::Post(posts)),
+                // On a slow line, even a short tail ahead of its notice would outlast the grace period.
+                Ok(Ok(posts)) => errands.insert(0, Errand::Post(posts)),
                 Ok(Err(error)) => tracing::warn!(%error, "cannot read the final log for a sign-off"),
                 Err(_) => {}
             }
