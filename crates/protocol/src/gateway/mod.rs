@@ -275,6 +275,9 @@ impl Gateway {
             match change {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
+                    for logged in fragments.iter().flat_map(|fragment| self.successors.take_logged(fragment)) {
+                        self.outbox.push(ctx, logged.client, logged.ticket, logged.transaction);
+                    }
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {
                         let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_rules::{Predecessor, Slot, Transaction};
+use tidewater_rules::{Fragment, Predecessor, Slot, Transaction};
 
 use crate::{Client, Moment, Span, Ticket};
 
@@ -79,6 +79,21 @@ impl Successors {
 
     pub fn next_woken(&mut self) -> Option<(Predecessor, Successor)> {
         self.woken.pop_front().inspect(|(_, successor)| self.free(successor))
+    }
+
+    /// Takes out those that a fragment holds. A review could come too late, since the final log forgets ids as they expire.
+    pub fn take_logged(&mut self, fragment: &Fragment) -> Vec<Successor> {
+        let mut logged = Vec::new();
+        if self.waiting.is_empty() {
+            return logged;
+        }
+        for (id, entry) in fragment.entries().iter() {
+            if let Some(successors) = entry.after().and_then(|after| self.waiting.get_mut(&after)) {
+                logged.extend(successors.extract_if(.., |successor| successor.transaction.id() == *id));
+            }
+        }
+        logged.iter().for_each(|successor| self.free(successor));
+        logged
     }
 
     pub fn is_review_due(&mut self, now: Moment, saved_len: u64) -> bool {

@@ -247,3 +247,18 @@ fn nobody_takes_a_successor_before_the_chain_has_adopted_its_rules() {
     let too_high = Invalid::Malformed("an entry's version is too high for the slot's rules");
     assert_eq!([adoption.saturating_sub(1), adoption].map(verdict_in), [Err(too_high), Ok(())]);
 }
+
+/// An adopted tail is saved only by a checkpoint, and that makes the gateway forget the ids that have expired.
+#[test]
+fn a_waiting_successor_is_not_refused_if_it_becomes_saved_and_final_at_once_after_its_expiry() {
+    let mut rig = running();
+    let [a, b] = chain_of(&rig, [1, 1]);
+    submit(&mut rig, &[&b]);
+    let (tail, _) = rig.saved(&rig.base.chain.held().header, &[a, b]);
+    rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), false);
+    grow_from(&mut rig, tail.header().header, 2, &[]);
+    finalize(&mut rig);
+    wait(&mut rig, 10_000);
+    let is_saved = rig.base.ctx.outputs().iter().any(|output| matches!(output, Output::Saved { .. }));
+    assert_eq!((refusals(&mut rig), is_saved), (Vec::new(), true));
+}
