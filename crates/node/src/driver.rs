@@ -12,7 +12,7 @@ use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
     Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
 };
-use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
+use tidewater_rules::{Certificate, Errand, MAX_FRAGMENT_BYTES, Notes, Recovered};
 use tidewater_runtime::{Priority, Work};
 
 use self::fetching::Fetching;
@@ -70,6 +70,10 @@ pub struct Driver {
     builder: Builder,
     outlets: Outlets,
     lasting: Lasting,
+    /// The latest, for a machine that begins after a skip ahead.
+    notes: Notes,
+    /// The machine has been told that they are on disk.
+    are_notes_kept: bool,
     /// Each machine numbers its syncs anew, so the store's numbers are the machine's plus `sync_base`.
     sync_base: u64,
     last_sync: u64,
@@ -84,6 +88,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(shared: Arc<Shared>, builder: Builder, recovered: Recovered, outlets: Outlets) -> Result<Driver> {
+        let notes = recovered.notes.clone();
         let machine = builder.build(&shared, recovered);
         let bounds = Bounds { bytes: MAX_UNPUBLISHED_BYTES, sender_bytes: MAX_UNPUBLISHED_BYTES };
         let relay = shared.relay.clone();
@@ -104,6 +109,8 @@ impl Driver {
             builder,
             outlets,
             lasting: Lasting::default(),
+            notes,
+            are_notes_kept: false,
             sync_base: 0,
             last_sync: 0,
             publisher,
@@ -152,7 +159,7 @@ impl Driver {
             outcome => outcome?,
         };
         tracing::info!(slot = slot.0, index, "far behind, so going on from a settled checkpoint");
-        self.machine = self.builder.build(&self.shared, recovered);
+        self.machine = self.builder.build(&self.shared, Recovered { notes: self.notes.clone(), ..recovered });
         self.lasting.inputs().for_each(|input| self.machine.handle(self.shared.clocks.now(), input));
         self.sync_base = self.last_sync + 1;
         Ok(())
@@ -187,6 +194,9 @@ impl Driver {
     }
 
     fn carry_out(&mut self, now: Now, output: Output) {
+        if let Output::Errand(Errand::Keep(notes)) = &output {
+            (self.notes, self.are_notes_kept) = (notes.clone(), false);
+        }
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
             // A turn's other messages are sent first.
@@ -274,6 +284,10 @@ impl Turns for Driver {
         let started = self.shared.clocks.now();
         if self.shared.gateway && started.at.micros() >= self.backlog_at {
             self.backlog_at = started.at.micros() + BACKLOG_MICROS;
+            if !self.are_notes_kept && self.outlets.audience.are_notes_written() {
+                self.are_notes_kept = true;
+                self.machine.handle(started, Input::Kept(self.notes.generations.clone()));
+            }
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
             self.machine.handle(
                 started,

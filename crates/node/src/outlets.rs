@@ -46,6 +46,11 @@ pub trait Audience: Send {
         false
     }
 
+    /// Whether the last notes that it was given to keep are on disk.
+    fn are_notes_written(&self) -> bool {
+        true
+    }
+
     fn deliver(&self, answer: Output);
     fn wants_signed(&self) -> bool;
     fn gather_for(&self, micros: u64);
@@ -101,6 +106,10 @@ pub(crate) struct ApiAndLedger {
 impl Audience for ApiAndLedger {
     fn ledger_needs_the_line(&self) -> bool {
         self.settler.needs_the_line()
+    }
+
+    fn are_notes_written(&self) -> bool {
+        self.settler.are_notes_written()
     }
 
     fn deliver(&self, answer: Output) {

@@ -155,6 +155,8 @@ impl Accuser {
             | Message::Presence(_)
             | Message::Testimony(_)
             | Message::Epoch(_)
+            | Message::Generation(_)
+            | Message::Noted { .. }
             | Message::Starting(_) => {}
         }
         self.judge(ctx, found);

@@ -218,6 +218,7 @@ impl Context {
                 Ok(Statement::Arm(vote)) => self.send(to, delivery, Message::Arm(vote)),
                 Ok(Statement::Seal(seal)) => self.send(to, delivery, Message::Seal(seal)),
                 Ok(Statement::Testimony(testimony)) => self.send(to, delivery, Message::Testimony(testimony)),
+                Ok(Statement::Generation(generation)) => self.send(to, delivery, Message::Generation(generation)),
                 Ok(Statement::Posts(posts)) => self.outputs().push(Output::Errand(Errand::Post(posts))),
                 Ok(Statement::RecordFrom(from)) => self.synced_record_from = Some(from),
                 Ok(Statement::Wish(slot)) => self.synced_wish = self.synced_wish.max(slot),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Hash, Offence, Position, PublicKey, Record,
-    Refusal, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, Vote,
+    ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Generations, Hash, Offence, Position, PublicKey,
+    Record, Refusal, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, Vote,
     merkle::Tree,
 };
 use tidewater_safety::Dropped;
@@ -113,6 +113,8 @@ pub enum Input {
     Board(Arc<Board>),
     /// Fragments from the board, with their leaders' signatures checked.
     Posted(Vec<Arc<Fragment>>),
+    /// Those of an [`Errand::Keep`] that is now on disk. It need not be given if there are none.
+    Kept(Generations),
 }
 
 /// What a node has heard from the ledger since its start.

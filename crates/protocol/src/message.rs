@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Header, Invalid,
+    ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Generation, Hash, Header, Invalid,
     MAX_FRAGMENT_BYTES, MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedEpoch,
     SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
 };
@@ -145,6 +145,8 @@ pub enum Message {
         seen: Slot,
         /// The same from its notes, which outlast a restart.
         noted: Slot,
+        /// The asker's latest, by those notes.
+        generation: Option<Generation>,
         floor: Arc<Certificate>,
     },
     /// Recent headers, to be compared with the receiver's.
@@ -228,6 +230,12 @@ pub enum Message {
     },
     /// With [`Message::Restarted`], since the sender has no presence yet.
     Starting(Start),
+    /// Gateway to gateways, before it begins a record. Later it goes to those that start, which may have lost it.
+    Generation(Generation),
+    /// The answer: this number is on the sender's disk.
+    Noted {
+        number: u64,
+    },
 }
 
 impl Message {
@@ -332,7 +340,11 @@ impl Verify for Message {
             }
             Message::Vote(vote) => vote.collect(schedule, batch),
             Message::Certified { certificate, .. } => certificate.collect(schedule, batch),
-            Message::Horizon { floor, .. } => floor.collect(schedule, batch),
+            Message::Horizon { floor, generation, .. } => {
+                generation.iter().try_for_each(|generation| generation.collect(schedule, batch))?;
+                floor.collect(schedule, batch)
+            }
+            Message::Generation(generation) => generation.collect(schedule, batch),
             Message::Arm(vote) => vote.collect(schedule, batch),
             Message::Seal(seal) => seal.collect(schedule, batch),
             Message::Log(segment) => segment.collect(schedule, batch),
@@ -344,6 +356,7 @@ impl Verify for Message {
             Message::Epoch(epoch) => epoch.collect(schedule, batch),
             Message::Gap { .. }
             | Message::Starting(_)
+            | Message::Noted { .. }
             | Message::Query { .. }
             | Message::Taken { .. }
             | Message::Presence(_)

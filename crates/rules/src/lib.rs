@@ -14,6 +14,7 @@ pub mod ed25519;
 mod error;
 pub mod fork_choice;
 mod fragment;
+mod generation;
 mod genesis;
 mod hash;
 mod header;
@@ -47,6 +48,7 @@ pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signatur
 pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};
 pub use error::Invalid;
 pub use fragment::{Fragment, MAX_FRAGMENT_BYTES, Segment};
+pub use generation::{Generation, Generations};
 pub use genesis::{Genesis, Replica};
 pub use hash::{Hash, encode};
 pub use header::{FragmentId, Header, Position, SignedHeader};

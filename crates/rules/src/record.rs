@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, ChainId, Fragment, FragmentId, GatewayId, Hash, Slot};
+use crate::{Certificate, ChainId, Fragment, FragmentId, GatewayId, Generations, Hash, Slot};
 
 /// What a gateway must remember of its part in handoffs. Each record replaces the one before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +50,8 @@ pub struct Notes {
     pub ordered_below: Slot,
     /// For each peer, a slot that it has wished for in its latest run.
     pub wishes: BTreeMap<GatewayId, Slot>,
+    /// Those of its peers, and that of this folder.
+    pub generations: Generations,
 }
 
 /// A node's state as its disk has it.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Board, Duty, FragmentId, GatewayId, Notes, Position, Post, PublicKey, Record, Report, Schedule, SecretKey,
-    SignedSeal, Slot, Vote, VoteKind,
+    ArmVote, Board, Duty, FragmentId, GatewayId, Generation, Notes, Position, Post, PublicKey, Record, Report,
+    Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
 };
 use tidewater_time::Moment;
 
@@ -46,6 +46,7 @@ pub enum Statement {
     Arm(ArmVote),
     Seal(Arc<SignedSeal>),
     Testimony(Testimony),
+    Generation(Generation),
     /// For the ledger's board.
     Posts(Vec<Post>),
     /// It wishes for slots up to this one.

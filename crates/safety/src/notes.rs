@@ -1,8 +1,8 @@
 //! Keeps a gateway's [`Notes`] up to date.
 
-use tidewater_rules::{GatewayId, Notes, Slot};
+use tidewater_rules::{GatewayId, Generation, Notes, PublicKey, Slot};
 
-use crate::{Core, Effect};
+use crate::{Core, Effect, Statement, Unsynced};
 
 impl Core {
     pub fn recall_notes(&mut self, notes: Notes) {
@@ -20,6 +20,28 @@ impl Core {
             self.notes.ordered_below = self.board.ordered_below();
             self.tell(Effect::Keep(self.notes.clone()));
         }
+    }
+
+    pub fn generation(&self, key: &PublicKey) -> Option<Generation> {
+        self.notes.generations.get(key).copied()
+    }
+
+    /// The number of this folder.
+    pub fn own_generation(&self) -> u64 {
+        self.generation(&self.public_key()).map_or(0, |own| own.number)
+    }
+
+    /// The journal must first say that an old record is out of date, or a crash could leave that one under the new number.
+    pub fn announce_generation(&mut self, number: u64) -> Unsynced {
+        self.hold(Statement::Generation(Generation::sign(self.schedule.chain(), &self.key, number)))
+    }
+
+    pub fn note_generation(&mut self, generation: Generation) {
+        if self.generation(&generation.key).is_none_or(|noted| noted.number < generation.number) {
+            self.notes.generations.insert(generation.key, generation);
+        }
+        self.notes.generations.retain(|key, _| *key == self.key.public() || self.schedule.id_of(key).is_some());
+        self.tell(Effect::Keep(self.notes.clone()));
     }
 
     /// It refutes any folder of that peer's which lacks it, even if every gateway has restarted since.

@@ -27,6 +27,10 @@ impl Settler {
         self.0.notes_file.read().unwrap_or_default()
     }
 
+    pub fn are_notes_written(&self) -> bool {
+        self.0.notes_file.is_written()
+    }
+
     /// Queues an errand, and returns at once.
     pub fn run_errand(&self, errand: Errand) {
         if let Errand::Keep(notes) = &errand {

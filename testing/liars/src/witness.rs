@@ -78,9 +78,14 @@ impl Witness {
                 stage.report(Lie::Lie, honest.slot, vec![Signed::Seal(denial.clone())]);
                 Message::Seal(denial)
             }
-            Message::Horizon { nonce, .. } => {
-                Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), noted: Slot(0), floor: floor() }
-            }
+            Message::Horizon { nonce, .. } => Message::Horizon {
+                nonce,
+                wished: Slot(0),
+                seen: Slot(0),
+                noted: Slot(0),
+                generation: None,
+                floor: floor(),
+            },
             Message::Log(_) if !stage.leads(stage.running) => return None,
             other => other,
         };

@@ -75,7 +75,11 @@ impl World<'_> {
     pub fn queue_errand(&mut self, index: usize, mut errand: Errand) {
         let host = &mut self.hosts[index];
         if let Errand::Keep(notes) = errand {
-            return host.disk.folder.keep(self.time, notes);
+            host.disk.folder.keep(self.time, notes.clone());
+            if !notes.generations.is_empty() {
+                self.at(self.time, Happening::Input(index, Input::Kept(notes.generations).into()));
+            }
+            return;
         }
         if let Errand::Post(posts) = &mut errand {
             // A liar does most harm by bringing a tail, so that the others wait for its seal.

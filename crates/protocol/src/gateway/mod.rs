@@ -13,6 +13,7 @@ mod contest;
 mod credit;
 mod detector;
 mod fitness;
+mod generations;
 mod impasse;
 mod inquest;
 mod lagging;
@@ -100,6 +101,7 @@ pub(crate) struct Gateway {
     receipts: ReceiptSender,
     candidate: Candidate,
     inquest: Inquest,
+    register: generations::Register,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
     arrears: Arrears,
@@ -145,6 +147,7 @@ impl Gateway {
             receipts: ReceiptSender::new(witnessed),
             candidate: Candidate::default(),
             inquest: Inquest::default(),
+            register: generations::Register::default(),
             logged: Fading::default(),
             arrears: Arrears::default(),
             refused: Refused::default(),
@@ -257,6 +260,7 @@ impl Gateway {
             (Input::Stalled(_), _) if self.rounds.leader().is_some() => {}
             (Input::Stalled(stalled), _) => self.strain.woken(base.ctx.now, stalled),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
+            (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
                 self.obey_board(base);
@@ -323,11 +327,12 @@ impl Gateway {
             ctx.refute_disk();
         }
         let is_signed_off = *signed_off_below > chain.running();
-        if (stale || votes.is_none()) && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon) {
+        let blank = stale || votes.is_none();
+        let is_idle = blank && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon);
+        if is_idle || (blank && !rejoin.announcement.poll(ctx, &self.roster, horizon)) {
             return;
         }
         let votes = votes.take().filter(|_| !stale);
-        let blank = votes.is_none();
         let voter = VoteSender::new(ctx, me, votes, horizon, *signed_off_below);
         ctx.event(Event::Rejoined { from: voter.fit_from(), blank, stale });
         (self.standing, self.chase) = (Standing::Voting(Box::new(voter)), Some(Chase::new(ctx, chain)));

@@ -182,10 +182,18 @@ impl Gateway {
                 self.tell_horizon(ctx, chain, from, nonce);
             }
             Message::Starting(start) => self.roster.hear_start(ctx, from, start),
-            Message::Horizon { nonce, wished, seen, noted, .. } => {
+            Message::Horizon { nonce, wished, seen, noted, generation, .. } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.answer(from, nonce, wished, seen.max(noted));
                     rejoin.has_any_stayed_up |= seen > Slot(0);
+                    let own = generation.filter(|generation| generation.key == ctx.public_key());
+                    rejoin.announcement.shown = rejoin.announcement.shown.max(own.map_or(0, |own| own.number));
+                }
+            }
+            Message::Generation(generation) => self.register.hear(ctx, from, generation),
+            Message::Noted { number } => {
+                if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
+                    rejoin.announcement.hear_noted(from, number);
                 }
             }
             _ => {}
@@ -234,13 +242,17 @@ impl Gateway {
         // One that has lost its disk has lost the order for a sign-off too.
         if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
             let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
+            let generation = ctx.schedule.member(to).and_then(|asker| ctx.generation(&asker.key));
             ctx.send(
                 [to],
                 Delivery::Gossip,
-                Message::Horizon { nonce, wished, seen, noted: ctx.noted_wish(to), floor },
+                Message::Horizon { nonce, wished, seen, noted: ctx.noted_wish(to), generation, floor },
             );
         }
         if self.voter().is_some() && Some(to) != ctx.me {
+            if let Some(own) = ctx.generation(&ctx.public_key()) {
+                ctx.send([to], Delivery::Urgent, Message::Generation(own));
+            }
             // It takes no transactions until it has heard a quorum.
             ctx.send(
                 [to],

@@ -9,6 +9,7 @@ use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Pos
 use tidewater_safety::{Chain, horizon};
 
 use super::{
+    generations::Announcement,
     roll_call::blocking,
     roster::{ALIVE_FOR, Roster},
 };
@@ -74,6 +75,7 @@ pub(super) struct Rejoin {
     least_answer: Slot,
     enough_since: Option<Moment>,
     idle: Option<Idle>,
+    pub announcement: Announcement,
     ask: Every,
     ask_all: Every,
     speak: Every,
@@ -90,6 +92,7 @@ impl Rejoin {
             least_answer: Slot(0),
             enough_since: None,
             idle: None,
+            announcement: Announcement::default(),
             ask: Every::default(),
             ask_all: Every::default(),
             speak: Every::default(),
@@ -102,9 +105,11 @@ impl Rejoin {
         }
     }
 
-    /// Whether its disk is [refuted](crate::context::memory), or more peers than can lie have seen a wish above `wished` from it.
+    /// Whether its disk is refuted or of an earlier generation, or more peers than can lie have seen a wish above `wished` from it.
     pub fn exposes(&self, ctx: &Context, wished: Slot) -> bool {
-        ctx.disk().is_stale() || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
+        ctx.disk().is_stale()
+            || self.announcement.shown > ctx.own_generation()
+            || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
     /// The highest wish in `votes`, if others may rely on that.

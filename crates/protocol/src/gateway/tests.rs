@@ -246,7 +246,17 @@ fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
         for (peer, wish) in (0..8).filter(|id| *id != me).zip([Slot::MAX, Slot(100), Slot(3)]) {
             rig.hear(peer, Message::Presence(Presence { serial: 1, wish, ..Presence::default() }));
             let nonce = nonce.unwrap_or(0);
-            rig.hear(peer, Message::Horizon { nonce, wished: wish, seen: wish, noted: Slot(0), floor: floor.clone() });
+            rig.hear(
+                peer,
+                Message::Horizon {
+                    nonce,
+                    wished: wish,
+                    seen: wish,
+                    noted: Slot(0),
+                    generation: None,
+                    floor: floor.clone(),
+                },
+            );
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);

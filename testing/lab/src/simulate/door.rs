@@ -392,6 +392,10 @@ impl Audience for Inside {
     fn deliver(&self, answer: Output) {
         match answer {
             Output::Refused { .. } => self.0.deliver(answer),
+            // Only a gateway that has lost its record waits for these writes, so their time is left out.
+            Output::Errand(tidewater_rules::Errand::Keep(notes)) if !notes.generations.is_empty() => {
+                self.0.storage.lock().unwrap().disk.folder.keep(0, notes)
+            }
             _ => self.1.push(answer),
         }
     }

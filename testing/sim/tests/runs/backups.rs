@@ -164,6 +164,22 @@ fn peers_refute_a_folder_that_was_left_behind_though_all_have_restarted_and_the_
     assert_eq!(count(&outcomes, "left-behind folder believed"), 0);
 }
 
+/// The old folder is put away just after a wish, and is back before the next. So it lacks no wish that a peer can have seen, and
+/// the ledger is down all along. Two peers may lie about what they know.
+#[test]
+fn a_folder_that_was_left_behind_is_refuted_however_short_the_later_run_was() {
+    let outcomes = each_seed(4, |seed| {
+        Plan { version: [1, LATEST_RULES][seed as usize / 2], heal_ms: 6_000, ..Plan::calm(seed, 14) }
+            .with(500, All, LedgerDown, Some(5_000))
+            .with(1_700, Hosts(&[0]), Unmount, Some(100))
+            .with(2_900, Hosts([&[][..], &[1, 2]][seed as usize % 2]), Lie(tidewater_sim::Lie::Lie), Some(2_000))
+            .with(3_000, Hosts(&[0]), Remount, Some(200))
+            .with(3_000, All, PowerLoss, Some(200))
+    });
+    assert_eq!(count(&outcomes, "left-behind folder believed"), 0);
+    assert_eq!((count(&outcomes, "empty disk"), count(&outcomes, "stale disk")), (4, 4));
+}
+
 /// No node can tell such snapshots from disks on which nothing more was saved. The other holders are down for the takeover.
 #[test]
 fn fresh_snapshots_of_two_holders_disks_lose_no_promise_and_those_of_three_can() {

@@ -95,7 +95,14 @@ fn a_gateway_that_has_forgotten_the_slashings_does_not_vote_until_it_is_told() {
             (0..8).for_each(|id| {
                 rig.hear(
                     id,
-                    Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), noted: Slot(0), floor: floor.clone() },
+                    Message::Horizon {
+                        nonce,
+                        wished: Slot(0),
+                        seen: Slot(0),
+                        noted: Slot(0),
+                        generation: None,
+                        floor: floor.clone(),
+                    },
                 )
             });
         }

@@ -1,5 +1,7 @@
 //! Folders that were marked for a move, folders that the ledger refutes, and empty ones.
 
+use tidewater_rules::{Errand, Generation};
+
 use super::*;
 use crate::LedgerWord;
 
@@ -15,7 +17,14 @@ fn started(has_ticket: bool, has_votes: bool, answers: usize) -> Rig {
     for peer in (0..8).filter(|id| *id != me).take(answers) {
         rig.hear(
             peer,
-            Message::Horizon { nonce: 9, wished: Slot(7), seen: VOTED_IN, noted: Slot(0), floor: floor.clone() },
+            Message::Horizon {
+                nonce: 9,
+                wished: Slot(7),
+                seen: VOTED_IN,
+                noted: Slot(0),
+                generation: None,
+                floor: floor.clone(),
+            },
         );
     }
     rig
@@ -32,6 +41,8 @@ fn record_after(rig: &mut Rig, peers: &[Option<bool>]) -> Option<u64> {
                 None => {}
             }
         }
+        rig.gateway.rejoin(&mut rig.base);
+        (0..8).for_each(|id| rig.hear(id, Message::Noted { number: 1 }));
         rig.gateway.rejoin(&mut rig.base);
         rig.base.ctx.now += Span::from_ms(1_000);
     }
@@ -106,4 +117,39 @@ fn an_empty_folder_begins_a_record_only_if_its_votes_can_help() {
 #[test]
 fn no_run_begins_unless_five_of_the_other_seven_have_answered() {
     assert_eq!([4, 5].map(|answers| record_after(&mut started(false, true, answers), &[])), [None, Some(0)]);
+}
+
+#[test]
+fn one_peer_refutes_a_folder_and_the_next_record_waits_for_its_own_disk_and_a_quorums() {
+    for (notes_itself, others, begins) in [(true, 4, false), (false, 7, false), (true, 5, true)] {
+        let mut rig = started(false, true, 7);
+        let (me, floor) = (rig.me, rig.base.chain.best().clone());
+        let generation = Some(Generation::sign(rig.base.ctx.schedule.chain(), &key(me), 4));
+        let answer = Message::Horizon { nonce: 9, wished: Slot(7), seen: Slot(0), noted: Slot(0), generation, floor };
+        rig.hear(rig.leader, answer);
+        assert_eq!(record_after(&mut rig, &[Some(true); 7]), None);
+        let announces =
+            |rig: &mut Rig| rig.sent().any(|sent| matches!(sent, Message::Generation(Generation { number: 5, .. })));
+        assert!(!announces(&mut rig), "the journal has yet to say that its record is out of date");
+        rig.base.ctx.synced(u64::MAX);
+        assert!(announces(&mut rig));
+        for id in (0..8).filter(|id| *id != me).take(others).chain(notes_itself.then_some(me)) {
+            rig.hear(id, Message::Noted { number: 5 });
+        }
+        assert_eq!(record_after(&mut rig, &[Some(true); 7]), begins.then_some(8));
+    }
+}
+
+#[test]
+fn a_peer_confirms_a_generation_only_once_its_notes_are_on_disk() {
+    let mut rig = Rig::voting();
+    let generation = Generation::sign(rig.base.ctx.schedule.chain(), &key(rig.leader), 1);
+    let confirms = |rig: &mut Rig| rig.sent().any(|sent| matches!(sent, Message::Noted { number: 1 }));
+    (0..2).for_each(|_| rig.hear(rig.leader, Message::Generation(generation)));
+    let Some(Output::Errand(Errand::Keep(notes))) = rig.base.ctx.outputs().pop() else { panic!("nothing is written") };
+    assert!(!confirms(&mut rig));
+    rig.gateway.handle(&mut rig.base, Input::Kept(notes.generations));
+    assert!(confirms(&mut rig));
+    rig.hear(rig.leader, Message::Generation(generation));
+    assert!(confirms(&mut rig));
 }

@@ -180,7 +180,14 @@ fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id(
     for peer in (0..8).filter(|id| *id != former) {
         rig.hear(
             peer,
-            Message::Horizon { nonce, wished: Slot(1), seen: Slot(0), noted: Slot(0), floor: floor.clone() },
+            Message::Horizon {
+                nonce,
+                wished: Slot(1),
+                seen: Slot(0),
+                noted: Slot(0),
+                generation: None,
+                floor: floor.clone(),
+            },
         );
     }
     rig.gateway.rejoin(&mut rig.base);

@@ -1,0 +1,77 @@
+//! Both ends of the exchange that puts a [`Generation`] on a quorum's disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_rules::{GatewayId, Generation, Generations, Slot};
+
+use super::roster::Roster;
+use crate::{
+    Delivery, Message, Span,
+    context::{Context, Every},
+};
+
+/// How often a number is announced, and the least time between two writes that one peer can cause.
+const REPEAT_EVERY: Span = Span::from_ms(250);
+
+/// A gateway's wait for the number of the record that it is about to begin.
+#[derive(Default)]
+pub(super) struct Announcement {
+    /// The highest of its numbers that an answer has shown.
+    pub shown: u64,
+    number: Option<u64>,
+    noted_by: BTreeSet<GatewayId>,
+    repeat: Every,
+}
+
+impl Announcement {
+    pub fn hear_noted(&mut self, from: GatewayId, number: u64) {
+        self.noted_by.extend((Some(number) == self.number).then_some(from));
+    }
+
+    /// Whether its own disk and a quorum of the set at `horizon` have the number.
+    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, horizon: Slot) -> bool {
+        // A start that was cut short can have left a higher number with a few peers, which would later refute this folder.
+        let highest = self.shown.max(ctx.own_generation());
+        if self.number.is_none_or(|number| number < highest) {
+            *self = Announcement { shown: self.shown, number: Some(highest.saturating_add(1)), ..Default::default() };
+        }
+        if let Some(number) = self.number.filter(|_| self.repeat.due(ctx.now, REPEAT_EVERY)) {
+            let to = roster.audience.iter().copied().chain(ctx.me).filter(|id| !self.noted_by.contains(id)).collect();
+            let generation = ctx.announce_generation(number);
+            ctx.send_when_synced(to, Delivery::Urgent, generation);
+        }
+        let Ok(set) = ctx.schedule.epoch(horizon) else { return false };
+        ctx.me.is_some_and(|me| self.noted_by.contains(&me))
+            && self.noted_by.iter().filter(|id| set.member(**id).is_some()).count() >= set.quorum()
+    }
+}
+
+/// Notes the numbers that gateways announce, and says so once they are on disk.
+#[derive(Default)]
+pub(super) struct Register {
+    on_disk: Generations,
+    writes: BTreeMap<GatewayId, Every>,
+}
+
+impl Register {
+    pub fn hear(&mut self, ctx: &mut Context, from: GatewayId, generation: Generation) {
+        if ctx.schedule.id_of(&generation.key) != Some(from) {
+            return;
+        }
+        match self.on_disk.get(&generation.key).filter(|noted| noted.number >= generation.number) {
+            Some(noted) => acknowledge(ctx, noted),
+            None if self.writes.entry(from).or_default().due(ctx.now, REPEAT_EVERY) => ctx.note_generation(generation),
+            None => {}
+        }
+    }
+
+    pub fn written(&mut self, ctx: &mut Context, on_disk: Generations) {
+        on_disk.values().filter(|new| self.on_disk.get(&new.key) != Some(new)).for_each(|new| acknowledge(ctx, new));
+        self.on_disk = on_disk;
+        self.writes.retain(|id, _| ctx.schedule.member(*id).is_some());
+    }
+}
+
+fn acknowledge(ctx: &mut Context, noted: &Generation) {
+    ctx.send(ctx.schedule.id_of(&noted.key), Delivery::Urgent, Message::Noted { number: noted.number });
+}
