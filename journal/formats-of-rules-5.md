@@ -88,21 +88,8 @@ the layout of an item that every state answer can have as a neighbour.
 
 **The feed.** It needs no further format. A slot's messages are those of the blocks above the last slot's height and up to its own.
 
-**Arming votes' lists and heights.** One more layout of `ArmVote`, marked as above, for slots of version 5:
-
-| Field | Meaning | Absent |
-| --- | --- | --- |
-| `admitted: u16` | a bit for each of the slot's witnesses, in the order of the draw | admits everyone |
-| `ledger_height: u64` | the highest block that the signer holds | 0 |
-
-- The signed message is the old one followed by both fields, so its length tells them apart.
-- A witness signs only if a quorum of the opening's votes admits it, and a leader opens only once that holds for enough witnesses to save.
-- A seal must repeat the list for each slot in `armed`, so `Seal` gains a marked layout too. A slot of older rules, a vote with no list, and every
-  slot up to a restart's horizon admit everyone. Otherwise the last slot of the old rules would pass for empty.
-- Two votes for one slot with different lists are a new proof, and so is a seal that leaves out a witness which its signer admitted.
-- A height makes a leader a censor only with its signed block. So a voter sends that block beside its vote, outside the signature.
-
-The model check comes first. If the lists miss 0.4.0 they are version 6, which costs an adoption and no new mechanism.
+**Arming votes' lists.** `ArmVote` and `Seal` each have a marked layout with `benched`: see [benched witnesses](benched-witnesses.md). The plan had a list of the admitted in every vote, and a new proof for two votes
+with different lists. Listing the others keeps the old bytes while nobody is dead, and the proof is needless, since a seal must admit whatever any of its signer's votes did. The plan's `ledger_height` in a vote was not built.
 
 **Owners' keys and replaced node keys** were planned here, with a key for each epoch. [As built](owners.md) they need no format and no version.
 
