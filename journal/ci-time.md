@@ -8,7 +8,7 @@
 | --- | --: | --- | --- |
 | Clippy and the tests' build | up to 580 s for the build | They shared a target folder and its lock | A folder for clippy, and all builds start at once (`1dac5e9c`) |
 | Demo, guides, web tests, audit | | One after another, though they mostly wait | Side by side from 16 cores on |
-| The simulator's runs | 305 s | A test played its seeds on one thread | The same seeds on all cores (`c2e99401`) |
+| The simulator's runs | 305 s | A test played its seeds on one thread, and an expected failure played on for minutes after it had failed | The same seeds on all cores (`c2e99401`). That one ends at its first violation. |
 | The lab's runs | 175 s | One cluster at a time | One for each eight cores |
 | Cluster tests, ledger tests | 113 and 108 s | One fault test each that waits that long | None, since their timing is the test |
 

@@ -138,6 +138,13 @@ pub fn run(plan: &Plan, trace: bool) -> Outcome {
     world::World::new(plan, trace).run()
 }
 
+/// Plays a plan's faults as far as the first violations, and gives those.
+pub fn first_violations(plan: &Plan) -> Vec<String> {
+    let mut world = world::World::new(plan, false);
+    world.play_faults_until(|world| !world.oracle.outcome.violations.is_empty());
+    world.oracle.outcome.violations
+}
+
 thread_local! {
     static SEED: Cell<Option<u64>> = const { Cell::new(None) };
 }

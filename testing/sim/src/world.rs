@@ -189,6 +189,10 @@ impl<'a> World<'a> {
     }
 
     pub fn play_faults(&mut self) {
+        self.play_faults_until(|_| false);
+    }
+
+    pub fn play_faults_until(&mut self, done: impl Fn(&World) -> bool) {
         for host in 0..self.hosts.len() {
             self.hosts[host].has_thin_line = self.plan.thin_lines > 0.0 && self.rng.f64() < self.plan.thin_lines;
             self.hosts[host].start(0, self.rng.u64(..));
@@ -197,7 +201,7 @@ impl<'a> World<'a> {
         }
         self.at(ROUND, Happening::Round);
         self.plan.faults.iter().for_each(|fault| self.expect(*fault));
-        self.run_until(self.plan.heal_ms * 1_000, |_| false);
+        self.run_until(self.plan.heal_ms * 1_000, done);
     }
 
     pub fn run(mut self) -> Outcome {

@@ -131,8 +131,11 @@ fn successors_that_expire_or_come_first_cost_no_leader_its_turn() {
 #[test]
 #[should_panic = "ahead of the clock"]
 fn ten_liars_cannot_drive_the_chain_far_ahead_of_the_clock() {
-    each_seed(8, |seed| {
+    let plan = |seed| {
         let plan = Plan::calm(seed, 24).with(2_100, Gateways(10), Lie(L::Wild), Some(15_000));
         plan.with(3_000, Leader, PowerLoss, Some(500)).with(7_000, Leader, PowerLoss, Some(500))
-    });
+    };
+    // A chain that races takes minutes to play to its end.
+    (0..8).for_each(|seed| assert_eq!(tidewater_sim::first_violations(&plan(seed)), [""; 0], "seed {seed}"));
+    each_seed(8, plan);
 }
