@@ -466,7 +466,7 @@ impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
         let version = u8::deserialize_reader(reader)?;
         if !(1..=VERSION).contains(&version) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "the ledger snapshot has an unknown version"));
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "the ledger snapshot has an unknown version"));
         }
         let schedule = read_schedule(reader)?;
         let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;

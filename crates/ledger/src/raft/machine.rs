@@ -79,9 +79,11 @@ impl Machine {
     }
 
     fn decode(&self, snapshot: &[u8]) -> io::Result<State> {
-        let state = State::try_from_slice(snapshot)?;
-        state.check_rules().map_err(io::Error::from).inspect_err(|error| self.views.note(error))?;
-        Ok(state)
+        let state = match State::try_from_slice(snapshot) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(Mismatch::Layout),
+            state => state.map(|state| state.check_rules().map(|()| state))?,
+        };
+        state.map_err(io::Error::from).inspect_err(|error| self.views.note(error))
     }
 
     fn restore(&mut self, meta: SnapshotMeta, state: State) {
@@ -200,6 +202,8 @@ mod tests {
         let ((_dir, _, mut machine), (state, mismatch)) = (OnDisk.build().await.unwrap(), outdated());
         assert!(machine.install_snapshot(&SnapshotMeta::default(), encode(&state).into()).await.is_err());
         assert_eq!(*machine.views.mismatch.borrow(), Some(mismatch));
+        assert!(machine.install_snapshot(&SnapshotMeta::default(), vec![u8::MAX].into()).await.is_err());
+        assert_eq!(*machine.views.mismatch.borrow(), Some(Mismatch::Layout));
     }
 
     #[tokio::test]

@@ -10,6 +10,7 @@ use crate::{
 };
 
 const PARALLEL_WRITES: usize = 8;
+const UPGRADE: &str = ", which this program lacks; start a later release on the same folder";
 
 /// Why a replica has stopped for good.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +19,8 @@ pub enum Mismatch {
     Replay(String),
     /// The ledger has published this version of the rules, under which this program would seal other blocks.
     Rules(u32),
+    /// A snapshot has a layout that only later rules allow.
+    Layout,
 }
 
 impl fmt::Display for Mismatch {
@@ -29,11 +32,8 @@ impl fmt::Display for Mismatch {
                     "the ledger's log does not replay to the signed chain: {why}; keep the data folder as evidence"
                 )
             }
-            Mismatch::Rules(version) => write!(
-                f,
-                "the chain has adopted version {version} of the rules, which this program lacks; \
-                 start a release that has it on the same folder"
-            ),
+            Mismatch::Rules(version) => write!(f, "the chain has adopted version {version} of the rules{UPGRADE}"),
+            Mismatch::Layout => write!(f, "the ledger's snapshot has the layout of later rules{UPGRADE}"),
         }
     }
 }
