@@ -186,6 +186,13 @@ fn identify(genesis: &Genesis, key: PublicKey) -> io::Result<(usize, Hash)> {
     Ok((me, Hash::tagged("replica", &(genesis.chain().hash, key))))
 }
 
+fn check_owner(image: &Image, owner: Hash, dir: &Path) -> io::Result<()> {
+    if image.owner.is_some_and(|found| found != owner) {
+        return Err(invalid(format!("{} belongs to another chain or another replica", dir.display())));
+    }
+    Ok(())
+}
+
 impl Replica {
     /// Prepares the folder of a replica whose ledger has never run. A ledger begins only once a majority has had this.
     pub fn init(genesis: &Genesis, key: PublicKey, dir: &Path, disk: Arc<dyn Disk>) -> io::Result<()> {
@@ -200,6 +207,13 @@ impl Replica {
     /// Whether `dir` has any replica's journal or blocks. It changes nothing there.
     pub fn is_in(dir: &Path, disk: &dyn Disk) -> io::Result<bool> {
         Ok(disk.list(dir)?.iter().any(|name| [JOURNAL, "blocks"].contains(&name.as_str())))
+    }
+
+    /// Refuses a folder whose journal is another replica's. It changes nothing there, and leaves damage for a start to mend.
+    pub fn check_folder(genesis: &Genesis, key: PublicKey, dir: &Path, disk: &dyn Disk) -> io::Result<()> {
+        let (path, (_, owner)) = (dir.join(JOURNAL), identify(genesis, key)?);
+        let image = disk.read(&path).and_then(|bytes| journal::replay(&path, &bytes));
+        image.map_or(Ok(()), |image| check_owner(&image, owner, dir))
     }
 
     /// Opens the data folder and listens. It joins the other replicas in the background: see [`Replica::status`].
@@ -295,9 +309,7 @@ impl Shared {
         let lock = claim_folder(&*disk, &dir).map_err(io::Error::other)?;
         let claim = Arc::new((lock, release));
         let journal = Journal::open(disk.clone(), dir.join(JOURNAL), claim.clone())?;
-        if journal.image().owner.is_some_and(|found| found != owner) {
-            return Err(invalid(format!("{} belongs to another chain or another replica", dir.display())));
-        }
+        check_owner(&journal.image(), owner, &dir)?;
         if let Err(error) = copied::adopt(&*disk, &dir, copied::sync_file_system) {
             tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }

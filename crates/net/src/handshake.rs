@@ -43,6 +43,11 @@ pub const NO_COOKIE: Cookie = [0; COOKIE_BYTES];
 
 pub type Handshake = [u8; HANDSHAKE_BYTES];
 
+/// Whether a datagram looks like the first of a handshake.
+pub fn is_hello(datagram: &[u8]) -> bool {
+    datagram.len() == HANDSHAKE_BYTES && datagram[0] == Kind::Hello as u8
+}
+
 /// Puts `cookie` into a hello, and returns the one that was there.
 pub fn replace_cookie(hello: &mut Handshake, mut cookie: Cookie) -> Cookie {
     hello[HANDSHAKE_BYTES - COOKIE_BYTES..].swap_with_slice(&mut cookie);

@@ -49,7 +49,7 @@ mod version;
 mod wire;
 
 pub use config::{Config, DATAGRAM_BYTES};
-pub use handshake::Entropy;
+pub use handshake::{Entropy, is_hello};
 pub use limits::Bucket;
 pub use links::{Effort, Links};
 pub use message::{Class, MAX_MESSAGE_BYTES};

@@ -50,9 +50,12 @@ pub fn inspect_folder(config: &Config) -> Result<Contents> {
     if !has_journal(config, &disk)? {
         return Ok(Contents::Empty);
     }
+    let (genesis, owner) = (read_genesis(&config.genesis)?, owner(config)?);
     let contents = match config.role {
-        Role::Ledger => Ok(Contents::Own),
-        Role::Gateway | Role::Follower => Store::inspect(dir, &owner(config)?, disk),
+        Role::Ledger => {
+            Replica::check_folder(&genesis, owner.key, dir, &*disk).map(|()| Contents::Own).map_err(Error::from)
+        }
+        Role::Gateway | Role::Follower => Store::inspect(dir, &owner, disk).map_err(Error::from),
     };
     contents.with_context(|| format!("cannot open {}", dir.display()))
 }

@@ -72,31 +72,39 @@ impl Args {
         let labels = check_label("name", &self.name).and(check_label("zone", &self.zone));
         labels.and(check_address(&self.address)).and(check_api(&self.api())).map_err(Error::msg)?;
         one_machine(self.host()).context("nobody can reach that --address")?;
-        let reach_api = || one_machine(self.api().parse::<hyper::Uri>()?.host().unwrap_or_default());
-        reach_api().context("nobody can reach that --api").map(drop)
+        let api: hyper::Uri = self.api().parse().context("--api is not a URL")?;
+        let (host, port) = (api.host().unwrap_or_default(), api.port_u16().filter(|port| *port > 0));
+        let plain = port.map_or(host.into(), |port| format!("{host}:{port}"));
+        let is_plain = api.authority().is_some_and(|authority| authority.as_str() == plain);
+        ensure!(is_plain, "--api is published, so it takes no password, and its port must be from 1 to 65535");
+        one_machine(host).context("nobody can reach that --api").map(drop)
     }
 }
 
 pub async fn run(args: Args) -> Result<()> {
     args.check()?;
     let (genesis, payer) = (read_genesis(&args.genesis)?, args.key.as_deref().map(keys::load).transpose()?);
-    let folder = Folder::open(&args.dir, &genesis)?;
-    join(&args, &folder, &Client::new(genesis), payer.as_ref()).await.map_err(|error| match error.downcast_ref() {
+    // A wrong genesis file must not get into the folder.
+    let ledger = Client::new(genesis);
+    let terms = ledger.adoption().await.context("cannot use the ledger that the genesis file names")?.terms;
+    ensure!(terms.rules <= LATEST_RULES, "the chain has version {} of the rules; upgrade this program", terms.rules);
+    let stake = args.stake.unwrap_or(terms.stake);
+    ensure!(stake >= terms.stake, "the stake must be at least {}", terms.stake);
+    let folder = Folder::open(&args.dir, ledger.genesis())?;
+    join(&args, &folder, &ledger, stake, payer.as_ref()).await.map_err(|error| match error.downcast_ref() {
         Some(LedgerError::Unavailable(_)) => {
             error.context("the join is not finished; the same command goes on with it")
         }
         _ => error,
     })?;
     let config = shell_word(&folder.config_file());
-    println!("Back up {}. Start the gateway now, on this machine alone, and check it:", shell_word(&folder.key_file()));
+    println!("Back up {}. Start the gateway now, on this machine alone, and check it:", shell_word(&folder.key_file));
     println!("  tidewater run --config {config}\n  tidewater doctor --config {config}");
     Ok(())
 }
 
-async fn join(args: &Args, folder: &Folder, ledger: &Client, payer: Option<&SecretKey>) -> Result<()> {
+async fn join(args: &Args, folder: &Folder, ledger: &Client, stake: u64, payer: Option<&SecretKey>) -> Result<()> {
     let (key, name, api) = (&folder.key, &args.name, args.api());
-    let terms = ledger.adoption().await?.terms;
-    ensure!(terms.rules <= LATEST_RULES, "the chain has version {} of the rules; upgrade this program", terms.rules);
     let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
     if let Some(entry) = gateways.iter().rfind(|gateway| gateway.member.key == key.public()) {
         check_entry(args, ledger, entry).await?;
@@ -106,8 +114,6 @@ async fn join(args: &Args, folder: &Folder, ledger: &Client, payer: Option<&Secr
     }
     let members = gateways.iter().map(|gateway| &gateway.member);
     ensure!(members.clone().all(|member| member.name != *name), "another gateway has the name {name}");
-    let stake = args.stake.unwrap_or(terms.stake);
-    ensure!(stake >= terms.stake, "the stake must be at least {}", terms.stake);
 
     // Once the key is registered, an empty folder could not be told from a lost one.
     let config = folder.configure(args)?;

@@ -47,7 +47,7 @@ fn contents(dir: &Path) -> Vec<u8> {
 async fn the_doctor_passes_sound_nodes_and_guides_operators_through_a_stopped_chain() {
     let mut bench = Bench::start(8, 1).await;
     for name in ["gateway-0", "ledger-0", "follower-0"] {
-        diagnosed(&bench.node(name).config, &[], "clock", "within").await;
+        diagnosed(&bench.node(name).config, &[], "clock", "differs").await;
     }
     let stopped = ["gateway-4", "gateway-5", "gateway-6", "gateway-7"];
     for name in stopped {
@@ -81,7 +81,9 @@ async fn the_doctor_judges_a_stopped_nodes_folder_and_port_and_changes_nothing()
     diagnosed(&node.config, &["process"], "inbound", "calls arrive").await;
     assert!(on_folder("gateway-0", &copy).says("folder", "gives up the gateway's votes"));
     assert!(on_folder("gateway-0", &copy.join("none")).says("process", "Do not run `init`"));
-    assert!(on_folder("ledger-0", &copy).says("folder", "belongs to a gateway"));
+    let foreign = Folder::new();
+    fs::copy(bench.node("ledger-1").data_dir.join("raft"), foreign.path().join("raft")).unwrap();
+    assert!(on_folder("ledger-0", foreign.path()).says("folder", "another replica"));
     assert!(contents(&copy) == before && contents(&node.data_dir) == before);
 
     // It calls the others and so becomes ready, but no follower could find it.

@@ -42,7 +42,7 @@ fn join_line(ports: &Ports, dir: &str, name: &str) -> String {
 async fn outcome(bench: &Bench, line: &str) -> String {
     let run = async || {
         let output = command(bench.folder.path(), line).output().unwrap();
-        String::from_utf8([output.stdout, output.stderr].concat()).ok().filter(|said| !said.contains("not finished"))
+        String::from_utf8([output.stdout, output.stderr].concat()).ok().filter(|said| !said.contains("is unavailable"))
     };
     eventually("the ledger answers", run).await
 }
@@ -58,11 +58,12 @@ async fn a_join_that_fails_is_finished_by_the_next_and_the_gateway_saves() {
     let (dir, line) = (bench.folder.path(), join_line(&ports, "oslo", "oslo"));
     says(&bench, &join_line(&ports, "oslo", "gateway-1"), "another gateway has the name").await;
     says(&bench, &join_line(&ports, "oslo", "olso"), &format!("lacks {STAKE} of its stake")).await;
+    says(&bench, &format!("{line}000"), "port must be from 1 to 65535").await;
     keys::create(&dir.join("poor.key")).unwrap();
     says(&bench, &format!("{line} --key poor.key"), "cannot pay the stake from --key").await;
 
     let (config, key) = (dir.join("oslo/config.toml"), fs::read(dir.join("oslo/node.key")).unwrap());
-    let edited = fs::read_to_string(&config).unwrap() + "threads = 1\n";
+    let edited = fs::read_to_string(&config).unwrap().replace("\"data\"", "\"./data\"");
     fs::write(&config, &edited).unwrap();
     says(&bench, &join_line(&ports, "oslo", "bergen"), "has the name oslo").await;
     let line =

@@ -131,7 +131,9 @@ impl Ledger {
         match (entry.standing, entry.unlock_height) {
             (Standing::Active, _) => {
                 match entry.first_slot.filter(|_| entry.end_slot > block.tip.position.slot).map(wait_s) {
-                    None => check.note(format!("{found}; it waits for a place in the set")).then("Keep it running."),
+                    None => check
+                        .note(format!("{found}; it waits for a place in the set"))
+                        .then("That needs it to be running."),
                     Some(0) => check.ok(found),
                     Some(seconds) => check.ok(format!("{found}; its duties begin in about {seconds} s")),
                 }
@@ -175,7 +177,7 @@ fn judge_clock(clock: ClockOffsets) -> Finding {
         (Some(warning), _) => {
             Check::Clock.wrong(warning, "Set this machine's clock by a time server. The node may run on.")
         }
-        (None, Some(ms)) => Check::Clock.ok(format!("it is within {} ms of the ledger's", ms.unsigned_abs())),
+        (None, Some(ms)) => Check::Clock.ok(format!("it differs from the ledger's by {} ms", ms.unsigned_abs())),
         (None, None) => Check::Clock.note("unknown without the ledger"),
     }
 }

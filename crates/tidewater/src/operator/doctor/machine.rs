@@ -13,7 +13,9 @@ use tokio::{sync::oneshot, time::timeout};
 
 use super::{Check, Finding, Patient};
 
-const SYNCS: usize = 9;
+const SYNCS: usize = 5;
+/// Another program's burst of writes must not pass for a slow disk, so a slow round of syncs is repeated for this long.
+const SLOW_SPELL: Duration = Duration::from_secs(5);
 /// Users wait for a gateway's sync, and a slower one takes much of their 50 ms.
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 const HUNG: Duration = Duration::from_secs(20);
@@ -41,7 +43,7 @@ pub async fn disk(patient: &Patient) -> Vec<Finding> {
                 _ => "Check data_dir, its mount and the kernel's log. Keep the folder, even if it is damaged.",
             },
         ),
-        _ => (format!("{SYNCS} syncs took over {} s", HUNG.as_secs()), "Check the kernel's log for a disk that hangs."),
+        _ => (format!("a few syncs took over {} s", HUNG.as_secs()), "Check the kernel's log for a disk that hangs."),
     };
     vec![Check::Disk.wrong(found, step)]
 }
@@ -57,10 +59,16 @@ fn try_disk(dir: &Path) -> io::Result<(u64, Duration)> {
         let began = Instant::now();
         file.write_at(0, &block).and_then(|()| file.sync()).map(|()| began.elapsed())
     };
-    let mut times = (0..SYNCS).map(write).collect::<io::Result<Vec<_>>>()?;
-    times.sort();
+    let began = Instant::now();
+    let median = loop {
+        let mut times = (0..SYNCS).map(write).collect::<io::Result<Vec<_>>>()?;
+        times.sort();
+        if times[SYNCS / 2] <= SLOW_SYNC || began.elapsed() > SLOW_SPELL {
+            break times[SYNCS / 2];
+        }
+    };
     let room = rustix::fs::statvfs(dir)?;
-    Ok((room.f_bavail.saturating_mul(room.f_frsize), times[SYNCS / 2]))
+    Ok((room.f_bavail.saturating_mul(room.f_frsize), median))
 }
 
 fn judge_sync(sync: Duration, is_gateway: bool) -> Finding {

@@ -67,8 +67,10 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
         ],
         Process::Running { status, release, readiness } => {
             let ready = match readiness {
-                Err(why) => Check::Ready
-                    .wrong(why.to_string(), "If it has just started or joined, wait. Otherwise read its log."),
+                Err(why) => Check::Ready.wrong(
+                    why.to_string().trim_start_matches("not ready: "),
+                    "If it has just started or joined, wait. Otherwise read its log.",
+                ),
                 Ok(()) => match status.as_ref().and_then(|status| status.declines.as_ref()) {
                     Some(why) => Check::Ready
                         .note(format!("it is ready, but declines to lead, since {why}"))

@@ -14,6 +14,7 @@ use super::{Check, Finding, Ledger, Patient, Process, finding::listed};
 
 /// Nodes call one that is down several times in this time.
 const PATIENCE: Duration = Duration::from_secs(5);
+const QUIC_LONG_HEADER: u8 = 0x80;
 const POLL: Duration = Duration::from_millis(20);
 
 /// The names of those that complete no handshake. It calls under a throwaway key, so the node's own sessions are not disturbed.
@@ -103,7 +104,14 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
 /// The others keep calling a node that is down. This takes its place for a moment, and answers nobody.
 async fn is_called(patient: &Patient) -> io::Result<bool> {
     let socket = tokio::net::UdpSocket::bind(patient.config.network.listen).await?;
-    Ok(timeout(PATIENCE, socket.recv(&mut [0])).await.is_ok())
+    // Sessions that the node itself has opened pass any firewall, so only the start of a new one counts.
+    let is_call = |datagram: &[u8]| match patient.config.role {
+        Role::Ledger => datagram.first().is_some_and(|first| first & QUIC_LONG_HEADER != 0),
+        _ => tidewater_net::is_hello(datagram),
+    };
+    let mut buffer = [0; 1500];
+    let call = async { while !socket.recv(&mut buffer).await.is_ok_and(|length| is_call(&buffer[..length])) {} };
+    Ok(timeout(PATIENCE, call).await.is_ok())
 }
 
 async fn public_api(Member { api, key, .. }: &Member) -> Finding {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_client::{keys, read_genesis};
 use tidewater_node::{Config, Role, read_text, read_toml, write_atomically, write_json};
 use tidewater_rules::{Genesis, SecretKey};
-use tidewater_store::{DirLock, Disk, OsDisk};
+use tidewater_store::{DirLock, Disk, OsDisk, checksum};
 
 use super::Args;
 use crate::operator::check;
@@ -20,7 +20,7 @@ const CONFIG_FILE: &str = "config.toml";
 
 pub struct Folder {
     dir: PathBuf,
-    key_file: PathBuf,
+    pub key_file: PathBuf,
     pub key: SecretKey,
     _lock: DirLock,
 }
@@ -55,10 +55,6 @@ impl Folder {
         self.dir.join(CONFIG_FILE)
     }
 
-    pub fn key_file(&self) -> PathBuf {
-        self.key_file.clone()
-    }
-
     /// Writes the settings. Those of an earlier run are replaced, unless someone has edited them.
     pub fn configure(&self, args: &Args) -> Result<Config> {
         let file = self.config_file();
@@ -83,12 +79,16 @@ impl Folder {
     }
 }
 
+/// The checksum makes any edit show, also one that only changes a value.
 fn render(Config { name, data_dir, network, api, .. }: &Config) -> String {
     let [name, data_dir] = [name.into(), data_dir.to_string_lossy()].map(|text| toml::Value::from(&*text));
-    format!(
-        "# `tidewater config defaults` lists the other settings.\nrole = \"gateway\"\nname = {name}\ndata_dir = {data_dir}\n\n\
-         [network]\nlisten = \"{}\"\n\n[api]\nlisten = \"{}\"\n",
+    let settings = format!(
+        "role = \"gateway\"\nname = {name}\ndata_dir = {data_dir}\n\n[network]\nlisten = \"{}\"\n\n[api]\nlisten = \"{}\"\n",
         network.listen, api.listen
+    );
+    let sum = checksum(0, settings.as_bytes());
+    format!(
+        "# From `tidewater join` ({sum:08x}). Edit freely: `tidewater config defaults` lists all settings.\n{settings}"
     )
 }
 
