@@ -273,7 +273,7 @@ impl Replica {
         (inbox.tip().slot.max(settled), inbox.schedule().clone())
     }
 
-    /// Prepares an orderly stop, so that the ledger depends on no replica that is silent now. It takes a few seconds at most.
+    /// Prepares an orderly stop, so that the ledger depends on no replica that is silent now. It has no time limit.
     pub async fn hand_over(&self) {
         self.shared.hand_over().await;
     }
