@@ -107,6 +107,7 @@ impl Pacemaker {
             self.detector.expect_closing(&base.ctx);
         }
         self.announce(base, roster, voter, wishes, &health);
+        voter.announced = voter.announced.max(self.said.wish);
         self.vote(base, roster, voter, wishes.wish);
         base.ctx.line.is_in_doubt = self.detector.is_struggling();
     }

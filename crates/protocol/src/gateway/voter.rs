@@ -41,6 +41,8 @@ pub(super) struct VoteSender {
     voter: Voter,
     /// The chain has gone on under rules that it lacks, so nobody needs its seal again.
     pub is_left_behind: bool,
+    /// The highest wish that any peer can have heard from it. One that it took back before its sync ended is in no quorum.
+    pub announced: Slot,
     /// The slot that a quorum last gave up for. It is below the sealed one if this gateway has gone further than the rest.
     agreed: Slot,
     repeat_arm: Every,
@@ -69,7 +71,8 @@ impl VoteSender {
             ctx.when_synced(statement);
         }
         let (repeat_arm, repeat_seal) = Default::default();
-        VoteSender { voter, is_left_behind: false, agreed: Slot(0), repeat_arm, repeat_seal }
+        let announced = voter.votes().wished;
+        VoteSender { voter, is_left_behind: false, announced, agreed: Slot(0), repeat_arm, repeat_seal }
     }
 
     pub fn wish(&mut self, ctx: &mut Context, slot: Slot) {

@@ -153,3 +153,13 @@ fn a_peer_confirms_a_generation_only_once_its_notes_are_on_disk() {
     rig.hear(rig.leader, Message::Generation(generation));
     assert!(confirms(&mut rig));
 }
+
+/// A gateway without a record says nothing of the slots up to its horizon, and a bare quorum needs it for each of them.
+#[test]
+fn a_wish_that_was_never_announced_raises_no_horizon() {
+    let mut rig = started(false, true, 7);
+    record_after(&mut rig, &[Some(true); 7]);
+    let (voter, base) = rig.voter();
+    voter.wish(&mut base.ctx, Slot(9));
+    assert_eq!(horizon_given(&mut rig), Some(Slot(7)));
+}
