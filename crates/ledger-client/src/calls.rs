@@ -159,6 +159,8 @@ impl Client {
     /// If a leader fails, the request is sent again, so the answer can be that it has been carried out already.
     pub async fn submit(&self, request: &tidewater_inbox::Request) -> Result<Outcome, Error> {
         let (body, mut attempts) = (encode(request), self.attempts(Route::Leader).await?);
+        // A sign-off may need the last copy of a fragment from a follower on any line.
+        attempts.is_gentle = matches!(request, tidewater_inbox::Request::Stall(_));
         if body.len() > MAX_REQUEST.body {
             return Err(Rejection::TooMany("bytes in one request".into()).into());
         }

@@ -266,6 +266,7 @@ impl Client {
             detours,
             failures: 0,
             silences: 0,
+            is_gentle: false,
             deadline,
             _permit,
         };
@@ -287,6 +288,8 @@ pub(crate) struct Attempts<'a> {
     detours: Vec<Path>,
     failures: u32,
     silences: u32,
+    /// See [`Link::is_gentle`].
+    pub is_gentle: bool,
     deadline: Instant,
     _permit: SemaphorePermit<'a>,
 }
@@ -305,6 +308,7 @@ impl Attempts<'_> {
         loop {
             let attempt = async {
                 let mut link = self.link().await?;
+                link.is_gentle = self.is_gentle;
                 Ok((exchange(&mut link, request, body).await?, link))
             };
             if let Some(reply) = self.judge(attempt.await).await? {

@@ -38,6 +38,9 @@ const SUSPECT_SILENCE: Duration = Duration::from_millis(700);
 const STEP_BYTES: usize = 64 << 10;
 /// Longer bodies go one after another, and give way to the other frames of their connection.
 pub(crate) const SMALL_BYTES: usize = 2 << 10;
+/// A [gentle](Link::is_gentle) body has this much on its way, and what it has so far needed this long for.
+const GENTLE_BYTES: u64 = 3 << 10;
+const GENTLE_QUEUE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -88,6 +91,8 @@ pub struct Link {
     pub max_busy: Duration,
     /// On a slow line its request may leave long after it was written. So it waits for the answer while packets are acknowledged.
     pub has_sent_much: bool,
+    /// Its body starts slowly. A first window fills a very slow line for so long that the connection is given up.
+    pub is_gentle: bool,
 }
 
 pub fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
@@ -125,6 +130,7 @@ impl Link {
             patience,
             max_busy: Duration::MAX,
             has_sent_much: false,
+            is_gentle: false,
         }
     }
 
@@ -173,9 +179,20 @@ impl Link {
     }
 
     async fn write(&mut self, mut bytes: &[u8], is_large: bool) -> io::Result<()> {
+        let (length, started) = (bytes.len(), Instant::now());
         while !bytes.is_empty() {
             self.waiting_since = Some(Instant::now());
-            let write = write_some(&self.connection, &mut self.output, &bytes[..bytes.len().min(STEP_BYTES)], is_large);
+            let share = GENTLE_QUEUE.div_duration_f64(GENTLE_QUEUE + started.elapsed());
+            let beyond_first = ((length - bytes.len()) as u64).saturating_sub(GENTLE_BYTES);
+            let gentle = GENTLE_BYTES + (beyond_first as f64 * share) as u64;
+            let most_bytes = if is_large && self.is_gentle { gentle } else { u64::MAX };
+            let write = write_some(
+                &self.connection,
+                &mut self.output,
+                &bytes[..bytes.len().min(STEP_BYTES)],
+                is_large,
+                most_bytes,
+            );
             let patience = if is_large { self.patience.max(BULK_PATIENCE / 2) } else { self.patience };
             let written = while_moving(&self.connection, patience, write).await??;
             self.waiting_since = None;
@@ -362,7 +379,7 @@ pub struct Output<'a>(&'a Connection, &'a mut SendStream);
 impl Output<'_> {
     pub async fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
-            bytes.advance(write_some(self.0, self.1, bytes, false).await?);
+            bytes.advance(write_some(self.0, self.1, bytes, false, u64::MAX).await?);
         }
         Ok(())
     }
@@ -374,9 +391,10 @@ async fn write_some(
     output: &mut SendStream,
     bytes: &[u8],
     is_large: bool,
+    most_bytes: u64,
 ) -> io::Result<usize> {
     let write = |cx: &mut std::task::Context| {
-        connection.prepare_write(is_large);
+        connection.prepare_write(is_large, most_bytes);
         Pin::new(&mut *output).poll_write(cx, bytes)
     };
     match std::future::poll_fn(write).await.inspect(|_| connection.note_write()) {

@@ -159,9 +159,9 @@ impl Connection {
     }
 
     /// Only what the line takes may wait here, which bounds what a stranger can have held for it. Small frames pass large ones.
-    pub(crate) fn prepare_write(&self, is_large: bool) {
+    pub(crate) fn prepare_write(&self, is_large: bool, most_bytes: u64) {
         let spare = u64::from(STRANGER_WINDOW) / if is_large { 2 } else { 1 };
-        self.0.quic.set_send_window(2 * self.0.flow.window.load(Relaxed) + spare);
+        self.0.quic.set_send_window(most_bytes.min(2 * self.0.flow.window.load(Relaxed) + spare));
     }
 
     /// Large bodies are written one after another, so that the first is through as soon as it can be.
