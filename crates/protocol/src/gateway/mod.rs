@@ -280,7 +280,10 @@ impl Gateway {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     for logged in fragments.iter().flat_map(|fragment| self.successors.take_logged(fragment)) {
-                        self.outbox.push(ctx, logged.client, logged.ticket, logged.transaction);
+                        let id = logged.transaction.id();
+                        if !logged.ticket.map_or(self.outbox.holds(&id), |ticket| self.outbox.join(ticket, &id)) {
+                            self.outbox.push(ctx, logged.client, logged.ticket, logged.transaction);
+                        }
                     }
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {

@@ -253,12 +253,13 @@ fn nobody_takes_a_successor_before_the_chain_has_adopted_its_rules() {
 fn a_waiting_successor_is_not_refused_if_it_becomes_saved_and_final_at_once_after_its_expiry() {
     let mut rig = running();
     let [a, b] = chain_of(&rig, [1, 1]);
-    submit(&mut rig, &[&b]);
+    submit(&mut rig, &[&b, &b]);
     let (tail, _) = rig.saved(&rig.base.chain.held().header, &[a, b]);
     rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), false);
     grow_from(&mut rig, tail.header().header, 2, &[]);
     finalize(&mut rig);
     wait(&mut rig, 10_000);
-    let is_saved = rig.base.ctx.outputs().iter().any(|output| matches!(output, Output::Saved { .. }));
+    let answers_both = |output: &Output| matches!(output, Output::Saved { tickets, .. } if tickets.len() == 2);
+    let is_saved = rig.base.ctx.outputs().iter().any(answers_both);
     assert_eq!((refusals(&mut rig), is_saved), (Vec::new(), true));
 }
