@@ -9,6 +9,7 @@
 //! protocol checks what a bundle holds and fetches what is missing.
 
 mod asking;
+mod audit;
 mod bundle;
 mod bundles;
 mod children;

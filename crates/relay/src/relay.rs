@@ -337,6 +337,7 @@ impl Relay {
 
     fn review(&mut self) {
         self.judge_sources();
+        self.audit_children();
         let (io, present) = (&mut self.io, self.present);
         self.banned.expire(io.now);
         self.bundles.expire(io);

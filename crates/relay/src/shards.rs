@@ -6,7 +6,7 @@ use tidewater_rules::{Hash, PublicKey, Purpose, Slot};
 
 use crate::{
     Output, Relay,
-    bundle::{Bundle, DATA_STRIPES, Manifest, STRIPES, leaf},
+    bundle::{Bundle, DATA_STRIPES, Manifest, STRIPES, home_stripe, leaf},
     loss::Margin,
     parcel::Recipient,
     relay::Junk,
@@ -63,7 +63,9 @@ impl Relay {
         for (index, shard) in indices.iter().zip(shards.chunks(passing.bundle.manifest.shard_bytes())) {
             passing.bundle.insert(*index, shards.slice_ref(shard), &self.io.intern);
         }
-        if errand != Errand::Answer {
+        if errand == Errand::Answer {
+            self.children.answered(self.io.now, &from);
+        } else {
             let carries = |stripe: &u8| passing.bundle.on_stripe(*stripe).eq(indices.iter().copied());
             let stripes = parent_of & (0..STRIPES).filter(carries).map(|stripe| 1 << stripe).sum::<u8>();
             self.bundles.note_push(&self.io, at, indices, stripes);
@@ -120,13 +122,15 @@ impl Relay {
     /// Starts on a new bundle, and gives its place among those passing.
     pub(crate) fn admit(&mut self, bundle: Bundle) -> usize {
         let length = bundle.manifest.length as usize;
-        if !bundle.manifest.is_whole() {
-            self.for_followers.earn(match self.gateways.seated() {
-                true => (self.children.len() + GATEWAY_SPARE_QUARTERS) * length / DATA_STRIPES,
-                false => self.capacity.places * EIGHTHS_PER_PLACE * length / 8,
-            });
-            self.for_gateways.earn(GATEWAY_REPAIR_STREAMS * length);
-        }
+        self.for_followers.earn(match self.gateways.seated() {
+            true => (self.children.len() + GATEWAY_SPARE_QUARTERS) * length / DATA_STRIPES,
+            false => self.capacity.places * EIGHTHS_PER_PLACE * length / 8,
+        });
+        self.for_gateways.earn(if self.gateways.seated() {
+            GATEWAY_REPAIR_STREAMS * length
+        } else {
+            length.div_ceil(8)
+        });
         let held = self.gateways.id.is_some_and(|id| bundle.manifest.holders.contains(&id));
         let at = self.bundles.insert(&mut self.io, bundle);
         let passing = &mut self.bundles.passing[at];
@@ -191,7 +195,7 @@ impl Relay {
         let manifest = &self.bundles.passing[at].bundle.manifest;
         if self.gateways.contains(&from) && self.leader(manifest.slot) == Some(self.io.me) {
             self.spread_again(at, from, &indices);
-        } else if !manifest.is_whole() && manifest.admits(&indices, indices.len() * manifest.shard_bytes()) {
+        } else if manifest.admits(&indices, indices.len() * manifest.shard_bytes()) {
             self.serve(at, from, indices);
         }
     }
@@ -208,7 +212,9 @@ impl Relay {
             }
             return;
         }
-        let budget = if is_gateway { &mut self.for_gateways } else { &mut self.for_followers };
+        // Others' requests must not make a follower fail its parent's audit.
+        let comes_first = is_gateway || self.parents.of(home_stripe(&self.io.me)) == Some(peer);
+        let budget = if comes_first { &mut self.for_gateways } else { &mut self.for_followers };
         if budget.try_spend(indices.len() * passing.bundle.manifest.shard_bytes())
             && let Some(message) = Message::shards(&mut passing.bundle, indices, Errand::Answer)
         {

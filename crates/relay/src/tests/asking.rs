@@ -144,3 +144,14 @@ fn followers_cost_a_gateway_a_fixed_share_of_a_fast_stream_and_least_on_duty() {
         assert!((0.8 * most..=most).contains(&streams), "{streams} among {gateways}, on duty: {on_duty}");
     }
 }
+
+#[test]
+fn an_overloaded_follower_rests_for_a_while_and_goes_on_feeding_its_share_of_children() {
+    let (mut bench, home) = (Bench::follower().0, home_stripe(&key(100).public()));
+    followers(home, false).take(8).for_each(|child| drop(bench.tell(child, subscribe(home))));
+    bench.wait(100);
+    bench.relay.shed_load(bench.now);
+    let rests = |seen: Seen| Vec::from_iter(seen.subscriptions().iter().map(|(.., part)| *part == Part::Resting));
+    assert_eq!((rests(bench.wait(0)), bench.relay.stats().children), (vec![true; 4], 5));
+    assert_eq!(rests(bench.wait(250))[..4], [false; 4]);
+}

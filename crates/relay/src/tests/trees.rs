@@ -71,11 +71,49 @@ fn many_keys_at_one_address_keep_only_one_of_a_gateways_places_from_others() {
     assert_eq!(places_beside_idle_keys(1), 2);
 }
 
-/// A known issue: a gateway cannot tell them from followers that do forward.
+/// Ten keys that claim to feed others ask for a gateway's places every 200 ms, each time just before two followers that have no
+/// children yet. `host` gives the address of each of the twelve. Returns how many of those two have a place at first, and after 20 s.
+fn places_beside(host: fn(usize) -> u8, others_forward: bool, others_change_keys: bool) -> [usize; 2] {
+    let (mut bench, relays) = (Bench::new((leader(SLOT) + 1) % 8), Vec::from_iter(followers(2, true).take(202)));
+    let (mut placed, mut counts) = (Vec::new(), Vec::new());
+    for round in 0..100 {
+        let first = 2 + if others_change_keys { round / 5 * 10 } else { 0 };
+        let mut sent = Vec::new();
+        for old in placed.extract_if(.., |key| relays[2..first].contains(key)) {
+            bench.tell(old, Message::Leave { stripe: 2, was_late: false });
+        }
+        for (n, key) in relays[first..first + 10].iter().chain(&relays[..2]).enumerate() {
+            let subscription =
+                Message::Subscribe { stripe: 2, part: if n < 10 { Part::Feeder } else { Part::Reserve } };
+            bench.relay.receive(bench.now, *key, subscription.encode(&[]), || Some(([10, 0, 0, host(n)], 9).into()));
+        }
+        sent.extend(
+            bench.give(key(leader(SLOT)).public(), &cut(leader(SLOT), SLOT, &payload(round as u64, 70_000))).sent,
+        );
+        bench.relay.set_slot(SLOT);
+        sent.extend(bench.wait(200).sent);
+        let mut bundle = bundle(leader(SLOT), SLOT, &payload(round as u64, 70_000), &[], 8);
+        for (to, message) in sent {
+            match message {
+                Message::Accept { .. } if !placed.contains(&to) => placed.push(to),
+                Message::Refuse { .. } => placed.retain(|key| *key != to),
+                Message::Want { indices, .. } if others_forward || relays[..2].contains(&to) => {
+                    bench.give(to, &Message::shards(&mut bundle, indices, Errand::Answer));
+                }
+                _ => {}
+            }
+        }
+        counts.push(relays[..2].iter().filter(|key| placed.contains(key)).count());
+    }
+    [counts[0], counts[99]]
+}
+
 #[test]
-#[should_panic(expected = "no place is left")]
-fn keys_at_many_addresses_that_forward_nothing_leave_a_place_to_others() {
-    assert!(places_beside_idle_keys(10) > 0, "no place is left");
+fn keys_that_forward_nothing_lose_their_places_whatever_their_addresses() {
+    assert_eq!(places_beside(|n| n as u8, false, false), [0, 2]);
+    assert_eq!(places_beside(|n| n as u8, false, true), [0, 2]);
+    assert_eq!(places_beside(|_| 1, false, false), [0, 2]);
+    assert_eq!(places_beside(|n| n as u8, true, false), [0, 0], "those that forward keep theirs");
 }
 
 #[test]
