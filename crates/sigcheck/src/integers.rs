@@ -114,3 +114,23 @@ pub fn square<L: Lanes>(a: &[L; 5]) -> [L; 5] {
     }
     columns(a, 0, columns(a, 5, [L::splat(0); 5]))
 }
+
+/// The square of a product, in fewer operations than with [`carry`] and [`square`], though more of them wait for each other.
+///
+/// The carries go one after another, which leaves four limbs below 2^51. So those can be doubled before they are multiplied.
+#[inline(always)]
+pub fn square_again<L: Lanes>(mut a: [L; 5]) -> [L; 5] {
+    let low = L::splat(LOW_51);
+    (a[4], a[0]) = (a[4] & low, a[0].add_low(a[4] >> 51, L::splat(19)));
+    each!(n < 4 => (a[n], a[n + 1]) = (a[n] & low, a[n + 1] + (a[n] >> 51)));
+    let (mixed, same) = ((&add(a, a), &a), (&a, &a));
+    macro_rules! add_both {
+        ($high:literal, $sum:expr, $column:expr) => {
+            add_column::<L, $high>(add_column::<L, $high>($sum, mixed, $column, usize::lt), same, $column, usize::eq)
+        };
+    }
+    let twos = each!(n < 5 => add_both!(true, L::splat(0), n + 5));
+    let upper = each!(n < 5 => add_both!(false, twos[n] + twos[n], n + 5));
+    let twos = each!(n < 5 => add_both!(true, raised(upper[n], 3) + upper[n], n));
+    each!(n < 5 => add_both!(false, twos[n] + twos[n] + upper[n], n))
+}

@@ -138,17 +138,18 @@ impl Tight {
 }
 
 /// x^(2^bits) * tail. Each squaring waits for the last, so two values at once cost little more than one.
-fn shift_in<const N: usize>(mut x: [Tight; N], bits: usize, tail: &[Tight; N]) -> [Tight; N] {
+fn shift_in<const N: usize>(x: [Tight; N], bits: usize, tail: &[Tight; N]) -> [Tight; N] {
+    let (mut powers, mut shifted) = (x.map(Tight::product), x);
     vectorized!({
         for _ in 0..bits {
-            for x in &mut x {
-                *x = x.square().carry();
+            for power in &mut powers {
+                *power = Limbs::checked(arithmetic::square_again(power.0));
             }
         }
-        for (x, tail) in x.iter_mut().zip(tail) {
-            *x = (*x * *tail).carry();
+        for n in 0..N {
+            shifted[n] = powers[n].carry().times(&tail[n]).carry();
         }
-        x
+        shifted
     })
 }
 

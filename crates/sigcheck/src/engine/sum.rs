@@ -13,14 +13,13 @@ use super::{
 };
 use crate::{
     scalar::Factor,
-    weight::{self, Weight},
+    weight::Weight,
 };
 
 const POSITIONS: usize = 256;
 const WIDTH: usize = 5;
 /// The multiples 1, 3, ... 15 are kept.
 const MULTIPLES: usize = 1 << (WIDTH - 2);
-const MOST_DIGITS: usize = POSITIONS.div_ceil(WIDTH);
 
 pub type Multiples = [AddendRow; MULTIPLES];
 
@@ -76,36 +75,32 @@ impl Points {
     }
 }
 
+/// Twice the place of a row, and one more if it is to be negated.
 #[derive(Clone, Copy)]
-struct Entry {
-    /// Twice the place of a row, and one more if it is to be negated.
-    signed_row: u16,
-    next: u16,
-}
+struct Entry(u16);
 
 impl Entry {
     #[inline(always)]
+    fn new(row: usize, negate: bool) -> Entry {
+        Entry(2 * row as u16 + u16::from(negate))
+    }
+
+    #[inline(always)]
     fn row(self) -> usize {
-        usize::from(self.signed_row / 2)
+        usize::from(self.0 / 2)
     }
 
     #[inline(always)]
     fn negate(self) -> bool {
-        self.signed_row % 2 == 1
+        self.0 % 2 == 1
     }
-}
-
-#[derive(Clone, Copy, Default)]
-struct List {
-    first: u16,
-    length: u16,
 }
 
 pub struct Sum<'a> {
     points: &'a Points,
-    /// The first is the neutral point, which ends every list and leads to itself.
-    entries: Vec<Entry>,
-    lists: [List; POSITIONS],
+    /// The first entry of every list, then the second, and so on. Beyond its end a list has the neutral point.
+    layers: Vec<[Entry; POSITIONS]>,
+    lengths: [u16; POSITIONS],
 }
 
 impl<'a> Sum<'a> {
@@ -115,17 +110,23 @@ impl<'a> Sum<'a> {
     #[inline(always)]
     pub fn new(points: &'a Points, terms: usize) -> Sum<'a> {
         assert!(terms <= Sum::MAX_TERMS && points.rows.len() < 1 << 15);
-        let mut entries = Vec::with_capacity((terms + 1) * (MOST_DIGITS + weight::DIGITS));
-        entries.push(Entry { signed_row: 2 * points.neutral as u16, next: 0 });
-        Sum { points, entries, lists: [List::default(); POSITIONS] }
+        Sum { points, layers: Vec::with_capacity(terms + 8), lengths: [0; POSITIONS] }
+    }
+
+    #[cold]
+    fn add_layer(&mut self) -> &mut [Entry; POSITIONS] {
+        self.layers.push_mut([Entry::new(self.points.neutral, false); POSITIONS])
     }
 
     #[inline(always)]
     fn push(&mut self, position: usize, row: usize, negate: bool) {
-        let list = &mut self.lists[position % POSITIONS];
-        let entry = Entry { signed_row: 2 * row as u16 + u16::from(negate), next: list.first };
-        *list = List { first: self.entries.len() as u16, length: list.length + 1 };
-        self.entries.push(entry);
+        let length = self.lengths[position % POSITIONS];
+        self.lengths[position % POSITIONS] += 1;
+        let layer = match self.layers.get_mut(usize::from(length)) {
+            Some(layer) => layer,
+            None => self.add_layer(),
+        };
+        layer[position % POSITIONS] = Entry::new(row, negate);
     }
 
     /// Adds the given point at `place`, times `weight`.
@@ -154,34 +155,29 @@ impl<'a> Sum<'a> {
 
     /// The sum, in every lane.
     pub fn total(&self) -> Point {
-        // Each is a length followed by a position's byte. A list of one needs no lane.
-        let mut long = Vec::with_capacity(POSITIONS + LANES);
-        long.extend((0..).zip(self.lists).filter(|(_, list)| list.length > 1).map(|(n, list)| u32::from(list.length) << 8 | n));
-        long.sort_unstable_by_key(|long| std::cmp::Reverse(long >> 8));
+        // A list of one needs no lane.
+        let mut long = Vec::with_capacity(POSITIONS);
+        long.extend(self.lengths.into_iter().zip(0..=u8::MAX).filter(|(length, _)| *length > 1));
+        long.sort_unstable_by_key(|(length, _)| std::cmp::Reverse(*length));
 
         let (mut sums, mut places) = (Vec::with_capacity(long.len() + LANES), [0; POSITIONS]);
+        long.iter().zip(0..=u8::MAX).for_each(|((_, position), place)| places[usize::from(*position)] = place);
         for group in long.chunks(LANES) {
-            let mut firsts = [0; LANES];
-            for (lane, long) in group.iter().enumerate() {
-                let position = *long as usize % POSITIONS;
-                (firsts[lane], places[position]) = (self.lists[position].first, (sums.len() + lane) as u8);
-            }
-            self.add_up(firsts, group[0] >> 8, &mut sums);
+            self.add_up(each_lane!(lane => group[lane.min(group.len() - 1)].1), group[0].0.into(), &mut sums);
         }
         self.combine(&sums, &places)
     }
 
     /// Appends the sum of one list for each lane.
-    fn add_up(&self, mut places: [u16; LANES], longest: u32, sums: &mut Vec<AddendRow>) {
+    fn add_up(&self, positions: [u8; LANES], longest: usize, sums: &mut Vec<AddendRow>) {
+        let (layers, rows) = (&self.layers[..longest], &self.points.rows[..]);
         vectorized!({
             let mut sum = Point::NEUTRAL;
-            for n in 0..longest {
+            for (n, layer) in layers.iter().enumerate() {
+                let entries = each_lane!(lane => layer[usize::from(positions[lane])]);
                 let mut negate = 0;
-                let addend = Addend::gather(each_lane!(lane => {
-                    let entry = self.entries[usize::from(places[lane])];
-                    (places[lane], negate) = (entry.next, negate | u8::from(entry.negate()) << lane);
-                    &self.points.rows[entry.row()]
-                }));
+                each_lane!(lane => negate |= u8::from(entries[lane].negate()) << lane);
+                let addend = Addend::gather(each_lane!(lane => &rows[entries[lane].row()]));
                 sum = if n == 0 { addend.negated(negate).point() } else { sum.add_addend(&addend, negate) };
             }
             sums.extend(sum.addend().rows());
@@ -190,14 +186,13 @@ impl<'a> Sum<'a> {
 
     /// Horner's rule over the positions.
     fn combine(&self, sums: &[AddendRow], places: &[u8; POSITIONS]) -> Point {
-        let used = self.lists.iter().rposition(|list| list.length > 0).map_or(0, |top| top + 1);
+        let used = self.lengths.iter().rposition(|length| *length > 0).map_or(0, |top| top + 1);
         vectorized!({
             let mut chain = Chain::NEUTRAL;
             for position in (0..used).rev() {
                 chain = chain.double();
-                let list = self.lists[position];
-                let first = self.entries[usize::from(list.first)];
-                let (row, negate) = match list.length {
+                let first = self.layers[0][position];
+                let (row, negate) = match self.lengths[position] {
                     0 => continue,
                     1 => (&self.points.rows[first.row()], first.negate()),
                     _ => (&sums[usize::from(places[position])], false),
