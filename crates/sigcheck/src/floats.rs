@@ -84,8 +84,3 @@ pub fn multiply<L: Lanes>(a: &[L; 5], b: &[L; 5]) -> [L; 5] {
 pub fn square<L: Lanes>(a: &[L; 5]) -> [L; 5] {
     fold(L::square_columns(*a))
 }
-
-#[inline(always)]
-pub fn square_again<L: Lanes>(a: [L; 5]) -> [L; 5] {
-    square(&a)
-}

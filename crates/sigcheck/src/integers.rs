@@ -65,72 +65,45 @@ pub fn canonical<L: Lanes>(limbs: [L; 5]) -> [L; 5] {
     ripple(limbs, wrapped + excess).0
 }
 
-/// `small << bits`, as a rotation, since the optimiser would merge shifts and additions into a slower multiplication.
+/// Folds the ten columns of a product into five, as 2^255 = 19.
+///
+/// Two tight limbs multiply to a low half under 2^52 and a high half under 2^50 + 2^19, which counts double in the next
+/// column. The fullest result is the first: one low half, plus 19 times four low and five high halves. That is under
+/// 125 * 2^52.
 #[inline(always)]
-fn raised<L: Lanes>(small: L, bits: u64) -> L {
-    small.rotate_right(64 - bits)
+fn fold<L: Lanes>(columns: [L; 10]) -> [L; 5] {
+    each!(n < 5 => columns[n] + (columns[n + 5] << 4) + (columns[n + 5] << 1) + columns[n + 5])
 }
 
-/// Adds the low halves of the products of limbs that fall in `column`, or the high halves. `keep` chooses among the pairs.
 #[inline(always)]
-fn add_column<L: Lanes, const HIGH: bool>(
-    mut sum: L,
-    (a, b): (&[L; 5], &[L; 5]),
-    column: usize,
-    keep: impl Fn(&usize, &usize) -> bool,
-) -> L {
-    each!(i < 5 => {
-        let j = column.wrapping_sub(i + usize::from(HIGH));
-        if j < 5 && keep(&i, &j) {
-            sum = if HIGH { sum.add_high(a[i], b[j]) } else { sum.add_low(a[i], b[j]) };
-        }
-    });
-    sum
+fn doubled<L: Lanes>(columns: [L; 10]) -> [L; 10] {
+    each!(n < 10 => columns[n] + columns[n])
 }
 
 /// The product modulo 2^255 - 19 of two numbers with tight limbs.
-///
-/// Two tight limbs multiply to a low half under 2^52 and a high half under 2^50 + 2^19, which counts double in the next
-/// column. The upper five columns count 19 times in the lower five, and one doubling serves both, as 19 = 2 * 9 + 1. The
-/// fullest limb is the first: one low half, plus 19 times four low and five high halves. That is under 125 * 2^52.
 #[inline(always)]
 pub fn multiply<L: Lanes>(a: &[L; 5], b: &[L; 5]) -> [L; 5] {
-    let all = |_: &usize, _: &usize| true;
-    let twos = each!(n < 5 => add_column::<L, true>(L::splat(0), (a, b), n + 5, all));
-    let upper = each!(n < 5 => add_column::<L, false>(twos[n] + twos[n], (a, b), n + 5, all));
-    let twos = each!(n < 5 => add_column::<L, true>(raised(upper[n], 3) + upper[n], (a, b), n, all));
-    each!(n < 5 => add_column::<L, false>(twos[n] + twos[n] + upper[n], (a, b), n, all))
+    let mut columns = [L::splat(0); 10];
+    each!(i < 5 => each!(j < 5 => columns[i + j + 1] = columns[i + j + 1].add_high(a[i], b[j])));
+    columns = doubled(columns);
+    each!(i < 5 => each!(j < 5 => columns[i + j] = columns[i + j].add_low(a[i], b[j])));
+    fold(columns)
 }
 
-/// The same limbs, with each product of two different limbs taken once and doubled, and 19 as 2 * (2 * 4 + 1) + 1.
+/// The same columns, with each product of two different limbs taken once and doubled.
 #[inline(always)]
 pub fn square<L: Lanes>(a: &[L; 5]) -> [L; 5] {
-    #[inline(always)]
-    fn columns<L: Lanes>(a: &[L; 5], first: usize, upper: [L; 5]) -> [L; 5] {
-        let fours = each!(n < 5 => add_column::<L, true>(raised(upper[n], 2), (a, a), first + n, usize::lt));
-        let twos = each!(n < 5 => add_column::<L, false>(fours[n] + fours[n] + upper[n], (a, a), first + n, usize::lt));
-        let twos = each!(n < 5 => add_column::<L, true>(twos[n], (a, a), first + n, usize::eq));
-        each!(n < 5 => add_column::<L, false>(twos[n] + twos[n] + upper[n], (a, a), first + n, usize::eq))
-    }
-    columns(a, 0, columns(a, 5, [L::splat(0); 5]))
-}
-
-/// The square of a product, in fewer operations than with [`carry`] and [`square`], though more of them wait for each other.
-///
-/// The carries go one after another, which leaves four limbs below 2^51. So those can be doubled before they are multiplied.
-#[inline(always)]
-pub fn square_again<L: Lanes>(mut a: [L; 5]) -> [L; 5] {
-    let low = L::splat(LOW_51);
-    (a[4], a[0]) = (a[4] & low, a[0].add_low(a[4] >> 51, L::splat(19)));
-    each!(n < 4 => (a[n], a[n + 1]) = (a[n] & low, a[n + 1] + (a[n] >> 51)));
-    let (mixed, same) = ((&add(a, a), &a), (&a, &a));
-    macro_rules! add_both {
-        ($high:literal, $sum:expr, $column:expr) => {
-            add_column::<L, $high>(add_column::<L, $high>($sum, mixed, $column, usize::lt), same, $column, usize::eq)
-        };
-    }
-    let twos = each!(n < 5 => add_both!(true, L::splat(0), n + 5));
-    let upper = each!(n < 5 => add_both!(false, twos[n] + twos[n], n + 5));
-    let twos = each!(n < 5 => add_both!(true, raised(upper[n], 3) + upper[n], n));
-    each!(n < 5 => add_both!(false, twos[n] + twos[n] + upper[n], n))
+    let mut columns = [L::splat(0); 10];
+    each!(i < 5 => each!(j < 5 => if i < j {
+        columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
+    }));
+    columns = doubled(columns);
+    each!(i < 5 => each!(j < 5 => if i < j {
+        columns[i + j] = columns[i + j].add_low(a[i], a[j]);
+    } else if i == j {
+        columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
+    }));
+    columns = doubled(columns);
+    each!(i < 5 => columns[2 * i] = columns[2 * i].add_low(a[i], a[i]));
+    fold(columns)
 }

@@ -138,18 +138,17 @@ impl Tight {
 }
 
 /// x^(2^bits) * tail. Each squaring waits for the last, so two values at once cost little more than one.
-fn shift_in<const N: usize>(x: [Tight; N], bits: usize, tail: &[Tight; N]) -> [Tight; N] {
-    let (mut powers, mut shifted) = (x.map(Tight::product), x);
+fn shift_in<const N: usize>(mut x: [Tight; N], bits: usize, tail: &[Tight; N]) -> [Tight; N] {
     vectorized!({
         for _ in 0..bits {
-            for power in &mut powers {
-                *power = Limbs::checked(arithmetic::square_again(power.0));
+            for x in &mut x {
+                *x = x.square().carry();
             }
         }
-        for n in 0..N {
-            shifted[n] = powers[n].carry().times(&tail[n]).carry();
+        for (x, tail) in x.iter_mut().zip(tail) {
+            *x = (*x * *tail).carry();
         }
-        shifted
+        x
     })
 }
 
