@@ -55,6 +55,12 @@ impl Factor {
         Factor(if negative { left } else { less })
     }
 
+    /// The weight of a signature in a batch where every digit costs the same: not zero, and below 2^126.
+    pub fn short_weight(random: u128) -> Factor {
+        let weight = (random >> 2).max(1);
+        Factor([weight as u64, (weight >> 64) as u64, 0, 0])
+    }
+
     /// Both must be below the order.
     pub fn difference(positive: [u64; 4], negative: [u64; 4]) -> Factor {
         Factor(positive) + Factor(subtract(ORDER, negative).0)
@@ -74,6 +80,14 @@ impl Factor {
     pub fn digit(&self, width: usize, n: usize) -> i64 {
         let below = if n == 0 { self.0[0] << 1 } else { self.bits(n * width - 1) };
         ((below << (63 - width)) as i64 >> (64 - width)) + (below & 1) as i64
+    }
+
+    /// Its digits in base 256, from -128 to 127. Below 2^126 it has only zeros after the sixteenth.
+    pub fn signed_bytes(&self) -> [i8; 32] {
+        // Half the base is added to every digit, and taken off again once the carries are done.
+        let mut raised = self.0;
+        multiply_add(&mut raised, &[1], &[0x8080808080808080; 4]);
+        std::array::from_fn(|n| (raised[n / 8].to_le_bytes()[n % 8] ^ 0x80) as i8)
     }
 
     /// Calls `each` with the bit position and value of each digit of its non-adjacent form. The digits are odd and under

@@ -4,6 +4,7 @@
 //! not be, so the engine is written with plain loops.
 
 mod batch;
+mod buckets;
 mod chain;
 mod challenge;
 mod field;
@@ -67,7 +68,7 @@ impl Engine {
 
 impl Verifier for Engine {
     fn verify(&self, batch: &[Signed]) -> bool {
-        batch.is_empty() || batch::failures(&self.minus_base, batch, false).is_empty()
+        batch.is_empty() || batch::verify(&self.minus_base, batch)
     }
 
     fn verify_regulars(&self, batch: &[Signed]) -> bool {
@@ -88,7 +89,7 @@ impl Verifier for Engine {
     }
 
     fn failures(&self, batch: &[Signed]) -> Vec<usize> {
-        let mut failed = if batch.is_empty() { Vec::new() } else { batch::failures(&self.minus_base, batch, true) };
+        let mut failed = if batch.is_empty() { Vec::new() } else { batch::failures(&self.minus_base, batch) };
         failed.sort_unstable();
         failed
     }

@@ -39,6 +39,7 @@ pub struct Row<const REGISTERS: usize>(pub [Four; REGISTERS]);
 pub type AffineRow = Row<4>;
 /// Each register has a limb of the difference, the sum, 2Z and the product.
 pub type AddendRow = Row<5>;
+pub type PointRow = Row<5>;
 
 impl<const REGISTERS: usize> Row<REGISTERS> {
     #[inline(always)]
@@ -49,8 +50,8 @@ impl<const REGISTERS: usize> Row<REGISTERS> {
     }
 
     #[inline(always)]
-    fn gather<const N: usize>(rows: [&Self; LANES]) -> [Tight; N] {
-        let mut coordinates = [Tight::ZERO; N];
+    fn gather<const N: usize, const TIGHT: bool>(rows: [&Self; LANES]) -> [Limbs<TIGHT>; N] {
+        let mut coordinates = [Limbs::ZERO; N];
         each!(register < 5 => if register < REGISTERS {
             let words = Wide::gather(each_lane!(lane => rows[lane].0[register]));
             each!(n < 4 => if let Some(limb) = coordinates[(4 * register + n) % N].0.get_mut((4 * register + n) / N) {
@@ -61,7 +62,7 @@ impl<const REGISTERS: usize> Row<REGISTERS> {
     }
 
     #[inline(always)]
-    fn scatter<const N: usize>(coordinates: [Tight; N]) -> [Self; LANES] {
+    fn scatter<const N: usize, const TIGHT: bool>(coordinates: [Limbs<TIGHT>; N]) -> [Self; LANES] {
         let mut rows = [Row([Four::splat(0); REGISTERS]); LANES];
         each!(register < 5 => if register < REGISTERS {
             let words = Wide::scatter(each!(n < 4 => coordinates[(4 * register + n) % N].0[(4 * register + n) / N % 5]));
@@ -120,6 +121,17 @@ impl Point {
         })
     }
 
+    #[inline(always)]
+    pub fn gather(rows: [&PointRow; LANES]) -> Point {
+        let [x, y, z, t] = Row::gather(rows);
+        Point { x, y, z, t }
+    }
+
+    #[inline(always)]
+    pub fn rows(&self) -> [PointRow; LANES] {
+        Row::scatter([self.x, self.y, self.z, self.t])
+    }
+
     /// See [`Lanes::unzip`].
     #[inline(always)]
     pub fn unzip(&self, other: &Point) -> [Point; 2] {
@@ -170,6 +182,13 @@ impl Affine {
     #[inline(always)]
     pub fn addend(&self) -> Addend {
         Addend { scaled: *self, two_z: Tight::TWO }
+    }
+
+    /// One point whose Z is one, in every lane.
+    #[inline(always)]
+    pub fn splat(row: &AddendRow) -> Affine {
+        let [difference, sum, _, product] = each!(c < 4 => Limbs(each!(n < 5 => Wide::splat(row.0[n].words()[c]))));
+        Affine { sum, difference, product }
     }
 
     #[inline(always)]

@@ -104,8 +104,8 @@ pub struct Sum<'a> {
 }
 
 impl<'a> Sum<'a> {
-    /// The most weighted points, and the most keys. Their rows still fit a core's second cache, and their places 16 bits.
-    pub const MAX_TERMS: usize = 256;
+    /// The most weighted points, and the most keys. Their rows still fit a core's second cache, and beyond it buckets cost less.
+    pub const MAX_TERMS: usize = 192;
 
     #[inline(always)]
     pub fn new(points: &'a Points, terms: usize) -> Sum<'a> {

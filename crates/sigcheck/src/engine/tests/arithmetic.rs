@@ -8,7 +8,7 @@ use num_bigint::BigUint;
 use sha2::{Digest, Sha512};
 
 use super::super::{
-    Engine, LANES, Wide,
+    Engine, LANES, Wide, buckets,
     chain::Chain,
     challenge::challenges,
     field::{Limbs, Loose, Product, Tight},
@@ -19,7 +19,7 @@ use super::{ARE_FLOATS, MAX_LOOSE, MAX_PRODUCT, MAX_TIGHT, bytes, edge_encodings
 use crate::{
     Signed,
     lanes::Four,
-    scalar::tests::{awkward, factor},
+    scalar::{Factor, tests::{awkward, factor}},
     weight::tests::{awkward_weight, part},
 };
 
@@ -173,6 +173,22 @@ engine_test! { fn sums_agree_with_dalek(random) {
         let parts = |sign| weights.iter().map(move |weight| part(weight, sign));
         let expected = EdwardsPoint::vartime_multiscalar_mul(parts(false).chain(scalars), &points) - EdwardsPoint::vartime_multiscalar_mul(parts(true), &points[..weighted]) - EdwardsPoint::mul_base(&of_base);
         assert_eq!(encode(&sum.total(), keys % LANES), expected.compress().0, "{weighted} and {keys} terms");
+    }
+}}
+
+engine_test! { fn sums_by_buckets_agree_with_dalek(random) {
+    for size in (0..=12).chain([100, 700]) {
+        let (short, few) = (random.usize(..=size), [Scalar::ZERO, Scalar::ONE, -Scalar::ONE, scalar(random)]);
+        let multiples: Vec<_> = (0..size).map(|_| few.get(random.usize(..8)).copied().unwrap_or(scalar(random))).collect();
+        let points: Vec<_> = multiples.iter().map(|multiple| mixed(multiple, random)).collect();
+        let (scalars, factors): (Vec<_>, Vec<_>) = (0..size).map(|n| {
+            let (long, all_ones) = (awkward(random), random.u8(..8) == 0);
+            let bits = if all_ones { !0 } else { u128::from_le_bytes(long.as_bytes().as_chunks().0[0]) };
+            if n < short { (Scalar::from((bits / 4).max(1)), Factor::short_weight(bits)) } else { (long, factor(long)) }
+        }).unzip();
+        let encodings: Vec<_> = points.iter().map(|point| point.compress().0).collect();
+        let ours = buckets::sum(&decompress(&Vec::from_iter(&encodings), 0).rows, &factors, short);
+        assert_eq!(encode(&ours, size % LANES), EdwardsPoint::vartime_multiscalar_mul(&scalars, &points).compress().0);
     }
 }}
 

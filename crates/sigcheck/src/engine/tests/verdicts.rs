@@ -96,10 +96,13 @@ fn agrees(verifier: &Engine, cases: &[Case]) {
 engine_test! { fn every_pair_of_edge_encodings_gets_the_same_verdict(random) {
     let (verifier, edges, good) = (Engine::detect().unwrap(), edge_encodings(), good_cases(8, 8, random));
     let small = |encoding: &&[u8; 32]| CompressedEdwardsY(**encoding).decompress().is_some_and(|p| p.is_small_order());
-    let mut passed = 0;
+    let (mut passed, many) = (0, good_cases(200, 50, random));
     for (key, r) in edges.iter().flat_map(|key| edges.iter().map(move |r| (key, r))).filter(|(a, b)| small(a) || small(b)) {
         let case = Case::new(*key, *r, [0; 32], b"edge".to_vec());
         passed += usize::from(case.valid);
+        if case.valid && random.u8(..8) == 0 {
+            agrees(&verifier, &[&many[..], std::slice::from_ref(&case)].concat());
+        }
         let mut cases = if case.valid { good[..random.usize(..=8)].to_vec() } else { Vec::new() };
         cases.insert(random.usize(..=cases.len()), case);
         agrees(&verifier, &cases);
@@ -144,7 +147,7 @@ engine_test! { fn one_bad_signature_is_found_at_every_place_in_every_small_batch
 
 engine_test! { fn large_batches_agree_whatever_share_is_bad(random) {
     let verifier = Engine::detect().unwrap();
-    for (size, keys) in [(64, 1), (150, 150), (256, 256), (257, 257), (298, 1), (700, 400)] {
+    for (size, keys) in [(64, 1), (150, 150), (192, 192), (193, 193), (298, 1), (700, 400)] {
         let good = good_cases(size, keys, random);
         for bad in [0, 1, 2, size / 3, size] {
             let mut cases = good.clone();
