@@ -2,11 +2,11 @@
 //!
 //! It takes about ten bytes for each gateway, so that at peak it fits one datagram.
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{borrow::Cow, collections::BTreeMap, io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Entries, Fragment, GatewayId, Hash, Header, SignedHeader, Transaction};
+use tidewater_rules::{Entries, Fragment, GatewayId, Hash, Header, SignedHeader};
 
 use crate::Origin;
 
@@ -62,11 +62,7 @@ fn read_shares<R: io::Read>(reader: &mut R) -> io::Result<Vec<Share>> {
 
 /// A short digest of a share's ids. It depends on the whole fragment, so no gateway can prepare a false copy that passes.
 /// One that passes by chance is caught by the fragment's own root.
-pub fn checksum(header: &Header, entries: &[Transaction]) -> [u8; 2] {
-    checksum_of_ids(header, &Vec::from_iter(entries.iter().map(Transaction::id)))
-}
-
-fn checksum_of_ids(header: &Header, ids: &[Hash]) -> [u8; 2] {
+pub fn checksum(header: &Header, ids: &[Hash]) -> [u8; 2] {
     *Hash::tagged("share", &(header.entries_root, ids)).0.first_chunk().expect("a hash has 32 bytes")
 }
 
@@ -84,19 +80,16 @@ pub(crate) fn origins(shares: &[Share]) -> Vec<Origin> {
 impl Outline {
     /// `shares` are those of `fragment`.
     pub(crate) fn new(fragment: &Fragment, mut shares: Vec<Share>) -> Outline {
-        let is_carrying = shares.iter().any(|share| share.copied == 0);
-        let entries = Vec::from_iter(fragment.entries().transactions().take_while(|_| is_carrying));
-        let (mut first, mut rest) = (0, Vec::new());
+        let (mut entries, mut rest) = (fragment.entries().clone(), Vec::new());
         for share in &mut shares {
-            let own = first..first + share.count as usize;
-            first = own.end;
+            let own = entries.split_to(share.count as usize);
             if share.copied == 0 {
-                rest.extend(&entries[own]);
+                rest.push(own);
             } else {
-                share.checksum = checksum_of_ids(fragment.header(), &fragment.entries().ids()[own]);
+                share.checksum = checksum(fragment.header(), own.ids());
             }
         }
-        Outline { header: *fragment.header(), shares, rest: rest.into_iter().collect() }
+        Outline { header: *fragment.header(), shares, rest: Entries::join(&rest) }
     }
 
     pub fn origins(&self) -> Vec<Origin> {
@@ -104,14 +97,13 @@ impl Outline {
     }
 
     /// The fragment, if the entries that were `found` for the copied shares, by their places, make up what the header commits to.
-    pub(crate) fn fill(&self, found: &BTreeMap<usize, Vec<Transaction>>) -> Option<Fragment> {
-        let (mut rest, mut all) = (self.rest.transactions(), Vec::<Transaction>::new());
-        for (place, share) in self.shares.iter().enumerate() {
-            match share.copied {
-                0 => all.extend(rest.by_ref().take(share.count as usize)),
-                _ => all.extend_from_slice(found.get(&place)?),
-            }
-        }
-        Fragment::assemble(self.header, None, all.iter().collect()).ok()
+    pub(crate) fn fill(&self, found: &BTreeMap<usize, Entries>) -> Option<Fragment> {
+        let mut rest = self.rest.clone();
+        let part = |(place, share): (usize, &Share)| match share.copied {
+            0 => Some(Cow::Owned(rest.split_to(share.count as usize))),
+            _ => found.get(&place).map(Cow::Borrowed),
+        };
+        let parts: Vec<Cow<Entries>> = self.shares.iter().enumerate().map(part).collect::<Option<_>>()?;
+        Fragment::assemble(self.header, None, Entries::join(&parts)).ok()
     }
 }

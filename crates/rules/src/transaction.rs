@@ -5,6 +5,7 @@
 //! In version 2 the id (32) and the expiry slot (8) of a predecessor come before the payload.
 
 use std::{
+    borrow::Borrow,
     io::{self, Read},
     slice,
     sync::OnceLock,
@@ -149,6 +150,10 @@ impl<'a> TransactionRef<'a> {
 struct Mark(OnceLock<()>);
 
 impl Mark {
+    fn set_if(passed: bool) -> Mark {
+        if passed { Mark(().into()) } else { Mark::default() }
+    }
+
     fn is_set(&self) -> bool {
         self.0.get().is_some()
     }
@@ -309,6 +314,21 @@ impl Entries {
         })
     }
 
+    /// Takes off the first `count` entries, or all that there are. Both parts share this buffer.
+    pub fn split_to(&mut self, count: usize) -> Entries {
+        let length = self.iter().take(count).map(|(_, transaction)| transaction.0.len()).sum();
+        let ids = self.ids.drain(..count.min(self.len())).collect();
+        Entries { bytes: self.bytes.split_to(length), ids, checked: self.checked.clone() }
+    }
+
+    /// The entries of all `parts`, in one buffer.
+    pub fn join(parts: &[impl Borrow<Entries>]) -> Entries {
+        let parts = || parts.iter().map(Borrow::borrow);
+        let (bytes, ids): (Vec<&[u8]>, Vec<&[Hash]>) = parts().map(|part| (&part.bytes[..], part.ids())).unzip();
+        let checked = Mark::set_if(parts().all(|part| part.is_empty() || part.checked.is_set()));
+        Entries { bytes: bytes.concat().into(), ids: ids.concat(), checked }
+    }
+
     /// Whether the signatures have passed, which it then forgets.
     pub(crate) fn take_mark(&mut self) -> bool {
         std::mem::take(&mut self.checked).is_set()
@@ -346,11 +366,7 @@ impl<'a> FromIterator<&'a Transaction> for Entries {
         let mut all_checked = true;
         let transactions = transactions.into_iter().inspect(|t| all_checked &= t.checked.is_set());
         let (parts, ids): (Vec<&[u8]>, Vec<Hash>) = transactions.map(|t| (&t.bytes[..], t.id)).unzip();
-        Entries {
-            bytes: parts.concat().into(),
-            ids,
-            checked: if all_checked { Mark(().into()) } else { Mark::default() },
-        }
+        Entries { bytes: parts.concat().into(), ids, checked: Mark::set_if(all_checked) }
     }
 }
 

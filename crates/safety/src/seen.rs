@@ -14,7 +14,7 @@ use std::{
 
 use foldhash::{HashMap, HashMapExt};
 use tidewater_rules::{
-    Basis, ChainId, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS,
+    Basis, ChainId, Entries, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS,
 };
 
 use self::table::Table;
@@ -65,6 +65,18 @@ impl Draft<'_> {
 
     pub fn entries(&self) -> &[Transaction] {
         &self.entries
+    }
+
+    /// Makes room for these entries, and brings their ids' cells into the cache together.
+    pub fn expect<'e>(&mut self, pieces: impl Iterator<Item = &'e Entries>) {
+        let ids = Vec::from_iter(pieces.flat_map(Entries::iter).map(|(id, entry)| (id, entry.expiry())));
+        self.entries.reserve(ids.len());
+        self.expiries.reserve(ids.len());
+        for run in ids.chunk_by(|one, next| one.1 == next.1) {
+            if let Some(table) = self.seen.tables.get(&run[0].1) {
+                std::hint::black_box(run.iter().fold(0, |all, (id, _)| all | table.touch(&key(id))));
+            }
+        }
     }
 
     /// Whether a transaction would be valid as the next entry, unless the draft has it already.

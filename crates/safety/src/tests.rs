@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    Basis, Certificate, GatewayId, Genesis, Member, Opening, Replica, Schedule, SecretKey, Slot, Votes,
+    Basis, Certificate, Entries, Fragment, GatewayId, Genesis, Member, Opening, Replica, Schedule, SecretKey, Slot,
+    Transaction, Votes,
 };
 use tidewater_time::Moment;
 
@@ -77,5 +78,28 @@ fn a_leader_signs_nothing_after_its_closing_or_its_seal() {
             voter.seal(&mut core, agreed);
         }
         assert!(proposer.extend(&mut core, &mut chain, &voter, &draft, false, 0).is_none());
+    }
+}
+
+#[test]
+fn a_forged_entry_is_neither_signed_nor_vouched_for_among_checked_ones() {
+    let (mut core, mut chain, mut voter) = leader(Slot(0));
+    let (id, user) = (*core.schedule.chain(), SecretKey::from_seed([50; 32]));
+    let [checked, unchecked] = [0, 1].map(|nonce| Transaction::sign(&id, &user, nonce, Slot(5), b"pay").unwrap());
+    let mut forged = checked.bytes().to_vec();
+    forged[41] ^= 1;
+    let offered = [checked, Transaction::parse(forged.into()).unwrap(), unchecked];
+    assert!(matches!(Transaction::check_each(&id, &offered[..2])[..], [Ok(()), Err(_)]));
+
+    let (mut proposer, mut seen) = (open(&core, &chain, &mut voter).unwrap(), Seen::default());
+    let mut draft = proposer.draft(&core, &chain, &mut seen);
+    assert_eq!(offered.clone().map(|transaction| draft.add(transaction)), [true, false, true]);
+    let first = proposer.extend(&mut core, &mut chain, &voter, &draft, false, 0).unwrap();
+    let [mut good, bad] = [0, 1].map(|n| Entries::from_iter([&offered[n]]));
+    let mixed = Entries::join(&[good.split_to(1), bad]).split_to(2);
+    assert!(Entries::check_together(&id, &[&mixed]).is_err());
+    for (entries, is_valid) in [(&offered[..1], true), (&offered[..2], false), (&offered[2..], true)] {
+        let next = Fragment::sign(&id, &user, first.header(), None, entries.iter().collect(), false);
+        assert_eq!(next.check_contents(&core.schedule).is_ok(), is_valid);
     }
 }

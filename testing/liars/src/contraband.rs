@@ -25,7 +25,7 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
     let count = Some(entries.len() as u32).filter(|count| *count > 0)?;
     let header = Header { count, entries_root: merkle::root(entries.ids()), ..*model };
     let header = SignedHeader::sign(stage.chain(), &stage.key, header);
-    let checksum = tidewater_protocol::checksum(&header, &Vec::from_iter(entries.transactions()));
+    let checksum = tidewater_protocol::checksum(&header, entries.ids());
     let outline = |copied, rest| {
         let shares = vec![Share { gateway: me, collector: me, count, taken: 1, copied, checksum, skipped: Vec::new() }];
         Message::Outline(Arc::new(Outline { header, shares, rest }))

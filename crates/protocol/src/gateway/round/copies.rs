@@ -54,10 +54,10 @@ impl Copies {
     /// The leader's answer: the entries of the shares at these places, end to end.
     pub fn supply(&mut self, sequence: u32, places: &[u8], entries: &Entries) {
         let Some(waiting) = self.waiting.get_mut(&sequence) else { return };
-        let mut entries = entries.transactions();
+        let mut entries = entries.clone();
         let mut own = |place: usize| {
             let count = waiting.outline.shares.get(place)?.count as usize;
-            Some((place, entries.by_ref().take(count).collect()))
+            Some((place, entries.split_to(count)))
         };
         let supplied = places.iter().filter_map(|place| own((*place).into())).collect();
         waiting.supply(supplied);

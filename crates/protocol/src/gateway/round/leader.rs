@@ -282,6 +282,7 @@ impl Leader {
         let mut draft = self.proposer.draft(ctx, chain, seen);
         let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
         let takens = intake.map(|(intake, room)| intake.take(room, draft.seen())).unwrap_or_default();
+        draft.expect(takens.iter().flat_map(|taken| &taken.pieces).map(|(_, piece)| &piece.entries));
         // A slot's first pieces went to the leader before it too, with no copies. They mostly hold nothing new, and as a share
         // of their own they spare the leader from carrying the rest.
         let parts = takens.iter().flat_map(|taken| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Entries, Header, Transaction};
+use tidewater_rules::{Entries, Header};
 
 use crate::{Share, gateway::outbox::WINDOW_BYTES, outline::checksum};
 
@@ -33,18 +33,21 @@ impl Pieces {
 
     /// The entries of a share, if its pieces are here and are the leader's. A piece serves one attempt, so that short messages
     /// cannot have it hashed again.
-    pub fn take(&mut self, header: &Header, share: &Share) -> Option<Vec<Transaction>> {
+    pub fn take(&mut self, header: &Header, share: &Share) -> Option<Entries> {
         let next = |at: &u64| self.by_start.get(at).filter(|_| *at < share.taken).map(|(end, _)| *end);
         let mut start =
             share.start().filter(|_| std::iter::successors(share.start(), next).last() == Some(share.taken))?;
         let mut all = Vec::new();
         while start < share.taken {
             let (end, entries) = self.by_start.remove(&start)?;
-            all.extend(entries.transactions());
             (self.bytes, start) = (self.bytes - entries.bytes().len(), end);
+            all.push(entries);
         }
-        let kept = all.into_iter().zip(0..).filter(|(_, place)| share.skipped.binary_search(place).is_err());
-        let entries: Vec<Transaction> = kept.map(|(transaction, _)| transaction).collect();
-        (checksum(header, &entries) == share.checksum).then_some(entries)
+        let mut entries = if all.len() == 1 { all.pop()? } else { Entries::join(&all) };
+        if !share.skipped.is_empty() {
+            let kept = entries.transactions().zip(0..).filter(|(_, place)| share.skipped.binary_search(place).is_err());
+            entries = Vec::from_iter(kept.map(|(transaction, _)| transaction)).iter().collect();
+        }
+        (checksum(header, entries.ids()) == share.checksum).then_some(entries)
     }
 }

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{GatewayId, MAX_FRAGMENT_BYTES, Transaction};
+use tidewater_rules::{Entries, GatewayId, MAX_FRAGMENT_BYTES};
 
 use super::pieces::Pieces;
 use crate::{Moment, Outline, Share};
@@ -14,7 +14,7 @@ use crate::{Moment, Outline, Share};
 pub(super) struct Waiting {
     pub outline: Arc<Outline>,
     /// The entries of the copied shares, by their places.
-    pub found: BTreeMap<usize, Vec<Transaction>>,
+    pub found: BTreeMap<usize, Entries>,
     found_bytes: usize,
     /// The places of those that the leader has supplied, which it does only once.
     supplied: BTreeSet<usize>,
@@ -24,10 +24,6 @@ pub(super) struct Waiting {
     pub ask_at: Option<Moment>,
     /// What was found did not make the fragment, so it relies on no copy any more.
     pub has_failed: bool,
-}
-
-fn size(entries: &[Transaction]) -> usize {
-    entries.iter().map(|entry| entry.bytes().len()).sum()
 }
 
 impl Waiting {
@@ -53,10 +49,10 @@ impl Waiting {
     }
 
     /// Takes the leader's entries for the shares at these places.
-    pub fn supply(&mut self, mut shares: BTreeMap<usize, Vec<Transaction>>) {
+    pub fn supply(&mut self, mut shares: BTreeMap<usize, Entries>) {
         // A copy that has come meanwhile may be false, so it gives way.
         for (place, copy) in self.found.extract_if(.., |place, _| shares.contains_key(place)) {
-            self.found_bytes -= size(&copy);
+            self.found_bytes -= copy.bytes().len();
             self.lacking.push(place);
         }
         self.supplied.extend(self.lacking.iter().filter(|place| shares.contains_key(place)));
@@ -69,13 +65,13 @@ impl Waiting {
     }
 
     /// Takes what `find` has for the shares that it lacks, up to the size of a fragment.
-    pub fn gather(&mut self, mut find: impl FnMut(usize, &Share) -> Option<Vec<Transaction>>) {
+    pub fn gather(&mut self, mut find: impl FnMut(usize, &Share) -> Option<Entries>) {
         self.lacking.retain(|place| {
             let has_room = self.found_bytes <= MAX_FRAGMENT_BYTES;
             let Some(entries) = has_room.then(|| find(*place, &self.outline.shares[*place])).flatten() else {
                 return true;
             };
-            self.found_bytes += size(&entries);
+            self.found_bytes += entries.bytes().len();
             self.found.insert(*place, entries);
             false
         });

@@ -49,7 +49,8 @@ fn a_witness_with_a_false_copy_keeps_what_the_leader_has_supplied() {
     let mut rig = Rig::voting();
     let all = rig.transactions(3, 10);
     let (fragment, mut outline) = outlined(&rig, &all[..2]);
-    Arc::make_mut(&mut outline).shares[0].checksum = crate::outline::checksum(fragment.header(), &all[2..]);
+    Arc::make_mut(&mut outline).shares[0].checksum =
+        crate::outline::checksum(fragment.header(), &Vec::from_iter(all[2..].iter().map(|entry| entry.id())));
     rig.hear(SOURCE, copy(0, &all[2]));
     rig.hear(rig.leader, Message::Outline(outline));
     for place in [1, 0] {
