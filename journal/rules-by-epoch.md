@@ -39,6 +39,10 @@ the set keeps the laggards and the order waits.
 
 Nobody is dropped until every replica and a quorum are ready. Otherwise a quorum could empty the set of its rivals by ordering a version that does not exist.
 
+At first every replica had to be ready. Replicas cannot be replaced, so one that was gone would have held all later versions back. A plain majority is not enough either: a replica that lacks the rules stops at them,
+and one of the two that said they were ready may have died since. So while one is not ready, all replicas speak in every block. One that has been silent for ten minutes is passed over if a ready majority has just spoken, and
+one that answers with an older program is waited for (`2e539996`). The change then never stops a replica that was running.
+
 An order is latched. Counting the votes anew in each block would let it lapse when laggards who had voted for it were dropped, which would bring them back, and so on.
 
 ### A gateway that lacks the rules

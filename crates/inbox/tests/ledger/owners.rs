@@ -222,6 +222,20 @@ fn when_all_replace_their_keys_at_once_each_set_keeps_a_quorum_that_is_known_to_
     assert!(epochs.all(|epoch| (0..12).all(|old| epoch.member(old).and(epoch.member(12 + old)).is_none())));
 }
 
+/// The ledger has yet to notice the deaths, and the new node stops after its word.
+#[test]
+fn an_old_key_keeps_its_seat_while_the_quorum_needs_it() {
+    let mut world = World::owned(LATEST_RULES, 8);
+    for _ in 0..world.state.genesis().epoch_slots {
+        world.run(1);
+        let mut world = world.clone();
+        world.down.extend([0, 1, 8]);
+        world.replace(3, 8);
+        world.run(TWO_EPOCHS);
+        assert_eq!(newest_set(&world), Vec::from_iter(0..8));
+    }
+}
+
 #[test]
 fn a_key_that_nobody_runs_enters_no_set_and_can_be_replaced_again() {
     let mut world = World::owned(LATEST_RULES, 8);
