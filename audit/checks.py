@@ -217,8 +217,9 @@ def honest_unharmed(h: History) -> Findings:
         proof = next((p.offence for p in h.record[r.Proved] if p.offender == name), None)
         yield f"{name} is honest, and convicted by {str(proof)[:1500]}"
     for gateway in h.holdings("gateway"):
-        name, charged = gateway["member"]["name"], payments.charged(h, gateway["member"]["id"])
-        if name not in accused and gateway["stake"] + charged < h.began.genesis["stake"]:
+        name = gateway["member"]["name"]
+        stake = sum(g["stake"] for g in h.holdings("gateway") if g["member"]["name"] == name)
+        if name not in accused and stake + payments.charged(h, name) < h.began.genesis["stake"]:
             yield f"a gateway has lost stake with no proof against it: {gateway}"
     for charge in h.holdings("charge"):
         lost = (x for x in h.headers.values() if x.slot == charge["slot"])

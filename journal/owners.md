@@ -77,7 +77,7 @@ A mistyped owner would lock a stake for good. Having the owner accept by a signa
 
 | Check | Result |
 | --- | --- |
-| `owner-replaces-keys-under-load` on genesis 4: a planned replacement with a killed leader, a lost machine, and a lie of an old key | 169,111 entries, all as promised |
+| `owner-replaces-keys-under-load` on genesis 4 and 5: a planned replacement with a killed leader, a lost machine, and a lie of an old key | 169,111 and 153,851 entries, all as promised |
 | The inbox's `owners` tests | One found that the new key had no account, so that its node could not have rejoined after an absence. |
 
 The simulator's campaigns order no replacement. To gateways one looks like a leave and a join in one epoch.
