@@ -1,7 +1,7 @@
 //! How long pieces and fragments are gathered. It follows from the distance between gateways and from the line.
 //!
 //! Each piece and each fragment costs the same messages whatever it holds, so gathering may add a fixed share to the trip.
-//! Only a wait far beyond what the distance explains lengthens the periods, so that saturated gateways on duty get fewer messages.
+//! In a large set, a wait far beyond what the distance explains lengthens them, so that saturated gateways on duty get fewer messages.
 
 use crate::{Loss, Span};
 
@@ -27,12 +27,19 @@ pub(crate) struct Distance {
     pub wait: Span,
     /// A piece is gathered for so many sixths of the round trip.
     piece_sixths: u64,
+    has_many_gateways: bool,
 }
 
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, wait: Span::ZERO, piece_sixths: 2 }
+        Distance {
+            round_trip: Span::from_ms(12),
+            shortest_tick: Span::ZERO,
+            wait: Span::ZERO,
+            piece_sixths: 2,
+            has_many_gateways: false,
+        }
     }
 }
 
@@ -40,8 +47,8 @@ impl Distance {
     /// Under loss a short piece takes three datagrams, and in runs a dozen. Those of many gateways would bury the ones on duty.
     pub fn follow_loss(&mut self, loss: Loss, gateways: usize) {
         let for_loss = u64::from(loss.is_heavy()) + 2 * u64::from(loss.is_heavy_in_runs());
-        self.piece_sixths =
-            2 + u64::from(gateways > MANY_GATEWAYS) + if gateways > FEW_GATEWAYS { for_loss } else { 0 };
+        self.has_many_gateways = gateways > MANY_GATEWAYS;
+        self.piece_sixths = 2 + u64::from(self.has_many_gateways) + if gateways > FEW_GATEWAYS { for_loss } else { 0 };
     }
 
     /// The least time between a gateway's pieces.
@@ -56,7 +63,8 @@ impl Distance {
     }
 
     fn easing(self) -> Span {
-        (self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2)) / 3).min(MAX_EASING)
+        let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
+        if self.has_many_gateways { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
     /// Whether the leader had better carry all pieces and collect all receipts.
@@ -72,7 +80,7 @@ mod tests {
     #[test]
     fn only_a_wait_beyond_the_distance_lengthens_the_periods() {
         let periods_ms = |wait_ms| {
-            let distance = Distance { wait: Span::from_ms(wait_ms), ..Distance::default() };
+            let distance = Distance { wait: Span::from_ms(wait_ms), has_many_gateways: true, ..Distance::default() };
             (distance.piece_period().ms(), distance.cut_period().ms())
         };
         assert_eq!([0, 42, 78, 500].map(periods_ms), [(4, 3), (4, 3), (16, 6), (32, 10)]);
