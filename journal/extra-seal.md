@@ -19,6 +19,22 @@ chain waits for a sign-off. The model's run stopped at its first difference, so 
 
 So the rule trades a loss that needs three operators to restore snapshots of the last seconds for a stop that needs two lost disks and a crash. It was not kept.
 
+## A second trial: trust no restarted witness
+
+`be6e0242` lets a takeover go on only if four of ten witnesses have stayed up (three of seven), so that one of them holds what was saved, or else if every witness is heard. Two lost disks and a restart pass that. The next commit takes it back.
+
+| 20 gateways | Six seals | Four that stayed up, or all ten |
+| --- | --- | --- |
+| Three holders on snapshots, the other four down for 4 s | 6 of 6 seeds lose a promise | none |
+| Six holders on snapshots | not run | none |
+| All seven | lose one | 6 of 6 |
+| A power cut of all, after which one witness stays dead | goes on | stopped in both runs that ended |
+| The short campaign of each mix | passes | had not ended after ten minutes; its 48 runs of crashes pass |
+
+So it works, and moves the bound to the loss of every copy if nobody lies. But after a restart of all, which every upgrade so far has been, each machine that stays down would stop a set of 64 in one case of six, and a set of eight in seven of eight.
+The table of faults promises to go on there. The two rows are one view: three restarted witnesses with nothing, three others with nothing, and four silent ones. A rule must wait in both or in neither.
+`a_takeover_goes_on_with_three_restarted_holders_and_four_dead_ones` pins the choice.
+
 ## The bound that remains
 
 If all holders forget, the run equals one in which nothing was saved, so some number of snapshots beats any rule. With these numbers it is three, less the liars.

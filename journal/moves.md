@@ -79,6 +79,23 @@ A noted wish is at most one past the running slot, so a liar causes one write a 
 It narrows the gap and does not close it. Nobody waits for the write, so a run that ends within that time, with all its peers and the ledger, leaves no trace. So does one that fewer than three of the answering peers heard.
 `peers_refute_a_folder_that_was_left_behind_…` fails at `6a11ee57`.
 
+## Peers that are waited for
+
+A wish is a poor sign of a later run. A folder that is put away just after a wish, and is back before the next, lacks none: it was believed in four seeds of four. `0c19d044` closes the gap.
+
+| Option | Verdict |
+| --- | --- |
+| A new record waits for the ledger or for peers, whichever answers | The ledger's note is of no use if it is down at the return. |
+| Wait for three peers to note a wish | The return may hear none of them. And with a quorum, only three are sure to answer, of whom two may lie. |
+| Every run waits for a quorum | It would catch snapshots of earlier runs too, but adds two syncs in a row to every restart, and does nothing for those of the last run. |
+| **A new record waits until a quorum has its signed number** | Built. One honest answer is a proof. Plain restarts and moves pay nothing, and no vote counts without a quorum anyway. |
+
+The number is noted before the record begins. The other way round, a start that was cut short would leave a record under a number that a later, whole one might not exceed.
+The journal is synced before the number leaves, or a crash could leave a refuted record under it. Peers that start are sent it again, since they may be new or emptied.
+A node's notes did not outlast a skip ahead, which would now have refuted a sound folder, so they do.
+
+What is left is within the fault model: a peer that has lost its disk since, while the gateway was down, counts among the two that may deny the number. A damaged `notes` file costs a folder of a later generation its votes.
+
 ## Results
 
 With `05333524` the four cases pass. The chain goes on 0.1 to 1.5 s after the moved gateways start, on a busy machine, and waits on the backups.

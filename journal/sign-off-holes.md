@@ -70,6 +70,37 @@ renewed the minute. A client now waits for its answer while its packets are ackn
 | With notices | no sign-off | over 200 s |
 | With the client's fix too | 0 of 14 | 58 s |
 
+## Fragments that take longer than a minute
+
+| Option | Verdict |
+| --- | --- |
+| A checkpoint alone forbids the drop | Its bytes may be on no disk, and anyone can show it. The chain would never go on. |
+| Wait while bytes arrive | Replicas would have to agree on that, and a part cannot be checked. |
+| **The sender repeats its notice, against a credit** (`066aaa24`) | The credit is what 2,000 bytes a second need for the largest request and for all that has come. A liar's cost to the chain rises from one minute to 22. |
+
+That passed its unit test, with an upload of 32 minutes, and changed nothing on real processes. The minute had never been the limit, and the manual's "300 kbit/s" was only arithmetic. With 360 KB in large fragments:
+
+| Program | 100 kbit/s | 64 and 48 | 32 |
+| --- | --- | --- | --- |
+| Before | not run | not run | lost |
+| The final log's notice goes first, and replicas no longer cut a request off at 20 s (`0aa1f838`) | lost | lost | lost |
+| A request to the board starts with 3 KiB in flight, not 115 KB (`3c8e150b`) | kept | lost | lost |
+
+Each cell is one run. Below 100 kbit/s the node's own handshakes and probes fill its line: 56 KB were queued before the order was even given. That is a fault of the ledger's transport, and
+`sign-off-drops-a-fragment-that-takes-over-a-minute` still shows it. So no real run has yet needed a repeated notice.
+
+## Older rules, again
+
+These ways to keep a tail with no certificate before version 5 were argued, and none was built.
+
+| Way | Why not |
+| --- | --- |
+| A quorum signs a checkpoint on it | Its signers have sealed with a lower floor, so each would be convicted. |
+| A witness without a record seals as if it had one | It can then be slashed for a receipt that it has forgotten. |
+| The next leader orders the same entries at the same indexes | They expire within a minute. |
+| Witnesses refuse every opening that drops it | With no witness left, none can keep it, and the chain stops for good. |
+| They refuse one that leaves out a witness in reach with a record | It would stop a lying leader. But the ledger must then strike off such a witness if it does not seal, as it does a holder. This one could be built. |
+
 ## A test that pinned nothing
 
 The test for attempts that use up the wait for a holder also passed on release 0.3.0. Of four new plans with four seeds each, one lost saved fragments there, in two seeds: the last holder's disk hangs from the loss

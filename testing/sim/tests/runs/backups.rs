@@ -197,6 +197,17 @@ fn fresh_snapshots_of_two_holders_disks_lose_no_promise_and_those_of_three_can()
     }
 }
 
+/// The run that the one above cannot be told from: the three only lose power, and the other four never return.
+#[test]
+fn a_takeover_goes_on_with_three_restarted_holders_and_four_dead_ones() {
+    let outcomes = each_seed(2, |seed| {
+        let plan = Plan { version: [3, LATEST_RULES][seed as usize], heal_ms: 4_000, ..Plan::calm(seed, 20) };
+        let plan = plan.with(3_000, Holders(3), PowerLoss, Some(50));
+        plan.with(3_000, Holders(4), PowerLoss, None).with(3_000, Leader, PowerLoss, None)
+    });
+    assert_eq!(count(&outcomes, "takeover on restarted seals"), 2);
+}
+
 /// Lower seeds have no moves.
 #[test]
 fn a_short_campaign_with_moves_and_copies_keeps_every_promise() {
