@@ -1,6 +1,6 @@
-# Three faults that one run in a few thousand finds
+# Faults that one run in a few thousand finds
 
-Campaigns of fresh seeds found these, all in the mix `crashes`. A seed replays only at its commit, since any change of timing gives another run.
+Campaigns of fresh seeds found the first three, in the mix `crashes`. A seed replays only at its commit, since any change of timing gives another run.
 
 **A backlog expired in a slot that could have ordered it** (913000049 at `5b541fd1`). After a wait of 70 s, slot 10 opened when slot 43 was due, and closed 320 ms later. A gateway's stream starts with a window of 2 KiB after
 such a wait, and its second piece left 5 ms before the closing. It held a transaction whose promise had lost. The checker could have excused so short a slot. Instead a slot that opens that late now runs for half a second
@@ -11,6 +11,8 @@ so dropped its id in the same step. Waiting successors are now answered as their
 
 **A bare quorum waited for 64 s** (1010000186, on the way to `04bc77a5`). Three gateways had written wishes for slots 5 and 6, and taken them back before the sync ended. An emptied gateway took its horizon from those, and so had no
 word on slot 5, which no quorum had wished for. Peers now answer with the highest wish that they have announced (`96a47851`).
+
+**A sign-off took a minute** (`losses`, 734000015 at `8d070905`). One fragment was on no disk, and honest nodes gave notice of the seven above it. The ledger waited for the gap. A node now gives notice only of what it holds whole.
 
 ## The simulator's speed
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_rules::{Anchor, Board, Errand};
+use tidewater_rules::{Anchor, Board, Errand, Post};
 
 use crate::{Output, node::Base};
 
@@ -33,8 +33,11 @@ impl Base {
         let best = Some(chain.best()).filter(|best| best.position() > chain.held().position());
         for certificate in [chain.held()].into_iter().chain(best) {
             if certificate.position() > chain.root().position && !ctx.board.drops(certificate.position()) {
-                let posts =
+                let mut posts =
                     ctx.board.posts(Anchor::Certificate(certificate.clone()), chain.tail(&certificate.header.hash()));
+                // Above what it holds there is a gap, and the ledger would wait a minute for what may be on no disk.
+                let is_whole = certificate.position() == chain.held().position();
+                posts.retain(|post| is_whole || !matches!(post, Post::Notice(_)));
                 has_all &= posts.is_empty();
                 ctx.outputs().extend((!posts.is_empty()).then_some(Output::Errand(Errand::Post(posts))));
             }

@@ -568,3 +568,21 @@ fn no_opening_may_drop_a_valid_tail_that_the_board_has_kept() {
         assert_eq!(objection(&rig, &[Report { ancestors: Vec::new(), tip: *tail.header() }]), None);
     }
 }
+
+#[test]
+fn a_node_gives_notice_only_of_a_tail_that_it_can_bring_whole() {
+    use tidewater_rules::{Errand, Post};
+    for is_whole in [true, false] {
+        let mut rig = Rig::voting();
+        let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
+        let (second, receipts) = rig.saved(first.header(), &rig.transactions(1, 100_000));
+        let Base { ctx, chain, .. } = &mut rig.base;
+        is_whole.then_some(first).into_iter().chain([second]).for_each(|fragment| chain.insert(ctx, fragment, false));
+        chain.certify(ctx, receipts);
+        rig.read(Board { ordered: Some(Slot(1)), ..Board::default() });
+        let posts = |output| if let Output::Errand(Errand::Post(posts)) = output { posts } else { Vec::new() };
+        let posts = Vec::from_iter(rig.base.ctx.outputs().drain(..).flat_map(posts));
+        assert!(posts.iter().any(|post| matches!(post, Post::Tail { .. })));
+        assert_eq!(posts.iter().any(|post| matches!(post, Post::Notice(_))), is_whole);
+    }
+}
