@@ -113,3 +113,5 @@ would end the slot, and since forwards are not signed, each of 64 leaders would 
 
 **The user's gateway does not check the receipts** that it passes on, since the client does. That was 74 µs for each answer,
 then about a tenth of the CPU in `peak`. But a lying collector could then make an honest gateway give a wrong answer.
+
+[Later work](signatures-without-ifma.md) replaced the sums and the AVX2 arithmetic described here.
