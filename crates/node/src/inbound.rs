@@ -127,9 +127,7 @@ impl Inbound {
     /// Runs on the network's receiving thread, with all that has come since its last look.
     pub fn receive(&self, messages: Vec<(PublicKey, Bytes)>) {
         let shared = &self.shared;
-        if !shared.gateway
-            && let Some(delay) = self.starvation.lock().look(shared.runtime)
-        {
+        if let Some(delay) = self.starvation.lock().look(shared.runtime) {
             shared.read_delay.store(delay, Relaxed);
             shared.unread_bytes.store(self.shards.waiting_bytes(), Relaxed);
         }

@@ -89,8 +89,13 @@ impl Relay {
     /// A gateway asks others for one shard each. Most have the whole bundle by now, and can make any. If none has, the
     /// spreaders are short too, and they are the first to tell the leader.
     fn gateway_wishes(&mut self, at: usize) -> Vec<(PublicKey, Vec<u8>)> {
+        let passing = &self.bundles.passing[at];
+        // A top-up is a small part of a large bundle's shard.
+        let is_patient = passing.tries == 0 && passing.bundle.manifest.is_large();
+        let coming = if is_patient { self.inbox.under_way(passing.bundle.topic()) } else { 0 };
+        let lacking @ 1.. = self.lacking(at).saturating_sub(coming) else { return Vec::new() };
         self.note_late_shard();
-        let count = self.bundles.path_loss.enough_for(self.lacking(at), ASK_MARGIN);
+        let count = self.bundles.path_loss.enough_for(lacking, ASK_MARGIN);
         let (passing, only_stripe) = (&self.bundles.passing[at], self.only_stripe(at));
         let (bundle, leader) = (&passing.bundle, self.leader(passing.bundle.manifest.slot));
         let free = self.gateways.alive().filter(|(id, _)| !bundle.manifest.holders.contains(id)).map(|(_, key)| key);

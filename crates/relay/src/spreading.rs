@@ -37,6 +37,10 @@ const WIDE_LINE_BYTES_PER_S: u64 = 110_000_000;
 /// A gateway that has seen a shard come late holds none in reserve for this long.
 const WARY_FOR: u64 = 3_000 * MS;
 
+fn setting(name: &str, default: f32) -> f32 {
+    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
+}
+
 /// A spare shard, and the gateways that have yet to get it.
 pub(crate) struct Reserve {
     index: u8,
@@ -57,8 +61,11 @@ impl Relay {
             }
         }
         let is_wide = self.gateways.line_bytes_per_s.is_none_or(|rate| rate >= WIDE_LINE_BYTES_PER_S);
-        let data_shards =
-            if is_wide && self.inbox.loss.is_slight() { fewest_data_shards(bytes.len(), usual) } else { usual };
+        let data_shards = if is_wide && (self.inbox.loss.is_slight() || setting("FEW", 0.0) > 0.0) {
+            fewest_data_shards(bytes.len(), usual)
+        } else {
+            usual
+        };
         let paths = if data_shards == usual { LEAST_PATHS.min(spreaders.len()) } else { 0 };
         // Every stripe's shards are spread, for the holders that feed it.
         let least = paths.max(data_shards + data_shards.div_ceil(DATA_STRIPES));
@@ -119,10 +126,15 @@ impl Relay {
         passing.ask_at = passing.ask_at.map(|due| due + if passing.spread == 0 { HEAD_START } else { 0 });
         passing.spread |= 1 << index;
         let (mut seen, manifest) = (BTreeSet::new(), &passing.bundle.manifest);
+        let is_lean = manifest.is_large() && !self.inbox.loss.is_slight() && setting("LEAN", 0.0) > 0.0;
+        let margin = match setting("MARGIN", SPREAD_MARGIN.0) {
+            _ if !manifest.is_large() => SPREAD_MARGIN,
+            0.0 => self.inbox.loss.thrifty_margin(),
+            margin => Margin(margin),
+        };
         let holds_back = (manifest.data_shards..manifest.spread_shards).contains(&index)
             && passing.reserve.is_none()
-            && now >= self.gateways.wary_until
-            && self.inbox.loss.is_slight();
+            && (is_lean || (now >= self.gateways.wary_until && self.inbox.loss.is_slight()));
         let (mut exact, mut spare, mut later) = (Vec::new(), Vec::new(), Vec::new());
         for (id, key) in to.iter().filter(|id| seen.insert(**id)).filter_map(|id| Some((id, self.gateways.key(*id)?))) {
             let feeds =
@@ -133,12 +145,14 @@ impl Relay {
             if many && (manifest.holders.contains(id) || feeds_it) {
                 exact.push(Recipient { key, margin: RELAY_MARGIN });
             } else {
-                if holds_back && !feeds_it { &mut later } else { &mut spare }
-                    .push(Recipient { key, margin: SPREAD_MARGIN });
+                if holds_back && !feeds_it { &mut later } else { &mut spare }.push(Recipient { key, margin });
             }
         }
         if !later.is_empty() && passing.absent_data_shards() > 0 {
             passing.reserve = Some(Reserve { index, to: later, due_at: now + passing.allow(GATEWAY_WAIT) });
+        }
+        if is_lean {
+            exact.append(&mut spare);
         }
         self.push_shard(at, index, &exact, &spare);
     }
@@ -156,7 +170,10 @@ impl Relay {
     pub(crate) fn release_reserves(&mut self) {
         for at in 0..self.bundles.passing.len() {
             let is_due = |reserve: &mut Reserve| reserve.due_at <= self.io.read_until();
-            if let Some(Reserve { index, to, .. }) = self.bundles.passing[at].reserve.take_if(is_due) {
+            let passing = &mut self.bundles.passing[at];
+            let Some(Reserve { index, to, .. }) = passing.reserve.take_if(is_due) else { continue };
+            let unseen = passing.absent_data_shards().saturating_sub(self.inbox.under_way(passing.bundle.topic()));
+            if usize::from(index - passing.bundle.manifest.data_shards) < 2 * unseen {
                 self.note_late_shard();
                 self.push_shard(at, index, &[], &to);
             }
