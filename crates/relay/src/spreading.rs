@@ -4,7 +4,7 @@
 //! gateways are slow or dead, and the leader sends each shard only once.
 //!
 //! Every send costs both ends far more than its bytes. So while links are clean the shards are as large as a send, and the
-//! spreader of a spare one holds it in *reserve* until it misses another itself.
+//! spreader of a spare one holds it in *reserve* until it misses another itself. Under loss it does so for large bundles.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +24,8 @@ use crate::{
 
 /// For a shard on its way from a spreader. The spare shards make up for the few that fail.
 const SPREAD_MARGIN: Margin = Margin(1.7);
+/// The same for a large bundle under loss, where top-ups make up for them in far fewer datagrams.
+const LEAN_MARGIN: Margin = Margin(1.2);
 /// For the number of shards that are spread. The few gateways that get too few ask the others.
 const PATHS_MARGIN: Margin = Margin(1.5);
 /// So many shards are spread however small the bundle, since many gateways may have died unnoticed.
@@ -36,10 +38,6 @@ const WHOLE_EVERY: u64 = 90 * MS;
 const WIDE_LINE_BYTES_PER_S: u64 = 110_000_000;
 /// A gateway that has seen a shard come late holds none in reserve for this long.
 const WARY_FOR: u64 = 3_000 * MS;
-
-fn setting(name: &str, default: f32) -> f32 {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
-}
 
 /// A spare shard, and the gateways that have yet to get it.
 pub(crate) struct Reserve {
@@ -61,11 +59,8 @@ impl Relay {
             }
         }
         let is_wide = self.gateways.line_bytes_per_s.is_none_or(|rate| rate >= WIDE_LINE_BYTES_PER_S);
-        let data_shards = if is_wide && (self.inbox.loss.is_slight() || setting("FEW", 0.0) > 0.0) {
-            fewest_data_shards(bytes.len(), usual)
-        } else {
-            usual
-        };
+        let data_shards =
+            if is_wide && self.inbox.loss.is_slight() { fewest_data_shards(bytes.len(), usual) } else { usual };
         let paths = if data_shards == usual { LEAST_PATHS.min(spreaders.len()) } else { 0 };
         // Every stripe's shards are spread, for the holders that feed it.
         let least = paths.max(data_shards + data_shards.div_ceil(DATA_STRIPES));
@@ -126,12 +121,8 @@ impl Relay {
         passing.ask_at = passing.ask_at.map(|due| due + if passing.spread == 0 { HEAD_START } else { 0 });
         passing.spread |= 1 << index;
         let (mut seen, manifest) = (BTreeSet::new(), &passing.bundle.manifest);
-        let is_lean = manifest.is_large() && !self.inbox.loss.is_slight() && setting("LEAN", 0.0) > 0.0;
-        let margin = match setting("MARGIN", SPREAD_MARGIN.0) {
-            _ if !manifest.is_large() => SPREAD_MARGIN,
-            0.0 => self.inbox.loss.thrifty_margin(),
-            margin => Margin(margin),
-        };
+        let is_lean = manifest.is_large() && !self.inbox.loss.is_slight();
+        let margin = if is_lean { LEAN_MARGIN } else { SPREAD_MARGIN };
         let holds_back = (manifest.data_shards..manifest.spread_shards).contains(&index)
             && passing.reserve.is_none()
             && (is_lean || (now >= self.gateways.wary_until && self.inbox.loss.is_slight()));
@@ -149,7 +140,8 @@ impl Relay {
             }
         }
         if !later.is_empty() && passing.absent_data_shards() > 0 {
-            passing.reserve = Some(Reserve { index, to: later, due_at: now + passing.allow(GATEWAY_WAIT) });
+            let wait = GATEWAY_WAIT + if is_lean { HEAD_START } else { 0 };
+            passing.reserve = Some(Reserve { index, to: later, due_at: now + passing.allow(wait) });
         }
         if is_lean {
             exact.append(&mut spare);

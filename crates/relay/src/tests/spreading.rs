@@ -200,9 +200,13 @@ fn a_spare_shard_goes_only_to_feeders_until_another_is_late() {
 }
 
 #[test]
-fn on_lossy_links_a_spare_shard_goes_to_all_at_once() {
+fn on_lossy_links_only_a_small_bundles_spare_shard_goes_to_all_at_once() {
     let [me, plain] = [1, 2].map(|n| (leader(SLOT) + n) % 8);
-    assert_eq!(give_spare(&mut Bench::new(me), 1, &[plain]).0, [(key(plain).public(), 4)]);
+    let (mut bench, mut small) = (Bench::new(me), bundle(leader(SLOT), SLOT, &payload(2, 9_000), &[], 8));
+    assert_eq!(give_spare(&mut bench, 1, &[plain]).0, []);
+    assert_eq!(bench.wait(45).shards(), [(key(plain).public(), 4)]);
+    let errand = Message::shards(&mut small, vec![2], Errand::Spread { to: vec![plain] });
+    assert_eq!(bench.give(key(leader(SLOT)).public(), &errand).shards(), [(key(plain).public(), 2)]);
 }
 
 #[test]

@@ -99,7 +99,7 @@ impl Publisher {
         let mut unpublished_bytes: usize = self.unpublished.iter().map(|fragment| fragment.size()).sum();
         let is_thin = unpublished_bytes < PUBLISH_BYTES;
         let has_entries = || self.unpublished.iter().any(|fragment| fragment.header().count > 0);
-        let is_prompt = is_thin && has_entries() && !ctx.line.is_narrow() && std::env::var("NO_THIN").is_err();
+        let is_prompt = is_thin && has_entries() && !ctx.line.is_narrow();
         let period = match haste {
             Haste::Pressing | Haste::Last => Span::ZERO,
             _ if is_prompt => (THIN_ROUND_TRIPS * ctx.distance.round_trip).clamp(THIN_EVERY, PUBLISH_EVERY),
