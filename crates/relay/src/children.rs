@@ -20,8 +20,11 @@ const FOLLOWER_FANOUT: usize = 8;
 pub(crate) const LEASE: u64 = 3_500 * MS;
 /// A follower that has lost a child for being late opens one more place after each such time.
 const REOPEN: u64 = 5_000 * MS;
-/// One that is overloaded takes only what its children need for this long.
-const REST: u64 = 250 * MS;
+/// One that is overloaded takes only what its children need for a time in this range. That doubles if it is overloaded
+/// again so soon after, and with a long rest it keeps no child.
+const RESTS: (u64, u64) = (250 * MS, 8_000 * MS);
+const RELAPSE: u64 = 2_000 * MS;
+const LONG_REST: u64 = 1_000 * MS;
 
 struct Child {
     contact: Contact,
@@ -67,12 +70,13 @@ pub(crate) struct Offer {
 pub(crate) struct Capacity {
     pub places: usize,
     reopen_at: u64,
+    rest: u64,
     rests_until: u64,
 }
 
 impl Capacity {
     pub fn new() -> Capacity {
-        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0, rests_until: 0 }
+        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0, rest: 0, rests_until: 0 }
     }
 
     /// Whether it is worth a place high in its tree.
@@ -85,11 +89,15 @@ impl Capacity {
         (self.places, self.reopen_at) = (children, now + REOPEN);
     }
 
-    /// It gets more than it can handle, so it rests from all but its own stripe. It gives up only the children beyond
+    /// It gets more than it can handle, so it rests from all but its own stripe. At first it gives up only the children beyond
     /// its share, since the trees need those places.
     pub fn shed(&mut self, now: u64) {
-        self.close(now, self.places.min(STRIPES.into()));
-        self.rests_until = now + REST;
+        if now >= self.rests_until {
+            self.rest =
+                if now < self.rests_until + RELAPSE { (2 * self.rest).clamp(RESTS.0, RESTS.1) } else { RESTS.0 };
+        }
+        self.rests_until = now + self.rest;
+        self.close(self.rests_until, if self.rest < LONG_REST { self.places.min(STRIPES.into()) } else { 0 });
     }
 
     pub fn rests(&self, now: u64) -> bool {

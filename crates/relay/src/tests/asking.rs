@@ -154,4 +154,10 @@ fn an_overloaded_follower_rests_for_a_while_and_goes_on_feeding_its_share_of_chi
     let rests = |seen: Seen| Vec::from_iter(seen.subscriptions().iter().map(|(.., part)| *part == Part::Resting));
     assert_eq!((rests(bench.wait(0)), bench.relay.stats().children), (vec![true; 4], 5));
     assert_eq!(rests(bench.wait(250))[..4], [false; 4]);
+
+    bench.relay.shed_load(bench.now);
+    bench.wait(500);
+    assert_eq!(bench.relay.stats().children, 5);
+    bench.relay.shed_load(bench.now);
+    assert_eq!(bench.relay.stats().children, 0, "the third time in a row");
 }
