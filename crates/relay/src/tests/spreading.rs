@@ -95,7 +95,9 @@ fn a_weak_gateway_gets_its_shards_and_spreads_none() {
 fn only_the_leader_can_make_a_gateway_spread_and_then_each_shard_once() {
     let [me, asker, third] = [1, 2, 3].map(|n| (leader(SLOT) + n) % 8);
     let spread = |from: u32, to: Vec<u32>| {
-        let mut bundle = bundle(leader(SLOT), SLOT, &payload(1, 120_000), &[], 8);
+        // No shard is a spare one, which would be held back.
+        let cut = Cut { slot: SLOT, data_shards: 4, spread_shards: 4, holders: &[] };
+        let mut bundle = Bundle::cut(&key(leader(SLOT)), schedule().chain(), &payload(1, 120_000), cut);
         let ask = |index: u8| Message::shards(&mut bundle, vec![index % 5], Errand::Spread { to: to.clone() }).unwrap();
         Bench::new(me).give(key(from).public(), &Vec::from_iter((0..10).map(ask))).sent.len()
     };
