@@ -9,10 +9,13 @@
 //! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
 //! Links that get longer look the same at first, and [`Distance`] takes back the cuts that they cause.
 
+mod overrun;
+
 use std::collections::BTreeMap;
 
-use tidewater_rules::PublicKey;
+use tidewater_rules::{MAX_LIARS, PublicKey};
 
+use self::overrun::Overrun;
 use crate::{
     MS, Micros, SECOND,
     distance::{Distance, Fate, Lengthening},
@@ -109,6 +112,7 @@ struct Period {
     started_at: Micros,
     /// The standing queue that each peer reported last.
     queues: BTreeMap<PublicKey, Micros>,
+    fates: BTreeMap<PublicKey, Fate>,
     least_round_trip: Option<Micros>,
     carried_bytes: usize,
     /// All that was sent, and the part of it that went to links that report.
@@ -172,6 +176,7 @@ pub struct Budget {
     sent_bytes_per_s: f64,
     /// The rate at which the line carried bytes in the period before, if it was full then.
     full_bytes_per_s: Option<f64>,
+    overrun: Overrun,
     distance: Distance<(Option<Measurement>, f64)>,
 }
 
@@ -191,6 +196,7 @@ impl Budget {
             usual_bytes_per_s: 0.0,
             sent_bytes_per_s: 0.0,
             full_bytes_per_s: None,
+            overrun: Overrun::default(),
             distance: Distance::new(),
         }
     }
@@ -214,6 +220,15 @@ impl Budget {
     /// Whether the line has been full so lately that quiet links may still report its drops.
     pub fn was_full(&self, now: Micros) -> bool {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
+    }
+
+    /// Whether even redundancy for a small message has to wait for room.
+    pub fn is_scarce(&self) -> bool {
+        knob("scarce", 0) > 0 && self.measured.is_some()
+    }
+
+    pub fn is_dropping(&self) -> bool {
+        knob("deaf", 0) > 0 && self.overrun.is_suspected()
     }
 
     pub fn lengthening(&self) -> Option<Lengthening> {
@@ -274,6 +289,8 @@ impl Budget {
         self.end_period_if_over(now);
         let period = &mut self.period;
         period.queues.insert(evidence.peer, evidence.queueing);
+        let fate = period.fates.entry(evidence.peer).or_default();
+        *fate = fate.plus(evidence.fate);
         period.carried_bytes += evidence.carried_bytes;
         period.least_round_trip = Some(period.least_round_trip.unwrap_or(Micros::MAX).min(evidence.round_trip));
         self.distance.hear(evidence.peer, evidence.fate);
@@ -289,6 +306,25 @@ impl Budget {
         let all_per_watched = period.sent_bytes.max(1) as f64 / period.watched_bytes.max(1) as f64;
         let carried = period.carried_bytes as f64 * all_per_watched / seconds;
         let sent = period.sent_bytes as f64 / seconds;
+        let arrived =
+            period.fates.values().map(|fate| fate.arrived_bytes).sum::<usize>() as f64 * all_per_watched / seconds;
+        let common = Fate::common(period.fates.values().copied().filter(|_| period.fates.len() >= 2 * MAX_LIARS));
+        if knob("trace", 0) > 0 {
+            let queues = Vec::from_iter(period.sorted_queues().into_iter().map(|queue| queue / MS));
+            eprintln!(
+                "B {:p} {} sent {:.1} arr {:.1} miss {:.2} rate {:.2} full {:?} {queues:?}",
+                self,
+                now / MS,
+                sent / 1e6,
+                arrived / 1e6,
+                common.missing_share(),
+                self.bytes_per_s / 1e6,
+                self.measured.map(|m| m.full_periods)
+            );
+        }
+        if let Some(bytes_per_s) = self.overrun.judge(common, arrived, self.measured.is_some()) {
+            return self.cut(now, LONG_QUEUE, bytes_per_s, true);
+        }
         if let Some(target) = self.easing_to.filter(|_| !self.distance.is_dropping()) {
             let is_held_up = sent >= USED_UP * self.bytes_per_s;
             self.bytes_per_s = if is_held_up { target.min(EASING * self.bytes_per_s) } else { target };
@@ -321,11 +357,15 @@ impl Budget {
             // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
             let is_overrun = falls_behind && !self.distance.delivers_on_trial();
             if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE) {
-                let uncut = (self.measured, self.easing_to.take().unwrap_or(self.bytes_per_s));
-                self.tighten(now, queueing, carried, falls_behind);
-                self.distance.on_cut(now, uncut, (self.measured, self.bytes_per_s));
+                self.cut(now, queueing, carried, falls_behind);
             }
         }
+    }
+
+    fn cut(&mut self, now: Micros, queueing: Micros, carried_bytes_per_s: f64, falls_behind: bool) {
+        let uncut = (self.measured, self.easing_to.take().unwrap_or(self.bytes_per_s));
+        self.tighten(now, queueing, carried_bytes_per_s, falls_behind);
+        self.distance.on_cut(now, uncut, (self.measured, self.bytes_per_s));
     }
 
     /// Lifts a cut, or puts one back as if it were new.
@@ -347,7 +387,9 @@ impl Budget {
         // Two periods give a rough figure, so it is averaged with the earlier ones, unless the line has slowed down.
         let earlier = self.measured.as_ref().filter(|_| !falls_behind).map_or(bytes_per_s, |old| old.bytes_per_s);
         let mean = earlier.midpoint(bytes_per_s);
-        let is_like_hiccup = now >= self.next_excuse_at && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
+        let is_like_hiccup = knob("excuse", 1) > 0
+            && now >= self.next_excuse_at
+            && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
         let may_be_hiccup = self.measured.map_or(is_like_hiccup, |old| old.may_be_hiccup);
         self.measured =
             Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
@@ -386,4 +428,10 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
+}
+
+/// A setting of the trial, from the variable `K`.
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
+    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }

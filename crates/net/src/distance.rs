@@ -42,7 +42,7 @@ pub struct Fate {
 }
 
 impl Fate {
-    fn plus(self, other: Fate) -> Fate {
+    pub fn plus(self, other: Fate) -> Fate {
         Fate {
             arrived_bytes: self.arrived_bytes + other.arrived_bytes,
             missing_bytes: self.missing_bytes + other.missing_bytes,
@@ -53,7 +53,14 @@ impl Fate {
         (self.arrived_bytes + self.missing_bytes) as f64
     }
 
-    fn missing_share(self) -> f64 {
+    /// What several peers have in common. The worst are left out, since the node's own line drops on all alike.
+    pub fn common(fates: impl IntoIterator<Item = Fate>) -> Fate {
+        let mut fates = Vec::from_iter(fates);
+        fates.sort_by(|one, other| other.missing_share().total_cmp(&one.missing_share()));
+        fates.iter().copied().skip(MAX_LIARS.min(fates.len() / 2)).fold(Fate::default(), Fate::plus)
+    }
+
+    pub fn missing_share(self) -> f64 {
         self.missing_bytes as f64 / self.bytes().max(1.0)
     }
 
@@ -121,12 +128,9 @@ struct Trial<R> {
 }
 
 impl<R> Trial<R> {
-    /// The worst links are left out, since the node's own line drops on all alike.
     fn has_more_drops(&mut self, now: Micros) -> bool {
         if now >= self.judged_at + DROPS_EVERY {
-            let mut fates = Vec::from_iter(std::mem::take(&mut self.fates).into_values());
-            fates.sort_by(|one, other| other.missing_share().total_cmp(&one.missing_share()));
-            let fate = fates.iter().copied().skip(MAX_LIARS.min(fates.len() / 2)).fold(Fate::default(), Fate::plus);
+            let fate = Fate::common(std::mem::take(&mut self.fates).into_values());
             let excess_bytes = fate.missing_bytes as f64 - self.tolerated_share * fate.bytes();
             (self.excess_bytes, self.judged_at) = ((self.excess_bytes + excess_bytes).max(0.0), now);
             self.has_lately_dropped = excess_bytes > 0.0;

@@ -33,6 +33,7 @@ pub struct Sender {
     /// When symbols last left, and how many timeouts have passed since the peer last acknowledged any.
     sent_at: Micros,
     pub timeouts: u32,
+    are_repairs_held_up: bool,
 }
 
 /// What the next send has.
@@ -75,14 +76,15 @@ impl Plan {
 impl Sender {
     pub fn new() -> Self {
         let (window, protection) = Default::default();
-        Self { window, protection, resume_at: NEVER, sent_at: 0, timeouts: 0 }
+        Self { window, protection, resume_at: NEVER, sent_at: 0, timeouts: 0, are_repairs_held_up: false }
     }
 
     /// Plans repairs, then new symbols from the `backlog` if this stream is the one to take them, then what is due.
     pub fn plan(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, plan: &mut Plan) {
         let now = step.now;
         self.resume_at = NEVER;
-        if self.window.expire(now) {
+        let stale = crate::budget::knob("stale", 3000) * MS + 2 * step.path.round_trip;
+        if self.window.expire(now, if std::mem::take(&mut self.are_repairs_held_up) { stale } else { NEVER }) {
             step.shared.counters.blocks_abandoned.add(1);
             backlog.iter_mut().for_each(|backlog| backlog.rewind(self.window.span().start));
         }
@@ -115,6 +117,7 @@ impl Sender {
             let tier = if self.window.lost.len() * bytes <= SMALL_BYTES { Tier::Small } else { Tier::Urgent };
             let count = plan.pay(step, tier, step.now.saturating_sub(self.sent_at), wanted, bytes);
             if count == 0 {
+                self.are_repairs_held_up = wanted > 0;
                 self.resume_at = step.now + if wanted == 0 { 0 } else { BUDGET_WAIT };
                 break;
             }
@@ -177,7 +180,7 @@ impl Sender {
         if wanted > 0 {
             let bytes = self.window.longest(span.clone());
             let is_small = plan.granted_bytes == 0 && wanted * bytes <= SMALL_BYTES;
-            let tier = if is_small { Tier::Small } else { Tier::Redundancy };
+            let tier = if is_small && !step.shared.budget.lock().is_scarce() { Tier::Small } else { Tier::Redundancy };
             let count = plan.pay(step, tier, 0, step.path.thin(wanted, is_small), bytes);
             step.shared.counters.blocks_capped.add(usize::from(count < wanted));
             plan.add(repeat_n(Content::Parity(span), count), bytes);
