@@ -13,7 +13,7 @@ mod overrun;
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{MAX_LIARS, PublicKey};
+use tidewater_rules::PublicKey;
 
 use self::overrun::Overrun;
 use crate::{
@@ -58,6 +58,10 @@ const AFTERMATH: Micros = 1_500 * MS;
 const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
 /// When a cut is lifted, the rate grows by this factor in a period until what it held up has left. One burst could fill any line.
 const EASING: f64 = 1.35;
+/// Below this rate, a small message's redundancy takes the line for a millisecond.
+const SCARCE_BYTES_PER_S: f64 = 2_000_000.0;
+/// A rate that has outgrown its measurement grows by this factor in a period, used or not, until it is the assumed one.
+const REGROWTH: f64 = 1.01;
 const FLOOR_SHARE: f64 = 0.7;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
@@ -224,11 +228,7 @@ impl Budget {
 
     /// Whether even redundancy for a small message has to wait for room.
     pub fn is_scarce(&self) -> bool {
-        knob("scarce", 0) > 0 && self.measured.is_some()
-    }
-
-    pub fn is_dropping(&self) -> bool {
-        knob("deaf", 0) > 0 && self.overrun.is_suspected()
+        self.bytes_per_s < SCARCE_BYTES_PER_S
     }
 
     pub fn lengthening(&self) -> Option<Lengthening> {
@@ -308,21 +308,7 @@ impl Budget {
         let sent = period.sent_bytes as f64 / seconds;
         let arrived =
             period.fates.values().map(|fate| fate.arrived_bytes).sum::<usize>() as f64 * all_per_watched / seconds;
-        let common = Fate::common(period.fates.values().copied().filter(|_| period.fates.len() >= 2 * MAX_LIARS));
-        if knob("trace", 0) > 0 {
-            let queues = Vec::from_iter(period.sorted_queues().into_iter().map(|queue| queue / MS));
-            eprintln!(
-                "B {:p} {} sent {:.1} arr {:.1} miss {:.2} rate {:.2} full {:?} {queues:?}",
-                self,
-                now / MS,
-                sent / 1e6,
-                arrived / 1e6,
-                common.missing_share(),
-                self.bytes_per_s / 1e6,
-                self.measured.map(|m| m.full_periods)
-            );
-        }
-        if let Some(bytes_per_s) = self.overrun.judge(common, arrived, self.measured.is_some()) {
+        if let Some(bytes_per_s) = self.overrun.judge(period, arrived) {
             return self.cut(now, LONG_QUEUE, bytes_per_s, true);
         }
         if let Some(target) = self.easing_to.filter(|_| !self.distance.is_dropping()) {
@@ -387,9 +373,7 @@ impl Budget {
         // Two periods give a rough figure, so it is averaged with the earlier ones, unless the line has slowed down.
         let earlier = self.measured.as_ref().filter(|_| !falls_behind).map_or(bytes_per_s, |old| old.bytes_per_s);
         let mean = earlier.midpoint(bytes_per_s);
-        let is_like_hiccup = knob("excuse", 1) > 0
-            && now >= self.next_excuse_at
-            && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
+        let is_like_hiccup = now >= self.next_excuse_at && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
         let may_be_hiccup = self.measured.map_or(is_like_hiccup, |old| old.may_be_hiccup);
         self.measured =
             Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
@@ -417,6 +401,8 @@ impl Budget {
         self.measured.take_if(|measured| self.bytes_per_s > OUTGROWN * measured.bytes_per_s);
         if self.measured.take_if(|measured| now > measured.at + REMEMBERED_FOR).is_some() {
             self.set_rate(self.bytes_per_s.max(ASSUMED_BYTES_PER_S));
+        } else if self.measured.is_none() && self.bytes_per_s < ASSUMED_BYTES_PER_S {
+            self.set_rate(REGROWTH * self.bytes_per_s);
         }
     }
 
@@ -428,10 +414,4 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
-}
-
-/// A setting of the trial, from the variable `K`.
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }

@@ -161,8 +161,7 @@ impl Path {
     }
 
     fn has_lasting_queue(&self) -> bool {
-        self.queued_since
-            .is_some_and(|since| self.reported_at >= since + LASTING / 120 * crate::budget::knob("lasting", 120))
+        self.queued_since.is_some_and(|since| self.reported_at >= since + LASTING)
     }
 
     /// The link's new length is the least delay that it has reported since the verdict, and the growth that this allows.
@@ -263,7 +262,7 @@ impl Path {
     /// too far apart to show it, so its counts are left out here if this node's line has been full.
     pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
         let was_full = shared.budget.lock().was_full(new.at);
-        if new.datagrams < QUIET_DATAGRAMS && was_full || shared.budget.lock().is_dropping() {
+        if new.datagrams < QUIET_DATAGRAMS && was_full {
             return;
         }
         self.estimate_at = 0;

@@ -115,15 +115,6 @@ impl Mesh {
             return shared.counters.messages_dropped.add(to.len());
         }
         self.catch_up(now, shared);
-        if crate::budget::knob("trace", 0) > 0 {
-            eprintln!(
-                "M {} {:?} {effort:?} {} {}",
-                now / MS,
-                message[0] as u32 * 100 + message[1] as u32,
-                message.len(),
-                to.len()
-            );
-        }
         let mut unlinked = Vec::new();
         for key in to.iter().filter(|key| **key != shared.config.identity.key) {
             match self.linked(key) {

@@ -23,6 +23,9 @@ const SEND_SYMBOLS: usize = 48;
 const SEND_BYTES: usize = 128 << 10;
 /// How soon what the budget has held up tries again.
 const BUDGET_WAIT: Micros = MS;
+/// While the budget holds up repairs, symbols are given up after this long and two round trips. What flooded a line before its
+/// rate was known would else be sent again for seconds, ahead of everything new.
+const STALE_AFTER: Micros = 400 * MS;
 const MAX_TIMEOUT: Micros = 400 * MS;
 
 pub struct Sender {
@@ -83,8 +86,8 @@ impl Sender {
     pub fn plan(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, plan: &mut Plan) {
         let now = step.now;
         self.resume_at = NEVER;
-        let stale = crate::budget::knob("stale", 3000) * MS + 2 * step.path.round_trip;
-        if self.window.expire(now, if std::mem::take(&mut self.are_repairs_held_up) { stale } else { NEVER }) {
+        let is_unaffordable = std::mem::take(&mut self.are_repairs_held_up);
+        if self.window.expire(now, is_unaffordable.then_some(STALE_AFTER + 2 * step.path.round_trip)) {
             step.shared.counters.blocks_abandoned.add(1);
             backlog.iter_mut().for_each(|backlog| backlog.rewind(self.window.span().start));
         }

@@ -125,23 +125,6 @@ impl Stream {
         }
         let (count, datagram_bytes) = (plan.contents.len(), plan.payload_bytes + OVERHEAD_BYTES);
         let line_bytes = count * (datagram_bytes + UDP_IP_HEADER_BYTES);
-        if crate::budget::knob("trace", 0) > 0 {
-            for c in &plan.contents {
-                eprintln!(
-                    "S {} {} {}",
-                    now / MS,
-                    match c {
-                        Content::Holes => "ack",
-                        Content::Loose { .. } => "loose",
-                        Content::Symbol(_) if plan.ask => "probe",
-                        Content::Symbol(_) if plan.cut.messages == 0 => "part",
-                        Content::Symbol(_) => "symbol",
-                        _ => "parity",
-                    },
-                    datagram_bytes + 28
-                );
-            }
-        }
         self.gauge.on_send(now, self.next_number, count, line_bytes);
         self.next_number += count as u32;
         step.shared.budget.lock().settle(now, line_bytes, plan.granted_bytes, true);

@@ -90,14 +90,9 @@ impl Window {
     }
 
     /// Gives up what is too old, and returns whether there was any.
-    pub fn expire(&mut self, now: Micros, patience: Micros) -> bool {
-        let old = self
-            .symbols
-            .iter()
-            .take_while(|symbol| {
-                now > symbol.cut_at + patience.min(GIVE_UP_AFTER / 3000 * crate::budget::knob("giveup", 3000))
-            })
-            .count();
+    pub fn expire(&mut self, now: Micros, sooner: Option<Micros>) -> bool {
+        let patience = sooner.map_or(GIVE_UP_AFTER, |patience| patience.min(GIVE_UP_AFTER));
+        let old = self.symbols.iter().take_while(|symbol| now > symbol.cut_at + patience).count();
         self.advance(self.floor + old as u32);
         old > 0
     }

@@ -1,7 +1,7 @@
 //! The budget for a node's line: finding its rate, and who is served first.
 
-use super::{Line, ONE_WAY, World, config};
-use crate::{Class, Config, MS, Micros};
+use super::{Line, ONE_WAY, World, config, links::linked};
+use crate::{Class, Config, Effort, MS, Micros};
 
 /// Node 0 has a line of so many MB a second, with a queue of 50 ms, and seven peers.
 pub fn behind_a_line(bytes_per_micro: u64, first: Config) -> World {
@@ -68,6 +68,25 @@ fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
         let (p50, p99) = (delays[delays.len() / 2], delays[delays.len() * 99 / 100]);
         assert!(p50 < 15 * MS && p99 < p99_ceiling, "{p50} and {p99} at a loss of {loss}, seed {seed}");
     }
+}
+
+/// As when a gateway that has restarted copies its backlog to the witnesses.
+#[test]
+fn a_flood_of_a_line_with_a_short_queue_is_found_and_its_repairs_hold_up_nothing_for_long() {
+    let (mut world, peers) = (linked(8), Vec::from_iter(1..8));
+    world.line = Some(Line { bytes_per_micro: 1, queue: 7 * MS, free_at: 0 });
+    for round in 0..200 {
+        world.post_stamped(0, &[1 + round % 7], Effort::Light, if round < 100 { 100 } else { 50_000 });
+        world.run(6 * MS);
+    }
+    let limit = world.nodes[0].endpoint.shared.budget.lock().limit_bytes_per_s(world.now);
+    assert!(limit.is_some_and(|rate| (500_000..1_500_000).contains(&rate)), "{limit:?}");
+    world.run(1_200 * MS);
+    peers.iter().for_each(|peer| _ = world.latencies(*peer));
+    world.post_stamped(0, &peers, Effort::Sure, 12_000);
+    world.run(700 * MS);
+    let has_it = |peer: &&usize| world.nodes[**peer].inbox.iter().any(|(.., message)| message.len() == 12_000);
+    assert_eq!(peers.iter().filter(has_it).count(), 7);
 }
 
 #[test]
