@@ -69,6 +69,8 @@ const ASSURED_SHARE: f64 = 0.5;
 const ASSURED_BONUS: Micros = 3_500;
 /// That share is theirs only once they have waited this long, so that a mere burst of theirs builds no queue.
 const ASSURED_AFTER: Micros = 10 * MS;
+/// What redundancy may add to while the rate is only assumed. The burst that follows a stall would else leave without any.
+const ASSUMED_REDUNDANCY_BACKLOG: Micros = 25 * MS;
 /// The first tier cannot run up more debt than this, since a real queue would have dropped the rest.
 const MAX_BACKLOG: Micros = 50 * MS;
 
@@ -256,6 +258,7 @@ impl Budget {
         if tier != Tier::Urgent || !is_assumed {
             let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
+            let allowed = if is_assumed && tier == Tier::Redundancy { ASSUMED_REDUNDANCY_BACKLOG } else { allowed };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
             granted = count.min((room / self.micros_for(unit_bytes)).ceil() as usize);
         }
