@@ -19,8 +19,8 @@ const PINGS: usize = 3;
 /// The transport would merge pings that it was given together.
 const BETWEEN_PINGS: Span = Span::from_ms(1);
 /// Each long ping, to all witnesses together, is what a leader sends in this time.
-const LONG_PING_MS: u64 = 5;
-/// A line that holds the last one up this long carries about half of what a leader needs, or less.
+const LONG_PING_MS: u64 = 7;
+/// A line that holds the last one up this long carries about two thirds of what a leader needs, or less.
 const HELD_UP: Span = Span::from_ms(12);
 /// On a quieter chain, any line will do.
 const LEAST_BYTES_PER_S: u64 = 1_000_000;
