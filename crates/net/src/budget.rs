@@ -143,9 +143,7 @@ impl Period {
     fn common_queue(&self) -> Option<Micros> {
         let queues = self.sorted_queues();
         let median = *queues.get(queues.len() / 2)?;
-        let is_alike = |queue: &&Micros| {
-            queue.abs_diff(median) as f64 <= ALIKE_SHARE * knob("alike", 3) as f64 / 3.0 * median as f64
-        };
+        let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * median as f64;
         let alike = queues.iter().filter(is_alike).count();
         (alike >= LEAST_LINKS && 3 * alike >= 2 * queues.len()).then_some(median)
     }
@@ -260,11 +258,7 @@ impl Budget {
         if tier != Tier::Urgent || !is_assumed {
             let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
-            let allowed = if is_assumed && tier == Tier::Redundancy {
-                ASSUMED_REDUNDANCY_BACKLOG / 25 * knob("red", 25)
-            } else {
-                allowed
-            };
+            let allowed = if is_assumed && tier == Tier::Redundancy { ASSUMED_REDUNDANCY_BACKLOG } else { allowed };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
             granted = count.min((room / self.micros_for(unit_bytes)).ceil() as usize);
         }
@@ -317,18 +311,6 @@ impl Budget {
         let sent = period.sent_bytes as f64 / seconds;
         let arrived =
             period.fates.values().map(|fate| fate.arrived_bytes).sum::<usize>() as f64 * all_per_watched / seconds;
-        if knob("trace", 0) > 0 {
-            let queues = Vec::from_iter(period.sorted_queues().into_iter().map(|queue| queue / MS));
-            eprintln!(
-                "B {:p} {} sent {:.1} carried {:.1} rate {:.1} full {:?} {queues:?}",
-                self,
-                now / MS,
-                sent / 1e6,
-                carried / 1e6,
-                self.bytes_per_s / 1e6,
-                self.measured.map(|m| m.full_periods)
-            );
-        }
         if let Some(bytes_per_s) = self.overrun.judge(period, arrived) {
             return self.cut(now, LONG_QUEUE, bytes_per_s, true);
         }
@@ -343,11 +325,7 @@ impl Budget {
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
         if queueing < QUEUED {
-            if knob("clear", 0) == 0
-                || 2 * period.queues.values().filter(|queue| **queue >= QUEUE_BEGINS).count() <= period.queues.len()
-            {
-                self.usual_bytes_per_s += (sent_before - self.usual_bytes_per_s) / knob("usual", 8) as f64;
-            }
+            self.usual_bytes_per_s += (sent_before - self.usual_bytes_per_s) / 8.0;
             self.full_bytes_per_s = None;
             if !is_used_up {
                 self.raises = 0;
@@ -367,7 +345,7 @@ impl Budget {
             // A line that idles between bursts has queues too, but carries far less than it could.
             // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
             let is_overrun = falls_behind && !self.distance.delivers_on_trial();
-            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE / 30 * knob("long", 30)) {
+            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE) {
                 self.cut(now, queueing, carried, falls_behind);
             }
         }
@@ -394,14 +372,13 @@ impl Budget {
         let kept = self.measured.as_ref().filter(|_| !falls_behind).map(|old| old.floor_bytes_per_s);
         let floor_bytes_per_s = kept.unwrap_or((FLOOR_SHARE * carried_bytes_per_s).max(LEAST_BYTES_PER_S));
         let bytes_per_s = carried_bytes_per_s.max(floor_bytes_per_s);
-        let full_periods = self.measured.as_ref().map_or(0, |old| old.full_periods).saturating_add(1);
+        let is_back = now < self.next_excuse_at;
+        let excused_periods = if is_back { PERIODS_TO_BE_SURE - 1 } else { 0 };
+        let full_periods = self.measured.as_ref().map_or(excused_periods, |old| old.full_periods).saturating_add(1);
         // Two periods give a rough figure, so it is averaged with the earlier ones, unless the line has slowed down.
         let earlier = self.measured.as_ref().filter(|_| !falls_behind).map_or(bytes_per_s, |old| old.bytes_per_s);
         let mean = earlier.midpoint(bytes_per_s);
-        let is_like_hiccup = knob("excuse", 1) > 0
-            && now >= self.next_excuse_at
-            && carried_bytes_per_s.max(self.sent_bytes_per_s * knob("sent", 0) as f64)
-                <= HICCUP_LOAD / 15.0 * knob("load", 15) as f64 * self.usual_bytes_per_s;
+        let is_like_hiccup = !is_back && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
         let may_be_hiccup = self.measured.map_or(is_like_hiccup, |old| old.may_be_hiccup);
         self.measured =
             Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
@@ -442,10 +419,4 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
-}
-
-/// A setting of the trial, from the variable `K`.
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }

@@ -116,10 +116,7 @@ impl Path {
             choked_until: None,
             redundancy_share: 1.0,
             halve_at: 0,
-            pace: Bucket::new(
-                config.bulk_bytes_per_s * crate::budget::knob("pace", 1),
-                (256 << 10) * crate::budget::knob("pace", 1),
-            ),
+            pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             throttle: Arc::default(),
         }
     }
@@ -157,7 +154,7 @@ impl Path {
         self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
         if queueing < QUEUED {
             self.redundancy_share = (self.redundancy_share + elapsed as f32 / SHARE_RECOVERY as f32).min(1.0);
-        } else if now >= self.halve_at && crate::budget::knob("share", 1) > 0 && self.has_lasting_queue() {
+        } else if now >= self.halve_at && self.has_lasting_queue() {
             self.redundancy_share /= 2.0;
             self.halve_at = now + self.timeout(Class::Urgent);
         }
@@ -224,9 +221,7 @@ impl Path {
     pub fn on_bulk_losses(&mut self, now: Micros, acknowledged: usize, needed: usize, in_flight: usize) {
         let lane = Class::Bulk as usize;
         self.excess_lost_bytes = (self.excess_lost_bytes + needed).saturating_sub(acknowledged);
-        if crate::budget::knob("choke", 1) > 0
-            && self.excess_lost_bytes > (in_flight / 2).max(LEAST_WINDOW_BYTES[lane] * 3 / 4)
-        {
+        if self.excess_lost_bytes > (in_flight / 2).max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
             self.excess_lost_bytes = 0;
             self.windows[lane].0 = self.windows[lane].0.min(in_flight / 2).max(LEAST_WINDOW_BYTES[lane]);
             self.choked_until = Some(now + CHOKED_FOR);
@@ -250,8 +245,7 @@ impl Path {
     /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
     /// So both together halve it, and only `Bulk` gives way to delay.
     pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
-        let gives_way = class == Class::Bulk
-            || crate::budget::knob("window", 1) > 0 && (!self.priority || self.has_lasting_queue());
+        let gives_way = class == Class::Bulk || !self.priority || self.has_lasting_queue();
         let (lane, queued) = (class as usize, gives_way && self.queueing >= QUEUEING);
         let (full, delayed) = (lost && queued, class == Class::Bulk && queued);
         let (window, shrink_at) = &mut self.windows[lane];
@@ -268,7 +262,7 @@ impl Path {
     /// too far apart to show it, so its counts are left out here if this node's line has been full.
     pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
         let was_full = shared.budget.lock().was_full(new.at);
-        if new.datagrams < QUIET_DATAGRAMS * crate::budget::knob("quiet", 1) as f32 && was_full {
+        if new.datagrams < QUIET_DATAGRAMS && was_full {
             return;
         }
         self.estimate_at = 0;
