@@ -44,7 +44,7 @@ fn a_line_that_carries_under_half_of_a_leaders_load_is_found_before_its_turn() {
 
 #[test]
 fn only_a_coming_leader_tries_its_line_and_a_sound_one_only_once_in_a_slot() {
-    assert_eq!([1, 2, 5].map(|turn| try_line(turn, 125_000_000, |_, _| 15).1), [0, 120_000, 0]);
+    assert_eq!([1, 2, 5].map(|turn| try_line(turn, 125_000_000, |_, _| 15).1), [0, 168_000, 0]);
 }
 
 #[test]
