@@ -3,6 +3,8 @@
 //! The loop's thread reads its [`Source`]s itself. Another thread that brings input while no turn is running, such as the one
 //! that has ended a sync, takes the turn in its place, which saves a wake-up.
 
+mod stalls;
+
 use std::{
     collections::VecDeque,
     io,
@@ -12,6 +14,8 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_runtime::{Alarm, Next, Runtime, Source, Watch};
+
+use self::stalls::Stalls;
 
 /// Inputs that can be refused are, once this much is waiting.
 const MAX_WAITING_BYTES: usize = 64 << 20;
@@ -23,8 +27,6 @@ const STRANGERS_EACH_TURN: (usize, usize) = (64, 256 << 10);
 const SLACK_MICROS: u64 = 20;
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
-/// A wake-up that is later than the first of these was stalled. It counts as the second at most, so that one long stall is soon forgotten.
-const STALL_MICROS: (u64, u64) = (500, 8_000);
 
 pub trait Turns: Send + 'static {
     type Input: Send + 'static;
@@ -73,9 +75,7 @@ struct Waiting<I> {
     read_at: u64,
     /// What the timer is set for, unless it has fired.
     alarm: Option<u64>,
-    /// While the loop's thread sleeps: since when it has slept with that setting.
-    asleep_since: Option<u64>,
-    stalled: u64,
+    stalls: Stalls,
 }
 
 impl<I> Waiting<I> {
@@ -122,8 +122,8 @@ impl<T: Turns> Pump<T> {
             due: 0,
             read_at: u64::MAX,
             alarm: None,
-            asleep_since: None,
-            stalled: 0,
+
+            stalls: Stalls::default(),
         };
         let (sources, machine, timer, brake) = Default::default();
         Arc::new(Pump { sources, waiting: Mutex::new(waiting), machine, timer, brake, runtime })
@@ -165,9 +165,9 @@ impl<T: Turns> Pump<T> {
         self.set_timer(waiting);
     }
 
-    /// By how many microseconds stalls have delayed the loop's wake-ups since the last call. None of its own work is in that.
+    /// By how many microseconds stalls have delayed the loop's wake-ups since the last call.
     pub fn take_stalled(&self) -> u64 {
-        std::mem::take(&mut self.waiting.lock().stalled)
+        self.waiting.lock().stalls.take()
     }
 
     /// Ends the turns, after the one that is running.
@@ -264,7 +264,7 @@ impl<T: Turns> Pump<T> {
             })
         {
             waiting.alarm = Some(at);
-            waiting.asleep_since = waiting.asleep_since.map(|_| self.runtime.micros());
+            waiting.stalls.move_alarm(self.runtime.micros());
             self.timer.wait().set(at);
         }
     }
@@ -276,10 +276,8 @@ impl<T: Turns> Pump<T> {
         match *phase {
             Phase::Read => {
                 (*phase, waiting.read_at) = (Phase::Turn, u64::MAX);
-                if let Some((at, since)) = waiting.alarm.take_if(|at| *at <= now).zip(waiting.asleep_since.take()) {
-                    let late = now.saturating_sub(at.max(since));
-                    waiting.stalled += if late < STALL_MICROS.0 { 0 } else { late.min(STALL_MICROS.1) };
-                }
+                let fired = waiting.alarm.take_if(|at| *at <= now);
+                waiting.stalls.wake(now, fired);
                 drop(waiting);
                 self.sources.lock().iter_mut().for_each(|source| source.read());
             }
@@ -305,7 +303,7 @@ impl<T: Turns> Pump<T> {
                 if !has_work && now < waiting.read_at {
                     waiting.taken &= !std::mem::take(has_turn);
                     self.set_timer(&mut waiting);
-                    waiting.asleep_since = Some(self.runtime.micros());
+                    waiting.stalls.sleep(self.runtime.micros());
                     self.timer.wait().watch(watch);
                     return Next::WhenWoken;
                 }

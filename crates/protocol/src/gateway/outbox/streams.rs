@@ -210,7 +210,9 @@ impl Outbox {
         let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
         ctx.send(ctx.leader(slot), delivery, message.clone());
         if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
-            ctx.send(duty.witnesses, Delivery::Seconded, message);
+            // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing.
+            let delivery = if ctx.loss.is_heavy_in_runs() { Delivery::Urgent } else { Delivery::Seconded };
+            ctx.send(duty.witnesses, delivery, message);
         }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);

@@ -15,7 +15,8 @@ use tidewater_safety::Chain;
 use super::{pieces::Pieces, waiting::Waiting};
 use crate::{Delivery, Message, Moment, Outline, Span, context::Context};
 
-/// How long a copy may trail its outline before the leader is asked, whose line is the busiest.
+/// How long a copy may trail its outline before the leader is asked, whose line is the busiest. The next piece may mend it,
+/// so the wait lasts until that is due too.
 const PATIENCE: Span = Span::from_ms(8);
 /// A piece is tried on this many missing shares, however many a lying leader's outlines leave. The leader supplies the rest.
 const MAX_SEARCHED_SHARES: usize = 1_024;
@@ -43,7 +44,7 @@ impl Copies {
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
         let header = outline.header.header;
         let Entry::Vacant(vacant) = self.waiting.entry(header.sequence) else { return };
-        let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE));
+        let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE.max(ctx.distance.piece_period() * 4 / 3)));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
