@@ -65,3 +65,5 @@ The tunnel took another 0.6 core. So each leg meets two queues that are nearly f
 
 `cbd34e23` gathers a piece for 6 ms under heavy loss and 8 in bursts, among over 16 gateways. **It has not run on these machines.** `simulate` with tunnelled costs does not collapse in bursts, but agrees on the direction:
 with `e51ed046`, 4 s of `peak` gave 53 / 123 with pieces every 4 ms, 50 / 87 with 6, and 47 / 68 with 12.
+
+[Later runs](where-the-wait-goes.md) traced the tails to saturated leaders. They also found that the lab's probe had loaded the leader in all of the runs above, but not in the bare program's.

@@ -75,3 +75,8 @@ The copy was first written before the original. A disk that filled between the t
 `moved-from-full-disks-lose-their-votes` met that once in two runs. The original now comes first.
 
 The test that a loss is remembered failed one run in ten, where a new segment began at the close. Its disk also dropped the mark, which is a second fault, and the tear then took only padding and the confirming block. It now has the tear alone.
+
+## Zeros ahead of every awaited sync
+
+On [64 machines](where-the-wait-goes.md), whose data lies on ext4 with a journal, a witness's write and sync took 2.0 ms at the median. So every sync that a vote waits for now adds zeros for 12 to 36 more like it, if it has grown the file (`0bb8c65e`).
+The median fell to 1.0 ms and users' by 1.9. The p99 of a sync stayed at 9 to 10, but seven receipts of ten do not wait for the witness that is adding zeros. Until the journal reuses its files, a witness writes half as much again.
