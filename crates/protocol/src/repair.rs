@@ -65,6 +65,8 @@ const REMEMBERED: usize = 8;
 const MAX_AHEAD: usize = 4_096;
 /// Bytes a microsecond that are served to followers, and to gateways.
 const SERVING_RATES: [u64; 2] = [72, 250];
+/// What a search among the fragments above a gap counts against that, whether or not it finds any.
+const SEARCH_COST: Span = Span::from_ms(2);
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
 const SLOWDOWNS: [u64; 2] = [15, 24];
 /// A gateway that has lacked a saved fragment for this long serves no follower. A follower that also reads so late serves
@@ -230,6 +232,7 @@ impl Repair {
         let slack = ctx.line.slack() + 2 * ctx.distance.round_trip.saturating_sub(NEAR);
         // Each gap has its own age, so the waits for several do not add up.
         self.ahead.drain(..self.ahead.partition_point(|(end, _)| *end <= held));
+        self.ahead.truncate(self.ahead.partition_point(|(end, _)| *end <= best));
         let passed_at = self.ahead.front().map_or(Moment::NEVER, |(_, at)| *at + relay_wait);
         let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff);
         let overdue_at = idle_at.min(passed_at.min(idle_at) + backoff) + self.read_delay + slack;
@@ -366,9 +369,12 @@ impl Repair {
     /// Notes what the relay or the ledger has brought, after the chain has taken it in.
     pub fn relayed(&mut self, ctx: &Context, chain: &Chain, segment: &Segment, news: bool) {
         let last = segment.fragments.last().map(|last| last.id());
-        if let Some(last) = last.filter(|last| last.position > self.relayed_until) {
-            self.relayed_until = last.position;
-            if news && chain.connected(&last.hash).is_none() && self.ahead.len() < MAX_AHEAD {
+        if let Some(last) = last {
+            self.relayed_until = self.relayed_until.max(last.position);
+            // Only a saved fragment shows that something is missing. A leader can sign others for any slot of its own.
+            let is_ahead = last.position <= chain.best().position() && chain.connected(&last.hash).is_none();
+            let is_highest = self.ahead.back().is_none_or(|(end, _)| *end < last.position);
+            if news && is_ahead && is_highest && self.ahead.len() < MAX_AHEAD {
                 self.ahead.push_back((last.position, ctx.now));
             }
         }
@@ -401,7 +407,11 @@ impl Repair {
         let behind = self.lag(ctx) > TOO_BUSY;
         // Followers that are all behind have their gaps in different places.
         let is_above = class == 0 && ctx.me.is_none() && after > chain.held().position();
-        let mut stretch = if is_above { chain.stretch_after(after) } else { Vec::new() };
+        let mut stretch = Vec::new();
+        if is_above && !spent && after < chain.best().position() {
+            self.serving[class].charge_time(ctx.now, SEARCH_COST);
+            stretch = chain.stretch_after(after);
+        }
         stretch.truncate(stretch.iter().position(|f| Some(f.id().hash) == tip).map_or(usize::MAX, |last| last + 1));
         let tip = tip.filter(|tip| class == 1 || chain.link(tip).is_none() || chain.connected(tip).is_some());
         // One fragment of another branch would make the whole answer invalid.

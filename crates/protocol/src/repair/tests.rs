@@ -467,3 +467,13 @@ fn a_distant_node_gives_the_relay_and_an_answer_longer() {
     follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held().clone());
     assert_eq!(first_requests(&mut follower, |_, _| {}), [550, 830]);
 }
+
+#[test]
+fn an_unsaved_fragment_that_the_relay_brings_shows_no_gap() {
+    let (mut follower, junk) = (Follower::holding(1), stray(&Follower::holding(3), 2, Slot(100)));
+    let Follower { ctx, chain, repair } = &mut follower;
+    repair.started = true;
+    chain.insert(ctx, junk.fragments[0].clone(), false);
+    repair.relayed(ctx, chain, &junk, true);
+    assert_eq!(first_requests(&mut follower, |_, _| {})[0], SILENCES[0].ms());
+}

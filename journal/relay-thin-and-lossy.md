@@ -1,0 +1,46 @@
+# The relay in a thin stream, under loss, and beside idle keys
+
+All figures are from single runs of `simulate`, in ms.
+
+## A thin stream
+
+A bundle waited for 100 ms or 128 KiB, so gateways saw an entry some 50 ms before any follower. Publishing at every beat would leave half a beat, and was refused before, since a tiny bundle goes whole from the leader to each gateway.
+
+With `d93d5167` an entry leaves at once after a pause, and otherwise within four round trips. Only one bundle in 90 ms goes whole to many. The others are halved and spread, which costs the leader 6 sends and not 53.
+
+| Lag from being saved, p50 / p99 | Before | After | Wire ratio | Cores of a follower |
+| --- | --- | --- | --- | --- |
+| `lan`, 20 a second | 19 / 108 | 0 / 17 | 12.4, 16.2 | 0.003, 0.004 |
+| 300 | 49 / 107 | 9 / 22 | 3.5, 4.8 | 0.004, 0.008 |
+| 4,000 | 50 / 106 | 14 / 24 | 1.5, 2.2 | 0.011, 0.017 |
+| `fleet` with 100 followers, 300 a second | 65 / 120 | 41 / 76 | 5.5, 6.1 | 0.008, 0.009 |
+
+These had a least period of 20 ms. It is 18, to leave some room under the aim of 15 at the median.
+
+## Spare shards under loss
+
+On real machines in bursts of loss, a gateway sent 270 Mbit/s, and the tunnels could not carry that. Each bundle had a quarter more shards than needed, and each shard enough parity to need no top-up.
+`cfe69b62` takes the variants from the environment. The runs are 3 s of `fleet` with 32 followers and tunnelled costs.
+
+| In bursts of four | Mbit/s from a gateway | Its cores | Top-ups that it asks for | Lag p99 | Users' p99 |
+| --- | --: | --: | --: | --: | --: |
+| Spare shards at once | 246 | 0.373 | 37 | 125 | 75 |
+| In reserve (`LEAN=1 MARGIN=1`) | 223 | 0.362 | 164 | 133 | 75 |
+| And four large shards (`FEW=1`) | 219 | 0.355 | 122 | 135 | 74 |
+| And a leaf's parity (`MARGIN=0`) | 212 | 0.353 | 256 | 140 | 75 |
+| **Single losses** | | | | | |
+| Spare shards at once | 175 | 0.322 | 15 | 98 | 52 |
+| In reserve (`LEAN=1 MARGIN=1.2`), kept as `a42e62ee` | 157 | 0.312 | 90 | 101 | 51 |
+| And four large shards | 160 | 0.310 | 65 | 109 | 51 |
+
+Large shards take twice as long to spread, so they add lag for next to nothing. The simulated tunnels do not collapse, so whether a tenth less helps users is not known.
+
+## Keys that forward nothing
+
+| Option | Why not |
+| --- | --- |
+| Starved followers complain, and take the place | One address could then put out every honest relay. Argued, not built. |
+| Places rotate | The same, and the trees never settle. Argued, not built. |
+| The parent asks for a shard back (`2d9cd7b6`) | Kept. Nobody can accuse another, but a key that answers only its parent passes. |
+
+Requests count when they are sent, by key and by address, so leaving before the verdict or changing keys does not help.
