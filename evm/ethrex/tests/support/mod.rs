@@ -49,15 +49,22 @@ pub fn payment(to: Address, nonce: u64) -> TxEip1559 {
     }
 }
 
-/// Starts a program, and gives the URL in its first line.
+/// Starts a program, and gives the first URL that it prints.
 pub async fn start(command: &mut Command) -> (Child, String) {
     let mut child = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
-    let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next_line().await.unwrap().expect("it has ended");
-    (child, line.split(' ').find(|word| word.starts_with("http")).unwrap().into())
+    let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
+    loop {
+        let line = lines.next_line().await.unwrap().expect("the program has ended");
+        if let Some(url) = line.split(' ').find(|word| word.starts_with("http")) {
+            return (child, url.into());
+        }
+    }
 }
 
 pub struct Ethrex {
     pub engine: Engine,
+    #[allow(dead_code, reason = "only the benchmark reads it")]
+    pub url: String,
     pub head: Block,
     pub process: Child,
     pub dir: TempDir,
@@ -76,7 +83,7 @@ impl Ethrex {
             start(Command::new(env!("CARGO_BIN_EXE_tidewater-ethrex")).args(args).current_dir(&dir)).await;
         let secret = JwtSecret::from_file(&dir.path().join("jwt.hex")).unwrap();
         let engine = Engine::new(url.parse().unwrap(), secret).unwrap();
-        Ethrex { head: engine.block(BlockNumberOrTag::Latest).await.unwrap(), engine, process, dir }
+        Ethrex { head: engine.block(BlockNumberOrTag::Latest).await.unwrap(), engine, url, process, dir }
     }
 
     /// Adds a block, and returns how many transactions ran.
