@@ -1,6 +1,9 @@
 //! The feed's events as blocks: what the next one is made of, how firm each is, and what a rewind leaves. It does no I/O.
 
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{HashSet, VecDeque},
+    mem,
+};
 
 use alloy_primitives::{B256, Bytes};
 use alloy_rpc_types_engine::ForkchoiceState;
@@ -18,6 +21,12 @@ pub struct Draft {
     pub slot: Slot,
     pub time_ms: u64,
     pub offers: Vec<Offer>,
+}
+
+impl Draft {
+    pub fn entries(&self) -> HashSet<Hash> {
+        self.offers.iter().filter_map(|offer| offer.entry).collect()
+    }
 }
 
 #[derive(Debug)]

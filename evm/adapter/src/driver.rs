@@ -117,6 +117,7 @@ impl Run<'_> {
 
     async fn close(&mut self, closed: Cursor) -> Result<()> {
         let (engine, parent, origin) = (&self.driver.engine, self.chain.head(), Origin::from(closed));
+        self.driver.pool.make_room(&self.chain.draft);
         if parent.number < self.stored {
             let block = engine.block((parent.number + 1).into()).await?;
             if block.origin == origin {

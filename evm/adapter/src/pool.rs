@@ -4,7 +4,7 @@ mod queue;
 mod states;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -33,8 +33,8 @@ use crate::{
 
 /// How long a transaction waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
 const PATIENCE: Duration = Duration::from_secs(8);
-/// All that is pending must fit in one block, so that none is skipped for want of space, and the engine cannot fall far
-/// behind. The room is counted in a block's bytes, and gas as the same share of them.
+/// All that the engine has not begun on must fit in one block, so that the adapter overfills no slot, and the engine cannot
+/// fall far behind. The room is counted in a block's bytes, and gas as the same share of them.
 const ROOM: u64 = 8_000_000;
 
 pub struct Pool {
@@ -66,7 +66,7 @@ struct Turn {
 struct Held {
     pending: Arc<Pending>,
     account: Arc<Account>,
-    _room: OwnedSemaphorePermit,
+    room: Option<OwnedSemaphorePermit>,
 }
 
 pub struct Pending {
@@ -133,7 +133,7 @@ impl Pool {
                     let (entry, (promise, has_left)) = (sent.transaction.clone(), Default::default());
                     let pending = Arc::new(Pending { transaction, from, entry, promise, has_left });
                     account.queue.lock().insert(claim);
-                    let held = Held { pending: pending.clone(), account: account.clone(), _room: room };
+                    let held = Held { pending: pending.clone(), account: account.clone(), room: Some(room) };
                     self.pending.lock().insert(hash, held);
                     tokio::spawn(self.clone().await_promise(pending.clone(), sent));
                     return Ok(pending);
@@ -157,9 +157,17 @@ impl Pool {
         self.at_head(address, &mut self.head.clone(), &mut None, deadline, next).await
     }
 
+    /// Frees the room of what a closed slot has, so that the next slot fills while this one is executed.
+    pub fn make_room(&self, block: &Draft) {
+        let entries = block.entries();
+        for held in self.pending.lock().values_mut().filter(|held| entries.contains(&held.pending.entry.id())) {
+            held.room = None;
+        }
+    }
+
     /// Lets go of what a final block has run or skipped, and of what can no longer be ordered.
     pub fn finalize(&self, block: &Draft) {
-        let entries: HashSet<_> = block.offers.iter().filter_map(|offer| offer.entry).collect();
+        let entries = block.entries();
         let is_open = |entry: &Transaction| !entries.contains(&entry.id()) && entry.fields().last_slot() > block.slot;
         self.pending.lock().retain(|_, held| is_open(&held.pending.entry));
     }
