@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{B256, Bytes, U64};
+use alloy_primitives::{B256, Bytes, U64, keccak256};
 use alloy_rpc_types_engine::JwtSecret;
 use rayon::prelude::*;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -101,6 +101,14 @@ async fn alone(mut ethrex: Ethrex, transfers: &[Bytes], block_size: usize, valid
     }
     let time = began.elapsed().as_secs_f64();
     assert_eq!(ran, valid);
+    if let Some(last) = transfers[..valid].chunks(block_size).next_back() {
+        let (began, sample) = (Instant::now(), Vec::from_iter(last.iter().step_by(100)));
+        for raw in &sample {
+            let receipt: Value = ethrex.engine.call("eth_getTransactionReceipt", [keccak256(raw)]).await.unwrap();
+            assert_eq!(receipt["transactionHash"], keccak256(raw).to_string());
+        }
+        println!("{} receipts from a block of {}: {:.2?}", sample.len(), last.len(), began.elapsed());
+    }
     ethrex.process.kill().await.unwrap();
     time
 }

@@ -3,6 +3,7 @@
 mod build;
 mod chain;
 mod context;
+mod receipts;
 mod server;
 
 use std::{

@@ -2,6 +2,8 @@
 //!
 //! Ethrex's own server offers `testing_buildBlockV1` only without authentication, and only up to 2 MB.
 
+use std::sync::Arc;
+
 use alloy_rpc_types_engine::JwtSecret;
 use axum::{
     Json, Router,
@@ -16,12 +18,17 @@ use ethrex_rpc::{
 use serde_json::Value;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
-use crate::build::build_block;
+use crate::{build::build_block, receipts::Receipts};
+
+struct Server {
+    context: RpcApiContext,
+    receipts: Receipts,
+}
 
 pub fn router(context: RpcApiContext, secret: JwtSecret) -> Router {
     Router::new()
         .route("/", routing::post(serve))
-        .with_state(context)
+        .with_state(Arc::new(Server { context, receipts: Receipts::default() }))
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::map_request_with_state(secret, authenticate))
 }
@@ -34,31 +41,32 @@ async fn authenticate(State(secret): State<JwtSecret>, request: Request) -> Resu
 
 /// The handlers execute without yielding, so each request gets a thread, and no `eth_call` holds up a block.
 async fn serve(
-    State(context): State<RpcApiContext>,
+    State(server): State<Arc<Server>>,
     Json(calls): Json<RpcRequestWrapper>,
 ) -> Result<Json<Value>, StatusCode> {
-    let answer = spawn_blocking(move || Handle::current().block_on(answer_all(calls, context)).ok());
+    let answer = spawn_blocking(move || Handle::current().block_on(answer_all(calls, &server)).ok());
     answer.await.ok().flatten().map(Json).ok_or(StatusCode::INTERNAL_SERVER_ERROR)
 }
 
-async fn answer_all(calls: RpcRequestWrapper, context: RpcApiContext) -> Result<Value, RpcErr> {
+async fn answer_all(calls: RpcRequestWrapper, server: &Server) -> Result<Value, RpcErr> {
     match calls {
-        RpcRequestWrapper::Single(call) => answer(call, context).await,
+        RpcRequestWrapper::Single(call) => answer(call, server).await,
         RpcRequestWrapper::Multiple(calls) => {
             let mut answers = Vec::new();
             for call in calls {
-                answers.push(answer(call, context.clone()).await?);
+                answers.push(answer(call, server).await?);
             }
             Ok(answers.into())
         }
     }
 }
 
-async fn answer(call: RpcRequest, context: RpcApiContext) -> Result<Value, RpcErr> {
+async fn answer(call: RpcRequest, Server { context, receipts }: &Server) -> Result<Value, RpcErr> {
     let result = match call.method.as_str() {
-        "testing_buildBlockV1" => build_block(call.params, &context),
-        method if method.starts_with("engine_") => map_authrpc_requests(&call, context).await,
-        _ => map_http_requests(&call, context).await,
+        "testing_buildBlockV1" => build_block(call.params, context),
+        "eth_getTransactionReceipt" => receipts.get(&call, context.clone()).await,
+        method if method.starts_with("engine_") => map_authrpc_requests(&call, context.clone()).await,
+        _ => map_http_requests(&call, context.clone()).await,
     };
     rpc_response(call.id, result)
 }

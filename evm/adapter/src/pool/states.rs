@@ -1,12 +1,14 @@
 //! Accounts' nonces and balances at the engine's head. Reads that overlap share one request.
 
 use alloy_primitives::{Address, U256};
+use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{engine::Engine, error::RpcError};
 
 const MAX_BATCH: usize = 256;
+const MAX_REQUESTS: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct State {
@@ -35,19 +37,21 @@ impl States {
 }
 
 async fn serve(engine: Engine, mut reads: mpsc::Receiver<Read>) {
-    let mut batch = Vec::new();
-    while reads.recv_many(&mut batch, MAX_BATCH).await > 0 {
-        let mut calls = vec![("eth_blockNumber", json!([]))];
-        for (address, _) in &batch {
-            calls.extend(["eth_getTransactionCount", "eth_getBalance"].map(|call| (call, json!([address, "latest"]))));
-        }
-        let numbers = engine.batch::<U256>(calls).await;
-        for (place, (_, caller)) in batch.drain(..).enumerate() {
-            _ = caller.send(numbers.as_ref().map_err(RpcError::clone).map(|numbers| State {
-                block: numbers[0].saturating_to(),
-                nonce: numbers[1 + 2 * place].saturating_to(),
-                balance: numbers[2 + 2 * place],
-            }));
-        }
+    let batches = stream::poll_fn(|context| reads.poll_recv(context)).ready_chunks(MAX_BATCH);
+    batches.for_each_concurrent(MAX_REQUESTS, |batch| answer(&engine, batch)).await;
+}
+
+async fn answer(engine: &Engine, batch: Vec<Read>) {
+    let mut calls = vec![("eth_blockNumber", json!([]))];
+    for (address, _) in &batch {
+        calls.extend(["eth_getTransactionCount", "eth_getBalance"].map(|call| (call, json!([address, "latest"]))));
+    }
+    let numbers = engine.batch::<U256>(calls).await;
+    for (place, (_, caller)) in batch.into_iter().enumerate() {
+        _ = caller.send(numbers.as_ref().map_err(RpcError::clone).map(|numbers| State {
+            block: numbers[0].saturating_to(),
+            nonce: numbers[1 + 2 * place].saturating_to(),
+            balance: numbers[2 + 2 * place],
+        }));
     }
 }
