@@ -43,6 +43,12 @@ struct Answer {
     error: Option<RpcError>,
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Executed {
+    block_number: U64,
+}
+
 impl Engine {
     pub fn new(url: Url, secret: JwtSecret) -> Result<Engine> {
         Ok(Engine { http: reqwest::Client::builder().no_proxy().timeout(CALL_TIME).build()?, url, secret })
@@ -89,6 +95,12 @@ impl Engine {
     pub async fn block(&self, which: BlockNumberOrTag) -> Result<Block> {
         let block: Option<Block> = self.call("eth_getBlockByNumber", (which, false)).await?;
         block.with_context(|| format!("the engine lacks block {which}"))
+    }
+
+    /// The number of the block in which a transaction ran.
+    pub async fn block_of(&self, transaction: B256) -> Result<Option<u64>, RpcError> {
+        let found: Option<Executed> = self.call("eth_getTransactionByHash", [transaction]).await?;
+        Ok(found.map(|found| found.block_number.to()))
     }
 
     /// Builds and stores the next block from the valid ones of `offered`. Returns it, and how many those were.

@@ -5,6 +5,7 @@ mod states;
 
 use std::{
     collections::HashMap,
+    mem,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -31,7 +32,7 @@ use crate::{
     transaction::{Claim, check_limits, decode},
 };
 
-/// How long a transaction waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
+/// How long a transaction waits for the engine and for room, or for earlier nonces. Viem gives up after 10 s.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// All that the engine has not begun on must fit in one block, so that the adapter overfills no slot, and the engine cannot
 /// fall far behind. The room is counted in a block's bytes, and gas as the same share of them.
@@ -114,7 +115,8 @@ impl Pool {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
         let (hash, claim) = (*transaction.tx_hash(), Claim::of(&transaction, from));
-        let (account, mut heads, deadline) = (self.account(from), self.head.clone(), Instant::now() + PATIENCE);
+        let (account, mut heads) = (self.account(from), self.head.clone());
+        let (mut deadline, mut was_early) = (Instant::now() + PATIENCE, false);
         loop {
             let mut turn = account.turn.lock().await;
             if let Some(repeated) = self.get(&hash) {
@@ -140,6 +142,9 @@ impl Pool {
                 }
                 (Verdict::Early { next, turn: mut earlier }, _) => {
                     drop(turn);
+                    if !mem::replace(&mut was_early, true) {
+                        deadline = Instant::now() + PATIENCE;
+                    }
                     tokio::select! {
                         biased;
                         _ = earlier.changed() => {}

@@ -121,7 +121,7 @@ async fn through_adapter(mut ethrex: Ethrex, node: &Path, transfers: &[Bytes]) -
     let (mut devnet, gateway) = run(node, "devnet --dir net").await;
     let program = Path::new(env!("CARGO_BIN_EXE_tidewater-ethrex")).with_file_name("tidewater-evm");
     let files = "--genesis net/genesis.json --key net/funded.key --jwt-secret jwt.hex";
-    let (_adapter, url) =
+    let (mut process, url) =
         run(&program, &format!("run {files} --node {gateway} --engine {} --listen 127.0.0.1:0", ethrex.url)).await;
     // The adapter ignores the token.
     let adapter = Engine::new(url.parse().unwrap(), JwtSecret::random()).unwrap();
@@ -154,7 +154,8 @@ async fn through_adapter(mut ethrex: Ethrex, node: &Path, transfers: &[Bytes]) -
         }
     }
     let time = began.elapsed().as_secs_f64();
-    devnet.kill().await.unwrap();
-    ethrex.process.kill().await.unwrap();
+    for child in [&mut process, &mut devnet, &mut ethrex.process] {
+        child.kill().await.unwrap();
+    }
     time
 }

@@ -13,9 +13,10 @@ use axum::{
 };
 use ethrex_rpc::{
     RpcApiContext, RpcErr, RpcRequestWrapper, map_http_requests, rpc::map_authrpc_requests, rpc_response,
-    utils::RpcRequest,
+    types::block_identifier::BlockIdentifier, utils::RpcRequest,
 };
-use serde_json::Value;
+use ethrex_storage::Store;
+use serde_json::{Value, json};
 use tokio::{runtime::Handle, task::spawn_blocking};
 
 use crate::{build::build_block, receipts::Receipts};
@@ -64,9 +65,25 @@ async fn answer_all(calls: RpcRequestWrapper, server: &Server) -> Result<Value, 
 async fn answer(call: RpcRequest, Server { context, receipts }: &Server) -> Result<Value, RpcErr> {
     let result = match call.method.as_str() {
         "testing_buildBlockV1" => build_block(call.params, context),
+        "eth_getAccount" => account(&call, &context.storage).await,
         "eth_getTransactionReceipt" => receipts.get(&call, context.clone()).await,
         method if method.starts_with("engine_") => map_authrpc_requests(&call, context.clone()).await,
         _ => map_http_requests(&call, context.clone()).await,
     };
     rpc_response(call.id, result)
+}
+
+/// The nonce and the balance from one walk of the trie.
+async fn account(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let (address, block) = serde_json::from_value(json!(call.params))?;
+    let Some(number) = BlockIdentifier::parse(block, 1)?.resolve_block_number(store).await? else {
+        return Ok(Value::Null);
+    };
+    let state = store.get_account_state(number, address).await?.unwrap_or_default();
+    Ok(json!({
+        "nonce": format!("{:#x}", state.nonce),
+        "balance": state.balance,
+        "codeHash": state.code_hash,
+        "storageRoot": state.storage_root,
+    }))
 }

@@ -1,19 +1,24 @@
 //! Accounts' nonces and balances at the engine's head. Reads that overlap share one request.
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, U64, U256};
 use futures_util::{StreamExt, stream};
-use serde_json::json;
+use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{engine::Engine, error::RpcError};
+use crate::{
+    engine::{Engine, NO_PARAMS},
+    error::RpcError,
+};
 
 const MAX_BATCH: usize = 256;
 const MAX_REQUESTS: usize = 3;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Deserialize)]
 pub struct State {
     /// The engine's head was at least here.
+    #[serde(skip)]
     pub block: u64,
+    #[serde(with = "alloy_serde::quantity")]
     pub nonce: u64,
     pub balance: U256,
 }
@@ -42,16 +47,14 @@ async fn serve(engine: Engine, mut reads: mpsc::Receiver<Read>) {
 }
 
 async fn answer(engine: &Engine, batch: Vec<Read>) {
-    let mut calls = vec![("eth_blockNumber", json!([]))];
-    for (address, _) in &batch {
-        calls.extend(["eth_getTransactionCount", "eth_getBalance"].map(|call| (call, json!([address, "latest"]))));
-    }
-    let numbers = engine.batch::<U256>(calls).await;
+    let read = async {
+        let block: U64 = engine.call("eth_blockNumber", NO_PARAMS).await?;
+        let calls = batch.iter().map(|(address, _)| ("eth_getAccount", (address, "latest")));
+        Ok::<_, RpcError>((block.to(), engine.batch::<State>(calls.collect()).await?))
+    };
+    let read = read.await;
     for (place, (_, caller)) in batch.into_iter().enumerate() {
-        _ = caller.send(numbers.as_ref().map_err(RpcError::clone).map(|numbers| State {
-            block: numbers[0].saturating_to(),
-            nonce: numbers[1 + 2 * place].saturating_to(),
-            balance: numbers[2 + 2 * place],
-        }));
+        let state = read.as_ref().map(|(block, states)| State { block: *block, ..states[place] });
+        _ = caller.send(state.map_err(RpcError::clone));
     }
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::Transaction;
+use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
@@ -102,14 +103,30 @@ impl Methods {
         self.engine.call(method, params).await
     }
 
-    /// `None` if it has run already. So a wallet that repeats a call after a timeout gets the same answer.
+    /// `None` if it has run already, so a wallet that repeats a call gets the same answer. The pool could not count such
+    /// a transaction after a rewind, so this waits until its block is safe.
     async fn submit(&self, raw: &Bytes) -> Result<Option<Arc<Pending>>, RpcError> {
-        match self.pool.submit(raw).await {
-            Err(refusal) if refusal.code == RpcError::REFUSED => {
-                self.pass("eth_getTransactionByHash", [keccak256(raw)]).await?.map(|_| None).ok_or(refusal)
+        let (mut heads, deadline) = (self.head.clone(), Instant::now() + Duration::from_millis(RECEIPT_WAIT_MS));
+        loop {
+            heads.mark_unchanged();
+            let refusal = match self.pool.submit(raw).await {
+                Err(refusal) if refusal.code == RpcError::REFUSED => refusal,
+                submitted => return submitted.map(Some),
+            };
+            let turn = self.passed.acquire().await;
+            match self.engine.block_of(keccak256(raw)).await? {
+                None if !heads.has_changed().unwrap_or(false) => return Err(refusal),
+                Some(number) if number <= self.safe_number().await? => return Ok(None),
+                _ => drop(turn),
             }
-            submitted => submitted.map(Some),
+            if !matches!(timeout_at(deadline, heads.changed()).await, Ok(Ok(()))) {
+                return Err(RpcError::unavailable("the transaction has run, but its block is not yet safe"));
+            }
         }
+    }
+
+    async fn safe_number(&self) -> Result<u64, RpcError> {
+        Ok(self.engine.block(BlockNumberOrTag::Safe).await.map_err(RpcError::unavailable)?.number)
     }
 
     async fn send(&self, raw: Bytes) -> Result<B256, RpcError> {

@@ -4,9 +4,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use alloy_primitives::{B256, U64, keccak256};
+use alloy_primitives::{B256, keccak256};
 use anyhow::{Context, Result};
-use serde::Deserialize;
 use tidewater_client::{Client, Event, FeedOptions, Level, Preconfirmation, Transaction};
 use tokio::{sync::Semaphore, time::timeout};
 
@@ -19,12 +18,6 @@ pub struct Preconfirmations {
     client: Client,
     engine: Engine,
     searches: Semaphore,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Executed {
-    block_number: U64,
 }
 
 impl Preconfirmations {
@@ -48,10 +41,10 @@ impl Preconfirmations {
     /// The first entry with that payload in the slot in which it ran, and its index.
     async fn search(&self, hash: B256) -> Result<Option<(u64, Transaction)>> {
         let _turn = self.searches.acquire().await?;
-        let Some(Executed { block_number }) = self.engine.call("eth_getTransactionByHash", [hash]).await? else {
+        let Some(number) = self.engine.block_of(hash).await? else {
             return Ok(None);
         };
-        let parent = self.engine.block(block_number.to::<u64>().saturating_sub(1).into()).await?;
+        let parent = self.engine.block(number.saturating_sub(1).into()).await?;
         let mut feed = self.client.feed(FeedOptions { after: parent.closed()?, ..FeedOptions::default() });
         while let Some((_, event)) = feed.next().await.transpose()? {
             match event {
