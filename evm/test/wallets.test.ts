@@ -119,6 +119,18 @@ const checks: Record<string, () => Promise<void>> = {
     );
     assert.equal(await wallet.getTransactionCount({ address: wallet.account.address, blockTag: "pending" }), 200);
     await until("all payments", async () => (await wallet.getBalance({ address: to })) === 200n, PATIENCE_MS);
+
+    // Ethers can need the answer to such a batch before it signs the missing nonce.
+    const early = await payment(wallet.account, to, 201);
+    const mixed = [
+      { id: 1, method: "eth_sendRawTransaction", params: [early] },
+      { id: 2, method: "eth_gasPrice" },
+    ];
+    const [parked] = await post<Answer[]>(devnet.url, JSON.stringify(mixed));
+    assert.equal(parked?.error ?? parked?.result, keccak256(early));
+    assert.equal(await call(devnet.url, "tw_getPreconfirmation", keccak256(early)), null);
+    await send(await payment(wallet.account, to, 200));
+    await until("both payments", async () => (await wallet.getBalance({ address: to })) === 202n, PATIENCE_MS);
   },
 
   async "a hash has a preconfirmation, before and after its block, and a repeat runs once"() {

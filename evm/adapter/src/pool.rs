@@ -5,7 +5,6 @@ mod states;
 
 use std::{
     collections::HashMap,
-    mem,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -32,7 +31,7 @@ use crate::{
     transaction::{Claim, check_limits, decode},
 };
 
-/// How long a transaction waits for the engine and for room, or for earlier nonces. Viem gives up after 10 s.
+/// How long a transaction waits for the engine and for room. Viem gives up after 10 s.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// All that the engine has not begun on must fit in one block, so that the adapter overfills no slot, and the engine cannot
 /// fall far behind. The room is counted in a block's bytes, and gas as the same share of them.
@@ -110,14 +109,15 @@ impl Pool {
     }
 
     /// Starts a transaction on its way, unless it already is. After an error, nothing was sent.
-    pub async fn submit(self: &Arc<Self>, raw: &[u8]) -> Result<Arc<Pending>, RpcError> {
+    pub async fn submit(self: &Arc<Self>, raw: &[u8], gap_wait: Duration) -> Result<Arc<Pending>, RpcError> {
         let refused = |why: anyhow::Error| RpcError::refused(format_args!("{why:#}"));
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
         let (hash, claim) = (*transaction.tx_hash(), Claim::of(&transaction, from));
         let (account, mut heads) = (self.account(from), self.head.clone());
-        let (mut deadline, mut was_early) = (Instant::now() + PATIENCE, false);
+        let mut gap_deadline = None;
         loop {
+            let deadline = Instant::now() + PATIENCE;
             let mut turn = account.turn.lock().await;
             if let Some(repeated) = self.get(&hash) {
                 return Ok(repeated);
@@ -142,13 +142,11 @@ impl Pool {
                 }
                 (Verdict::Early { next, turn: mut earlier }, _) => {
                     drop(turn);
-                    if !mem::replace(&mut was_early, true) {
-                        deadline = Instant::now() + PATIENCE;
-                    }
+                    let gap_deadline = *gap_deadline.get_or_insert(Instant::now() + gap_wait);
                     tokio::select! {
                         biased;
                         _ = earlier.changed() => {}
-                        () = sleep_until(deadline) => return Err(RpcError::nonce_gap(next, claim.nonce)),
+                        () = sleep_until(gap_deadline) => return Err(RpcError::nonce_gap(next, claim.nonce)),
                         _ = heads.changed() => {}
                     }
                 }

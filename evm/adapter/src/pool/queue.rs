@@ -51,10 +51,8 @@ impl Queue {
         } else if cost > free {
             let why = format_args!("insufficient funds for gas * price + value: have {free}, want {cost}");
             Err(RpcError::refused(why))
-        } else if nonce - state.nonce >= MAX_AHEAD && nonce == next {
-            Err(RpcError::overloaded(format_args!("the account has {MAX_AHEAD} pending transactions")))
         } else if nonce - state.nonce >= MAX_AHEAD {
-            Err(RpcError::nonce_gap(next, nonce))
+            Err(RpcError::overloaded(format_args!("nonce too high: only {MAX_AHEAD} of an account can be pending")))
         } else if nonce == next {
             Ok(Verdict::Next)
         } else {
@@ -128,6 +126,6 @@ mod tests {
     fn an_account_cannot_queue_without_end() {
         let mut queue = queue(0..MAX_AHEAD);
         let mut code = |nonce| queue.judge(claim(nonce, 0), &state(0, 0)).unwrap_err().code;
-        assert_eq!([code(MAX_AHEAD), code(u64::MAX)], [-32005, 6]);
+        assert_eq!([code(MAX_AHEAD), code(u64::MAX)], [-32005; 2]);
     }
 }
