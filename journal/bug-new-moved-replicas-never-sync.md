@@ -16,3 +16,6 @@ to sync file by file would take hours on an old chain.
 **A backup that is copied into the old folder.** A reading, which a model did, suspected that this goes unnoticed. A copy that is written over `home` frees the room that is set aside behind it, and the start syncs; the test has that case.
 A tool that skips unchanged files leaves `home` alone, and so does a copy of single files. That start does not sync. A power cut within the write-back can then empty the files that were put back, and they have to come from another replica or the backup again.
 To notice it, every start would have to sync or to look at every folder of the archive.
+
+**Later**, every start did sync the file system. Beside a large build, three replicas with 15 files each then took over 19 s to restart, and a test's sign-off found no ledger.
+So a folder of up to 1,000 files is synced file by file. A larger one still waits for other programs' writes.
