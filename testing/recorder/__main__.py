@@ -14,6 +14,7 @@ import sys
 from pathlib import Path
 
 from . import operators as operators
+from . import returns as returns
 from .doctor import doctor
 from .faults import SCENARIOS
 from .formats import Json

@@ -6,7 +6,7 @@ from .evidence import Evidence
 from .formats import INVALID, LEVELS, REFUSALS, SAVED, SETTLED, InvalidError, Json, Reader, require, run_root, unhex
 from .record import NEVER, Call, Record, Submission
 
-REFUSED = {*REFUSALS, "rate_limited"}
+REFUSED = {*REFUSALS, "rate_limited", "not_admitted"}
 
 
 class Answers(Evidence):
@@ -121,6 +121,8 @@ class Answers(Evidence):
             )
             if not (answer == "unknown_version" and transaction.after and may_be_older):
                 self.find("valid called invalid", who, answer)
+        if answer == "not_admitted" and transaction.kind != "unpaid":
+            self.find("refused in the name of an application that admits it", who)
         if answer == "expired" and is_ordered:
             self.find("expired, though in the log", who, self.index[id])
         if answer == "expired" and is_new_and_plain and not hurt(None, time, answered, 3):

@@ -38,6 +38,9 @@ class Settings:
     founder: str = ""
     # If given, the lab wraps each node in this `[network]` of its scenarios, and every kill is a power cut.
     wrapped: Json = None
+    # Whether the gateways ask an application that refuses some transactions, and whether a user queues messages.
+    admission: bool = False
+    messages: bool = False
     # The scenario's own.
     options: Json = field(default_factory=dict)
 
@@ -70,7 +73,8 @@ class Cluster:
         self.gateways = [self.add_node("gateway", 2, number) for number in range(settings.gateways)]
         self.followers = [self.add_node("follower", 3, number) for number in range(settings.followers)]
         founders, path = self.replicas + self.gateways, out / "genesis.json"
-        self.set_up("genesis", "--name", "record", "--out", path, *(out / f"{name}.json" for name in founders))
+        fund = f"--fund={self.set_up('key', 'new', out / 'user.key').strip()}={10**12}"
+        self.set_up("genesis", "--name", "record", "--out", path, fund, *(out / f"{name}.json" for name in founders))
         genesis = json.loads(path.read_text()) | settings.genesis
         path.write_text(json.dumps(genesis))
         surroundings = {"seed": settings.seed, "network": settings.wrapped, "power_loss": True, "liars": False}
@@ -84,7 +88,8 @@ class Cluster:
         self.filters: dict[int, list[str]] = {}
 
     def set_up(self, *args: object) -> str:
-        return subprocess.run([self.program, *map(str, args)], check=True, capture_output=True, text=True).stdout
+        words = [str(self.program), *map(str, args)]
+        return subprocess.run(words, check=True, capture_output=True, text=True, stdin=subprocess.DEVNULL).stdout
 
     def add_node(self, role: str, net: int, number: int) -> str:
         name = f"{role[0]}{number}"
@@ -93,9 +98,11 @@ class Cluster:
         node.folder.mkdir()
         key, zone = self.set_up("key", "new", node.folder / "node.key").strip(), number % self.settings.zones
         self.peers.append({"name": name, "role": role, "key": key, "address": f"{node.host}:7400", "zone": zone})
+        asks = role == "gateway" and self.settings.admission
+        admission = f'[admission]\nurl = "http://{node.host}:7500"\n' if asks else ""
         node.config.write_text(
             f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n[network]\nlisten = "{node.host}:7400"\n'
-            f'[api]\nlisten = "{node.host}:7401"\n{self.settings.config}\n'
+            f'[api]\nlisten = "{node.host}:7401"\n{self.settings.config}\n{admission}'
         )
         if role != "follower":
             more = ["--zone", f"z{zone}", "--api", node.api] if role == "gateway" else []
@@ -229,6 +236,7 @@ class Cluster:
             return "{ " + ",".join(str(self.nodes[name].group) for name in names) + " }"
 
         spell, rules = self.spell(what, names), []
+        spell.parted = () if only else pairs
         for senders, receivers in (pair for pair in pairs if all(pair)):
             hosts = ",".join(self.nodes[name].host for name in receivers)
             rules.append(f"meta mark {groups(senders)} ip daddr {{ {hosts} }} {only} drop")

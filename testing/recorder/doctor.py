@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from .formats import REFUSALS, Json, Page, Reader, u64, unhex
 from .judge import Judge
-from .record import Call, Record
+from .record import Call, Record, Spell
 
 
 def sent_once(record: Record) -> set[bytes]:
@@ -131,13 +131,31 @@ def backdate(record: Record) -> None:
     record.frames = [(time - 3, connection, frame) for time, connection, frame in record.frames]
 
 
+def unpaid(record: Record) -> None:
+    id = settled(record)[100]
+    record.transactions[id] = record.transactions[id]._replace(kind="unpaid")
+
+
+def drop_message(record: Record) -> None:
+    record.queued["00"] = record.start
+    record.feeds.setdefault("final", [])
+
+
+def unready(record: Record) -> None:
+    """A cut leaves just a quorum together, and those deny being ready."""
+    names = [gateway["name"] for gateway in record.genesis["gateways"]]
+    most, few = names[: (quorum := (len(names) + 5) // 2)], names[quorum:]
+    record.spells = [Spell(record.start, "nopeers", few, parted=[(few, most), (most, few)])]
+    record.polls = [poll._replace(readyz=503) for poll in record.polls if poll.node in most]
+
+
 def doctor(record: Record) -> bool:
     """Whether every change was caught."""
     untouched, stored, missed = Judge(record).findings, pickle.dumps(record), 0
     print("untouched:", {name: len(found) for name, found in untouched.items()})
     for change in (
         *(swap, one_node, twice, refuse, expired, answer_twice, forge, reorder, never, deny, null, fate, shrink, gap),
-        *(slash, charge, overtake, backdate),
+        *(slash, charge, overtake, backdate, unpaid, drop_message, unready),
     ):
         change(copy := pickle.loads(stored))
         grown = [name for name, found in Judge(copy).findings.items() if len(found) > len(untouched.get(name, []))]

@@ -9,7 +9,7 @@ from .record import NEVER, Record
 # The code and the retry time of each cause that the recorder's clients can meet.
 ERRORS: dict[str, tuple[int, int | None]] = {
     **dict.fromkeys(["malformed", "unknown_version", "payload_too_large", "wrong_chain"], (1, None)),
-    **dict.fromkeys(["bad_signature", "expired", "not_a_gateway"], (1, None)),
+    **dict.fromkeys(["bad_signature", "expired", "not_a_gateway", "not_admitted"], (1, None)),
     **dict.fromkeys(["expiry_too_far", "backlog_full", "schedule_ended"], (1, 2000)),
     **dict.fromkeys(["overloaded", "predecessor_missing"], (1, 100)),
     "unavailable": (1, 250),

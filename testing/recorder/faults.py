@@ -40,6 +40,20 @@ async def hurt(run: Run, names: Names, fault: str, seconds: float, delay: float 
         while now() < deadline:
             await run.pause(names, rng.uniform(0.05, 0.5))
             await sleep(rng.uniform(0.02, 0.4))
+    elif fault in ("full-disk", "slow-disk", "clock-jump"):
+        if run.settings.wrapped is None:
+            raise ValueError(f"{fault} needs `wrapped`")
+        spell = run.spell(fault, names)
+        run.switch(names, fault)
+        await sleep(seconds)
+        if rng.random() < 0.4:
+            await hurt(run, names, "kill", 0)
+        run.switch(names)
+        spell.end = now()
+    elif fault == "application":
+        spell = run.spell(fault, names)
+        await sleep(seconds)
+        spell.end = now()
     else:
         spell = run.disconnect(fault, names)
         await sleep(seconds)

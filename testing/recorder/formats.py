@@ -368,6 +368,8 @@ class Reader:
                 return {"fragment": self.signed_header(), "backing": self.backing(), "runs": self.vec(run)}
             case 1:
                 return {"tag": self.number(8), "cause": REFUSALS[self.number(1)]}
+            case 3:
+                return {"tag": self.number(8), "cause": "not_admitted"}
         return {"tag": self.number(8), "cause": "unknown"}
 
     def fragment(self) -> tuple[Json, list[bytes]]:

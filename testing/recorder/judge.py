@@ -8,6 +8,9 @@ from .evidence import LENGTHS
 from .formats import LEVELS, Json, conflicts, unhex
 from .record import NEVER, Poll, Record, Session
 
+BARRED = ("bad_signature", "wrong_chain", "unpaid")
+DOWN = ("kill", "wipe", "term", "pause")
+
 
 class Judge(Answers):
     def __init__(self, record: Record) -> None:
@@ -20,6 +23,7 @@ class Judge(Answers):
         for session in record.sessions:
             self.check_session(session)
         self.check_calls()
+        self.check_feeds()
         self.check_lengths()
         self.check_readiness()
         self.check_stakes()
@@ -36,7 +40,7 @@ class Judge(Answers):
             if id in seen:
                 self.find("twice in the log", seen[id], index)
             sent = record.transactions.get(id)
-            if not sent or sent.kind in ("bad_signature", "wrong_chain") or not slot <= sent.expiry <= slot + 32:
+            if not sent or sent.kind in BARRED or not slot <= sent.expiry <= slot + 32:
                 self.find("invalid entry", index, slot, sent)
             elif sent.after and not (sent.after[0] in seen and slot <= sent.after[1] and self.chain.version(slot) >= 5):
                 self.find("successor not behind its predecessor", index, slot, self.index.get(sent.after[0]))
@@ -83,6 +87,30 @@ class Judge(Answers):
             if start + len(view) < self.record.settled:
                 self.find("subscription stuck", who, start + len(view), self.record.settled)
 
+    def check_feeds(self) -> None:
+        record, places = self.record, set[tuple[tuple[int, str], ...]]()
+        for level, events in record.feeds.items():
+            slot, messages = 0, list[tuple[int, str]]()
+            for time, event in events:
+                slot = event.get("slot", slot)
+                if event["event"] != "message":
+                    continue
+                if int(event["number"]) != len(messages):
+                    self.find("messages out of order", level, event["number"], len(messages))
+                messages.append((slot, payload := event["payload"]))
+                queued = record.queued.get(payload, NEVER)
+                is_late = level == "final" and time - queued > 2 * record.genesis["block_ms"] / 1000 + 5
+                if is_late and not self.hurt(None, queued, time, 5):
+                    self.find("message late with no fault", self.when(queued), self.when(time))
+            given = Counter(payload for _, payload in messages)
+            for payload in {*given, *record.queued}:
+                is_owed = record.queued.get(payload, NEVER) < NEVER
+                if not is_owed <= given[payload] <= (payload in record.queued):
+                    self.find("message not given once", level, payload, given[payload])
+            places.add(tuple(messages))
+        if len(places) > 1:
+            self.find("feeds place messages differently")
+
     def check_lengths(self) -> None:
         for (node, life), answers in self.said.items():
             for _, asked, said in answers:
@@ -92,6 +120,19 @@ class Judge(Answers):
                     is_excused = level == "saved" and self.is_on_fork(node, said[level], asked)
                     if said[level] < (before := self.length(node, life, asked, level)) and not is_excused:
                         self.find(f"{level} length shrank", node, self.when(asked), before, said[level])
+
+    def is_cut_from_quorum(self, node: str, start: float, end: float) -> bool:
+        """Whether at some moment cuts left it too few running gateways. A cut can name the side that goes on."""
+        gateways = {gateway["name"] for gateway in self.record.genesis["gateways"]}
+        spells = [spell for spell in self.record.spells if spell.start <= end and spell.end >= start]
+        for time in (max(start, spell.start) for spell in spells):
+            current = [spell for spell in spells if spell.start <= time <= spell.end]
+            sides = [sides for spell in current for pair in spell.parted for sides in (pair, pair[::-1])]
+            parted = gateways & {name for own, others in sides if node in own for name in others}
+            down = {name for spell in current if spell.what in DOWN for name in spell.nodes}
+            if parted and len(gateways - parted - down) < (len(gateways) + 5) // 2:
+                return True
+        return False
 
     def check_readiness(self) -> None:
         """Each of these counts if it holds for over 2 s."""
@@ -107,6 +148,7 @@ class Judge(Answers):
                 b"no running or coming epoch" not in poll.reason
                 and self.when(poll.start) > 12
                 and not any(self.hurt(node, poll.start, poll.end, 12) for node in needed)
+                and not (poll.node not in replicas and self.is_cut_from_quorum(poll.node, poll.start - 12, poll.end))
                 and self.world_length(poll.start, "final") > self.world_length(poll.start - 1.5, "final")
             )
 

@@ -1,6 +1,6 @@
 """All that a run's clients sent and got, and the faults that they met. Times are Unix seconds."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -72,6 +72,8 @@ class Spell:
     what: str
     nodes: list[str]
     end: float = NEVER
+    # The senders and the receivers between which nothing passes.
+    parted: Sequence[tuple[Sequence[str], Sequence[str]]] = ()
 
 
 @dataclass
@@ -123,6 +125,9 @@ class Record:
     logs: dict[str, list[Page]] = field(default_factory=dict)
     # The last fate of each saved promise that lost, by transaction and slot.
     fates: dict[tuple[bytes, int], str] = field(default_factory=dict)
+    # When the ledger accepted each payload for its queue, if ever, and the slots and messages of each level's feed.
+    queued: dict[str, float] = field(default_factory=dict)
+    feeds: dict[str, list[tuple[float, Json]]] = field(default_factory=dict)
     spells: list[Spell] = field(default_factory=list)
     sign_offs: list[SignOff] = field(default_factory=list)
     resumptions: list[Resumption] = field(default_factory=list)

@@ -5,23 +5,26 @@ import os
 from collections.abc import Awaitable, Callable
 from time import time as now
 
+from .application import Application
 from .formats import LEVELS, Json, Reader, end, unhex
 from .record import NEVER
-from .senders import Senders
 
 Scenario = Callable[["Run"], Awaitable[None]]
 
 
-class Run(Senders):
+class Run(Application):
     async def play(self, scenario: Scenario) -> None:
         try:
             self.load_filters()
+            if self.settings.admission:
+                self.spawn(self.admit())
             self.start(*self.nodes)
             await self.ready(*self.nodes)
             self.start_clients()
             await self.resumed("start")
             await asyncio.sleep(2)
             await scenario(self)
+            self.is_queueing = False
             await self.drain()
             hurt = {name for spell in self.record.spells if spell.end == NEVER for name in spell.nodes}
             sound = [name for name in self.up(self.gateways + self.followers) if name not in hurt]
@@ -29,6 +32,7 @@ class Run(Senders):
             readers = [name for name in wiped if name in sound][-2:] + sound[-1:] + self.rng.sample(sound, 2)
             await asyncio.gather(*map(self.read_log, set(readers)))
             await self.await_payment(sound)
+            await self.await_messages()
         finally:
             for task in list(self.tasks):
                 task.cancel()
@@ -43,6 +47,9 @@ class Run(Senders):
                 self.spawn(self.keep_link(name, way))
         for work in (*map(self.poll, self.nodes), self.keep_sending(), self.keep_asking(), self.watch_ledger()):
             self.spawn(work)
+        if self.settings.messages:
+            for work in (self.keep_queueing(), self.read_feed("final"), self.read_feed("settled")):
+                self.spawn(work)
         for level in LEVELS[1:]:
             for pool in (self.followers or self.gateways, self.gateways):
                 self.spawn(self.subscribe(level, pool))

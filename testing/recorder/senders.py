@@ -53,6 +53,7 @@ class Senders(Observers):
 
     def make(self, kind: str = "") -> Signed:
         dice = self.dice
+        kind = kind or ("unpaid" if self.settings.admission and dice.random() < 0.05 else "")
         kind = kind or dice.choices(list(KINDS), list(KINDS.values()))[0]
         expiry = max(0, self.current_slot() + dice.choice(EXPIRIES.get(kind, [6, 20, 20])))
         size = dice.choice([9000, 40000, 131072] if dice.random() < self.settings.big else [0, 48, 48, 96, 400, 900])
