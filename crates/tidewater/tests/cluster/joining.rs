@@ -2,10 +2,11 @@
 
 use std::{fs, time::Duration};
 
+use rustix::process::Signal;
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::Query;
 use tidewater_ledger_client::Client;
-use tidewater_node::cluster::Ports;
+use tidewater_node::{Role, cluster::Ports};
 use tidewater_rules::{PublicKey, SecretKey};
 
 use crate::{doctor::diagnosed, harness::*};
@@ -91,12 +92,21 @@ async fn joins_that_are_killed_or_overlap_pay_one_stake() {
     says(&bench, &paying("killed", "killed"), "as gateway 8").await;
 
     // Each copy of the folder stands for a run that has ended while its payment is still on its way.
-    let copies = ["a", "b", "c", "d"].map(|copy| {
+    let mut copies = Vec::new();
+    for copy in ["a", "b", "c", "d", "e", "f"] {
         fs::create_dir(dir.join(copy)).unwrap();
         keys::create_from_seed(&dir.join(copy).join("node.key"), [8; 32]).unwrap();
-        paying(copy, "twice")
-    });
-    for run in copies.each_ref().map(|line| Process::start(dir, line)) {
+        says(&bench, &join_line(&ports, copy, "twice"), "lacks").await;
+        copies.push(paying(copy, "twice"));
+    }
+    // A ledger that pauses while they start lets them all go at once.
+    let signal_ledger =
+        |signal| bench.cluster.with_role(Role::Ledger).for_each(|node| bench.signal(&node.name, signal));
+    signal_ledger(Signal::STOP);
+    let runs = Vec::from_iter(copies.iter().map(|line| Process::start(dir, line)));
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    signal_ledger(Signal::CONT);
+    for run in runs {
         run.exit().await;
     }
     says(&bench, &copies[0], "as gateway 9").await;
