@@ -174,25 +174,27 @@ impl Link {
         }
         let connection = self.connection.clone();
         let _turn = connection.bulk_turn().await;
+        let _reprieve = self.is_gentle.then(|| connection.reprieve());
+        if self.is_gentle && rest.len() > STEP_BYTES {
+            self.patience = self.patience.max(BULK_PATIENCE);
+        }
         _ = self.output.set_priority(-1);
         self.write(rest, true).await
     }
 
     async fn write(&mut self, mut bytes: &[u8], is_large: bool) -> io::Result<()> {
-        let (length, started) = (bytes.len(), Instant::now());
+        let (length, started, is_gentle) = (bytes.len(), Instant::now(), is_large && self.is_gentle);
+        let (mut most_bytes, mut arrived) = (if is_gentle { GENTLE_BYTES } else { u64::MAX }, 0);
         while !bytes.is_empty() {
             self.waiting_since = Some(Instant::now());
-            let share = GENTLE_QUEUE.div_duration_f64(GENTLE_QUEUE + started.elapsed());
-            let beyond_first = ((length - bytes.len()) as u64).saturating_sub(GENTLE_BYTES);
-            let gentle = GENTLE_BYTES + (beyond_first as f64 * share) as u64;
-            let most_bytes = if is_large && self.is_gentle { gentle } else { u64::MAX };
-            let write = write_some(
-                &self.connection,
-                &mut self.output,
-                &bytes[..bytes.len().min(STEP_BYTES)],
-                is_large,
-                most_bytes,
-            );
+            if is_gentle {
+                let acknowledged = ((length - bytes.len()) as u64).saturating_sub(most_bytes);
+                let share = GENTLE_QUEUE.div_duration_f64(GENTLE_QUEUE + started.elapsed());
+                arrived = arrived.max(acknowledged);
+                most_bytes = GENTLE_BYTES + (arrived as f64 * share) as u64;
+            }
+            let step = bytes.len().min(most_bytes.min(STEP_BYTES as u64) as usize);
+            let write = write_some(&self.connection, &mut self.output, &bytes[..step], is_large, most_bytes);
             let patience = if is_large { self.patience.max(BULK_PATIENCE / 2) } else { self.patience };
             let written = while_moving(&self.connection, patience, write).await??;
             self.waiting_since = None;

@@ -77,6 +77,8 @@ struct Shared {
     bulk: Mutex<()>,
     /// A link has waited on it in vain, so it gets no new ones.
     is_retired: AtomicBool,
+    /// While anyone holds a clone of this, it is not retired.
+    reprieve: Arc<()>,
     /// Set once the other end is trusted with this one's memory. QUIC cannot take a window back, so it is paid for to the end.
     width: OnceLock<Option<OwnedSemaphorePermit>>,
 }
@@ -98,8 +100,8 @@ impl Connection {
                 () = async { while probed.read_datagram().await.is_ok() {} } => {}
             }
         });
-        let (carried, bulk, is_retired, width) = Default::default();
-        Connection(Arc::new(Shared { quic, flow, written, carried, bulk, is_retired, width }))
+        let (carried, bulk, is_retired, reprieve, width) = Default::default();
+        Connection(Arc::new(Shared { quic, flow, written, carried, bulk, is_retired, reprieve, width }))
     }
 
     /// The other end learns of the link with its first frame.
@@ -155,7 +157,12 @@ impl Connection {
     }
 
     pub(crate) fn retire(&self) {
-        self.0.is_retired.store(true, Relaxed);
+        self.0.is_retired.fetch_or(Arc::strong_count(&self.0.reprieve) == 1, Relaxed);
+    }
+
+    /// Calls time out behind a body on a slow line, and the handshakes of new connections would leave that body no room.
+    pub(crate) fn reprieve(&self) -> Arc<()> {
+        self.0.reprieve.clone()
     }
 
     /// Only what the line takes may wait here, which bounds what a stranger can have held for it. Small frames pass large ones.
