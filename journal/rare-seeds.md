@@ -14,6 +14,9 @@ word on slot 5, which no quorum had wished for. Peers now answer with the highes
 
 **A sign-off took a minute** (`losses`, 734000015 at `8d070905`). One fragment was on no disk, and honest nodes gave notice of the seven above it. The ledger waited for the gap. A node now gives notice only of what it holds whole.
 
+**Still open** (1013000645 at `e59664cd`). Of eight gateways, two are cut off and six restart, two of them on old disks. Four answers give nobody a horizon, so the chain waits. By the trace that is right, and the checker is
+wrong: it takes an old disk for a record until its gateway has rejoined. The checker is unchanged.
+
 ## The simulator's speed
 
 A run takes 0.4 to 0.9 s of a core. Its profile is flat: copying has 7%, SHA-256 6%, and nothing else 3%. No cheap change would make it much faster, and none was made.

@@ -84,10 +84,11 @@ That passed its unit test, with an upload of 32 minutes, and changed nothing on 
 | --- | --- | --- | --- |
 | Before | not run | not run | lost |
 | The final log's notice goes first, and replicas no longer cut a request off at 20 s (`0aa1f838`) | lost | lost | lost |
-| A request to the board starts with 3 KiB in flight, not 115 KB (`3c8e150b`) | kept | lost | lost |
+| A request to the board starts with 3 KiB in flight, not 115 KB (`3c8e150b`) | kept in one run of two | lost | lost |
+| That grows only by what is acknowledged, and its connection is not given up meanwhile | kept in four of four | kept at 64; lost at 48 | not run |
 
-Each cell is one run. Below 100 kbit/s the node's own handshakes and probes fill its line: 56 KB were queued before the order was even given. That is a fault of the ledger's transport, and
-`sign-off-drops-a-fragment-that-takes-over-a-minute` still shows it. So no real run has yet needed a repeated notice.
+Other cells are one run each. The first slow start counted what it had merely written, and so ran away on one quick acknowledgement. At 32 kbit/s the node's own handshakes and probes fill its line: 56 KB were queued before the order was even given. That is a fault of the ledger's transport, and
+`sign-off-drops-a-fragment-that-takes-over-a-minute` still shows it. No real run is known to have needed a repeated notice.
 
 ## Older rules, again
 
