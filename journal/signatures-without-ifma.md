@@ -3,7 +3,7 @@
 ## The problem
 
 On 32 threads without IFMA, signatures took 11 of the 20 busy threads with 16 gateways at the peak, and 15 in `triple`. The aim was 300 processor seconds for a million transactions in `peak`.
-**That is missed: it takes about 610.** Checks became 1.6 times cheaper without IFMA, and no cheaper with it.
+**That is missed: it takes about 640.** Checks became 1.6 times cheaper without IFMA, and no cheaper with it.
 
 "Zen 3" is an idle AMD EPYC of 32 threads with AVX2. "Xeon" is an Emerald Rapids with IFMA whose other threads were busy, so there the variants took turns.
 No AMD processor with IFMA was at hand.
@@ -74,7 +74,7 @@ Every variant with fewer operations had longer chains of them, and lost.
 ## Checked once, and known to be
 
 A transaction or a list of entries carries a private mark that only the check sets (`7d63e95d`). The safety core checks whatever lacks it, so a caller's mistake costs time and nothing else.
-A separate type would have had to run through every message and queue. The price of the mark is that the compiler does not notice when one is lost.
+A separate type would have had to run through every message and queue. The price of the mark is that the compiler does not notice when one is lost. In a simulated `triple`, all 68,268 filled outlines had it.
 
 A gateway on duty also no longer checks its own users' transactions a second time. By count that is one check of nine in `lan`, and nothing in `peak`. The look-ups take 0.05 threads there and 0.17 in `triple`.
 One pair of `lan` runs showed no gain: 265 processor seconds for a million before and 278 after. In profiles, checks of others' transactions fell from 4.0 threads to 3.5.
@@ -83,7 +83,15 @@ Outlines are filled piece by piece, and a draft looks its ids up together (`7ade
 
 ## The whole system
 
-These ran for 12 s on the Zen 3, on several hosts.
+`dad89fc6` and `4b64cc34` ran in turn on one Zen 3, for 12 s each. Much else changed between them, so the gains are not the signatures' alone.
+
+| | Processor seconds for a million, before | After | p50 / p99 in ms, before | After |
+| --- | --- | --- | --- | --- |
+| `lan` | 341, 345, 342 | 272, 277, 264 | 7.3 / 34, 7.4 / 29, 6.9 / 26 | 5.8 / 25, 6.0 / 52, 5.4 / 18 |
+| `peak` | 728, 656 | 640, 638 | 85% and 96% saved | 74 / 264, 73 / 239 |
+| `triple` | 215 | 209 | 807 / 9,798, with 99% saved | 333 / 6,423 |
+
+`triple` now bears 120,000 a second with a p99 of 74 to 180, and collapses in the burst of 200,000. The other runs were as long, on several hosts.
 
 | | Processor seconds for a million | p50 / p99, ms |
 | --- | --- | --- |
@@ -110,7 +118,7 @@ Clearing such pages took 2.8 threads in two collapses, and under 0.11 in a sound
 | Copying | 0.7 |
 | SHA-256 | 0.6 |
 
-Free signatures would leave `peak` at about 460. The rest is flat, and follows the number of messages among 72 nodes.
+Free signatures would leave `peak` at about 480. The rest is flat, and follows the number of messages among 72 nodes.
 
 **The tail of `lan` is unexplained.** For 40 to 600 ms at a time, one gateway's loop takes 2 to 4 ms for each reading and turn, and its users wait 20 to 40. It happens to leaders and witnesses, and no function stands out.
 No loop was blocked for 4 ms, and one waited that long for a core.
