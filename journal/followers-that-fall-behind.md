@@ -19,7 +19,7 @@ What went wrong is that a follower behind got little out of what it read, and ca
 - A follower fetched one gap for each round trip, and waited for the relay anew before each. An overloaded relay left several a second, and a round trip took 300 ms.
 - It asked for a random gap, and got all below it. A peer's disk sent a whole page, whatever the gap.
 - At 48 MiB above a gap it dropped all of that, yet took the relay's stream until it was 120 MB behind.
-- A page of 3 MiB from a disk could grow in search of a certificate, past what a message holds. Traces showed such an asker waiting 0.8 s for nothing.
+- A page of 3 MiB from a disk could grow in search of a certificate, past what a message holds. That is the likely reason why traced askers waited 0.8 s for nothing.
 - A follower that was behind served 4.8 MB/s, and nothing from above its own gap.
 - Late shards woke the standby, which added a quarter to what was already too much.
 
@@ -37,7 +37,7 @@ Times are in seconds. Rows build on each other, and other changes to the nodes c
 | Rest for 250 ms, not 500 | `2d9cd7b6` | 3.7, 17.2 | |
 | Rests that double, and no children from the third on | `6b2f5c8c` | 3.3, 20.7 | |
 
-**Where all followers are short, nothing here beats the start.** Its run had no violation either. Its followers fetched only 15 MB each from peers: their logs stood still, which sends a follower to the ledger.
+**Where all followers are short, nothing here beats the start.** Its run had no violation either. Its followers fetched only 15 MB each from peers, and so must have read the rest from the ledger, as one does whose log stands still.
 They now get 70 to 130 MB from peers.
 
 **A wrong guess: that children should go first.** Sending is cheap beside receiving, and the trees need five places from each follower. With those gone, many had two or three stripes, which are worth nothing.
@@ -51,3 +51,8 @@ A tunnel hands datagrams over one by one, and each few wake the receiving thread
 By itself, in "bursts", that changed nothing: 0.124 core against 0.125 at a follower, and 0.496 against 0.494 at a gateway. The simulated tunnel gives eight datagrams at a time, so the gain on a real one is unknown.
 
 On loopback, at 30,000 a second, a follower took 0.040 core before all this. Its profile was flat: SHA-256 12%, copying 11%, the lab's polling 10%, the store 13%.
+
+## Distant gateways
+
+Sixteen gateways 200 ms apart, with 24 transactions of 100 KB a second and no fault, fetched 231 Mbit/s in all. The guess was that they gave the relay too little time, but waits that grow with the round trip left 213.
+It was the witnesses, which gave an overtaken fragment 60 ms. With a round trip more for that, and a later build otherwise, they fetch 20.

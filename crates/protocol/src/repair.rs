@@ -96,6 +96,10 @@ fn segment_within<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fra
     segment
 }
 
+fn for_distance(ctx: &Context) -> Span {
+    2 * ctx.distance.round_trip.saturating_sub(NEAR)
+}
+
 /// Whether the log ends a whole slot or more behind the clock.
 fn is_old(ctx: &Context, chain: &Chain) -> bool {
     ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held().position().slot + 1
@@ -186,6 +190,8 @@ pub(crate) struct Repair {
 impl Repair {
     /// Fetches the chain of `tip` from `holders`, after `wait`, and for as long as the caller keeps asking.
     pub fn want(&mut self, ctx: &Context, tip: Hash, holders: impl IntoIterator<Item = GatewayId>, wait: Span) {
+        // What is on its way may have a leg more to go than the fragment that has overtaken it.
+        let wait = if wait >= REORDER_WAIT { wait + for_distance(ctx) / 2 } else { wait };
         let want = self.wants.entry(Some(tip)).or_insert(Want::new(ctx.now + wait));
         (want.sources, want.renewed_at) = (ctx.keys(holders), ctx.now);
     }
@@ -229,9 +235,10 @@ impl Repair {
         let is_patient = ctx.me.is_some() && !has_duty && self.relayed_until <= held;
         let relayed_at =
             self.relayed_at.map_or(Moment::START, |at| at + if is_patient { RELAY_PAUSE } else { relay_wait });
-        let slack = ctx.line.slack() + 2 * ctx.distance.round_trip.saturating_sub(NEAR);
+        let slack = ctx.line.slack() + for_distance(ctx);
         // Each gap has its own age, so the waits for several do not add up.
         self.ahead.drain(..self.ahead.partition_point(|(end, _)| *end <= held));
+        // Only a saved fragment shows that something is missing. A leader can sign others for any slot of its own.
         self.ahead.truncate(self.ahead.partition_point(|(end, _)| *end <= best));
         let passed_at = self.ahead.front().map_or(Moment::NEVER, |(_, at)| *at + relay_wait);
         let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff);
@@ -371,8 +378,7 @@ impl Repair {
         let last = segment.fragments.last().map(|last| last.id());
         if let Some(last) = last {
             self.relayed_until = self.relayed_until.max(last.position);
-            // Only a saved fragment shows that something is missing. A leader can sign others for any slot of its own.
-            let is_ahead = last.position <= chain.best().position() && chain.connected(&last.hash).is_none();
+            let is_ahead = chain.connected(&last.hash).is_none();
             let is_highest = self.ahead.back().is_none_or(|(end, _)| *end < last.position);
             if news && is_ahead && is_highest && self.ahead.len() < MAX_AHEAD {
                 self.ahead.push_back((last.position, ctx.now));

@@ -477,3 +477,14 @@ fn an_unsaved_fragment_that_the_relay_brings_shows_no_gap() {
     repair.relayed(ctx, chain, &junk, true);
     assert_eq!(first_requests(&mut follower, |_, _| {})[0], SILENCES[0].ms());
 }
+
+#[test]
+fn a_distant_witness_gives_an_overtaken_fragment_longer_but_not_one_that_a_handoff_needs() {
+    let waits = [REORDER_WAIT, GAP_WAIT].map(|wait| {
+        let Follower { mut ctx, mut repair, .. } = Follower::new(1);
+        ctx.distance.round_trip = 220 * MS;
+        repair.want(&ctx, Hash::ZERO, [0], wait);
+        repair.deadline().ms()
+    });
+    assert_eq!(waits, [260, 4]);
+}
