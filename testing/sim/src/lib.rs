@@ -127,6 +127,8 @@ pub struct Outcome {
     pub most_reported: usize,
     /// The most fragments that the log has of one slot.
     pub most_fragments: u32,
+    /// The slots that leaders have opened, in order of time.
+    pub opened: Vec<u64>,
     /// For each block that has queued messages, the time until a slot brought them into the log.
     pub message_waits_ms: Vec<u64>,
     /// Two runs of one plan have the same digest.

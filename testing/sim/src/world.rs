@@ -492,7 +492,8 @@ impl<'a> World<'a> {
     fn note(&mut self, index: usize, event: Event) {
         let paths = match event {
             Event::Stage { .. } => return,
-            Event::Opened { takeover, signed_off, adopted, .. } => {
+            Event::Opened { slot, takeover, signed_off, adopted } => {
+                self.oracle.outcome.opened.push(slot.0);
                 vec![
                     (true, "slots opened"),
                     (takeover, "takeover"),

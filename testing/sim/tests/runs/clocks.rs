@@ -136,7 +136,9 @@ fn a_gateway_that_restarts_while_the_chain_is_far_ahead_gets_a_slot_to_vote_in()
     for (without, with) in undisturbed.iter().zip(&restarted) {
         // It sits out slot 79, which is armed or has just begun when the clocks are followed. Takeovers lead from there to 80.
         let more = |path| with.counts[path] - without.counts[path];
-        assert_eq!(with.counts["slots opened"], 1 + (63..=80).count() as u64);
+        // Long before, the leap has landed in slot 62 or passed it over, as the gateways' starts fell.
+        let opens_from = |first| with.opened == Vec::from_iter([1].into_iter().chain(first..=80));
+        assert!(opens_from(62) || opens_from(63), "{:?}", with.opened);
         assert!((1..=2).contains(&more("takeover")) && more("slots opened") > 0);
     }
 }
