@@ -16,6 +16,7 @@ word on slot 5, which no quorum had wished for. Peers now answer with the highes
 
 **Still open** (1013000645 at `e59664cd`). Of eight gateways, two are cut off and six restart, two of them on old disks. Four answers give nobody a horizon, so the chain waits. By the trace that is right, and the checker is
 wrong: it takes an old disk for a record until its gateway has rejoined. The checker is unchanged.
+In `liars`, seed 1013000742 at the same commit has an honest leader's header 1.1 s ahead of the true time. That is not traced.
 
 ## The simulator's speed
 
