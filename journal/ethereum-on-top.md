@@ -63,11 +63,12 @@ The aim was 80% of the engine alone, which gets its best of several block sizes,
 | That, with room freed when a slot closes (18eb959e) | 6,300 | 4,500 | 72% |
 | Two billion again, with three reads of accounts at a time (34bfba44) | 6,400 | 4,900 | 77% |
 | One call for an account in place of two (dfbf8078) | 7,100 | 5,800 | 81% |
+| The same again (29ba9ba3) | 7,300 | 5,300 | 72% |
 
 The first row measures the machine: the adapter, the engine and the devnet each took about a third of it. Half of the adapter's third is recovering senders.
 
 The 92% hid a ceiling. The pool takes one block's worth, so that it never overfills a slot, and it held that room until a block was final, two or three slots later.
 An engine three times as fast would have starved. The small gas limit shows that with a slow one: blocks were full and empty by turns, and the engine's core was 62% busy. With the room freed early it was 95% busy.
-The differences among the other rows are within the noise. No run on a quiet machine, or with a fast engine, has been made.
+The differences among the other rows are within the noise, so the aim is not shown. No run on a quiet machine, or with a fast engine, has been made.
 
 The room counts declared gas, so a funded sender can take much of one adapter's room cheaply. Others then wait in turn and are not skipped, which seemed the lesser harm.
