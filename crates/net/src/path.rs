@@ -17,11 +17,10 @@ use crate::{
     throttle::Throttle,
 };
 
-/// It only bounds memory. The budget and the protocol's own windows decide how much of that is used.
-const URGENT_WINDOW_BYTES: usize = 4 << 20;
-/// The least, the first and the widest window of `Bulk`.
-const BULK_WINDOW_BYTES: (usize, usize, usize) = (128 << 10, 512 << 10, 2 << 20);
-/// The queueing delay at which that shrinks.
+/// For `Urgent` and `Bulk`.
+const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
+const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
+/// The queueing delay at which windows shrink.
 const QUEUEING: Micros = 25 * MS;
 /// A link gives way only to a queue that has stood for this long. A machine that stalls leaves one that is gone sooner.
 const LASTING: Micros = 120 * MS;
@@ -71,8 +70,8 @@ pub struct Path {
     loss: Loss,
     estimate_at: Micros,
     share_at: Micros,
-    bulk_window: usize,
-    shrink_at: Micros,
+    /// For `Urgent` and `Bulk`: the window, and when it may next shrink.
+    windows: [(usize, Micros); 2],
     /// The standing queue on the way to the peer, by its last report.
     queueing: Micros,
     /// Since when every report has shown one.
@@ -106,8 +105,7 @@ impl Path {
             loss: Loss::default(),
             estimate_at: 0,
             share_at: 0,
-            bulk_window: BULK_WINDOW_BYTES.1,
-            shrink_at: 0,
+            windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
             queued_since: None,
             added_length: 0,
@@ -221,10 +219,11 @@ impl Path {
 
     /// Takes what a report has `acknowledged` of `Bulk`, and what it says is `needed` of the bytes still `in_flight`.
     pub fn on_bulk_losses(&mut self, now: Micros, acknowledged: usize, needed: usize, in_flight: usize) {
+        let lane = Class::Bulk as usize;
         self.excess_lost_bytes = (self.excess_lost_bytes + needed).saturating_sub(acknowledged);
-        if self.excess_lost_bytes > (in_flight / 2).max(BULK_WINDOW_BYTES.0 * 3 / 4) {
+        if self.excess_lost_bytes > (in_flight / 2).max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
             self.excess_lost_bytes = 0;
-            self.bulk_window = self.bulk_window.min(in_flight / 2).max(BULK_WINDOW_BYTES.0);
+            self.windows[lane].0 = self.windows[lane].0.min(in_flight / 2).max(LEAST_WINDOW_BYTES[lane]);
             self.choked_until = Some(now + CHOKED_FOR);
         }
         self.choked_until.take_if(|until| now >= *until);
@@ -237,24 +236,26 @@ impl Path {
     }
 
     pub fn window(&self, class: Class) -> usize {
-        match class {
-            Class::Urgent => URGENT_WINDOW_BYTES,
-            Class::Bulk if self.choked_until.is_some() => 1,
-            Class::Bulk => self.bulk_window,
-            Class::Gossip => usize::MAX,
+        if class == Class::Bulk && self.choked_until.is_some() {
+            return 1;
         }
+        self.windows.get(class as usize).map_or(usize::MAX, |(window, _)| *window)
     }
 
-    /// Sizes the `Bulk` window. Loss alone does not mean congestion on these links, so it gives way to delay, and to both faster.
-    pub fn on_bulk_report(&mut self, now: Micros, acknowledged: usize, in_flight: usize, lost: bool) {
-        let mut window = self.bulk_window;
-        if self.queueing < QUEUEING {
-            window += acknowledged / 4;
-        } else if now >= self.shrink_at && (lost || acknowledged > 0) {
-            window = if lost { in_flight.min(window) / 2 } else { window * 3 / 4 };
-            self.shrink_at = now + self.round_trip;
+    /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
+    /// So both together halve it, and only `Bulk` gives way to delay.
+    pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
+        let gives_way = class == Class::Bulk || !self.priority || self.has_lasting_queue();
+        let (lane, queued) = (class as usize, gives_way && self.queueing >= QUEUEING);
+        let (full, delayed) = (lost && queued, class == Class::Bulk && queued);
+        let (window, shrink_at) = &mut self.windows[lane];
+        if !full && !delayed {
+            *window += acknowledged / 4;
+        } else if now >= *shrink_at && (full || acknowledged > 0) {
+            *window = if full { in_flight.min(*window) / 2 } else { *window * 3 / 4 };
+            *shrink_at = now + self.round_trip;
         }
-        self.bulk_window = window.clamp(BULK_WINDOW_BYTES.0, BULK_WINDOW_BYTES.2);
+        *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);
     }
 
     /// A receiver leaves out what a queue has dropped, by the delay of the datagrams around it. On a quiet link those are

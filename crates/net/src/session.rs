@@ -380,8 +380,8 @@ impl Session {
             let acknowledged = self.outbound[lane].on_progress(now, &report.progress[lane], overdue, &mut lost);
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
+            step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
             if class == Class::Bulk {
-                step.path.on_bulk_report(now, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
                 let needed = self.outbound[lane].needed_bytes(&lost);
                 step.path.on_bulk_losses(now, acknowledged, needed, self.outbound[lane].bytes());
             }

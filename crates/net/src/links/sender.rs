@@ -210,6 +210,7 @@ impl Sender {
         let has_lost = !holes.is_empty() && !self.window.lost.is_empty();
         if freed > 0 || has_lost {
             self.timeouts = 0;
+            step.path.on_report(step.now, Class::Urgent, freed, self.window.bytes(), has_lost);
         }
         if has_lost {
             self.resume_at = step.now;
