@@ -118,4 +118,4 @@ With the links, the lab's test of a flood came to fail: saving paused for up to 
 | **Any datagram that meets a queue brings a report** | 222, 178, 199, 292 |
 
 Small copies mattered and large ones did not, which pointed away from the copies. The relay's datagrams never called for a report. Reports had ridden on the saving path's blocks, and those had moved to the links.
-So the budget saw most of its bytes leave and never arrive. The last row is kept. Lines still drop five to eight times as much as under 0.3.0, so some of the cause is left.
+So the budget saw most of its bytes leave and never arrive. The last row is kept. Lines still drop five to eight times as much as under 0.3.0, so some of the cause is left. [It was found later](finding-a-full-line.md).

@@ -235,8 +235,11 @@ impl State {
             return true;
         }
         let surely_lost = if bursts < LEAST_RUNS { 0.0 } else { loss - error };
-        let is_beyond_floor = self.floor.is_some_and(|floor| surely_lost > floor + MARGIN);
-        if !is_beyond_floor && surely_lost <= SUSPECT_LOSS {
+        // If the first cuts bear this guess out, the path needs no lull.
+        let floor = self.floor.unwrap_or(self.usual.least);
+        let is_beyond_floor = surely_lost > floor + MARGIN;
+        let is_suspect = surely_lost > SUSPECT_LOSS || is_beyond_floor && self.floor.is_some();
+        if !is_suspect {
             if self.floor.is_some_and(|floor| loss <= floor && floor < SUSPECT_LOSS) {
                 self.next_call_at = self.next_call_at.max(now + FLOOR_HOLDS_FOR);
             }
@@ -249,14 +252,13 @@ impl State {
             (self.noticed_at, self.counts_from) = (Some(now), now + CONFIRMED_WITHIN.start);
             return true;
         };
-        // If the first cuts bear the guess out, the path needs no lull.
-        let floor = *self.floor.get_or_insert(self.usual.least);
+        self.floor = Some(floor);
         if self.suspected_at.replace(now).is_none() {
             self.next_call_at = noticed_at + FIRST_CALL_AFTER;
         } else if now >= self.next_call_at {
             call.raise(now);
         }
-        if surely_lost > floor + MARGIN {
+        if is_beyond_floor {
             self.counts_from = now + round_trip + COUNTS_LAG;
             let let_through = self.arriving / (1.0 - floor);
             self.cut_from(self.allowed(now).unwrap_or(sent).min(sent).min(let_through / CUT_TO), self.counts_from);
