@@ -87,7 +87,10 @@ impl Sender {
         let now = step.now;
         self.resume_at = NEVER;
         let is_unaffordable = std::mem::take(&mut self.are_repairs_held_up);
-        if self.window.expire(now, is_unaffordable.then_some(STALE_AFTER + 2 * step.path.round_trip)) {
+        if self.window.expire(
+            now,
+            is_unaffordable.then_some(STALE_AFTER * crate::budget::knob("stale", 1) + 2 * step.path.round_trip),
+        ) {
             step.shared.counters.blocks_abandoned.add(1);
             backlog.iter_mut().for_each(|backlog| backlog.rewind(self.window.span().start));
         }
