@@ -38,6 +38,10 @@ These are the longest gaps in seconds, over eight seeds or twelve. The variants 
 
 Without that trace a limit on packets passed for a thin line, and three tests failed.
 
+**At 1 Mbit/s things got worse.** Seeds 1 to 4 had gaps of 2.9 to 6.9 s before all these changes, and 5.4 to 14.4 after; 0.3.0 has over 17. Undoing the mends for hiccups or the finding by drops, one or two at a time, did not bring that back.
+Giving repairs up later helped most, so their time is now at least the line's for 300 KB. Eight seeds then have 3.2 to 13.9 s, and three of them over 10. At 4 Mbit/s the mean is 3.0 and the worst 4.4.
+The rest of the cause is not known.
+
 ## Gateways 200 ms apart
 
 With transactions of 100 KB, waits grew past 10 s. `simulate` did not show it, nor real processes on four cores, but they did on two. We suspected the transport, and no node had cut its rate.
@@ -65,7 +69,7 @@ Halving all queues would turn [short stalls into retries](credit.md#when-to-refu
 
 | Without | Result | |
 | --- | --- | --- |
-| The shrinking of the `Urgent` and links' window | The tests pass, and floods are alike. | Deleted |
+| The shrinking of the `Urgent` and links' window | Four floods were alike, but the test of one then had a gap of 315 ms against its 300. | Kept |
 | A link's share of redundancy, and the rule for quiet links' counts | The transport's tests pass. None has loss on a receiver's thin line, which only the share answers. | Kept |
 | The choke | A page of 600 KB takes 8.4 MB on a line with a short queue. | Kept |
 | The pace of `Bulk` | The test of strangers' ration fails. | Kept |

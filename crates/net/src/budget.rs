@@ -245,7 +245,7 @@ impl Budget {
         granted == 1
     }
 
-    fn micros_for(&self, bytes: usize) -> f64 {
+    pub fn micros_for(&self, bytes: usize) -> f64 {
         bytes as f64 * SECOND as f64 / self.bytes_per_s
     }
 
@@ -258,11 +258,7 @@ impl Budget {
         if tier != Tier::Urgent || !is_assumed {
             let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
-            let allowed = if is_assumed && tier == Tier::Redundancy {
-                ASSUMED_REDUNDANCY_BACKLOG / 25 * knob("red", 25)
-            } else {
-                allowed
-            };
+            let allowed = if is_assumed && tier == Tier::Redundancy { ASSUMED_REDUNDANCY_BACKLOG } else { allowed };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
             granted = count.min((room / self.micros_for(unit_bytes)).ceil() as usize);
         }
@@ -382,8 +378,7 @@ impl Budget {
         // Two periods give a rough figure, so it is averaged with the earlier ones, unless the line has slowed down.
         let earlier = self.measured.as_ref().filter(|_| !falls_behind).map_or(bytes_per_s, |old| old.bytes_per_s);
         let mean = earlier.midpoint(bytes_per_s);
-        let is_like_hiccup =
-            knob("excuse", 1) > 0 && !is_back && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
+        let is_like_hiccup = !is_back && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
         let may_be_hiccup = self.measured.map_or(is_like_hiccup, |old| old.may_be_hiccup);
         self.measured =
             Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
@@ -424,10 +419,4 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
-}
-
-/// A setting of the trial, from the variable `K`.
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    K.split(',').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }

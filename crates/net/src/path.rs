@@ -161,7 +161,7 @@ impl Path {
     }
 
     fn has_lasting_queue(&self) -> bool {
-        self.queued_since.is_some_and(|since| self.reported_at >= since + LASTING * crate::budget::knob("lasting", 1))
+        self.queued_since.is_some_and(|since| self.reported_at >= since + LASTING)
     }
 
     /// The link's new length is the least delay that it has reported since the verdict, and the growth that this allows.

@@ -247,14 +247,8 @@ impl State {
             self.floor = self.floor.map(|floor| if is_ample { floor.min(loss + error) } else { floor });
             return is_ample || lost == 0.0 && self.floor.is_none_or(|floor| floor == 0.0);
         }
-        self.noticed_at.take_if(|at| now >= *at + CONFIRMED_WITHIN.end * crate::budget::knob("within", 1));
-        let Some(noticed_at) =
-            self.noticed_at.or(self.suspected_at).or(Some(now).filter(|_| match crate::budget::knob("now", 0) {
-                0 => false,
-                1 => self.usual.holds_until == 0,
-                _ => true,
-            }))
-        else {
+        self.noticed_at.take_if(|at| now >= *at + CONFIRMED_WITHIN.end);
+        let Some(noticed_at) = self.noticed_at.or(self.suspected_at) else {
             (self.noticed_at, self.counts_from) = (Some(now), now + CONFIRMED_WITHIN.start);
             return true;
         };

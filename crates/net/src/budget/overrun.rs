@@ -34,7 +34,6 @@ impl Overrun {
             self.arriving_bytes_per_s += weight * (arriving_bytes_per_s - self.arriving_bytes_per_s);
         }
         self.periods = self.periods << 1 | u16::from(counts);
-        (counts && self.periods.count_ones() >= LEAST_PERIODS * super::knob("periods", 1) as u32)
-            .then_some(self.arriving_bytes_per_s)
+        (counts && self.periods.count_ones() >= LEAST_PERIODS).then_some(self.arriving_bytes_per_s)
     }
 }

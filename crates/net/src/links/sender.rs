@@ -26,6 +26,8 @@ const BUDGET_WAIT: Micros = MS;
 /// While the budget holds up repairs, symbols are given up after this long and two round trips. What flooded a line before its
 /// rate was known would else be sent again for seconds, ahead of everything new.
 const STALE_AFTER: Micros = 400 * MS;
+/// On the slowest lines an opening itself takes longer, so they get the time for this much.
+const STALE_AFTER_BYTES: usize = 300_000;
 const MAX_TIMEOUT: Micros = 400 * MS;
 
 pub struct Sender {
@@ -87,10 +89,7 @@ impl Sender {
         let now = step.now;
         self.resume_at = NEVER;
         let is_unaffordable = std::mem::take(&mut self.are_repairs_held_up);
-        if self.window.expire(
-            now,
-            is_unaffordable.then_some(STALE_AFTER * crate::budget::knob("stale", 1) + 2 * step.path.round_trip),
-        ) {
+        if self.window.expire(now, is_unaffordable.then(|| stale_after(step))) {
             step.shared.counters.blocks_abandoned.add(1);
             backlog.iter_mut().for_each(|backlog| backlog.rewind(self.window.span().start));
         }
@@ -230,6 +229,10 @@ impl Sender {
     pub fn deadline(&self, loss_delay: Micros) -> Micros {
         self.resume_at.min(self.protection.top_up_at(self.window.span().start)).min(self.timeout_at(loss_delay))
     }
+}
+
+fn stale_after(step: &Step) -> Micros {
+    STALE_AFTER.max(step.shared.budget.lock().micros_for(STALE_AFTER_BYTES) as Micros) + 2 * step.path.round_trip
 }
 
 fn most_symbols(step: &Step) -> usize {
