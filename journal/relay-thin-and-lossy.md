@@ -44,3 +44,18 @@ Large shards take twice as long to spread, so they add lag for next to nothing. 
 | The parent asks for a shard back (`2d9cd7b6`) | Kept. Nobody can accuse another, but a key that answers only its parent passes. |
 
 Requests count when they are sent, by key and by address, so leaving before the verdict or changing keys does not help.
+
+## The fleet after these changes
+
+The whole `fleet` was not run. These runs have its three faults within 16 s, in place of 120, so their tails are mostly the faults'. A fifth of the followers are down for the first 10 s.
+They had gigabit lines, blocks of 2 s, and the relay of `6b2f5c8c`. No earlier build ran them. Neither had a violation, so every follower ended with the whole log.
+
+| | 2,000 followers, single losses, seed 9401 | 300, bursts of four, seed 9402 | Aim |
+| --- | --: | --: | --- |
+| Lag p99 of those not killed | **226** | **254** | 150; 200 |
+| Of all | **1,933** | **1,851** | |
+| Wire ratio | 1.54 | **1.68** | 1.6 |
+| The slowest proof | **997** | 20 | 500 |
+| The largest lag, which is about the time to catch up | 5,383 | 3,650 | 10,000 |
+
+The late proof was not traced. `late-proof`, simulated whole, had its slowest after 65.
