@@ -26,6 +26,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [predecessors](predecessors.md) | How is an order kept against liars? | |
 | [sign-off-holes](sign-off-holes.md) | How does a sign-off survive restarts, dying holders and slow lines? | |
 | [forced-inclusion](forced-inclusion.md) | What keeps leaders from holding the ledger's messages back? | |
+| [benched-witnesses](benched-witnesses.md) | Can a takeover do without witnesses that are known to be dead? | |
 
 ## Saving and overload
 
@@ -49,6 +50,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [signatures](signatures.md) | Who checks which signatures, and with what code? | |
 | [one-loop](one-loop.md) | What should the one loop do itself? | |
 | [repeats-and-retries](repeats-and-retries.md) | What do retries cost a gateway, and do limits on them end an overload sooner? | |
+| [hiccups](hiccups.md) | Which controls outlasted a stall or a moment of drops? | |
+| [signatures-without-ifma](signatures-without-ifma.md) | How cheap can signature checks get, and where does the rest of the time go? | |
 
 ## Transport and relay
 
@@ -67,6 +70,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [streams](streams.md) | Parity across sends, or blocks with top-ups? | |
 | [packet-limits](packet-limits.md) | How does a link tell a limit on packets from loss? | |
 | [cost-of-the-log](cost-of-the-log.md) | What does a node spend on taking in the log? | |
+| [finding-a-full-line](finding-a-full-line.md) | How does a node find that its line is full? | |
+| [followers-that-fall-behind](followers-that-fall-behind.md) | Why did followers end without the log? | |
+| [relay-thin-and-lossy](relay-thin-and-lossy.md) | What does the relay do in a thin stream, under loss, and beside idle keys? | |
 
 ## Disks and machines
 
@@ -79,6 +85,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [surroundings](surroundings.md) | What outside a node can block it? | |
 | [one-sync](one-sync.md) | How does a witness tell a torn write from damage, with one flush? | |
 | [answer-before-the-sync](answer-before-the-sync.md) | May a gateway answer before its own record is synced? | |
+| [rolling-upgrades](rolling-upgrades.md) | How are nodes upgraded with no stop? | |
+| [join-and-doctor](join-and-doctor.md) | What does a new operator need to learn? | |
 
 ## The base ledger
 
@@ -97,6 +105,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [every-lost-promise-is-paid](every-lost-promise-is-paid.md) | Who pays when nobody can be convicted? | |
 | [archives](archives.md) | How do replicas keep a year of history on bounded disks? | |
 | [voting-a-replica-out](voting-a-replica-out.md) | How can a replica restart beside a dead one? | |
+| [owners](owners.md) | How does an offline key own a gateway, and replace its key? | |
+| [lookahead](lookahead.md) | What does a lookahead of an hour cost? | |
+| [idle-ledger-links](idle-ledger-links.md) | What do idle links to the ledger cost? | |
 
 ## Clients
 
@@ -115,6 +126,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [the-feed](the-feed.md) | What does an engine read? | |
 | [admission](admission.md) | How does a gateway ask its application? | |
 | [shared-streams](shared-streams.md) | How do many sends share one stream? | |
+| [ethereum-on-top](ethereum-on-top.md) | How do Ethereum wallets and an execution client work on top? | |
 
 ## Checking
 
@@ -129,6 +141,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [second-reading](second-reading.md) | What can one liar do with standing in and dealing, and how does a claim for a hidden slot outlive a restart? | |
 | [handoff-faults](handoff-faults.md) | Which test covers each fault that other sequencers have met? | |
 | [no-chance-to-be-ordered-again](no-chance-to-be-ordered-again.md) | When must a lost transaction have been ordered again? | |
+| [rare-seeds](rare-seeds.md) | Which faults does one simulated run in thousands find? | |
+| [ci-time](ci-time.md) | How does CI stay quick and steady? | |
 
 ## Measuring
 
@@ -150,6 +164,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [profile](profile.md) | Where do a node's processor time, bytes and waits go? | |
 | [peers](peers.md) | What would a user pick instead, and how fast is it? | |
 | [new-path-on-64-machines](new-path-on-64-machines.md) | What do the loop, the links and one sync do on 64 machines? | |
+| [where-the-wait-goes](where-the-wait-goes.md) | Where does the wait go on 64 machines, and what does each setting gain? | |
+| [lighter-leader-on-64-machines](lighter-leader-on-64-machines.md) | What do the chosen settings give there, and with 200 followers? | |
 
 ## Bugs
 

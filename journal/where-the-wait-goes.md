@@ -99,7 +99,16 @@ With carrying at 55%, plots of the waits show spikes of 40 ms and more in half o
 On the slow machines of series 4, bursts collapsed for good: 561 at the median, and 7% unsaved. The leader still got 5,000 pieces a second, in ten datagrams each. We had fixed the periods by distance so that a wait could not feed itself.
 But when those on duty are saturated, the fixed period is what keeps them so. Now the piece period grows by a third of any wait beyond three and a half round trips, which adds a sixth of that excess to the mean wait (`edcf5ed2`).
 
-Series 5 had no IFMA, and saved all in bursts, at 72 / 238. That is one run on other machines, so it does not prove that easing is the cause. When calm it cost 0.7 ms there.
+Series 5 had no IFMA, and saved all in bursts, at 72 / 238. That is one run on other machines. When calm, easing cost 0.7 ms there.
+One idle machine of 32 threads without IFMA shows its gain alone. These are 8 s of `peak` with `b6e0bdac`, in turn, as p50 / p99:
+
+| Seed | No easing | Easing |
+| --: | --- | --- |
+| 10601 | 829 / 2% unsaved | 79 / 270 |
+| 10602 | 295 / 967 | 60 / 185 |
+| 10603 | 85 / 267 | 57 / 214 |
+
+In `lan` on that machine, the p99 was 22 to 27 with the defaults, 19 to 30 with easing from 4 ms on, and 18 to 29 with both periods doubled. The last saved a sixth of the processor time. We kept neither.
 
 It applies only among over 48 gateways (`64292120`). Among 16, three simulated tests failed with it. In one, a gateway on a thin line eased off and never learnt that its line was thin.
 
