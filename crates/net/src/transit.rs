@@ -50,6 +50,7 @@ pub struct Transit {
     recent: RecentLeast,
     /// The least queueing of the latest datagrams.
     pub standing: Micros,
+    pub excess: Micros,
 }
 
 impl Transit {
@@ -64,6 +65,7 @@ impl Transit {
             jitter: 0,
             recent: RecentLeast::new(STANDING_PERIOD),
             standing: 0,
+            excess: 0,
         }
     }
 
@@ -84,6 +86,7 @@ impl Transit {
             let step = if self.steps < SMOOTHING { self.mean_step } else { self.least_step.add(now, self.mean_step) };
             self.jitter = JITTER_STEPS * step;
         }
+        self.excess = (transit - self.base.add(now, transit)) as Micros;
         let queueing = (transit - self.base.add(now, transit) - self.jitter).max(0);
         self.standing = self.recent.add(now, queueing) as Micros;
         queueing as Micros

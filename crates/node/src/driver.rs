@@ -182,7 +182,7 @@ impl Driver {
                 None
             }
         }));
-        self.flush_at = links.flush();
+        self.flush_at = tidewater_time::trial::timed("flush", || links.flush());
         others
     }
 
@@ -195,7 +195,8 @@ impl Driver {
             Output::Store(record) => journal.append(record),
             Output::Sync(number) => {
                 self.last_sync = self.sync_base + number;
-                journal.sync(self.last_sync);
+                _ = tidewater_time::trial::SYNC_ASKED.compare_exchange(0, tidewater_time::trial::now(), Relaxed, Relaxed);
+                tidewater_time::trial::timed("sync_ask", || journal.sync(self.last_sync));
             }
             Output::Serve { to, after, bytes } => server.request(to, after, bytes),
             Output::ServeEpoch { to, slot } => {
@@ -229,7 +230,7 @@ impl Driver {
             | Output::Arms(_)
             | Output::Dropped(_)
             | Output::Receipts(_) => {
-                audience.deliver(output);
+                tidewater_time::trial::timed("deliver", || audience.deliver(output));
             }
         }
     }
@@ -261,7 +262,7 @@ impl Driver {
             Event::Renumbered { former, id } => tracing::info!(former, id, "going on under a new id"),
             Event::Rewound { index } => tracing::warn!(index, "saved entries were replaced"),
             Event::Diverged { position } => self.shared.fail(crate::exit::Diverged(position).into()),
-            Event::Stage { .. } => {}
+            Event::Stage { stage, took } => tidewater_time::trial::probe(stage, took.micros()),
         }
     }
 }
@@ -303,7 +304,7 @@ impl Turns for Driver {
         self.shared.runtime.note(Work::Turn, commands.len());
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();
-        let mut outputs = self.machine.poll(now);
+        let mut outputs = tidewater_time::trial::timed("poll", || self.machine.poll(now));
         // A sync takes longer than any send, so it starts first.
         if outputs.iter().any(|output| matches!(output, Output::Sync(_))) {
             outputs
@@ -313,6 +314,7 @@ impl Turns for Driver {
         for output in self.send_messages(outputs) {
             self.carry_out(now, output);
         }
+        tidewater_time::trial::probe("turn", self.shared.clocks.micros() - started.at.micros());
         self.shared.metrics.turned(Duration::from_micros(self.shared.clocks.micros() - started.at.micros()));
         self.machine.deadline().micros().min(self.flush_at)
     }

@@ -144,7 +144,8 @@ impl Inbound {
             false => &allowances.others,
         };
         let now = shared.runtime.micros();
-        for portion in portions.extract_if(.., |portion| !portion.is_light() || !allowance(portion).admits(now)) {
+        for portion in portions.extract_if(.., |portion| !portion.is_light() || !(tidewater_time::trial::knob("inline", 0) > 0 || allowance(portion).admits(now))) {
+            tidewater_time::trial::probe(portion.lane.name(), portion.messages.iter().map(|m| m.1.len() as u64).sum());
             let weighed = portion.messages.into_iter().map(|(from, bytes)| (from, bytes.len(), bytes));
             let refused = portion.lane.push_all(weighed);
             if refused > 0 {
@@ -154,7 +155,7 @@ impl Inbound {
         process(shared, here);
         for portion in portions {
             let (allowance, started) = (allowance(&portion), shared.runtime.micros());
-            process(shared, portion.messages);
+            if transaction_bytes > 0 { tidewater_time::trial::timed(if Arc::ptr_eq(portion.lane, &self.transactions) { "check_tx" } else { "check_votes" }, || process(shared, portion.messages)) } else { tidewater_time::trial::timed("shards_inline", || process(shared, portion.messages)) };
             allowance.pay(started, shared.runtime.micros());
         }
     }
@@ -254,6 +255,12 @@ fn decode(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) -> Decoded {
         }
         shared.runtime.note(Work::Decode, bytes.len());
         if let Some(message) = wire::decode(&bytes) {
+            tidewater_time::trial::probe(match &message {
+                Message::Forward { .. } => "m_forward", Message::Placed { .. } => "m_placed", Message::Propose { .. } => "m_propose",
+                Message::Vote(_) => "m_vote", Message::Certified { .. } => "m_certified", Message::Presence(_) => "m_presence",
+                Message::Outline(_) => "m_outline", Message::Lacking { .. } => "m_lacking", Message::Supply { .. } => "m_supply",
+                Message::Deal { .. } => "m_deal", Message::Pass { .. } => "m_pass", Message::Log(_) => "m_log", Message::Fetch { .. } => "m_fetch",
+                Message::Gap { .. } => "m_gap", Message::Working { .. } => "m_working", Message::Headers(_) => "m_headers", Message::Ping { .. } => "m_ping", _ => "m_other" }, bytes.len() as u64);
             // The answer to its last request is probably among what is still on its way.
             let backed_up = |class| shared.network().is_backed_up(&from, class);
             if matches!(message, Message::Fetch { .. })

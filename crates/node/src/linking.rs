@@ -45,23 +45,28 @@ impl LinkReader {
 
 impl Source for LinkReader {
     fn read(&mut self) {
-        let messages = self.shared.links().receive();
+        let began = self.shared.runtime.micros();
+        let lrest = if tidewater_time::trial::ROLE.load(std::sync::atomic::Ordering::Relaxed) == 2 { tidewater_time::trial::knob("lrest", 0) } else { 0 };
+        if lrest > 0 && 3 * self.spacing < 2 * self.rest && began + 30 < self.found_at + lrest { return; }
+        let messages = tidewater_time::trial::timed("read", || self.shared.links().receive());
         if !messages.is_empty() {
-            let now = self.shared.runtime.micros();
+            let now = if lrest > 0 { began } else { self.shared.runtime.micros() };
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
             (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
             // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.
-            self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * self.rest as usize / 1_000);
+            tidewater_time::trial::timed("check", || self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * tidewater_time::trial::knob("inline", self.rest) as usize / 1_000));
         }
     }
 
     fn watch(&mut self, watch: &mut Watch) {
         let mut links = self.shared.links();
-        let (due, now) = (links.flush(), self.shared.runtime.micros());
+        let (due, now) = (tidewater_time::trial::timed("flush2", || links.flush()), self.shared.runtime.micros());
         if due < u64::MAX {
             watch.at_most(Duration::from_micros(due.saturating_sub(now)));
         }
         self.rest = (links.usual_round_trip().unwrap_or(0) / RESTS_PER_TRIP).clamp(RESTS.0, RESTS.1);
+        self.rest = tidewater_time::trial::knob("rest", self.rest);
+        if tidewater_time::trial::ROLE.load(std::sync::atomic::Ordering::Relaxed) == 2 { self.rest = tidewater_time::trial::knob("lrest", self.rest); }
         if 3 * self.spacing < 2 * self.rest && now < self.found_at + self.rest {
             watch.at_most(Duration::from_micros(self.found_at + self.rest - now));
         } else {

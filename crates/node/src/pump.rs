@@ -256,7 +256,7 @@ impl<T: Turns> Pump<T> {
         match *phase {
             Phase::Read => {
                 (*phase, waiting.read_at) = (Phase::Turn, u64::MAX);
-                waiting.alarm.take_if(|alarm| *alarm <= now);
+                if let Some(at) = waiting.alarm.take_if(|alarm| *alarm <= now) && at > 0 && T::URGENT { tidewater_time::trial::probe("timer_late", now - at); }
                 drop(waiting);
                 self.sources.lock().iter_mut().for_each(|source| source.read());
             }

@@ -34,11 +34,13 @@ impl Distance {
 
     /// The least time between a gateway's pieces.
     pub fn piece_period(self) -> Span {
+        if let us @ 1.. = tidewater_time::trial::knob("piece", 0) { return Span::from_micros(us); }
         (self.round_trip * self.piece_sixths / 6).clamp(PIECE_PERIODS.0, PIECE_PERIODS.1).max(self.shortest_tick)
     }
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
+        if let us @ 1.. = tidewater_time::trial::knob("cut", 0) { return Span::from_micros(us); }
         (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick)
     }
 

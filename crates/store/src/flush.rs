@@ -107,7 +107,8 @@ impl Flusher {
                 self.renew_at = Instant::now();
             }
             let twice = wanted.is_some() && !is_confirmed && !closing;
-            let failure = if sync { self.sync_to(end, twice) } else { self.write_to(end) }.err();
+            if wanted.is_some() && let at @ 1.. = tidewater_time::trial::SYNC_ASKED.swap(0, std::sync::atomic::Ordering::Relaxed) { tidewater_time::trial::probe("sync_wake", tidewater_time::trial::now().saturating_sub(at)); }
+            let failure = if sync { tidewater_time::trial::timed(if unconfirmed.is_some() { "sync_second" } else { "sync_disk" }, || self.sync_to(end, twice)) } else { self.write_to(end) }.err();
             if let Some(took_part) = unnoted.filter(|_| sync && failure.is_none()) {
                 self.note_run(took_part, closing);
             }
@@ -119,7 +120,7 @@ impl Flusher {
                 let is_copied = self.tail.as_ref().is_some_and(Tail::is_copied);
                 let done = if is_confirmed || is_copied { wanted.take().or(unconfirmed) } else { unconfirmed };
                 unconfirmed = wanted.take();
-                done.into_iter().for_each(|number| journal.notify(Notice::Synced(number)));
+                done.into_iter().for_each(|number| tidewater_time::trial::timed("sync_notify", || journal.notify(Notice::Synced(number))));
             }
             is_last = closing;
             if closing && (stalled || is_confirmed) {

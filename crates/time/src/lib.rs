@@ -4,6 +4,7 @@
 //! with names that end in `unix_ms`, or in `_ms`.
 
 mod rate_limiter;
+pub mod trial;
 
 use std::ops::{Add, AddAssign, Div, Mul, Sub};
 

@@ -71,7 +71,7 @@ impl Protection {
             let mut echoes_left = 0;
             if loss.is_by_datagram {
                 // After a pause, a next send that would mend this one is not to be counted on.
-                let least = if self.gap > STEADY_GAP { parity_beside(loss, Aim::Sure, new) } else { 0 };
+                let least = if self.gap > STEADY_GAP && tidewater_time::trial::knob("pausesure", 1) == 1 { parity_beside(loss, Aim::Sure, new) } else { 0 };
                 count = parity_beside(loss, aim, new).max(least).max(usize::from(loss.rate > NOTABLE_RATE));
             } else {
                 let is_needed = |echoes: &i32| loss.rate * loss.send_stay.powi(*echoes) > ECHO_AIM;

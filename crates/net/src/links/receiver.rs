@@ -111,6 +111,7 @@ impl Receiver {
 
     /// Sets the times to answer, after a batch with symbols or parity.
     pub fn after_symbols(&mut self, now: Micros, is_asked: bool, round_trip: Micros) {
+        tidewater_time::trial::probe("in_transit", self.transit.excess);
         // The sender's budget must soon hear of a queue.
         let least_delay = if self.transit.standing >= QUEUED { 1 } else { ACKNOWLEDGEMENT_GRID };
         let is_pressing = is_asked || self.unacknowledged_bytes >= ACKNOWLEDGE_AFTER_BYTES;

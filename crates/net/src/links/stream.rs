@@ -124,6 +124,7 @@ impl Stream {
             step.out.datagram(*route, |wire| cipher.seal(Kind::Prompt, *id, number, wire, write));
         }
         let (count, datagram_bytes) = (plan.contents.len(), plan.payload_bytes + OVERHEAD_BYTES);
+        tidewater_time::trial::probe(if plan.cut.messages > 0 { "send" } else if !holes.is_empty() { "send_holes" } else if plan.payload_bytes == 0 { "send_ack" } else { "send_repair" }, count as u64);
         let line_bytes = count * (datagram_bytes + UDP_IP_HEADER_BYTES);
         self.gauge.on_send(now, self.next_number, count, line_bytes);
         self.next_number += count as u32;
@@ -143,6 +144,7 @@ impl Stream {
         waited: Micros,
     ) {
         let (now, counters) = (step.now, &step.shared.counters);
+        tidewater_time::trial::probe("in_socket", waited);
         let (mut has_symbols, mut is_asked) = (false, false);
         for datagram in datagrams {
             let Some((number, header, payload)) = self.open(datagram) else {

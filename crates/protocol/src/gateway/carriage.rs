@@ -52,7 +52,7 @@ impl Carriage {
     pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) {
         let saves_messages = roster.audience.len() > FEW_GATEWAYS || ctx.distance.is_short();
         // Loss in runs calls for more parity than the leader's line has room for.
-        let is_worthwhile = saves_messages && !ctx.loss.is_heavy_in_runs();
+        let is_worthwhile = saves_messages && (!ctx.loss.is_heavy_in_runs() || tidewater_time::trial::knob("burstcarry", 0) == 1);
         self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?))).flatten();
     }
 
@@ -90,7 +90,7 @@ fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
 /// `None` if the leader cannot carry this gateway along with all the quieter ones.
 fn allowance(ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) -> Option<u64> {
     let (me, duty) = (ctx.me?, ctx.duty(slot)?);
-    let share = line_of(ctx, roster, duty.leader) / 100 * LINE_PERCENT;
+    let share = line_of(ctx, roster, duty.leader) / 100 * tidewater_time::trial::knob("carry", LINE_PERCENT);
     // Loss at most doubles what the leader sends, and the relay takes half as much again as the log.
     let payload = (share as f32 / (1.0 + (50.0 * ctx.loss.datagrams).min(1.0))) as u64;
     let budget = payload.saturating_sub(log_bytes_per_s * 3 / 2) / duty.witnesses.len() as u64;

@@ -340,6 +340,7 @@ impl Gateway {
 
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
+        tidewater_time::trial::set_role(if self.rounds.leader().is_some() { 2 } else { base.ctx.witnesses(base.chain.running()).into() });
         self.receipts.time_saving(base);
         self.pacemaker.detector.observe(&base.ctx, &base.chain);
         self.release_held(base);

@@ -7,7 +7,7 @@ use crate::{check::Log, packed::Table, record::Record, scenario::Scenario};
 
 /// About how many waits stand for the slowest 1%, and for all.
 const SLOWEST_SAMPLE: usize = 2_000;
-const EVEN_SAMPLE: usize = 5_000;
+const EVEN_SAMPLE: usize = 150_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Wait {
@@ -105,6 +105,6 @@ impl Samples {
 
     /// The fifth of the waits that lies around the median.
     pub fn typical(&self) -> &[Wait] {
-        &self.even[self.even.len() * 2 / 5..self.even.len() * 3 / 5]
+        &self.even
     }
 }

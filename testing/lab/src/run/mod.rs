@@ -47,7 +47,7 @@ const MAX_DELAY_MS: u64 = 30_000;
 pub const GATEWAYS_READY: Duration = Duration::from_secs(120);
 pub const FOLLOWERS_READY: Duration = Duration::from_secs(45);
 /// With many hosts, the genesis lies this long before the start, which all of them know.
-const GENESIS_LEAD_MS: u64 = 20_000;
+const GENESIS_LEAD_MS: u64 = 10_000;
 
 /// This host among others.
 pub struct Host<'a> {

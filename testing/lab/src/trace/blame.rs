@@ -135,6 +135,7 @@ impl Breakdown {
     pub fn new(waits: &[Wait], trace: &Trace, turns: &Turns) -> Breakdown {
         let timeline = Timeline::new(trace);
         let (mut time_us, mut longest) = (BTreeMap::<Stage, u64>::new(), Vec::new());
+        let mut dump = String::new();
         for wait in waits {
             let led = turns.values().rfind(|turn| turn.start_us <= wait.due_us).map(|turn| turn.leader.clone());
             let whole = |stage, length_us| vec![Piece { stage, length_us, node: led.clone() }];
@@ -142,9 +143,12 @@ impl Breakdown {
                 Some(saved) => timeline.split(wait, turns).unwrap_or_else(|| whole(Stage::Untraced, saved.wait_us)),
                 None => whole(Stage::Unanswered, PATIENCE_US),
             };
+            let (slot, sequence, us) = wait.saved.map_or((0, 0, PATIENCE_US), |saved| (saved.fragment.slot.0, saved.fragment.sequence, saved.wait_us));
+            dump += &format!("{} {} {slot} {sequence} {us} {}\n", wait.due_us, wait.gateway, pieces.iter().map(|piece| piece.length_us.to_string()).collect::<Vec<_>>().join(" "));
             pieces.iter().for_each(|piece| *time_us.entry(piece.stage).or_default() += piece.length_us);
             longest.extend(pieces.into_iter().max_by_key(|piece| piece.length_us).map(|piece| (wait, piece)));
         }
+        if let Ok(path) = std::env::var("TW_DUMP") && waits.len() > 5_000 { std::fs::write(path, dump).unwrap(); }
         time_us.retain(|_, length_us| *length_us > 0);
         let total_us: u64 = time_us.values().sum();
         Breakdown {

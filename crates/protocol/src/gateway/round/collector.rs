@@ -77,6 +77,7 @@ impl Routes {
         let sound = || working().filter(|id| !self.weak.contains(id));
         let near = || sound().filter(|id| ctx.share_a_zone(*id, gateway));
         // The answers are much of a collector's packets, so the witnesses share them.
+        if tidewater_time::trial::knob("zonefirst", 0) == 1 && let Some(first) = near().next() { return first; }
         let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, sound()));
         working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
     }
@@ -94,7 +95,7 @@ pub(in crate::gateway) fn collectors_of(
     duty: &Duty,
     origin: &Origin,
 ) -> impl Iterator<Item = GatewayId> {
-    let second = ctx.neighbours(duty, origin.collector).next().filter(|_| origin.collector != origin.gateway);
+    let second = ctx.neighbours(duty, origin.collector).next().filter(|_| origin.collector != origin.gateway && tidewater_time::trial::knob("second", 1) == 1);
     [origin.collector].into_iter().chain(second)
 }
 

@@ -84,6 +84,7 @@ impl Copies {
                 Some(Arc::new(fragment))
             };
             if let Some(fragment) = known.or_else(filled) {
+                tidewater_time::trial::probe("copies_wait", waiting.ask_at.map_or(20_000, |at| (ctx.now + PATIENCE).since(at).micros()));
                 complete.push((duty.leader, Message::Propose { fragment, origins: outline.origins() }));
                 return false;
             }
