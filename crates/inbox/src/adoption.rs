@@ -3,7 +3,10 @@
 //! A quorum of operators orders the terms. Other settings then come with the next epoch. A higher version waits until
 //! everyone who could be needed under it has signed that it runs it, or a quorum could stop the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -13,10 +16,10 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Gateway, Rejection, Standing,
+    Gateway, Rejection, Release, Standing,
     history::TermsHistory,
     payment::day_blocks,
-    registry::{LOCKED_WINDOWS, Registry},
+    registry::{LOCKED_WINDOWS, Registry, absent_slots},
     rejection::{ensure, valid},
 };
 
@@ -29,6 +32,7 @@ pub struct Readiness {
     /// The ledger's height when the node said so. A program can be rolled back, so only a later word replaces this one, and
     /// only a word from after an order counts for it.
     pub height: u64,
+    pub release: Release,
 }
 
 impl Readiness {
@@ -78,6 +82,26 @@ pub struct NodeReadiness {
     pub rules: u32,
     /// Whether it has said what the order needs or, with no order, what the newest epoch does.
     pub ready: bool,
+    /// What it last named, if it has ever reached the ledger.
+    pub release: Option<Release>,
+}
+
+/// The replicas and gateways that have last said that they run one program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    /// `None` for those that have never said.
+    pub release: Option<Release>,
+    pub rules: u32,
+    pub nodes: Vec<String>,
+}
+
+impl fmt::Display for Program {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.release {
+            Some(release) => write!(f, "{release} with rules up to {}: {}", self.rules, self.nodes.join(", ")),
+            None => write!(f, "unknown: {}", self.nodes.join(", ")),
+        }
+    }
 }
 
 impl AdoptionStatus {
@@ -85,6 +109,20 @@ impl AdoptionStatus {
     pub fn awaits_word(&self, key: &PublicKey, rules: u32) -> bool {
         let needed = self.ordered.as_ref().map_or(self.terms.rules, |ordered| ordered.terms.rules);
         self.nodes.iter().any(|node| node.key == *key && (node.rules != rules || !node.ready && rules >= needed))
+    }
+
+    /// Whether the ledger lists the node with `key`, and not as running `release`.
+    pub fn lacks_release(&self, key: &PublicKey, release: Release) -> bool {
+        self.nodes.iter().any(|node| node.key == *key && node.release != Some(release))
+    }
+
+    /// Who runs what, the newest release first.
+    pub fn programs(&self) -> Vec<Program> {
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.nodes {
+            names.entry((node.release, node.rules)).or_default().push(node.name.clone());
+        }
+        names.into_iter().rev().map(|((release, rules), nodes)| Program { release, rules, nodes }).collect()
     }
 
     pub fn not_ready(&self) -> impl Iterator<Item = &str> {
@@ -135,6 +173,12 @@ impl Adoption {
         }
         self.votes.insert(gateway, terms);
         Ok(())
+    }
+
+    pub fn pass_on_vote(&mut self, from: GatewayId, to: GatewayId) {
+        if let Some(terms) = self.votes.get(&from) {
+            self.votes.insert(to, terms.clone());
+        }
     }
 
     /// Whether a word is news to a ledger at `height`.
@@ -200,13 +244,14 @@ impl Adoption {
         let may_drop = self.replicas_are_ready(schedule) && ready >= set.quorum();
         if let Some(ordered) = self.ordered.as_mut() {
             // As long as a silent gateway gets. It is counted in blocks, so a ledger that is down uses none of it up.
-            let grace_blocks = (2 * current.lookahead_slots * SLOT_MS).div_ceil(genesis.block_ms);
+            let grace_blocks = (absent_slots(&current) * SLOT_MS).div_ceil(genesis.block_ms);
             ordered.drop_height = may_drop.then(|| ordered.drop_height.unwrap_or(height + grace_blocks));
         }
         let is_overdue = self.raising(schedule).and_then(|ordered| ordered.drop_height).is_some_and(|at| at <= height);
         let lags = |gateway: &&Gateway| {
             let (key, has_grace) = (&gateway.member.key, gateway.end_slot == set.end_slot && !is_overdue);
-            !if has_grace { self.runs_newest(schedule, key) } else { self.is_ready(schedule, key) }
+            registry.is_unproven(gateway)
+                || !if has_grace { self.runs_newest(schedule, key) } else { self.is_ready(schedule, key) }
         };
         registry.lagging = Lagging(registry.gateways.values().filter(lags).map(|gateway| gateway.member.id).collect());
         for gateway in registry.gateways.values_mut().filter(|gateway| registry.lagging.has(gateway)) {
@@ -251,7 +296,8 @@ impl Adoption {
             name: name.clone(),
             key,
             rules: self.runs(genesis, &key, 0),
-            ready: self.is_ready(schedule, &key),
+            ready: self.is_ready(schedule, &key) && !registry.by_key(&key).is_some_and(|own| registry.is_unproven(own)),
+            release: self.words.get(&key).map(|word| word.release),
         };
         AdoptionStatus {
             height,

@@ -25,7 +25,7 @@ use crate::{
     pump::Turns,
     queue::Bounds,
     relaying::Job,
-    serving::Server,
+    serving::{Page, Server},
     shared::Shared,
     wire,
 };
@@ -198,7 +198,7 @@ impl Driver {
                 _ = tidewater_time::trial::SYNC_ASKED.compare_exchange(0, tidewater_time::trial::now(), Relaxed, Relaxed);
                 tidewater_time::trial::timed("sync_ask", || journal.sync(self.last_sync));
             }
-            Output::Serve { to, after, bytes } => server.request(to, after, bytes),
+            Output::Serve { to, after, tip, bytes } => server.request(to, Page { after, tip, bytes }),
             Output::ServeEpoch { to, slot } => {
                 let send =
                     |epoch| Output::Send { to: vec![to], delivery: Delivery::Bulk, message: Message::Epoch(epoch) };

@@ -12,7 +12,7 @@ use super::{NodeArgs, membership::Retry};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show the newest rules and settings, the votes for others, and who is not ready for them.
+    /// Show the newest rules and settings, the votes for others, and who runs what.
     Show {
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
@@ -59,7 +59,7 @@ pub struct Changes {
 }
 
 impl Changes {
-    fn of(&self, terms: Terms) -> Terms {
+    pub fn of(&self, terms: Terms) -> Terms {
         Terms {
             rules: self.version.unwrap_or(terms.rules),
             stake: self.stake.unwrap_or(terms.stake),
@@ -92,7 +92,7 @@ async fn vote(node: &NodeArgs, changes: &Changes, retry: &Retry) -> Result<()> {
     Ok(())
 }
 
-fn words(Terms { rules, stake, lookahead_slots, claim_blocks, .. }: &Terms) -> String {
+pub fn words(Terms { rules, stake, lookahead_slots, claim_blocks, .. }: &Terms) -> String {
     format!("version {rules}, stake {stake}, lookahead_slots {lookahead_slots}, claim_blocks {claim_blocks}")
 }
 
@@ -114,5 +114,6 @@ fn describe(status: &AdoptionStatus) -> String {
     if !not_ready.is_empty() {
         lines.push(format!("Not ready: {}.", not_ready.join(", ")));
     }
+    lines.extend(status.programs().iter().map(|program| format!("Release {program}.")));
     lines.join("\n")
 }
