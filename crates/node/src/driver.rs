@@ -283,6 +283,7 @@ impl Turns for Driver {
                     limit_bytes_per_s: self.shared.network().limit_bytes_per_s(),
                 },
             );
+            self.machine.handle(started, Input::Lateness(self.shared.protocol.take_lateness()));
             let UsualLoss { datagrams, run, .. } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run }));
             let tick = Span::from_micros(self.shared.links().shortest_tick());

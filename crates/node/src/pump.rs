@@ -11,6 +11,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
+use tidewater_protocol::{Lateness, Span};
 use tidewater_runtime::{Alarm, Next, Runtime, Source, Watch};
 
 /// Inputs that can be refused are, once this much is waiting.
@@ -23,6 +24,8 @@ const STRANGERS_EACH_TURN: (usize, usize) = (64, 256 << 10);
 const SLACK_MICROS: u64 = 20;
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
+/// A later wake-up counts as this, so that a single stall is soon forgotten.
+const MAX_LATE_MICROS: u64 = 8_000;
 
 pub trait Turns: Send + 'static {
     type Input: Send + 'static;
@@ -71,6 +74,9 @@ struct Waiting<I> {
     read_at: u64,
     /// What the timer is set for, unless it has fired.
     alarm: Option<u64>,
+    /// While the loop's thread sleeps: since when it has slept with that setting.
+    asleep_since: Option<u64>,
+    lateness: Lateness,
 }
 
 impl<I> Waiting<I> {
@@ -109,8 +115,17 @@ impl<T: Turns> Pump<T> {
     /// Inputs wait until [`Pump::start`].
     pub fn new(runtime: Runtime) -> Arc<Pump<T>> {
         let strangers = Strangers { batches: VecDeque::new(), count: 0, bytes: 0 };
-        let waiting =
-            Waiting { inputs: Vec::new(), strangers, bytes: 0, taken: true, due: 0, read_at: u64::MAX, alarm: None };
+        let waiting = Waiting {
+            inputs: Vec::new(),
+            strangers,
+            bytes: 0,
+            taken: true,
+            due: 0,
+            read_at: u64::MAX,
+            alarm: None,
+            asleep_since: None,
+            lateness: Lateness::default(),
+        };
         let (sources, machine, timer, brake) = Default::default();
         Arc::new(Pump { sources, waiting: Mutex::new(waiting), machine, timer, brake, runtime })
     }
@@ -149,6 +164,11 @@ impl<T: Turns> Pump<T> {
         let waiting = &mut *self.waiting.lock();
         waiting.read_at = 0;
         self.set_timer(waiting);
+    }
+
+    /// How late the loop's thread has woken since the last call. None of its own work is in that.
+    pub fn take_lateness(&self) -> Lateness {
+        std::mem::take(&mut self.waiting.lock().lateness)
     }
 
     /// Ends the turns, after the one that is running.
@@ -245,6 +265,7 @@ impl<T: Turns> Pump<T> {
             })
         {
             waiting.alarm = Some(at);
+            waiting.asleep_since = waiting.asleep_since.map(|_| self.runtime.micros());
             self.timer.wait().set(at);
         }
     }
@@ -256,7 +277,11 @@ impl<T: Turns> Pump<T> {
         match *phase {
             Phase::Read => {
                 (*phase, waiting.read_at) = (Phase::Turn, u64::MAX);
-                if let Some(at) = waiting.alarm.take_if(|alarm| *alarm <= now) && at > 0 && T::URGENT { tidewater_time::trial::probe("timer_late", now - at); }
+                if let Some((at, since)) = waiting.alarm.take_if(|at| *at <= now).zip(waiting.asleep_since.take()) {
+                    waiting.lateness.timers += 1;
+                    if T::URGENT { tidewater_time::trial::probe("timer_late", now.saturating_sub(at.max(since))); }
+                    waiting.lateness.total += Span::from_micros(now.saturating_sub(at.max(since)).min(MAX_LATE_MICROS));
+                }
                 drop(waiting);
                 self.sources.lock().iter_mut().for_each(|source| source.read());
             }
@@ -282,6 +307,7 @@ impl<T: Turns> Pump<T> {
                 if !has_work && now < waiting.read_at {
                     waiting.taken &= !std::mem::take(has_turn);
                     self.set_timer(&mut waiting);
+                    waiting.asleep_since = Some(self.runtime.micros());
                     self.timer.wait().watch(watch);
                     return Next::WhenWoken;
                 }

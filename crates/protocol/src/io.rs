@@ -101,6 +101,8 @@ pub enum Input {
     Distance(Span),
     /// The line bears no more than one send to each peer in this time.
     ShortestTick(Span),
+    /// Since the last such input.
+    Lateness(Lateness),
     /// What the links to other gateways lose.
     Loss(Loss),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
@@ -397,4 +399,11 @@ pub trait Machine: Send {
     fn gather_period(&self) -> Span;
     /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote>;
+}
+
+/// How many timers have woken a gateway's sleeping loop, and how late they were together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lateness {
+    pub timers: u64,
+    pub total: Span,
 }

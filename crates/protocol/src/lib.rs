@@ -26,7 +26,7 @@ pub use dealing::{ShardList, deal};
 pub use gateway::attendance::{Attendance, Attendee, Condition};
 pub use hindrance::Hindrance;
 pub use io::{
-    Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised, Status,
+    Client, Config, Delivery, Event, Input, Lateness, LedgerWord, Loss, Machine, Now, Output, Placed, Promised, Status,
     Submission, Ticket,
 };
 pub use keeper::Keeper;

@@ -103,7 +103,7 @@ impl Line {
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + BURST;
+        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + Span::from_ms(tidewater_time::trial::knob("burst", 10));
         if is_affordable {
             self.spend(now, bytes);
         }

@@ -35,6 +35,7 @@ pub struct Receiver {
     unacknowledged_bytes: usize,
     loose_sends: usize,
     acknowledge_at: Micros,
+    latest_at: Micros,
     /// What is missing below this symbol is lost, and not merely overtaken.
     ripe: u32,
     /// The same will hold for that symbol at that time.
@@ -54,6 +55,7 @@ impl Receiver {
             unacknowledged_bytes: 0,
             loose_sends: 0,
             acknowledge_at: NEVER,
+            latest_at: 0,
             ripe: 0,
             ripening: None,
             report_holes_at: NEVER,
@@ -116,7 +118,8 @@ impl Receiver {
         let least_delay = if self.transit.standing >= QUEUED { 1 } else { ACKNOWLEDGEMENT_GRID };
         let is_pressing = is_asked || self.unacknowledged_bytes >= ACKNOWLEDGE_AFTER_BYTES;
         let due = if is_pressing { now } else { (now + least_delay).next_multiple_of(ACKNOWLEDGEMENT_GRID) };
-        self.acknowledge_at = self.acknowledge_at.min(due);
+        if self.acknowledge_at == NEVER { self.latest_at = now + tidewater_time::trial::knob("ackmax", 0); }
+        self.acknowledge_at = if due <= self.latest_at && self.acknowledge_at > now { due } else { self.acknowledge_at.min(due) };
 
         let known = self.decoder.known();
         let again_at = if is_asked { now } else { self.reported_holes_at + round_trip + 2 * self.reordering() };

@@ -117,8 +117,6 @@ pub(crate) struct Gateway {
     /// It takes no duty and no transaction until this is over.
     chase: Option<Chase>,
     ticked_at: Moment,
-    /// When the next tick was due, as of the last turn.
-    tick_due_at: Moment,
     /// When its final log last grew.
     final_at: Moment,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
@@ -160,7 +158,6 @@ impl Gateway {
             passed_over: false,
             chase: None,
             ticked_at: Moment::START,
-            tick_due_at: ctx.now,
             final_at: ctx.now,
             stirred: false,
         };
@@ -256,6 +253,9 @@ impl Gateway {
             }
             (Input::Distance(round_trip), _) => base.ctx.distance.round_trip = round_trip,
             (Input::ShortestTick(tick), _) => base.ctx.distance.shortest_tick = tick,
+            // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
+            (Input::Lateness(_), _) if self.rounds.leader().is_some() => {}
+            (Input::Lateness(lateness), _) => self.strain.woken(base.ctx.now, lateness),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
@@ -432,16 +432,10 @@ impl Gateway {
         }
         let working = self.working_on(base);
         self.pulse.poll(&mut base.ctx, working, is_abandoned, &self.roster.audience);
-        self.tick_due_at = self.next_tick(base).max(base.ctx.now);
     }
 
     /// Judges whether it is strong enough to lead.
     fn watch_itself(&mut self, Base { ctx, chain, .. }: &mut Base, ticked: bool) {
-        // A leader's timers also wait for its users' work, which says nothing about its machine.
-        if ctx.now >= self.tick_due_at && self.voter().is_some() && self.rounds.leader().is_none() {
-            self.strain.timer_fired(ctx.now - self.tick_due_at);
-        }
-        self.strain.work(ctx.now);
         if ticked || ctx.now >= self.strain.probe.deadline() {
             let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
             let (age, base_trip) = (self.pacemaker.detector.age(ctx), self.outbox.credit.base_trip());

@@ -5,19 +5,18 @@
 //! one that users can drive: both leave out what load does to a sound machine.
 
 use super::probe::{Outlook, Probe};
-use crate::{Event, Moment, Span, context::Context};
+use crate::{
+    Event, Lateness, Moment, Span,
+    context::{Context, Every},
+};
 
-/// A timer that is later than this, beyond the wait for one turn of work, was held up by the machine.
-const LEAST_STALL: Span = Span::from_ms(2);
-/// A longer stall counts as this, so that a single one is soon forgotten.
-const MOST_STALL: Span = Span::from_ms(8);
-/// Turns of work that begin further apart than this are taken to have had a rest between them. A driver cannot time
-/// them instead, since in virtual time a turn's cost passes only after it.
-const LONGEST_TURN: Span = Span::from_ms(4);
-/// The lateness is an average over about this many timers, which is half a second or more.
-const TIMERS: u64 = 16;
-/// A gateway stutters from this lateness on, if that is four times the median gateway's. It has recovered at a quarter of it.
-const STUTTER: Span = Span::from_micros(1_200);
+/// The weight of earlier timers halves this often.
+const HALF_LIFE: Span = Span::from_ms(1_500);
+/// Fewer timers count as this many, so that one stall makes no stutter.
+const LEAST_TIMERS: u64 = 48;
+/// A gateway stutters from this mean lateness on, if that is two and a half times the median gateway's. The slots of such leaders
+/// took two to five times as long as others (journal/where-the-wait-goes.md).
+const STUTTER: Span = Span::from_micros(400);
 /// A leader sends about this many bytes for each byte of the log.
 const LEADER_BYTES_PER_BYTE: u64 = 3;
 /// A line of 160 Mbit/s is never thin, whatever users send. A full line can measure a fifth below its rate, so one of 200 is safe.
@@ -28,32 +27,20 @@ pub(super) struct Strain {
     pub probe: Probe,
     /// The probe has found the line thin since the transport met its limit.
     is_limit_confirmed: bool,
-    lateness: Span,
-    worked_at: Moment,
-    /// The shortest time from one turn of work to the next since the last timer, if it has been busy.
-    shortest_turn: Option<Span>,
+    lateness: Lateness,
+    halving: Every,
     reason: Option<&'static str>,
 }
 
 impl Strain {
-    /// A turn of work begins.
-    pub fn work(&mut self, now: Moment) {
-        let turn = now.since(std::mem::replace(&mut self.worked_at, now));
-        if (Span::INSTANT..=self.shortest_turn.unwrap_or(LONGEST_TURN)).contains(&turn) {
-            self.shortest_turn = Some(turn);
-        }
+    pub fn woken(&mut self, now: Moment, Lateness { timers, total }: Lateness) {
+        let (old, fading) = (self.lateness, 1 + u64::from(self.halving.due(now, HALF_LIFE)));
+        self.lateness = Lateness { timers: old.timers / fading + timers, total: old.total / fading + total };
     }
 
-    /// A timer fired so much after its time, while this gateway was not leading. A busy gateway's timer waits for the turn
-    /// that is under way, and the shortest turn is the one least likely to hold a stall.
-    pub fn timer_fired(&mut self, late: Span) {
-        let late = late.saturating_sub(self.shortest_turn.take().unwrap_or(Span::ZERO));
-        let stall = if late < LEAST_STALL { Span::ZERO } else { late.min(MOST_STALL) };
-        self.lateness = (self.lateness * (TIMERS - 1) + stall) / TIMERS;
-    }
-
+    /// The mean of its recent timers.
     pub fn lateness(&self) -> Span {
-        self.lateness
+        self.lateness.total / self.lateness.timers.max(LEAST_TIMERS)
     }
 
     /// Why it declines to lead, if it does.
@@ -69,8 +56,8 @@ impl Strain {
     /// `usual_lateness` is the median gateway's. It takes more to begin declining than to go on, so that it does not waver.
     pub fn judge(&mut self, ctx: &mut Context, usual_lateness: Span, log_bytes_per_s: u64) {
         let declines = self.reason.is_some();
-        let stutters = self.lateness > if declines { STUTTER / 4 } else { STUTTER }
-            && self.lateness > usual_lateness * if declines { 2 } else { 4 };
+        let bound = STUTTER.max(usual_lateness * 5 / 2);
+        let stutters = self.lateness() > if declines { bound * 2 / 3 } else { bound };
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
         // A line that is spared from its first cut on may never run full again, so the transport never gets sure of it.
         let limit = ctx.line.limit_bytes_per_s;

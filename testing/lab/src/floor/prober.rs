@@ -20,6 +20,9 @@ use crate::{
 };
 
 const REPEAT_US: u64 = 2_000;
+/// Beside the traffic, a message that has left waits this long for its acknowledgement. Where the machines' own network has the
+/// distance, repeats within a round trip would be a third of all that a leader's machine sends and gets.
+const UNANSWERED_US: u64 = 50_000;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Probe {
@@ -172,12 +175,14 @@ impl Prober {
         let one_way = self.network.round_trip(*from_zone, *to_zone) / 2;
         let Some(link) = self.unacknowledged.get_mut(&hop) else { return };
         let fate = link.fates(Duration::from_micros(now_us), &self.network.conditions(0)).next();
-        if let Some(delay) = fate.and_then(|fate| fate.delay) {
+        let delay = fate.and_then(|fate| fate.delay);
+        if let Some(delay) = delay {
             let message =
                 Datagram::Message { hop, probe: probe.clone(), delay_us: (one_way + delay).as_micros() as u64 };
             self.tasks.push(Task::Send { to, datagram: encode(&message) });
         }
-        self.set(now_us + REPEAT_US, Timer::Repeat(hop, probe));
+        let wait_us = if delay.is_some() && hop.due_us >= LEAD_US { UNANSWERED_US } else { REPEAT_US };
+        self.set(now_us + wait_us, Timer::Repeat(hop, probe));
     }
 
     fn arrive(&mut self, now_us: u64, hop: Hop, probe: Probe) {
@@ -250,6 +255,13 @@ mod tests {
             (floor.before.count(), floor.quantile_ms(0.01), floor.quantile_ms(1.0)),
             (1000, Some(15.5), Some(15.5))
         );
+    }
+
+    #[test]
+    fn beside_the_traffic_nothing_is_repeated_while_it_crosses_a_real_distance() {
+        let mut prober = Prober::new(&small("", &[]).unwrap(), vec![0; 8]);
+        prober.start(LEAD_US, Probe { due_us: LEAD_US, origin: 0, leader: 1, witnesses: vec![2], receipts: 1 });
+        assert_eq!((0..20).map(|ms| prober.poll(LEAD_US + ms * 1_000).len()).sum::<usize>(), 1);
     }
 
     #[test]

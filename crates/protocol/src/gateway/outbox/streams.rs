@@ -127,7 +127,7 @@ impl Outbox {
                     self.next_flush = Some(flush_at);
                     break;
                 }
-                let spare = Some(slot) == next && !leaving;
+                let spare = Some(slot) == next && !leaving && tidewater_time::trial::knob("spare", 1) == 1;
                 let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::Uncarried };
                 let (end, bytes) = self.send_piece(ctx, slot, stream.sent..self.end(), most, copying);
                 stream.in_flight.push_back((end, bytes));

@@ -43,7 +43,7 @@ impl Copies {
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
         let header = outline.header.header;
         let Entry::Vacant(vacant) = self.waiting.entry(header.sequence) else { return };
-        let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE));
+        let waiting = vacant.insert(Waiting::new(outline, ctx.now + Span::from_ms(tidewater_time::trial::knob("patience", PATIENCE.ms()))));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
@@ -84,7 +84,7 @@ impl Copies {
                 Some(Arc::new(fragment))
             };
             if let Some(fragment) = known.or_else(filled) {
-                tidewater_time::trial::probe("copies_wait", waiting.ask_at.map_or(20_000, |at| (ctx.now + PATIENCE).since(at).micros()));
+                tidewater_time::trial::probe("copies_wait", waiting.ask_at.map_or(20_000, |at| (ctx.now + Span::from_ms(tidewater_time::trial::knob("patience", PATIENCE.ms()))).since(at).micros()));
                 complete.push((duty.leader, Message::Propose { fragment, origins: outline.origins() }));
                 return false;
             }

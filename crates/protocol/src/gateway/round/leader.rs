@@ -357,7 +357,7 @@ impl Leader {
             held.header.slot == self.slot && !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
-            let is_busy = self.unsaved_bytes() >= BUSY_BYTES;
+            let is_busy = self.unsaved_bytes() >= BUSY_BYTES * tidewater_time::trial::knob("busy", 1) as usize;
             let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time && !is_busy;
             let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
             let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;

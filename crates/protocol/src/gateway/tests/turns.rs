@@ -123,38 +123,25 @@ fn nobody_can_decline_for_another() {
 #[test]
 fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
     let ctx = &mut Rig::starting().base.ctx;
-    let mut declines_after = |strain: &mut Strain, late_ms: &[u64], usual_us| {
-        late_ms.iter().for_each(|late| strain.timer_fired(*late * MS));
-        strain.judge(ctx, usual_us, 0);
+    let (mut strain, mut now) = (Strain::default(), Moment::START);
+    // A timer every 50 ms, as on an idle chain.
+    let mut declines_after = |late_us: &[u64], usual_us| {
+        for late in late_us {
+            now += 50 * MS;
+            strain.woken(now, crate::Lateness { timers: 1, total: Span::from_micros(*late) });
+        }
+        strain.judge(ctx, Span::from_micros(usual_us), 0);
         strain.reason().is_some()
     };
-    let (mut strain, stutter) = (Strain::default(), [0, 9, 0, 0, 5].repeat(8));
-    assert!(!declines_after(&mut strain, &[1_000], Span::ZERO));
-    assert!(!declines_after(&mut strain, &[1; 100], Span::ZERO));
-    assert!(!declines_after(&mut strain, &stutter, Span::from_micros(2_000)));
-    assert!(declines_after(&mut strain, &stutter, Span::ZERO));
-    assert!(declines_after(&mut strain, &[0; 10], Span::ZERO));
-    assert!(!declines_after(&mut strain, &[0; 40], Span::ZERO));
-}
-
-#[test]
-fn a_wait_for_its_own_turn_of_work_is_no_stall() {
-    let ctx = &mut Rig::starting().base.ctx;
-    // The times from each turn to the next, of which the last finds the timer late.
-    for (turns_ms, late_ms, declines) in
-        [([3, 3, 3, 3], 2, false), ([3, 3, 3, 9], 8, true), ([20, 20, 20, 20], 3, true)]
-    {
-        let (mut strain, mut now) = (Strain::default(), Moment::START);
-        for (index, turn_ms) in turns_ms.repeat(40).into_iter().enumerate() {
-            now += turn_ms * MS;
-            if index % 4 == 3 {
-                strain.timer_fired(late_ms * MS);
-            }
-            strain.work(now);
-        }
-        strain.judge(ctx, Span::ZERO, 0);
-        assert_eq!(strain.reason().is_some(), declines, "{turns_ms:?}");
-    }
+    let stutter = [0, 8_000, 0, 0, 5_000].repeat(8);
+    assert!(!declines_after(&[8_000], 0));
+    assert!(!declines_after(&[200; 100], 0));
+    assert!(declines_after(&[600; 100], 150));
+    assert!(declines_after(&[300; 100], 150));
+    assert!(!declines_after(&stutter, 2_000));
+    assert!(declines_after(&stutter, 0));
+    assert!(declines_after(&[0; 10], 0));
+    assert!(!declines_after(&[0; 120], 0));
 }
 
 #[test]
