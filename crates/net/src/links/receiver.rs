@@ -18,6 +18,9 @@ use crate::{
 /// An acknowledgement that finds no ride leaves on this grid, after one to two of its steps.
 const ACKNOWLEDGEMENT_GRID: Micros = 20 * MS;
 pub const MAX_ACKNOWLEDGEMENT_DELAY: Micros = 2 * ACKNOWLEDGEMENT_GRID;
+/// While symbols keep coming and meet no queue, it is put off until the oldest has waited this long. The sender's timeout counts
+/// from its last send, and a witness would else answer all gateways 30 times a second.
+pub const MAX_PUT_OFF: Micros = 100 * MS;
 /// It leaves at once after this many bytes, to keep the sender's window open.
 const ACKNOWLEDGE_AFTER_BYTES: usize = 256 << 10;
 /// Frames outside the stream need none. But after this many sends of them it leaves on that grid, to tell of their loss.
@@ -35,6 +38,7 @@ pub struct Receiver {
     unacknowledged_bytes: usize,
     loose_sends: usize,
     acknowledge_at: Micros,
+    acknowledge_by: Micros,
     /// What is missing below this symbol is lost, and not merely overtaken.
     ripe: u32,
     /// The same will hold for that symbol at that time.
@@ -54,6 +58,7 @@ impl Receiver {
             unacknowledged_bytes: 0,
             loose_sends: 0,
             acknowledge_at: NEVER,
+            acknowledge_by: NEVER,
             ripe: 0,
             ripening: None,
             report_holes_at: NEVER,
@@ -115,7 +120,9 @@ impl Receiver {
         let least_delay = if self.transit.standing >= QUEUED { 1 } else { ACKNOWLEDGEMENT_GRID };
         let is_pressing = is_asked || self.unacknowledged_bytes >= ACKNOWLEDGE_AFTER_BYTES;
         let due = if is_pressing { now } else { (now + least_delay).next_multiple_of(ACKNOWLEDGEMENT_GRID) };
-        self.acknowledge_at = self.acknowledge_at.min(due);
+        let may_wait = !is_pressing && self.transit.standing < QUEUED;
+        self.acknowledge_by = self.acknowledge_by.min(if may_wait { now + MAX_PUT_OFF } else { due });
+        self.acknowledge_at = self.acknowledge_by.min(due);
 
         let known = self.decoder.known();
         let again_at = if is_asked { now } else { self.reported_holes_at + round_trip + 2 * self.reordering() };
@@ -164,7 +171,8 @@ impl Receiver {
 
     /// For a send that leaves now.
     pub fn acknowledge(&mut self, now: Micros) -> Acknowledgement {
-        (self.acknowledge_at, self.unacknowledged_bytes, self.loose_sends) = (NEVER, 0, 0);
+        (self.acknowledge_at, self.acknowledge_by) = (NEVER, NEVER);
+        (self.unacknowledged_bytes, self.loose_sends) = (0, 0);
         let steps = |time: Micros| (time / TIME_STEP).try_into().unwrap_or(u16::MAX);
         let LossCounts { datagrams, lost, bursts, ended_inside } = self.arrivals.counts;
         Acknowledgement {
