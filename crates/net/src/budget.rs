@@ -3,11 +3,13 @@
 //! The budget keeps the time at which the line would be idle again. Each [`Tier`] may send while that is near enough, and
 //! a lower one needs it nearer. So the line's own queue stays short, and the waiting is done here, in order of priority.
 //!
-//! The rate starts as the operator's, or else as a gigabit. The line is full when every link that reports has a standing
-//! queue: one prompt link clears it, so no slow or lying peer can make it look full. Most links must also report about
+//! The rate starts as the operator's, or else as a gigabit. The line is full when over three quarters of the peers that
+//! report have a standing queue, so a few slow or lying ones cannot make it look full. Most must also report about
 //! the same delay, which peers that are all short of processor time do not. What arrives meanwhile is the line's
 //! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
 //! Links that get longer look the same at first, and [`Distance`] takes back the cuts that they cause.
+
+use std::collections::BTreeMap;
 
 use tidewater_rules::PublicKey;
 
@@ -43,6 +45,10 @@ const USED_UP: f64 = 0.8;
 const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 /// A measurement is forgotten when the line has not been full for this long.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
+/// A hiccup ends within so many full periods, at no more than this multiple of the usual load, and comes no more often than this.
+const HICCUP_PERIODS: u32 = 4;
+const HICCUP_LOAD: f64 = 1.5;
+const HICCUPS_APART: Micros = 5 * SECOND;
 const AFTERMATH: Micros = 1_500 * MS;
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
@@ -96,16 +102,13 @@ pub struct Evidence {
     pub fate: Fate,
     /// The bytes that have left the line for this link since its last report, with those that were lost later.
     pub carried_bytes: usize,
-    /// The link has not reported before in this period.
-    pub is_first: bool,
 }
 
 #[derive(Default)]
 struct Period {
     started_at: Micros,
-    /// The standing queue that each link reported first.
-    queues: Vec<Micros>,
-    least_queueing: Option<Micros>,
+    /// The standing queue that each peer reported last.
+    queues: BTreeMap<PublicKey, Micros>,
     least_round_trip: Option<Micros>,
     carried_bytes: usize,
     /// All that was sent, and the part of it that went to links that report.
@@ -114,10 +117,21 @@ struct Period {
 }
 
 impl Period {
+    fn sorted_queues(&self) -> Vec<Micros> {
+        let mut queues = Vec::from_iter(self.queues.values().copied());
+        queues.sort_unstable();
+        queues
+    }
+
+    /// The delay that over three quarters of the peers report. The rest may have had nothing since the queue formed.
+    fn queueing(&self) -> Option<Micros> {
+        let queues = self.sorted_queues();
+        queues.get(queues.len().saturating_sub(1) / 4).copied()
+    }
+
     /// The median of the links' delays, if they can be those of one queue that all share.
     fn common_queue(&self) -> Option<Micros> {
-        let mut queues = self.queues.clone();
-        queues.sort_unstable();
+        let queues = self.sorted_queues();
         let median = *queues.get(queues.len() / 2)?;
         let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * median as f64;
         let alike = queues.iter().filter(is_alike).count();
@@ -133,6 +147,8 @@ struct Measurement {
     floor_bytes_per_s: f64,
     at: Micros,
     full_periods: u32,
+    /// No surge had come before the first of them, and no other hiccup.
+    may_be_hiccup: bool,
 }
 
 pub struct Budget {
@@ -144,11 +160,14 @@ pub struct Budget {
     easing_to: Option<f64>,
     /// How many periods in a row have raised it.
     raises: u32,
+    next_excuse_at: Micros,
     /// In fractions of microseconds, since a fast line takes less than one for a datagram.
     idle_at: f64,
     /// When the tiers below redundancy will have been sent less than their assured share.
     owed_at: f64,
     period: Period,
+    /// A moving average over the periods without a queue.
+    usual_bytes_per_s: f64,
     /// The rate at which the period before sent.
     sent_bytes_per_s: f64,
     /// The rate at which the line carried bytes in the period before, if it was full then.
@@ -165,9 +184,11 @@ impl Budget {
             bytes_per_s: stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S),
             easing_to: None,
             raises: 0,
+            next_excuse_at: 0,
             idle_at: 0.0,
             owed_at: 0.0,
             period: Period::default(),
+            usual_bytes_per_s: 0.0,
             sent_bytes_per_s: 0.0,
             full_bytes_per_s: None,
             distance: Distance::new(),
@@ -237,31 +258,29 @@ impl Budget {
     /// Notes a send of `bytes` on the line, of which `granted_bytes` are paid for. A `watched` link gives evidence.
     pub fn settle(&mut self, now: Micros, bytes: usize, granted_bytes: usize, watched: bool) {
         self.charge(now, bytes.saturating_sub(granted_bytes));
-        self.period(now);
+        self.end_period_if_over(now);
         self.period.sent_bytes += bytes;
         self.period.watched_bytes += if watched { bytes } else { 0 };
     }
 
-    /// Ends the period if it is over, and returns when the running one began.
-    pub fn period(&mut self, now: Micros) -> Micros {
+    fn end_period_if_over(&mut self, now: Micros) {
         if now >= self.period.started_at + PERIOD {
             let period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
             self.judge(now, &period);
         }
-        self.period.started_at
     }
 
-    pub fn hear(&mut self, evidence: Evidence) {
+    pub fn hear(&mut self, now: Micros, evidence: Evidence) {
+        self.end_period_if_over(now);
         let period = &mut self.period;
-        period.queues.extend(evidence.is_first.then_some(evidence.queueing));
+        period.queues.insert(evidence.peer, evidence.queueing);
         period.carried_bytes += evidence.carried_bytes;
-        period.least_queueing = Some(period.least_queueing.unwrap_or(Micros::MAX).min(evidence.queueing));
         period.least_round_trip = Some(period.least_round_trip.unwrap_or(Micros::MAX).min(evidence.round_trip));
         self.distance.hear(evidence.peer, evidence.fate);
     }
 
     fn judge(&mut self, now: Micros, period: &Period) {
-        if let Some((delay, round_trip)) = period.least_queueing.zip(period.least_round_trip)
+        if let Some((delay, round_trip)) = period.queueing().zip(period.least_round_trip)
             && let Some((measured, bytes_per_s)) = self.distance.judge(now, delay, round_trip)
         {
             return self.go_back(now, measured, bytes_per_s);
@@ -276,11 +295,12 @@ impl Budget {
             self.easing_to.take_if(|_| self.bytes_per_s >= target);
         }
         // A node without watched links, such as a follower, has no way to find its line full.
-        let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
+        let Some(queueing) = period.queueing().or((period.watched_bytes == 0).then_some(0)) else { return };
         let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
         if queueing < QUEUED {
+            self.usual_bytes_per_s += (sent_before - self.usual_bytes_per_s) / 8.0;
             self.full_bytes_per_s = None;
             if !is_used_up {
                 self.raises = 0;
@@ -288,6 +308,7 @@ impl Budget {
                 self.raise(sent.min(carried));
             }
             self.forget_if_outdated(now);
+            self.excuse_hiccup(now);
         } else if period.common_queue().is_none() {
             self.full_bytes_per_s = None;
         } else if let Some(carried_before) = self.full_bytes_per_s.replace(carried) {
@@ -326,7 +347,10 @@ impl Budget {
         // Two periods give a rough figure, so it is averaged with the earlier ones, unless the line has slowed down.
         let earlier = self.measured.as_ref().filter(|_| !falls_behind).map_or(bytes_per_s, |old| old.bytes_per_s);
         let mean = earlier.midpoint(bytes_per_s);
-        self.measured = Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods });
+        let is_like_hiccup = now >= self.next_excuse_at && carried_bytes_per_s <= HICCUP_LOAD * self.usual_bytes_per_s;
+        let may_be_hiccup = self.measured.map_or(is_like_hiccup, |old| old.may_be_hiccup);
+        self.measured =
+            Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods, may_be_hiccup });
         self.set_rate(bytes_per_s * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE)));
         self.raises = 0;
     }
@@ -335,6 +359,16 @@ impl Budget {
         self.raises = MAX_RAISES.min(self.raises + 1);
         let raised = self.bytes_per_s * (1.0 + GROWTH_STEP * f64::from(self.raises));
         self.set_rate(if self.measured.is_some() { raised } else { raised.max(carried_bytes_per_s) });
+    }
+
+    /// A busy machine delays all its links for a moment, as a full line does, and what it carries then is only its usual load.
+    /// Such a cut is taken back once the queue has gone. A line that has really slowed down fills again, and that cut stays.
+    fn excuse_hiccup(&mut self, now: Micros) {
+        let is_hiccup = |cut: &mut Measurement| cut.full_periods <= HICCUP_PERIODS && cut.may_be_hiccup;
+        if self.measured.take_if(is_hiccup).is_some() {
+            self.next_excuse_at = now + HICCUPS_APART;
+            self.set_rate(self.bytes_per_s.max(self.stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S)));
+        }
     }
 
     fn forget_if_outdated(&mut self, now: Micros) {

@@ -24,8 +24,8 @@ const STRANGERS_EACH_TURN: (usize, usize) = (64, 256 << 10);
 const SLACK_MICROS: u64 = 20;
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
-/// A later wake-up counts as this, so that a single stall is soon forgotten.
-const MAX_LATE_MICROS: u64 = 8_000;
+/// A wake-up that is later than the first of these was stalled. It counts as the second at most, so that one long stall is soon forgotten.
+const STALL_MICROS: (u64, u64) = (500, 8_000);
 
 pub trait Turns: Send + 'static {
     type Input: Send + 'static;
@@ -76,7 +76,7 @@ struct Waiting<I> {
     alarm: Option<u64>,
     /// While the loop's thread sleeps: since when it has slept with that setting.
     asleep_since: Option<u64>,
-    lateness: Lateness,
+    stalled: u64,
 }
 
 impl<I> Waiting<I> {
@@ -124,7 +124,7 @@ impl<T: Turns> Pump<T> {
             read_at: u64::MAX,
             alarm: None,
             asleep_since: None,
-            lateness: Lateness::default(),
+            stalled: 0,
         };
         let (sources, machine, timer, brake) = Default::default();
         Arc::new(Pump { sources, waiting: Mutex::new(waiting), machine, timer, brake, runtime })
@@ -166,9 +166,9 @@ impl<T: Turns> Pump<T> {
         self.set_timer(waiting);
     }
 
-    /// How late the loop's thread has woken since the last call. None of its own work is in that.
-    pub fn take_lateness(&self) -> Lateness {
-        std::mem::take(&mut self.waiting.lock().lateness)
+    /// By how many microseconds stalls have delayed the loop's wake-ups since the last call. None of its own work is in that.
+    pub fn take_stalled(&self) -> u64 {
+        std::mem::take(&mut self.waiting.lock().stalled)
     }
 
     /// Ends the turns, after the one that is running.
@@ -278,9 +278,8 @@ impl<T: Turns> Pump<T> {
             Phase::Read => {
                 (*phase, waiting.read_at) = (Phase::Turn, u64::MAX);
                 if let Some((at, since)) = waiting.alarm.take_if(|at| *at <= now).zip(waiting.asleep_since.take()) {
-                    waiting.lateness.timers += 1;
-                    if T::URGENT { tidewater_time::trial::probe("timer_late", now.saturating_sub(at.max(since))); }
-                    waiting.lateness.total += Span::from_micros(now.saturating_sub(at.max(since)).min(MAX_LATE_MICROS));
+                    let late = now.saturating_sub(at.max(since));
+                    waiting.stalled += if late < STALL_MICROS.0 { 0 } else { late.min(STALL_MICROS.1) };
                 }
                 drop(waiting);
                 self.sources.lock().iter_mut().for_each(|source| source.read());

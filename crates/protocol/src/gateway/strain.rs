@@ -10,13 +10,13 @@ use crate::{
     context::{Context, Every},
 };
 
-/// The weight of earlier timers halves this often.
-const HALF_LIFE: Span = Span::from_ms(1_500);
-/// Fewer timers count as this many, so that one stall makes no stutter.
-const LEAST_TIMERS: u64 = 48;
-/// A gateway stutters from this mean lateness on, if that is two and a half times the median gateway's. The slots of such leaders
+/// The lateness is a mean over about this long. Any longer, and a leader that has just begun to stutter would keep its turn.
+const MEMORY: Span = Span::from_ms(1_000);
+/// The lateness is what stalls take of this much time.
+const LATENESS_IN: Span = Span::from_ms(50);
+/// A gateway stutters from this lateness on, if that is two and a half times the median gateway's. The slots of such leaders
 /// took two to five times as long as others (journal/where-the-wait-goes.md).
-const STUTTER: Span = Span::from_micros(400);
+const STUTTER: Span = Span::from_micros(2_500);
 /// A leader sends about this many bytes for each byte of the log.
 const LEADER_BYTES_PER_BYTE: u64 = 3;
 /// A line of 160 Mbit/s is never thin, whatever users send. A full line can measure a fifth below its rate, so one of 200 is safe.
@@ -27,20 +27,22 @@ pub(super) struct Strain {
     pub probe: Probe,
     /// The probe has found the line thin since the transport met its limit.
     is_limit_confirmed: bool,
-    lateness: Lateness,
-    halving: Every,
+    /// A sum that fades, as of `woken_at`.
+    stalled: Span,
+    woken_at: Moment,
     reason: Option<&'static str>,
 }
 
 impl Strain {
-    pub fn woken(&mut self, now: Moment, Lateness { timers, total }: Lateness) {
-        let (old, fading) = (self.lateness, 1 + u64::from(self.halving.due(now, HALF_LIFE)));
-        self.lateness = Lateness { timers: old.timers / fading + timers, total: old.total / fading + total };
+    /// See [`crate::Input::Stalled`].
+    pub fn woken(&mut self, now: Moment, stalled: Span) {
+        let since = now.since(std::mem::replace(&mut self.woken_at, now));
+        self.stalled = Span::from_micros(self.stalled.micros() * MEMORY / (MEMORY + since)) + stalled;
     }
 
     /// The mean of its recent timers.
     pub fn lateness(&self) -> Span {
-        self.lateness.total / self.lateness.timers.max(LEAST_TIMERS)
+        self.stalled / (MEMORY / LATENESS_IN)
     }
 
     /// Why it declines to lead, if it does.

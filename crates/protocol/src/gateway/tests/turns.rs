@@ -124,24 +124,21 @@ fn nobody_can_decline_for_another() {
 fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
     let ctx = &mut Rig::starting().base.ctx;
     let (mut strain, mut now) = (Strain::default(), Moment::START);
-    // A timer every 50 ms, as on an idle chain.
-    let mut declines_after = |late_us: &[u64], usual_us| {
-        for late in late_us {
+    let mut declines_after = |stalled_ms: &[u64], usual_ms| {
+        for stalled in stalled_ms {
             now += 50 * MS;
-            strain.woken(now, crate::Lateness { timers: 1, total: Span::from_micros(*late) });
+            strain.woken(now, *stalled * MS);
         }
-        strain.judge(ctx, Span::from_micros(usual_us), 0);
+        strain.judge(ctx, Span::from_ms(usual_ms), 0);
         strain.reason().is_some()
     };
-    let stutter = [0, 8_000, 0, 0, 5_000].repeat(8);
-    assert!(!declines_after(&[8_000], 0));
-    assert!(!declines_after(&[200; 100], 0));
-    assert!(declines_after(&[600; 100], 150));
-    assert!(declines_after(&[300; 100], 150));
-    assert!(!declines_after(&stutter, 2_000));
+    let stutter = [0, 16, 0, 0, 10].repeat(8);
+    assert!(!declines_after(&[8], 0));
+    assert!(!declines_after(&[2; 100], 0));
+    assert!(!declines_after(&stutter, 4));
     assert!(declines_after(&stutter, 0));
-    assert!(declines_after(&[0; 10], 0));
-    assert!(!declines_after(&[0; 120], 0));
+    assert!(declines_after(&[2; 100], 0));
+    assert!(!declines_after(&[0; 40], 0));
 }
 
 #[test]
