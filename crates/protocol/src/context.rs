@@ -1,7 +1,7 @@
 //! What every part of a node shares: identity, schedule, time, and the way out.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     ops::{Deref, DerefMut, Range},
     sync::Arc,
 };
@@ -160,11 +160,10 @@ impl Context {
         others.filter_map(|id| self.schedule.key(id).ok()).collect()
     }
 
-    /// Sends to gateways, among which it may be itself.
+    /// Sends to gateways in this order, among which it may be itself.
     pub fn send(&mut self, to: impl IntoIterator<Item = GatewayId>, delivery: Delivery, message: Message) {
-        let mut to: Vec<GatewayId> = to.into_iter().collect();
-        to.sort_unstable();
-        to.dedup();
+        let mut named = BTreeSet::new();
+        let to = Vec::from_iter(to.into_iter().filter(|id| named.insert(*id)));
         if self.me.is_some_and(|me| to.contains(&me)) {
             self.loopback.push_back(message.clone());
         }

@@ -4,10 +4,14 @@
 
 use crate::{Loss, Span};
 
-const PIECE_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(10));
+const PIECE_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
 /// Within this round trip, a further leg costs less than the messages that would save it.
 const NEARBY: Span = Span::from_ms(3);
+/// In a set up to this size, the gateways' pieces and their copies are few.
+pub(crate) const FEW_GATEWAYS: usize = 16;
+/// In a larger one than this, they are most of what those on duty get, even with no loss.
+const MANY_GATEWAYS: usize = 48;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Distance {
@@ -27,9 +31,10 @@ impl Default for Distance {
 
 impl Distance {
     /// Under loss a short piece takes three datagrams, and in runs a dozen. Those of many gateways would bury the ones on duty.
-    pub fn follow_loss(&mut self, loss: Loss, has_many_gateways: bool) {
-        let more = u64::from(loss.is_heavy()) + u64::from(loss.is_heavy_in_runs());
-        self.piece_sixths = 2 + if has_many_gateways { more } else { 0 };
+    pub fn follow_loss(&mut self, loss: Loss, gateways: usize) {
+        let for_loss = u64::from(loss.is_heavy()) + 2 * u64::from(loss.is_heavy_in_runs());
+        self.piece_sixths =
+            2 + u64::from(gateways > MANY_GATEWAYS) + if gateways > FEW_GATEWAYS { for_loss } else { 0 };
     }
 
     /// The least time between a gateway's pieces.
@@ -54,14 +59,14 @@ mod tests {
 
     #[test]
     fn only_many_gateways_gather_longer_under_loss() {
-        let period_ms = |(datagrams, run, has_many)| {
+        let period_ms = |(datagrams, run, gateways)| {
             let mut distance = Distance::default();
-            distance.follow_loss(Loss { datagrams, run }, has_many);
+            distance.follow_loss(Loss { datagrams, run }, gateways);
             distance.piece_period().ms()
         };
         assert_eq!(
-            [(0.0, 1.0, true), (0.2, 1.25, true), (0.2, 4.0, true), (0.2, 4.0, false)].map(period_ms),
-            [4, 6, 8, 4]
+            [(0.0, 1.0, 24), (0.0, 1.0, 64), (0.2, 1.25, 64), (0.2, 4.0, 64), (0.2, 4.0, 16)].map(period_ms),
+            [4, 6, 8, 12, 4]
         );
     }
 }

@@ -13,6 +13,9 @@ const ASSUMED_COPY_BYTES_PER_S: u64 = 75_000_000;
 const COPY_PARTS: u64 = 3;
 /// Copies may run ahead of their share by this much.
 const BURST: Span = Span::from_ms(10);
+/// Where no limit is known, those of short messages may run ahead by what the log brings in this time. Else a short stall would leave the
+/// leader to carry and deal, just when it is behind.
+const BURST_OF_LOG: Span = Span::from_ms(400);
 /// Below 100 Mbit/s, ten copies leave too far apart for the outline that waits for them.
 const NARROW_BYTES_PER_S: u64 = 12_500_000;
 /// The leader carries all of a gateway's share of a fragment if one piece of it was not copied. So copying pauses for
@@ -37,6 +40,8 @@ pub(crate) struct Line {
     pub limit_bytes_per_s: Option<u64>,
     /// See [`crate::Input::Unrelayed`].
     pub unrelayed_bytes: usize,
+    /// The rate of the log, which every line has carried.
+    pub log_bytes_per_s: u64,
     /// Takeover has followed takeover. The line may be too slow though it has not shown that, or the processors may be.
     pub is_in_doubt: bool,
     /// The last fragment that it has dealt, and until when that may be on its way.
@@ -103,7 +108,7 @@ impl Line {
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + BURST;
+        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + self.burst(bytes);
         if is_affordable {
             self.spend(now, bytes);
         }
@@ -120,7 +125,13 @@ impl Line {
 
     /// Counts bytes that leave anyway against the copies' share. The debt is bounded, so copying soon resumes.
     pub fn spend(&mut self, now: Moment, bytes: usize) {
-        self.paid_at = self.paid_after(now, bytes).min(now + 4 * BURST);
+        self.paid_at = self.paid_after(now, bytes).min(now + self.burst(0) + 3 * BURST);
+    }
+
+    fn burst(&self, bytes: usize) -> Span {
+        let proven = BURST_OF_LOG * self.log_bytes_per_s / ASSUMED_COPY_BYTES_PER_S;
+        let is_large = Span::from_ms(1_000) * bytes as u64 / ASSUMED_COPY_BYTES_PER_S > BURST;
+        if is_large || self.limit_bytes_per_s.is_some() { BURST } else { BURST.max(proven) }
     }
 
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
@@ -145,6 +156,18 @@ mod tests {
         assert!((100..=750).contains(&copied(None)), "{}", copied(None));
         assert!((1..=100).contains(&copied(Some(30_000_000))));
         assert_eq!(copied(Some(NARROW_BYTES_PER_S - 1)), 0);
+    }
+
+    #[test]
+    fn a_stall_s_backlog_is_copied_on_a_line_that_carries_a_fast_log() {
+        let affords = |(log_bytes_per_s, limit_bytes_per_s)| {
+            let mut line = Line { log_bytes_per_s, limit_bytes_per_s, ..Line::default() };
+            (0..6).all(|_| line.affords_piece_copies(Moment::from_ms(1), 330_000))
+        };
+        assert_eq!(
+            [(8_000_000, None), (500_000, None), (8_000_000, Some(125_000_000))].map(affords),
+            [true, false, false]
+        );
     }
 
     #[test]

@@ -63,7 +63,10 @@ fn read_shares<R: io::Read>(reader: &mut R) -> io::Result<Vec<Share>> {
 /// A short digest of a share's ids. It depends on the whole fragment, so no gateway can prepare a false copy that passes.
 /// One that passes by chance is caught by the fragment's own root.
 pub fn checksum(header: &Header, entries: &[Transaction]) -> [u8; 2] {
-    let ids: Vec<Hash> = entries.iter().map(Transaction::id).collect();
+    checksum_of_ids(header, &Vec::from_iter(entries.iter().map(Transaction::id)))
+}
+
+fn checksum_of_ids(header: &Header, ids: &[Hash]) -> [u8; 2] {
     *Hash::tagged("share", &(header.entries_root, ids)).0.first_chunk().expect("a hash has 32 bytes")
 }
 
@@ -81,16 +84,19 @@ pub(crate) fn origins(shares: &[Share]) -> Vec<Origin> {
 impl Outline {
     /// `shares` are those of `fragment`.
     pub(crate) fn new(fragment: &Fragment, mut shares: Vec<Share>) -> Outline {
-        let (mut entries, mut rest) = (fragment.entries().transactions(), Vec::new());
+        let is_carrying = shares.iter().any(|share| share.copied == 0);
+        let entries = Vec::from_iter(fragment.entries().transactions().take_while(|_| is_carrying));
+        let (mut first, mut rest) = (0, Vec::new());
         for share in &mut shares {
-            let own: Vec<Transaction> = entries.by_ref().take(share.count as usize).collect();
+            let own = first..first + share.count as usize;
+            first = own.end;
             if share.copied == 0 {
-                rest.extend(own);
+                rest.extend(&entries[own]);
             } else {
-                share.checksum = checksum(fragment.header(), &own);
+                share.checksum = checksum_of_ids(fragment.header(), &fragment.entries().ids()[own]);
             }
         }
-        Outline { header: *fragment.header(), shares, rest: rest.iter().collect() }
+        Outline { header: *fragment.header(), shares, rest: rest.into_iter().collect() }
     }
 
     pub fn origins(&self) -> Vec<Origin> {

@@ -8,12 +8,10 @@
 use tidewater_rules::{GatewayId, MAX_LIARS, Slot};
 
 use super::roster::Roster;
-use crate::{Moment, Span, context::Context, pace::Fading};
+use crate::{Moment, Span, context::Context, distance::FEW_GATEWAYS, pace::Fading};
 
 /// What is assumed of a line while nobody has met a limit.
 const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
-/// In a set up to this size copies are few, and not worth the risk of that assumption, unless they are near each other.
-pub(super) const FEW_GATEWAYS: usize = 16;
 /// A gateway that exceeds its allowance by this much of it, or by a few transactions, copies until the surge is over.
 const BURST: Span = Span::from_ms(30);
 const BURST_BYTES: u64 = 4 << 10;
@@ -49,11 +47,11 @@ impl Carriage {
     }
 
     /// Works out its allowance for the running `slot`.
-    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) {
+    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot) {
         let saves_messages = roster.audience.len() > FEW_GATEWAYS || ctx.distance.is_short();
         // Loss in runs calls for more parity than the leader's line has room for.
         let is_worthwhile = saves_messages && !ctx.loss.is_heavy_in_runs();
-        self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?))).flatten();
+        self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot)?))).flatten();
     }
 
     /// Whether the leader of `slot` is to carry a piece of this size.
@@ -88,12 +86,12 @@ fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
 }
 
 /// `None` if the leader cannot carry this gateway along with all the quieter ones.
-fn allowance(ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) -> Option<u64> {
+fn allowance(ctx: &Context, roster: &Roster, slot: Slot) -> Option<u64> {
     let (me, duty) = (ctx.me?, ctx.duty(slot)?);
     let share = line_of(ctx, roster, duty.leader) / 100 * LINE_PERCENT;
     // Loss at most doubles what the leader sends, and the relay takes half as much again as the log.
     let payload = (share as f32 / (1.0 + (50.0 * ctx.loss.datagrams).min(1.0))) as u64;
-    let budget = payload.saturating_sub(log_bytes_per_s * 3 / 2) / duty.witnesses.len() as u64;
+    let budget = payload.saturating_sub(ctx.line.log_bytes_per_s * 3 / 2) / duty.witnesses.len() as u64;
     let rates = || roster.alive(ctx.now).map(|(id, presence)| (u64::from(presence.forwarded_bytes_per_s), id));
     let own = rates().find(|(_, id)| *id == me)?;
     let with_quieter: u64 = rates().filter(|other| *other <= own).map(|(rate, _)| rate).sum();

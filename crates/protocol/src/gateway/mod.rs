@@ -249,7 +249,7 @@ impl Gateway {
             (Input::Unrelayed(bytes), _) => base.ctx.line.unrelayed_bytes = bytes,
             (Input::Loss(loss), _) => {
                 base.ctx.loss = loss;
-                base.ctx.distance.follow_loss(loss, self.roster.audience.len() > carriage::FEW_GATEWAYS);
+                base.ctx.distance.follow_loss(loss, self.roster.audience.len());
             }
             (Input::Distance(round_trip), _) => base.ctx.distance.round_trip = round_trip,
             (Input::ShortestTick(tick), _) => base.ctx.distance.shortest_tick = tick,
@@ -373,8 +373,8 @@ impl Gateway {
                 line_bytes_per_s: ctx.line.bytes_per_s,
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
-            let log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
-            self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running(), log_bytes_per_s);
+            base.ctx.line.log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
+            self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running());
             if let Some(tip) = self.receipts.witness.receipts().get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }

@@ -83,7 +83,7 @@ impl ReceiptSender {
                         let is_unsaved = id.position > base.chain.held().position();
                         self.timed = self.timed.or(is_unsaved.then_some((id.position, base.ctx.now)));
                     }
-                    send_receipt(base, id, receipt, first.remove().1, &roster.audience);
+                    send_receipt(base, id, receipt, first.remove().1, voter.bound(), &roster.audience);
                 }
                 Verdict::Refused(reason) => {
                     first.remove();
@@ -108,14 +108,25 @@ impl ReceiptSender {
     }
 }
 
-fn send_receipt(base: &mut Base, id: FragmentId, receipt: Unsynced, mut to: Vec<GatewayId>, audience: &[GatewayId]) {
+fn send_receipt(
+    base: &mut Base,
+    id: FragmentId,
+    receipt: Unsynced,
+    mut to: Vec<GatewayId>,
+    next: Slot,
+    audience: &[GatewayId],
+) {
     let Base { ctx, chain, .. } = base;
     let Some(duty) = ctx.duty(id.position.slot) else { return };
     to.push(duty.leader);
     let ends_traffic =
         |header: &Header| header.count == 0 && chain.connected(&header.parent).is_none_or(|parent| parent.count > 0);
     match chain.connected(&id.hash) {
-        Some(header) if header.closing => to.extend(audience),
+        Some(header) if header.closing => {
+            // The next slot saves nothing until its witnesses have these receipts.
+            to.splice(..0, ctx.duty(next).into_iter().flat_map(|next| next.witnesses));
+            to.extend(audience);
+        }
         Some(header) if ends_traffic(header) || header.sequence.is_multiple_of(SHARE_EVERY) => {
             to.extend(duty.witnesses)
         }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    Basis, Duty, Fragment, GatewayId, Header, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Opening, Position, STAMPED_RULES,
-    Slot,
+    Basis, Duty, Fragment, GatewayId, Header, MAX_GATEWAYS, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Opening, Position,
+    STAMPED_RULES, Slot,
 };
 use tidewater_safety::{Chain, Proposer, Seen, Tally, Voter};
 
@@ -43,6 +43,7 @@ const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 const FULL_BYTES: usize = 64 * 1024;
 /// With this much unsaved, the leader's line may have a queue, and every gateway gets every beat. Collectors' answers bypass
 /// that queue, so a gateway that heard only those would meet it all at once when saving stalls, and take it for silence.
+/// An eighth of a second of the log may be unsaved too, since distance alone accounts for much of that.
 const BUSY_BYTES: usize = 256 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
@@ -280,10 +281,17 @@ impl Leader {
         let Base { ctx, chain, .. } = base;
         let mut draft = self.proposer.draft(ctx, chain, seen);
         let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
-        for taken in intake.map(|(intake, room)| intake.take(room, draft.seen())).unwrap_or_default() {
-            // A slot's first pieces went to the leader before it too, and mostly hold nothing new.
-            let first = taken.pieces.iter().position(|(_, piece)| piece.entries.transactions().any(|t| draft.fits(&t)));
-            let pieces = &taken.pieces[first.unwrap_or(taken.pieces.len())..];
+        let takens = intake.map(|(intake, room)| intake.take(room, draft.seen())).unwrap_or_default();
+        // A slot's first pieces went to the leader before it too, with no copies. They mostly hold nothing new, and as a share
+        // of their own they spare the leader from carrying the rest.
+        let parts = takens.iter().flat_map(|taken| {
+            let uncopied = taken.pieces.iter().rposition(|(_, piece)| !piece.copied);
+            let split = uncopied.filter(|_| 2 * takens.len() <= MAX_GATEWAYS).map_or(0, |last| last + 1);
+            [&taken.pieces[..split], &taken.pieces[split..]].map(|pieces| (taken, pieces))
+        });
+        for (taken, pieces) in parts {
+            let first = pieces.iter().position(|(_, piece)| piece.entries.transactions().any(|t| draft.fits(&t)));
+            let pieces = &pieces[first.unwrap_or(pieces.len())..];
             let (gateway, start, mut skipped) = (taken.origin, draft.entries().len(), Vec::new());
             for (transaction, place) in pieces.iter().flat_map(|(_, piece)| piece.entries.transactions()).zip(0..) {
                 if !draft.add(transaction) {
@@ -357,7 +365,7 @@ impl Leader {
             held.header.slot == self.slot && !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
-            let is_busy = self.unsaved_bytes() >= BUSY_BYTES;
+            let is_busy = self.unsaved_bytes() >= BUSY_BYTES.max(ctx.line.log_bytes_per_s as usize / 8);
             let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time && !is_busy;
             let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
             let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;

@@ -19,7 +19,8 @@ fn among_equals(more: impl Fn(GatewayId, Presence) -> Presence) -> Rig {
 fn planned(rig: &mut Rig, me: GatewayId) -> Carriage {
     let mut carriage = Carriage::default();
     rig.base.ctx.me = Some(me);
-    carriage.plan(&rig.base.ctx, &rig.gateway.roster, Slot(1), LOG_BYTES_PER_S);
+    rig.base.ctx.line.log_bytes_per_s = LOG_BYTES_PER_S;
+    carriage.plan(&rig.base.ctx, &rig.gateway.roster, Slot(1));
     carriage
 }
 

@@ -2,7 +2,7 @@
 
 use tidewater_rules::Entries;
 
-use super::*;
+use super::{super::round::intake::Piece, *};
 
 /// The gateway whose users' transactions go missing.
 pub(super) const SOURCE: GatewayId = 3;
@@ -50,6 +50,19 @@ fn a_witness_waits_for_a_late_copy_and_then_asks_the_leader_for_just_that() {
     assert!(matches!(&Vec::from_iter(rig.sent())[..], [Message::Lacking { shares, .. }] if *shares == [1]));
     rig.hear(SOURCE, copy(1, &all[1]));
     assert_eq!(filled(&mut rig), [fragment.id()]);
+}
+
+#[test]
+fn a_leader_carries_only_the_pieces_that_were_not_copied() {
+    let mut rig = Rig::voting();
+    let (all, mut leader, mut intake) = (rig.transactions(3, 10), rig.lead(Slot(1)), Intake::default());
+    for (transaction, offset) in all.iter().zip(0..) {
+        let piece = Piece { entries: entries(transaction), relies_on: Vec::new(), copied: offset > 0 };
+        intake.add(SOURCE, 0, (offset, offset + 1), piece, false);
+    }
+    rig.extend(&mut leader, &mut intake, &mut Grant::new(0));
+    let carried = |message| if let Message::Outline(outline) = message { Some(outline.rest.len()) } else { None };
+    assert_eq!(rig.sent().find_map(carried), Some(1));
 }
 
 #[test]
