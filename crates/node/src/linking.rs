@@ -54,7 +54,7 @@ impl Source for LinkReader {
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
             (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
             // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.
-            tidewater_time::trial::timed("check", || self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * tidewater_time::trial::knob("inline", self.rest) as usize / 1_000));
+            tidewater_time::trial::timed("check", || self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * tidewater_time::trial::knob("inline", self.rest.max(tidewater_time::trial::knob("leastinline", 0))) as usize / 1_000));
         }
     }
 

@@ -11,7 +11,6 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_protocol::{Lateness, Span};
 use tidewater_runtime::{Alarm, Next, Runtime, Source, Watch};
 
 /// Inputs that can be refused are, once this much is waiting.
@@ -279,6 +278,7 @@ impl<T: Turns> Pump<T> {
                 (*phase, waiting.read_at) = (Phase::Turn, u64::MAX);
                 if let Some((at, since)) = waiting.alarm.take_if(|at| *at <= now).zip(waiting.asleep_since.take()) {
                     let late = now.saturating_sub(at.max(since));
+                    if T::URGENT { tidewater_time::trial::probe("timer_late", late); }
                     waiting.stalled += if late < STALL_MICROS.0 { 0 } else { late.min(STALL_MICROS.1) };
                 }
                 drop(waiting);

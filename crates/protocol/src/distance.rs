@@ -20,12 +20,14 @@ pub(crate) struct Distance {
     pub shortest_tick: Span,
     /// A piece is gathered for so many sixths of the round trip.
     piece_sixths: u64,
+    /// How many times the mean gateway's traffic this one has.
+    pub weight: f64,
 }
 
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, piece_sixths: 2 }
+        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, piece_sixths: 2, weight: 1.0 }
     }
 }
 
@@ -39,6 +41,11 @@ impl Distance {
 
     /// The least time between a gateway's pieces.
     pub fn piece_period(self) -> Span {
+        let haste = if tidewater_time::trial::knob("sqrt", 0) == 1 { self.weight.sqrt().clamp(1.0, 2.5) } else { 1.0 };
+        Span::from_micros((self.usual_piece_period().micros() as f64 / haste) as u64)
+    }
+
+    fn usual_piece_period(self) -> Span {
         if let us @ 1.. = tidewater_time::trial::knob("piece", 0) { return Span::from_micros(us); }
         (self.round_trip * self.piece_sixths / 6).clamp(PIECE_PERIODS.0, PIECE_PERIODS.1).max(self.shortest_tick)
     }

@@ -400,10 +400,3 @@ pub trait Machine: Send {
     /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote>;
 }
-
-/// How many timers have woken a gateway's sleeping loop, and how late they were together.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Lateness {
-    pub timers: u64,
-    pub total: Span,
-}

@@ -13,7 +13,7 @@ const ASSUMED_COPY_BYTES_PER_S: u64 = 75_000_000;
 const COPY_PARTS: u64 = 3;
 /// Copies may run ahead of their share by this much.
 const BURST: Span = Span::from_ms(10);
-/// Where no limit is known, they may also run ahead by what the log brings in this time. Else a short stall would leave the
+/// Where no limit is known, those of short messages may run ahead by what the log brings in this time. Else a short stall would leave the
 /// leader to carry and deal, just when it is behind.
 const BURST_OF_LOG: Span = Span::from_ms(400);
 /// Below 100 Mbit/s, ten copies leave too far apart for the outline that waits for them.
@@ -108,7 +108,7 @@ impl Line {
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + self.burst();
+        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + self.burst(bytes);
         if is_affordable {
             self.spend(now, bytes);
         }
@@ -125,12 +125,13 @@ impl Line {
 
     /// Counts bytes that leave anyway against the copies' share. The debt is bounded, so copying soon resumes.
     pub fn spend(&mut self, now: Moment, bytes: usize) {
-        self.paid_at = self.paid_after(now, bytes).min(now + self.burst() + 3 * BURST);
+        self.paid_at = self.paid_after(now, bytes).min(now + self.burst(0) + 3 * BURST);
     }
 
-    fn burst(&self) -> Span {
+    fn burst(&self, bytes: usize) -> Span {
         let proven = BURST_OF_LOG * self.log_bytes_per_s / ASSUMED_COPY_BYTES_PER_S;
-        if self.limit_bytes_per_s.is_some() { BURST } else { BURST.max(proven) }
+        let is_large = Span::from_ms(1_000) * bytes as u64 / ASSUMED_COPY_BYTES_PER_S > BURST;
+        if is_large || self.limit_bytes_per_s.is_some() { BURST } else { BURST.max(proven) }
     }
 
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
@@ -160,7 +161,8 @@ mod tests {
     #[test]
     fn a_stall_s_backlog_is_copied_on_a_line_that_carries_a_fast_log() {
         let affords = |(log_bytes_per_s, limit_bytes_per_s)| {
-            Line { log_bytes_per_s, limit_bytes_per_s, ..Line::default() }.affords_copies(Moment::from_ms(1), 2_000_000)
+            let mut line = Line { log_bytes_per_s, limit_bytes_per_s, ..Line::default() };
+            (0..6).all(|_| line.affords_piece_copies(Moment::from_ms(1), 330_000))
         };
         assert_eq!(
             [(8_000_000, None), (500_000, None), (8_000_000, Some(125_000_000))].map(affords),

@@ -78,7 +78,7 @@ impl Protection {
             let mut echoes_left = 0;
             if loss.is_by_datagram {
                 // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
-                let is_lone = self.gap > STEADY_GAP && matches!(aim, Aim::FirstSend);
+                let is_lone = tidewater_time::trial::knob("pausesure", 1) == 1 && self.gap > STEADY_GAP && matches!(aim, Aim::FirstSend);
                 let least = if is_lone { parity_beside(loss, Aim::Sure, new) } else { 0 };
                 count = parity_beside(loss, aim, new).max(least).max(usize::from(loss.rate > NOTABLE_RATE));
             } else {

@@ -91,7 +91,7 @@ impl Sender {
         if new > 0 || now >= self.protection.top_up_at(self.window.span().start) {
             let loss = step.path.loss(now, step.shared);
             let (span, mut count) = self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new);
-            if loss.is_by_datagram && !plan.cut.is_sure {
+            if loss.is_by_datagram && !plan.cut.is_sure && tidewater_time::trial::knob("lightcap", 1) == 1 {
                 count = count.min(most_light_parity(new, plan.payload_bytes));
             }
             // Where the throttle holds up data, parity would only take its place.

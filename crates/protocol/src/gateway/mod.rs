@@ -375,6 +375,7 @@ impl Gateway {
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
             base.ctx.line.log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
+            base.ctx.distance.weight = f64::from(self.outbox.carriage.bytes_per_s(base.ctx.now)) * self.roster.audience.len() as f64 * 1.5 / base.ctx.line.log_bytes_per_s.max(1) as f64;
             self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running());
             if let Some(tip) = self.receipts.witness.receipts().get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);

@@ -5,10 +5,7 @@
 //! one that users can drive: both leave out what load does to a sound machine.
 
 use super::probe::{Outlook, Probe};
-use crate::{
-    Event, Lateness, Moment, Span,
-    context::{Context, Every},
-};
+use crate::{Event, Moment, Span, context::Context};
 
 /// The lateness is a mean over about this long. Any longer, and a leader that has just begun to stutter would keep its turn.
 const MEMORY: Span = Span::from_ms(1_000);
@@ -40,7 +37,6 @@ impl Strain {
         self.stalled = Span::from_micros(self.stalled.micros() * MEMORY / (MEMORY + since)) + stalled;
     }
 
-    /// The mean of its recent timers.
     pub fn lateness(&self) -> Span {
         self.stalled / (MEMORY / LATENESS_IN)
     }
