@@ -201,7 +201,7 @@ impl Socket for UdpSocket {
     }
 
     fn receive_prompt(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
-        for _ in 0..PROMPT_READS {
+        for _ in 0..tidewater_time::trial::knob("reads", PROMPT_READS as u64) {
             if !self.read(&self.reading_prompt, &self.prompt, None, each)? {
                 break;
             }

@@ -249,6 +249,29 @@ impl Message {
         }
     }
 
+    /// The users' transactions that it carries outside a fragment.
+    fn entries(&self) -> Option<&Entries> {
+        match self {
+            Message::Forward { entries, .. } | Message::Appeal { entries, .. } | Message::Supply { entries, .. } => {
+                Some(entries)
+            }
+            Message::Outline(outline) => Some(&outline.rest),
+            _ => None,
+        }
+    }
+
+    /// Its fragments that no certificate in it vouches for. A witness has to check those itself.
+    fn uncertified(&self) -> impl Iterator<Item = &Arc<Fragment>> {
+        let (fragments, certified) = match self {
+            Message::Propose { fragment, .. } => (std::slice::from_ref(fragment), None),
+            Message::Log(Segment { fragments, certificates }) => {
+                (&fragments[..], certificates.iter().map(|certificate| certificate.position()).max())
+            }
+            _ => (&[][..], None),
+        };
+        fragments.iter().filter(move |fragment| Some(fragment.id().position) > certified)
+    }
+
     /// Tells `origin` where its transactions are. `None` if they are not within the fragment.
     pub fn placed(
         fragment: &Fragment,
@@ -378,6 +401,16 @@ pub fn check(
     me: &PublicKey,
     messages: Vec<(PublicKey, Message)>,
 ) -> Vec<Result<Checked, Invalid>> {
+    // Those that pass remember it, here and in the safety core. The others fail again below, with their messages.
+    let lists = Vec::from_iter(
+        messages
+            .iter()
+            .filter_map(|(_, message)| message.entries())
+            .filter(|entries| entries.bytes().len() <= MAX_FRAGMENT_BYTES),
+    );
+    if Entries::check_together(schedule.chain(), &lists).is_err() && lists.len() > 1 {
+        lists.iter().for_each(|entries| _ = Entries::check_together(schedule.chain(), &[entries]));
+    }
     let mut batch = Batch::default();
     let mut collect = |(from, message): (PublicKey, Message)| {
         let start = batch.0.len();
@@ -394,11 +427,11 @@ pub fn check(
         if !all_good {
             Batch(batch.0[range].to_vec()).verify(schedule.chain())?;
         }
-        if let Message::Propose { fragment, .. } = &checked.message
-            && schedule.duty(fragment.header().slot)?.witnesses.iter().any(|id| schedule.key(*id) == Ok(*me))
-        {
-            // The fragment remembers the verdict, and the witness acts on it.
-            let _ = fragment.check_contents(schedule);
+        for fragment in checked.message.uncertified() {
+            if schedule.duty(fragment.header().slot)?.witnesses.iter().any(|id| schedule.key(*id) == Ok(*me)) {
+                // The fragment remembers the verdict, and the witness acts on it.
+                let _ = fragment.check_contents(schedule);
+            }
         }
         Ok(checked)
     };

@@ -2,8 +2,9 @@
 //!
 //! A node is often behind because it is overloaded, and every answer adds to its load. So the search for the end of the
 //! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
-//! brings nothing makes the node wait longer.
+//! brings nothing makes the node wait longer. A follower's further [`gaps`] are likewise asked for only as answers come.
 
+mod gaps;
 mod pages;
 mod sources;
 
@@ -17,6 +18,7 @@ use tidewater_safety::Chain;
 use tidewater_time::RateLimiter;
 
 use self::{
+    gaps::{AT_ONCE, Gaps},
     pages::Pages,
     sources::{Sources, is_excused, is_on_duty, spare_gateways},
 };
@@ -46,6 +48,8 @@ pub(crate) const GAP_WAIT: Span = Span::from_ms(4);
 /// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
 pub(crate) const REORDER_WAIT: Span = Span::from_ms(60);
 const RETRY: Span = Span::from_ms(40);
+/// These waits allow for a round trip of this length, and grow with a longer one.
+const NEAR: Span = Span::from_ms(20);
 /// The wait after a peer has declined. It doubles with every third.
 const NEXT_PEER: Span = Span::from_ms(10);
 /// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
@@ -63,8 +67,8 @@ const MAX_AHEAD: usize = 4_096;
 const SERVING_RATES: [u64; 2] = [72, 250];
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
 const SLOWDOWNS: [u64; 2] = [15, 24];
-/// A gateway that has lacked a saved fragment for this long serves no follower. A follower then serves as little as a
-/// gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
+/// A gateway that has lacked a saved fragment for this long serves no follower. A follower that also reads so late serves
+/// as little as a gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
 const TOO_BUSY: Span = Span::from_ms(300);
 
 /// The fragments with enough of their certificates to make each of them saved.
@@ -136,6 +140,7 @@ pub(crate) struct Repair {
     /// By the tip wanted; `None` stands for the end of the log.
     wants: BTreeMap<Option<Hash>, Want>,
     sources: Sources,
+    gaps: Gaps,
     pages: Pages,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
@@ -146,6 +151,8 @@ pub(crate) struct Repair {
     seeking_fork: bool,
     /// A follower has just started, or its last answer was one page of more. It asks without waiting for the relay.
     paging: bool,
+    /// A short answer has brought something since the last request.
+    has_gained: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
     asked: VecDeque<(PublicKey, Moment)>,
     /// When the latest of them may be repeated.
@@ -220,11 +227,12 @@ impl Repair {
         let is_patient = ctx.me.is_some() && !has_duty && self.relayed_until <= held;
         let relayed_at =
             self.relayed_at.map_or(Moment::START, |at| at + if is_patient { RELAY_PAUSE } else { relay_wait });
+        let slack = ctx.line.slack() + 2 * ctx.distance.round_trip.saturating_sub(NEAR);
         // Each gap has its own age, so the waits for several do not add up.
         self.ahead.drain(..self.ahead.partition_point(|(end, _)| *end <= held));
         let passed_at = self.ahead.front().map_or(Moment::NEVER, |(_, at)| *at + relay_wait);
         let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff);
-        let overdue_at = idle_at.min(passed_at.min(idle_at) + backoff) + self.read_delay + ctx.line.slack();
+        let overdue_at = idle_at.min(passed_at.min(idle_at) + backoff) + self.read_delay + slack;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging = (self.paging || is_new) && (is_old || best > held);
@@ -256,9 +264,14 @@ impl Repair {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
-            want.next_at = ctx.now
-                + ctx.line.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
-                + ctx.line.slack() / 2;
+            let gaps = if tip.is_none() { chain.gaps(AT_ONCE) } else { Vec::new() };
+            if let Some(until) = gaps.first().and_then(|(_, lowest)| self.gaps.awaited_until(ctx.now, *lowest)) {
+                want.next_at = until.min(ctx.now + NEXT_PEER);
+                continue;
+            }
+            want.sources.retain(|peer| !self.gaps.is_busy(ctx.now, peer));
+            want.next_at =
+                ctx.now + ctx.line.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3)) + slack / 2;
             want.tries += 1;
             let source = match ctx.me {
                 None if tip.is_none() => self.sources.choose(ctx, &want.sources, want.tries),
@@ -271,16 +284,28 @@ impl Repair {
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
+                self.gaps.end(&source);
             }
-            // An answer has all that lies below its tip, so only the lowest gap can be had without what the node holds.
+            if ctx.me.is_none() && std::mem::take(&mut self.has_gained) {
+                let is_free = |peer: &PublicKey| self.asked.iter().all(|(asked, _)| asked != peer);
+                let peers = Vec::from_iter(want.sources.iter().copied().filter(is_free));
+                // The relay may yet close a gap that it has left only lately.
+                let settled_at = assembling_since.unwrap_or(ctx.now);
+                let old = self.ahead.iter().rfind(|(_, at)| *at + relay_wait + self.read_delay <= settled_at);
+                for gap in gaps.iter().skip(1).filter(|(after, _)| old.is_some_and(|(end, _)| after < end)) {
+                    self.gaps.ask(ctx, *gap, &peers, ctx.now + PAGE_WAIT + backoff + self.read_delay);
+                }
+            }
             let tip = tip
-                .or_else(|| chain.lowest_gap())
+                .or(gaps.first().map(|(_, lowest)| *lowest))
                 .or((best > held).then(|| chain.best().header.hash()))
                 .and_then(|tip| chain.missing(&tip));
             let resume = self.resume.take().filter(|resume| self.seeking_fork || *resume > held);
             // A follower is often declined, and a long tail has no certificate to move the end of its log. But any
             // leader can sign a fragment for a slot to come, and nobody has anything after that.
-            self.resume = resume.filter(|resume| ctx.me.is_none() && *resume < best);
+            let is_past =
+                |resume: &Position| *resume < best || resume.slot < ctx.schedule.genesis().slot_at(ctx.unix_ms);
+            self.resume = resume.filter(|resume| ctx.me.is_none() && is_past(resume));
             let after = resume.unwrap_or(held).max(chain.root().position);
             ctx.send_keys(vec![source], delivery, Message::Fetch { after, tip });
         }
@@ -288,6 +313,11 @@ impl Repair {
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
     pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
+        // Several large pages at once would overflow the socket.
+        self.has_gained = (self.has_gained || news) && answer.size() < SEGMENT_BYTES * 3 / 4;
+        if self.gaps.end(&from) {
+            return;
+        }
         let Some(last) = answer.fragments.last() else {
             // The peer has declined, so nothing is on its way.
             if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
@@ -369,14 +399,19 @@ impl Repair {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
         let spent = self.serving[class].debt(ctx.now) > 250 * MS;
         let behind = self.lag(ctx) > TOO_BUSY;
-        // What lies above a gap here would not fit a follower's log either.
+        // Followers that are all behind have their gaps in different places.
+        let is_above = class == 0 && ctx.me.is_none() && after > chain.held().position();
+        let mut stretch = if is_above { chain.stretch_after(after) } else { Vec::new() };
+        stretch.truncate(stretch.iter().position(|f| Some(f.id().hash) == tip).map_or(usize::MAX, |last| last + 1));
         let tip = tip.filter(|tip| class == 1 || chain.link(tip).is_none() || chain.connected(tip).is_some());
         // One fragment of another branch would make the whole answer invalid.
         let frontier = self.frontier.filter(|end| class == 0 && chain.descends(end, &chain.held_id()));
         let fetched = frontier.iter().flat_map(|end| chain.ancestry(end)).map(|link| &link.fragment);
-        let fetched: Vec<_> = fetched.take_while(|f| f.id().position > after.max(chain.held().position())).collect();
+        let fetched =
+            fetched.take_while(|fragment| !is_above && fragment.id().position > after.max(chain.held().position()));
+        stretch.extend(Vec::from_iter(fetched).into_iter().rev());
         let lacks =
-            after >= chain.held().position() && fetched.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
+            after >= chain.held().position() && stretch.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
         let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
         let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
         if class == 0 && (spent || lacks || excused || (behind && ctx.me.is_some())) {
@@ -384,7 +419,7 @@ impl Repair {
         } else if spent {
             return;
         }
-        let sparing = class == 0 && (ctx.me.is_some() || behind);
+        let sparing = class == 0 && (ctx.me.is_some() || (behind && self.read_delay > TOO_BUSY));
         let rate = SERVING_RATES[class] / if sparing { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
         let page = match (sparing, class) {
             (true, _) => Some(SMALL_PAGE_BYTES),
@@ -415,7 +450,7 @@ impl Repair {
                     }
                     segment_within(chain, branch.into_iter().rev(), page)
                 }
-                None => segment_within(chain, chain.log_after(after).chain(fetched.into_iter().rev()), page),
+                None => segment_within(chain, chain.log_after(after).chain(stretch), page),
             };
             // Later fragments overtake one that is being dealt, and every witness would fetch it whole.
             let (dealt, until) = ctx.line.dealt;

@@ -59,7 +59,7 @@ impl Relay {
     pub(crate) fn lacking(&self, at: usize) -> usize {
         let passing = &self.bundles.passing[at];
         match self.only_stripe(at) {
-            _ if (passing.held && self.children.is_empty()) || self.parents.own.is_far_behind => 0,
+            _ if (passing.held && self.children.is_empty()) || self.parents.own.rests => 0,
             Some(stripe) => passing.bundle.on_stripe(stripe).filter(|index| !passing.bundle.has(*index)).count(),
             None => passing.bundle.needs(),
         }
@@ -68,6 +68,10 @@ impl Relay {
     pub(crate) fn ask_for_missing(&mut self) {
         for at in 0..self.bundles.passing.len() {
             if self.bundles.passing[at].ask_at.is_none_or(|due| due > self.io.read_until()) {
+                continue;
+            }
+            if self.parents.own.rests {
+                self.bundles.passing[at].ask_at = None;
                 continue;
             }
             let wishes = if self.gateways.seated() { self.gateway_wishes(at) } else { self.follower_wishes(at) };

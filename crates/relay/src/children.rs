@@ -8,7 +8,7 @@ use tidewater_shares::Source;
 
 use crate::{
     MS,
-    bundle::{Stripe, home_stripe},
+    bundle::{STRIPES, Stripe, home_stripe},
     io::Io,
     wire::{Contact, MAX_CONTACTS, Message, Part},
 };
@@ -19,6 +19,8 @@ const FOLLOWER_FANOUT: usize = 8;
 pub(crate) const LEASE: u64 = 3_500 * MS;
 /// A follower that has lost a child for being late opens one more place after each such time.
 const REOPEN: u64 = 5_000 * MS;
+/// One that is overloaded takes only what its children need for this long.
+const REST: u64 = 500 * MS;
 
 struct Child {
     contact: Contact,
@@ -55,15 +57,17 @@ pub(crate) struct Offer {
     pub path: Vec<PublicKey>,
 }
 
-/// How many children a follower takes. One whose line or processor is too slow learns it from those that leave.
+/// How many children a follower takes. One whose line or processor is too slow learns it from its backlog, or from
+/// those that leave.
 pub(crate) struct Capacity {
     pub places: usize,
     reopen_at: u64,
+    rests_until: u64,
 }
 
 impl Capacity {
     pub fn new() -> Capacity {
-        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0 }
+        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0, rests_until: 0 }
     }
 
     /// Whether it is worth a place high in its tree.
@@ -74,6 +78,17 @@ impl Capacity {
     /// A child has left for lateness. Those that remain are as many as can be fed.
     pub fn close(&mut self, now: u64, children: usize) {
         (self.places, self.reopen_at) = (children, now + REOPEN);
+    }
+
+    /// It gets more than it can handle, so it rests from all but its own stripe. It gives up only the children beyond
+    /// its share, since the trees need those places.
+    pub fn shed(&mut self, now: u64) {
+        self.close(now, self.places.min(STRIPES.into()));
+        self.rests_until = now + REST;
+    }
+
+    pub fn rests(&self, now: u64) -> bool {
+        now < self.rests_until
     }
 
     pub fn review(&mut self, now: u64) {

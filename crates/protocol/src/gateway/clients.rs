@@ -112,6 +112,8 @@ struct Account {
     in_flight_bytes: usize,
     /// Its place among the queues, which each byte that leaves its own moves back.
     turn: u64,
+    /// It has been refused since its queue began.
+    has_overflowed: bool,
 }
 
 /// How fast the queues are served when nothing is congested.
@@ -193,10 +195,18 @@ impl Clients {
         service.stalled_at == now || (sojourn <= max_sojourn && is_short)
     }
 
+    pub fn note_overflow(&mut self, client: Client) {
+        self.accounts.entry(client).and_modify(|account| account.has_overflowed = true);
+    }
+
+    pub fn has_overflowed(&self, client: Client) -> bool {
+        self.accounts.get(&client).is_some_and(|account| account.has_overflowed && !account.held.is_empty())
+    }
+
     /// Whether `client` can send more and still leave new transactions a quarter of the credit.
-    pub fn has_spare_credit(&self, client: Client, ahead: &Usage, service: Service) -> bool {
+    pub fn has_spare_credit(&self, client: Client, ahead: &Usage, credit_bytes: usize) -> bool {
         self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
-            && self.used_bytes(client) + ahead.total.bytes < service.windows.all_bytes / 4 * 3
+            && self.used_bytes(client) + ahead.total.bytes < credit_bytes / 4 * 3
     }
 
     /// How much of the credit is taken, for `client`. Appeals get what its own clients leave, and take nothing from them.
@@ -238,7 +248,7 @@ impl Clients {
         }
         let account = self.accounts.entry(client).or_default();
         if is_first {
-            account.turn = account.turn.max(self.turn);
+            (account.turn, account.has_overflowed) = (account.turn.max(self.turn), false);
             self.turns.insert((account.turn, client));
             self.holding += 1;
         }

@@ -19,6 +19,10 @@ use crate::{Moment, Span, line::Line};
 const FIRST_TRIP: Span = Span::from_ms(25);
 /// A silence is unusual once it is this much longer than a trip.
 const SILENCE_MARGIN: Span = Span::from_ms(25);
+/// A window that is not used keeps room for this much more of its holder's traffic, so that a longer trip holds none back.
+const SPARE: Span = Span::from_ms(200);
+/// A queue that users hardly notice.
+const SLIGHT_QUEUE: Span = Span::from_ms(15);
 /// The narrowest window that the holder's own line sets.
 const LEAST_LINE_BYTES: usize = 4 << 10;
 /// The narrowest of all, for when many share a slow leader.
@@ -108,6 +112,12 @@ impl Credit {
 
     pub fn uncongested_bytes(&self) -> usize {
         self.bytes.max(self.terms.idle_bytes)
+    }
+
+    /// The part of that which makes no more than a slight queue.
+    pub fn prompt_bytes(&self) -> usize {
+        let fitting = scale(self.last_round.most_in_flight, self.base_trip + SLIGHT_QUEUE, self.trip());
+        fitting.clamp(self.terms.idle_bytes / 2, self.uncongested_bytes())
     }
 
     /// The mean trip of the last round.
@@ -217,7 +227,8 @@ impl Credit {
         } else {
             fitting.clamp(self.bytes, self.bytes + self.bytes / 8) + step_bytes
         };
-        self.bytes = next.min(idle_bytes.max(in_flight + in_flight / 2)).clamp(LEAST_BYTES, max_bytes);
+        let spare_bytes = scale(in_flight, SPARE, self.trip()).max(in_flight / 2);
+        self.bytes = next.min(idle_bytes.max(in_flight + spare_bytes)).clamp(LEAST_BYTES, max_bytes);
     }
 }
 
@@ -368,6 +379,32 @@ mod tests {
             credit.saved(Moment::from_ms(ms), Slot(3), Moment::START, 100_000, &Line::default());
         }
         assert_eq!(credit.bytes, TERMS.idle_bytes);
+    }
+
+    /// A fifth of three times the peak, under a leader whose machine is suddenly busy.
+    #[test]
+    fn a_trip_that_gets_a_tenth_of_a_second_longer_holds_back_nothing_of_a_busy_gateway() {
+        const BYTES_PER_MS: u64 = 4_800;
+        let (mut credit, line) = (Credit::new(Terms { tolerance: 250 * MS, ..TERMS }), Line::default());
+        let mut saved_until = 0;
+        for ms in 35..5_000 {
+            let sent_at = ms - if ms < 3_000 { 35 } else { 135 };
+            let in_flight = ((ms - saved_until) * BYTES_PER_MS) as usize;
+            let silence = if sent_at > saved_until { Span::ZERO } else { (ms - saved_until - 35) * MS };
+            assert!(in_flight <= credit.bytes_after(silence, &line), "at {ms} ms");
+            if sent_at > saved_until {
+                credit.saved(Moment::from_ms(ms), Slot(1), Moment::from_ms(sent_at), in_flight, &line);
+                saved_until = sent_at;
+            }
+        }
+    }
+
+    #[test]
+    fn the_prompt_part_of_a_window_leaves_out_its_queue() {
+        let mut path = Path::new(1);
+        let trip = (0..5).map(|_| path.run_slot(100_000, 20 * MS)).last();
+        let prompt_trip = MS * path.holders[0].prompt_bytes() as u64 / 100_000;
+        assert!(trip > Some(44 * MS) && prompt_trip < 37 * MS, "{trip:?} and {prompt_trip:?}");
     }
 
     #[test]

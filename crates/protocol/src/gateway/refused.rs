@@ -45,7 +45,13 @@ impl Refused {
 
     pub fn age(&mut self, now: Moment) {
         if now >= self.turn_at || self.count >= Self::MAX_COUNT {
-            self.filters[1] = std::mem::take(&mut self.filters[0]);
+            self.filters.swap(0, 1);
+            // Fresh pages cost more than clearing these, so they are kept while refusals go on.
+            if self.count == 0 {
+                self.filters[0] = Vec::new()
+            } else {
+                self.filters[0].fill(0)
+            }
             (self.count, self.turn_at) = (0, now + Self::TURN);
         }
     }

@@ -207,7 +207,7 @@ impl Outbox {
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
         let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
-        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
+        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else if tidewater_time::trial::knob("lightpiece", 0) == 1 { Delivery::Seconded } else { Delivery::Urgent };
         let is_first = tidewater_time::trial::knob("leaderfirst", 0) == 1;
         if is_first { ctx.send(ctx.leader(slot), delivery, message.clone()); }
         // The copies leave first, so a stall between two sends holds up only this gateway's users.
