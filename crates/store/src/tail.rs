@@ -10,10 +10,10 @@ use crate::{
 };
 
 const MAX_WRITE_BYTES: usize = 1 << 20;
-/// A sync that grows the file has to write metadata too. So one that is this small adds zeros for the next ones, and so many
-/// that nodes which share a disk fall out of step. Larger syncs soon fill the journal, which then reuses its files.
-const TINY_SYNC_BYTES: usize = 16 << 10;
-const ZERO_BLOCKS: Range<usize> = 16..64;
+/// A sync that grows the file has to write metadata too, which takes twice as long. So one that a vote waits for adds zeros for so
+/// many more like it. The number is random, so that a slot's witnesses take turns at being late.
+const SYNCS_AHEAD: Range<usize> = 12..36;
+const MAX_ZERO_BYTES: usize = 2 << 20;
 
 pub struct Tail {
     journal: Arc<Journal>,
@@ -100,7 +100,7 @@ impl Tail {
         let done = early.unwrap_or(0);
         self.file().write_at(u64::from(at) + done as u64, &self.buffer[done..])?;
         if let Some(at) = new_copy_at {
-            self.write_copy(at.into())?;
+            self.file().write_at(at.into(), &self.buffer)?;
         }
         self.written = self.offset;
         self.buffer.copy_within(length - length % BLOCK_BYTES..length, 0);
@@ -114,20 +114,24 @@ impl Tail {
             let is_small = self.written == self.synced && self.buffer.len() <= MAX_COPIED_BYTES;
             let copy_at = (twice && is_small).then_some(self.synced + COPY_DISTANCE);
             self.write_with_copy(copy_at)?;
+            if twice {
+                self.grow_ahead(self.offset + copy_at.map_or(0, |_| COPY_DISTANCE))?;
+            }
             self.file().sync()?;
             (self.synced, self.copy_at) = (self.offset, copy_at);
         }
         Ok(self.end())
     }
 
-    fn write_copy(&mut self, at: u64) -> io::Result<()> {
-        let length = self.buffer.len();
-        if length <= TINY_SYNC_BYTES && at + length as u64 > self.size {
-            self.buffer.resize(length + BLOCK_BYTES * rand::random_range(ZERO_BLOCKS));
+    /// Adds zeros if this sync, which has written up to `end`, has grown the file.
+    fn grow_ahead(&mut self, end: u32) -> io::Result<()> {
+        let (end, mut zeros) = (u64::from(end).next_multiple_of(BLOCK_BYTES as u64), Blocks::default());
+        if end > self.size {
+            let length = ((self.offset - self.synced) as usize).min(MAX_ZERO_BYTES / SYNCS_AHEAD.end);
+            zeros.resize((length * rand::random_range(SYNCS_AHEAD)).next_multiple_of(BLOCK_BYTES));
+            self.file().write_at(end, &zeros)?;
+            self.size = end + zeros.len() as u64;
         }
-        self.file().write_at(at, &self.buffer)?;
-        self.size = self.size.max(at + self.buffer.len() as u64);
-        self.buffer.resize(length);
         Ok(())
     }
 
