@@ -27,6 +27,8 @@ const TOP_UP_AFTER: Micros = 3 * MS;
 /// A link is steady while its sends follow each other within this time. A top-up then waits until the next is late.
 const STEADY_GAP: Micros = 6 * MS;
 const LATE_BY: Micros = MS;
+/// A next send that is further off than this mends nothing sooner than a repair would.
+const PAUSE: Micros = 20 * MS;
 
 #[derive(Clone, Default)]
 struct Sent {
@@ -78,7 +80,7 @@ impl Protection {
             let mut echoes_left = 0;
             if loss.is_by_datagram {
                 // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
-                let is_lone = self.gap > STEADY_GAP && matches!(aim, Aim::FirstSend);
+                let is_lone = self.gap > PAUSE && matches!(aim, Aim::FirstSend);
                 let least = if is_lone { parity_beside(loss, Aim::Sure, new) } else { 0 };
                 count = parity_beside(loss, aim, new).max(least).max(usize::from(loss.rate > NOTABLE_RATE));
             } else {

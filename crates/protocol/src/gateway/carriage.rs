@@ -17,8 +17,9 @@ const BURST: Span = Span::from_ms(30);
 const BURST_BYTES: u64 = 4 << 10;
 const SURGE_LASTS: Span = Span::from_ms(250);
 
-/// What is carried and the relay may take this share of a leader's line together.
-const LINE_PERCENT: u64 = 55;
+/// What is carried and the relay may take this share of a leader's line together. With more, each stall of the leader takes long to
+/// clear. Nearby gateways get the second share, since they send pieces far more often.
+const LINE_PERCENTS: (u64, u64) = (25, 55);
 
 /// Eleven copies of this take a quarter of a gigabit.
 const BUSY_BYTES_PER_S: u32 = 2_800_000;
@@ -88,7 +89,8 @@ fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
 /// `None` if the leader cannot carry this gateway along with all the quieter ones.
 fn allowance(ctx: &Context, roster: &Roster, slot: Slot) -> Option<u64> {
     let (me, duty) = (ctx.me?, ctx.duty(slot)?);
-    let share = line_of(ctx, roster, duty.leader) / 100 * LINE_PERCENT;
+    let percent = if ctx.distance.is_short() { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
+    let share = line_of(ctx, roster, duty.leader) / 100 * percent;
     // Loss at most doubles what the leader sends, and the relay takes half as much again as the log.
     let payload = (share as f32 / (1.0 + (50.0 * ctx.loss.datagrams).min(1.0))) as u64;
     let budget = payload.saturating_sub(ctx.line.log_bytes_per_s * 3 / 2) / duty.witnesses.len() as u64;

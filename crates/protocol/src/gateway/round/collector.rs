@@ -88,14 +88,13 @@ fn pick_for(gateway: GatewayId, mut among: impl Iterator<Item = GatewayId> + Clo
     among.nth((hash as usize).checked_rem(among.clone().count())?)
 }
 
-/// The collector that the leader has named for `origin` and, unless that is the leader or the gateway itself, its neighbour.
+/// The collector that the leader has named for `origin` and, unless that is the leader, its neighbour.
 pub(in crate::gateway) fn collectors_of(
     ctx: &Context,
     duty: &Duty,
     origin: &Origin,
 ) -> impl Iterator<Item = GatewayId> {
-    let second = ctx.neighbours(duty, origin.collector).next().filter(|_| origin.collector != origin.gateway);
-    [origin.collector].into_iter().chain(second)
+    [origin.collector].into_iter().chain(ctx.neighbours(duty, origin.collector).next())
 }
 
 /// The fragments for whose origins this node collects.

@@ -6,9 +6,10 @@ use crate::Loss;
 const LOG_BYTES_PER_S: u64 = 8_000_000;
 const GATEWAYS: GatewayId = 40;
 
-/// Every gateway sends 200 kB/s, and says what `more` adds.
+/// Every gateway is nearby, sends 200 kB/s, and says what `more` adds.
 fn among_equals(more: impl Fn(GatewayId, Presence) -> Presence) -> Rig {
     let mut rig = Rig::among(GATEWAYS).into_voting();
+    rig.base.ctx.distance.round_trip = MS;
     for id in 0..GATEWAYS {
         let presence = Presence { serial: 1, forwarded_bytes_per_s: 200_000, ..Presence::default() };
         rig.hear(id, Message::Presence(more(id, presence)));
@@ -37,6 +38,13 @@ fn the_leader_carries_the_quietest_as_far_as_its_line_allows() {
     assert_eq!(carried(&mut rig), Vec::from_iter(20..GATEWAYS));
     rig.base.ctx.loss.run = 4.0;
     assert!(carried(&mut rig).is_empty());
+}
+
+#[test]
+fn between_cities_the_leader_carries_less() {
+    let mut rig = among_equals(|_, said| said);
+    rig.base.ctx.distance.round_trip = 12 * MS;
+    assert_eq!(carried(&mut rig).len(), 9);
 }
 
 #[test]
