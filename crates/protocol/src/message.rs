@@ -268,6 +268,18 @@ impl Message {
         }
     }
 
+    /// Its fragments that no certificate in it vouches for. A witness has to check those itself.
+    fn uncertified(&self) -> impl Iterator<Item = &Arc<Fragment>> {
+        let (fragments, certified) = match self {
+            Message::Propose { fragment, .. } => (std::slice::from_ref(fragment), None),
+            Message::Log(Segment { fragments, certificates }) => {
+                (&fragments[..], certificates.iter().map(|certificate| certificate.position()).max())
+            }
+            _ => (&[][..], None),
+        };
+        fragments.iter().filter(move |fragment| Some(fragment.id().position) > certified)
+    }
+
     /// Tells `origin` where its transactions are. `None` if they are not within the fragment.
     pub fn placed(
         fragment: &Fragment,
@@ -428,11 +440,11 @@ pub fn check(
         if !all_good {
             Batch(batch.0[range].to_vec()).verify(schedule.chain())?;
         }
-        if let Message::Propose { fragment, .. } = &checked.message
-            && schedule.duty(fragment.header().slot)?.witnesses.iter().any(|id| schedule.key(*id) == Ok(*me))
-        {
-            // The fragment remembers the verdict, and the witness acts on it.
-            let _ = fragment.check_contents(schedule);
+        for fragment in checked.message.uncertified() {
+            if schedule.duty(fragment.header().slot)?.witnesses.iter().any(|id| schedule.key(*id) == Ok(*me)) {
+                // The fragment remembers the verdict, and the witness acts on it.
+                let _ = fragment.check_contents(schedule);
+            }
         }
         Ok(checked)
     };
