@@ -208,11 +208,10 @@ impl Outbox {
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
         let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
         let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
-        // The copies leave first, so a stall between two sends holds up only this gateway's users.
+        ctx.send(ctx.leader(slot), delivery, message.clone());
         if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
-            ctx.send(duty.witnesses, Delivery::Seconded, message.clone());
+            ctx.send(duty.witnesses, Delivery::Seconded, message);
         }
-        ctx.send(ctx.leader(slot), delivery, message);
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
         }
