@@ -1,11 +1,16 @@
-//! How long pieces and fragments are gathered. It follows from the distance between gateways and from the line, so a wait cannot feed itself.
+//! How long pieces and fragments are gathered. It follows from the distance between gateways and from the line.
 //!
 //! Each piece and each fragment costs the same messages whatever it holds, so gathering may add a fixed share to the trip.
+//! Only a wait far beyond what the distance explains lengthens the periods, so that saturated gateways on duty get fewer messages.
 
 use crate::{Loss, Span};
 
 const PIECE_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
+/// Sound gateways save within three and a half round trips, or this.
+const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
+/// The piece period grows by a third of any longer wait, up to this, and the cut period by a quarter of that.
+const MAX_EASING: Span = Span::from_ms(28);
 /// Within this round trip, a further leg costs less than the messages that would save it.
 const NEARBY: Span = Span::from_ms(3);
 /// In a set up to this size, the gateways' pieces and their copies are few.
@@ -18,6 +23,8 @@ pub(crate) struct Distance {
     /// See [`crate::Input::Distance`] and [`crate::Input::ShortestTick`].
     pub round_trip: Span,
     pub shortest_tick: Span,
+    /// How long its transactions have lately taken from forwarded to saved.
+    pub wait: Span,
     /// A piece is gathered for so many sixths of the round trip.
     piece_sixths: u64,
 }
@@ -25,7 +32,7 @@ pub(crate) struct Distance {
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, piece_sixths: 2 }
+        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, wait: Span::ZERO, piece_sixths: 2 }
     }
 }
 
@@ -40,11 +47,16 @@ impl Distance {
     /// The least time between a gateway's pieces.
     pub fn piece_period(self) -> Span {
         (self.round_trip * self.piece_sixths / 6).clamp(PIECE_PERIODS.0, PIECE_PERIODS.1).max(self.shortest_tick)
+            + self.easing()
     }
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
-        (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick)
+        (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick) + self.easing() / 4
+    }
+
+    fn easing(self) -> Span {
+        (self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2)) / 3).min(MAX_EASING)
     }
 
     /// Whether the leader had better carry all pieces and collect all receipts.
@@ -56,6 +68,15 @@ impl Distance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_wait_beyond_the_distance_lengthens_the_periods() {
+        let periods_ms = |wait_ms| {
+            let distance = Distance { wait: Span::from_ms(wait_ms), ..Distance::default() };
+            (distance.piece_period().ms(), distance.cut_period().ms())
+        };
+        assert_eq!([0, 42, 78, 500].map(periods_ms), [(4, 3), (4, 3), (16, 6), (32, 10)]);
+    }
 
     #[test]
     fn only_many_gateways_gather_longer_under_loss() {
