@@ -1,11 +1,16 @@
-//! How long pieces and fragments are gathered. It follows from the distance between gateways and from the line, so a wait cannot feed itself.
+//! How long pieces and fragments are gathered. It follows from the distance between gateways and from the line.
 //!
 //! Each piece and each fragment costs the same messages whatever it holds, so gathering may add a fixed share to the trip.
+//! Only a wait far beyond what the distance explains lengthens the periods, so that saturated gateways on duty get fewer messages.
 
 use crate::{Loss, Span};
 
 const PIECE_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
+/// Sound gateways save within three and a half round trips, or this.
+const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
+/// The piece period grows by a third of any longer wait, up to this, and the cut period by a quarter of that.
+const MAX_EASING: Span = Span::from_ms(28);
 /// Within this round trip, a further leg costs less than the messages that would save it.
 const NEARBY: Span = Span::from_ms(3);
 /// In a set up to this size, the gateways' pieces and their copies are few.
@@ -18,16 +23,16 @@ pub(crate) struct Distance {
     /// See [`crate::Input::Distance`] and [`crate::Input::ShortestTick`].
     pub round_trip: Span,
     pub shortest_tick: Span,
+    /// How long its transactions have lately taken from forwarded to saved.
+    pub wait: Span,
     /// A piece is gathered for so many sixths of the round trip.
     piece_sixths: u64,
-    /// How many times the mean gateway's traffic this one has.
-    pub weight: f64,
 }
 
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, piece_sixths: 2, weight: 1.0 }
+        Distance { round_trip: Span::from_ms(12), shortest_tick: Span::ZERO, wait: Span::ZERO, piece_sixths: 2 }
     }
 }
 
@@ -41,19 +46,19 @@ impl Distance {
 
     /// The least time between a gateway's pieces.
     pub fn piece_period(self) -> Span {
-        let haste = if tidewater_time::trial::knob("sqrt", 0) == 1 { self.weight.sqrt().clamp(1.0, 2.5) } else { 1.0 };
-        Span::from_micros((self.usual_piece_period().micros() as f64 / haste) as u64)
-    }
-
-    fn usual_piece_period(self) -> Span {
-        if let us @ 1.. = tidewater_time::trial::knob("piece", 0) { return Span::from_micros(us); }
+        if let us @ 1.. = tidewater_time::trial::knob("piece", 0) { return Span::from_micros(us) + self.easing(); }
         (self.round_trip * self.piece_sixths / 6).clamp(PIECE_PERIODS.0, PIECE_PERIODS.1).max(self.shortest_tick)
+            + self.easing()
     }
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
-        if let us @ 1.. = tidewater_time::trial::knob("cut", 0) { return Span::from_micros(us); }
-        (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick)
+        if let us @ 1.. = tidewater_time::trial::knob("cut", 0) { return Span::from_micros(us) + self.easing() / 4; }
+        (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick) + self.easing() / 4
+    }
+
+    fn easing(self) -> Span {
+        (self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * tidewater_time::trial::knob("sound", 7) / 2)) / 3).min(MAX_EASING * tidewater_time::trial::knob("ease", 1))
     }
 
     /// Whether the leader had better carry all pieces and collect all receipts.
@@ -65,6 +70,15 @@ impl Distance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_wait_beyond_the_distance_lengthens_the_periods() {
+        let periods_ms = |wait_ms| {
+            let distance = Distance { wait: Span::from_ms(wait_ms), ..Distance::default() };
+            (distance.piece_period().ms(), distance.cut_period().ms())
+        };
+        assert_eq!([0, 42, 78, 500].map(periods_ms), [(4, 3), (4, 3), (16, 6), (32, 10)]);
+    }
 
     #[test]
     fn only_many_gateways_gather_longer_under_loss() {

@@ -4,6 +4,7 @@
 //! Nothing here does I/O. Every structure is encoded with Borsh, and JSON shows bytes as hex.
 
 mod arming;
+mod bench;
 mod block;
 mod board;
 mod certificate;
@@ -13,6 +14,7 @@ pub mod ed25519;
 mod error;
 pub mod fork_choice;
 mod fragment;
+mod generation;
 mod genesis;
 mod hash;
 mod header;
@@ -38,6 +40,7 @@ mod verified;
 pub mod walk;
 
 pub use arming::ArmVote;
+pub use bench::{BENCH_RULES, Bench};
 pub use block::{Block, LedgerSigned, LedgerStatement, SignedBlock, SignedEpoch};
 pub use board::{Anchor, Board, Errand, POST_BYTES, Post, SignOff};
 pub use certificate::{Certificate, Vote, VoteKind};
@@ -45,6 +48,7 @@ pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signatur
 pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};
 pub use error::Invalid;
 pub use fragment::{Fragment, MAX_FRAGMENT_BYTES, Segment};
+pub use generation::{Generation, Generations};
 pub use genesis::{Genesis, Replica};
 pub use hash::{Hash, encode};
 pub use header::{FragmentId, Header, Position, SignedHeader};

@@ -27,6 +27,10 @@ impl Settler {
         self.0.notes_file.read().unwrap_or_default()
     }
 
+    pub fn are_notes_written(&self) -> bool {
+        self.0.notes_file.is_written()
+    }
+
     /// Queues an errand, and returns at once.
     pub fn run_errand(&self, errand: Errand) {
         if let Errand::Keep(notes) = &errand {
@@ -74,7 +78,8 @@ impl Tasks<'_> {
         if board.ordered.is_some() && self.log.checkpoint().position() > board.finalized {
             let (log, board) = (self.log.clone(), board.clone());
             match spawn_blocking(move || board.final_posts(|after| log.read_after(after, POST_BYTES))).await {
-                Ok(Ok(posts)) => errands.push(Errand::Post(posts)),
+                // On a slow line, even a short tail ahead of its notice would outlast the grace period.
+                Ok(Ok(posts)) => errands.insert(0, Errand::Post(posts)),
                 Ok(Err(error)) => tracing::warn!(%error, "cannot read the final log for a sign-off"),
                 Err(_) => {}
             }

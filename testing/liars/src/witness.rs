@@ -72,14 +72,20 @@ impl Witness {
                     armed: Vec::new(),
                     reports: Vec::new(),
                     passed_on: Vec::new(),
+                    benched: None,
                 };
                 let denial = Arc::new(denial.sign(stage.chain(), &stage.key));
                 stage.report(Lie::Lie, honest.slot, vec![Signed::Seal(denial.clone())]);
                 Message::Seal(denial)
             }
-            Message::Horizon { nonce, .. } => {
-                Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), noted: Slot(0), floor: floor() }
-            }
+            Message::Horizon { nonce, .. } => Message::Horizon {
+                nonce,
+                wished: Slot(0),
+                seen: Slot(0),
+                noted: Slot(0),
+                generation: None,
+                floor: floor(),
+            },
             Message::Log(_) if !stage.leads(stage.running) => return None,
             other => other,
         };

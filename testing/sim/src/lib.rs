@@ -3,6 +3,7 @@
 //! A seed gives a [`Plan`]: a cluster, traffic and faults. A run plays the faults, heals the cluster, demands progress,
 //! and holds everything that was signed and answered against the settled log.
 
+mod absences;
 mod adoption;
 mod agenda;
 mod board;
@@ -135,6 +136,13 @@ pub struct Outcome {
 /// Plays a plan. With `trace`, it prints each fault and each node's events.
 pub fn run(plan: &Plan, trace: bool) -> Outcome {
     world::World::new(plan, trace).run()
+}
+
+/// Plays a plan's faults as far as the first violations, and gives those.
+pub fn first_violations(plan: &Plan) -> Vec<String> {
+    let mut world = world::World::new(plan, false);
+    world.play_faults_until(|world| !world.oracle.outcome.violations.is_empty());
+    world.oracle.outcome.violations
 }
 
 thread_local! {

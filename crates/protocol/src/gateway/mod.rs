@@ -13,6 +13,7 @@ mod contest;
 mod credit;
 mod detector;
 mod fitness;
+mod generations;
 mod impasse;
 mod inquest;
 mod lagging;
@@ -100,6 +101,7 @@ pub(crate) struct Gateway {
     receipts: ReceiptSender,
     candidate: Candidate,
     inquest: Inquest,
+    register: generations::Register,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
     arrears: Arrears,
@@ -145,6 +147,7 @@ impl Gateway {
             receipts: ReceiptSender::new(witnessed),
             candidate: Candidate::default(),
             inquest: Inquest::default(),
+            register: generations::Register::default(),
             logged: Fading::default(),
             arrears: Arrears::default(),
             refused: Refused::default(),
@@ -257,6 +260,7 @@ impl Gateway {
             (Input::Stalled(_), _) if self.rounds.leader().is_some() => {}
             (Input::Stalled(stalled), _) => self.strain.woken(base.ctx.now, stalled),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
+            (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
                 self.obey_board(base);
@@ -275,6 +279,9 @@ impl Gateway {
             match change {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
+                    for logged in fragments.iter().flat_map(|fragment| self.successors.take_logged(fragment)) {
+                        self.outbox.push(ctx, logged.client, logged.ticket, logged.transaction);
+                    }
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {
                         let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());
@@ -320,11 +327,12 @@ impl Gateway {
             ctx.refute_disk();
         }
         let is_signed_off = *signed_off_below > chain.running();
-        if (stale || votes.is_none()) && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon) {
+        let blank = stale || votes.is_none();
+        let is_idle = blank && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon);
+        if is_idle || (blank && !rejoin.announcement.poll(ctx, &self.roster, horizon)) {
             return;
         }
         let votes = votes.take().filter(|_| !stale);
-        let blank = votes.is_none();
         let voter = VoteSender::new(ctx, me, votes, horizon, *signed_off_below);
         ctx.event(Event::Rejoined { from: voter.fit_from(), blank, stale });
         (self.standing, self.chase) = (Standing::Voting(Box::new(voter)), Some(Chase::new(ctx, chain)));
@@ -375,7 +383,6 @@ impl Gateway {
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
             base.ctx.line.log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
-            base.ctx.distance.weight = f64::from(self.outbox.carriage.bytes_per_s(base.ctx.now)) * self.roster.audience.len() as f64 * 1.5 / base.ctx.line.log_bytes_per_s.max(1) as f64;
             self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running());
             if let Some(tip) = self.receipts.witness.receipts().get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);

@@ -127,7 +127,7 @@ impl Outbox {
                     self.next_flush = Some(flush_at);
                     break;
                 }
-                let spare = Some(slot) == next && !leaving && tidewater_time::trial::knob("spare", 1) == 1;
+                let spare = Some(slot) == next && !leaving;
                 let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::Uncarried };
                 let (end, bytes) = self.send_piece(ctx, slot, stream.sent..self.end(), most, copying);
                 stream.in_flight.push_back((end, bytes));
@@ -207,10 +207,9 @@ impl Outbox {
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
         let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
-        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else if tidewater_time::trial::knob("lightpiece", 0) == 1 { Delivery::Seconded } else { Delivery::Urgent };
-        let is_first = tidewater_time::trial::knob("leaderfirst", 0) == 1;
+        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
+        let is_first = tidewater_time::trial::knob("leaderfirst", 1) == 1;
         if is_first { ctx.send(ctx.leader(slot), delivery, message.clone()); }
-        // The copies leave first, so a stall between two sends holds up only this gateway's users.
         if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
             ctx.send(duty.witnesses, if tidewater_time::trial::knob("surecopies", 0) == 1 { Delivery::Urgent } else { Delivery::Seconded }, message.clone());
         }
