@@ -65,8 +65,8 @@ impl Distance {
     }
 
     fn easing(self) -> Span {
-        let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
-        if self.has_many_gateways && tidewater_time::trial::knob("ease", 1) == 1 { MAX_EASING.min(excess / 3) } else { Span::ZERO }
+        let excess = self.wait.saturating_sub(Span::from_micros(tidewater_time::trial::knob("sound", LEAST_SOUND_WAIT.micros())).max(self.round_trip * 7 / 2));
+        if (self.has_many_gateways || tidewater_time::trial::knob("easeall", 0) == 1) && tidewater_time::trial::knob("ease", 1) == 1 { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
     /// Whether the leader had better carry all pieces and collect all receipts.

@@ -7,7 +7,7 @@ use crate::{check::Log, packed::Table, record::Record, scenario::Scenario};
 
 /// About how many waits stand for the slowest 1%, and for all.
 const SLOWEST_SAMPLE: usize = 2_000;
-const EVEN_SAMPLE: usize = 150_000;
+const EVEN_SAMPLE: usize = 5_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Wait {
