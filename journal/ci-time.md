@@ -14,6 +14,8 @@
 
 A runner with a process for each test would overlap those last two. It was not taken: CI must run the README's command, and real clusters would share their cores with the simulator.
 
+A fresh clone of `d9ecee88`, with the Ethereum adapter, passed in 1,333 s on 32 cores. Ten cases ran beside it for most of that time.
+
 ## A test that failed now and then
 
 A client's test stopped its gateway, and expected that nobody could prove the promise. In CI the promise was proved, and it had a fragment of three entries, where the test had saved one.
