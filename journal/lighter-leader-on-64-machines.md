@@ -41,4 +41,4 @@ At 120,000 each one-core machine had one follower, and else two. 0.3.0 ran under
 | The proof everywhere | 19 | 500 |
 | Followers with the whole log at the end | all | all |
 
-All transactions were saved, at 34 / 137. We did not find which fault makes the lag's tail, and ran no control without followers. So this step has not passed, and 1,000 machines were not asked for.
+All transactions were saved, at 34 / 137. The lag's tail is the 40 restarted followers as they catch up. The others had 89 / 265, and most of their slow samples are in the second of the fork. We ran no control without followers. So this step has not passed, and 1,000 machines were not asked for.
