@@ -1,4 +1,4 @@
-"""Borsh codecs whose values are the JSON forms of docs/formats.md."""
+"""Borsh codecs whose values are the JSON forms of docs/reference/formats.md."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

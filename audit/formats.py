@@ -1,4 +1,4 @@
-"""The structures, hashes and Merkle trees of docs/formats.md."""
+"""The structures, hashes and Merkle trees of docs/reference/formats.md."""
 
 from collections.abc import Sequence
 from hashlib import sha256

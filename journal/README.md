@@ -173,284 +173,284 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 
 ### Shown on 0.2.0 by independent tests
 
-- 1: [A replica that lacked its batches was ready](bug-01-ready-without-its-batches.md)
-- 2: [Nodes followed a second ledger](bug-02-nodes-follow-a-second-ledger.md)
-- 2: [Replicas on empty folders founded a second ledger](bug-02-second-ledger-on-empty-folders.md)
-- 3: [A backlog never settled on a slow or lossy line](bug-03-backlog-never-settles.md)
-- 4: [Seals outgrow their limit, and the chain stops for good](bug-04-seals-outgrow-their-limit.md)
-- 5: [A gateway that registers again keeps its old id](bug-05-old-id-after-registering-again.md)
-- 6: [A minority without the ledger stops the chain](bug-06-minority-without-the-ledger.md)
-- 7: [Members of small zones witnessed nearly every slot](bug-07-small-zones-witness-every-slot.md)
-- 8: [A node never got past a batch of over 32,768 fragments](bug-08-large-batch-never-read.md)
-- 9: [A Raft leader that could call out and not be called stopped settlement](bug-09-leader-that-takes-no-calls.md)
-- 10: [A connected majority of four or five replicas elected no leader](bug-10-no-leader-beside-a-majority.md)
-- 11: [Clients circled between two replicas that were cut off](bug-11-clients-circle-between-two-replicas.md)
-- 12: [A stale replica stayed ready, and stranded the gateways that asked it](bug-12-stale-replica-stays-ready.md)
-- 13: [Equal transfers at once all printed "Paid", and only some were made](bug-13-equal-transfers-paid-once.md)
-- 14: [A transfer that failed had paid, and its retry paid again](bug-14-retry-pays-again.md)
-- 15: [A transfer was called refused though it paid](bug-15-paid-transfer-refused.md)
-- 16: [`send` said "refused" for a payment in the final log](bug-16-refused-but-ordered.md)
-- 17: [`send` failed with no warning for a payment that was then ordered again](bug-17-broken-promise-called-failed.md)
-- 18: [One node made the Rust subscription join two histories](bug-18-two-histories-joined.md)
-- 19: [The Rust subscription kept lost entries after a reconnect](bug-19-lost-entries-kept.md)
-- 20: [One node made the TypeScript subscription rewind below `final`](bug-20-rewind-below-final.md)
-- 21: [The live page showed a forged sender and payload as settled](bug-21-live-page-forged-payment.md)
-- 22: [A slashed gateway went on leading](bug-22-slashed-gateway-leads.md)
-- 23: [A liar cut its victim's pay to a hundredth by claiming first](bug-23-saved-promise-paid-as-signed.md)
-- 24: [A proof was lost if all nodes restarted while the ledger was down](bug-24-proof-lost-in-restarts.md)
-- 25: [One cut-off node made `lookup` call a settled payment pending, and `log` leave it out](bug-25-lookup-stops-at-first-node.md)
-- 26: [TypeScript's `claim` said `lost` on one node's word](bug-26-lost-on-one-nodes-word.md)
-- 27: [A recent bad index is not rebuilt](bug-27-recent-bad-index.md)
-- 28: [After a sign-off, a sender was told that its honest leader lied](bug-28-honest-leader-blamed.md)
-- 29: [A node that skipped ahead announced a rewind though nothing was replaced](bug-29-needless-rewind.md)
-- 30: [`verify` accepted unlisted fields that were null](bug-30-unlisted-null-fields.md)
-- 31: [A stranger's burst of requests froze a gateway](bug-31-fetch-burst-freezes-gateways.md)
-- 32: [Eight stalled requests kept all proofs out of the ledger](bug-32-stalled-requests-block-proofs.md)
-- 33: [A batch of reads held pages that no limit counted](bug-33-batch-of-reads-fills-memory.md)
-- 34: [Waiting calls closed a gateway's JSON-RPC to all](bug-34-waiting-calls-shut-out-everyone.md)
-- 35: [Kept answers left no room for promises](bug-35-held-answers-leave-everyone-unknown.md)
-- 36: [Silent connections cut a replica off](bug-36-silent-connections-cut-off-replicas.md)
-- 37: [Refused and invalid calls were free](bug-37-refused-calls-delay-others.md)
-- 38: [Nothing is saved for 31 s after a pause ends](bug-38-stale-presences-after-a-pause.md)
-- 39: [A start time in the past takes memory in proportion](bug-39-memory-after-a-leap.md)
-- 40: [With a minority down, every node is unready and then refuses](bug-40-unready-under-a-sound-leader.md)
-- 41: [A gateway with a full disk is ready](bug-41-ready-with-a-full-disk.md)
-- 42: [On a hung disk a node drops records, and is ready over a frozen log](bug-42-frozen-log-on-a-hung-disk.md)
-- 43: [A node stopped following the ledger when its disk hung](bug-43-following-stops-on-a-hung-disk.md)
-- 44: [Catching up outruns a healthy disk](bug-44-catching-up-outruns-the-disk.md)
-- 45: [A full disk is never pruned once the node skips ahead](bug-45-full-disk-never-pruned.md)
-- 46: [One unreadable sector fails every start](bug-46-unreadable-sector.md)
-- 47: [Memory and disk grow while the chain waits](bug-47-growth-while-the-chain-waits.md)
-- 48: [Restarts before the genesis time stop saving](bug-48-restarts-before-the-start-time.md)
-- 49: [Without the ledger, an outage near the schedule's end is not recovered from](bug-49-outage-near-the-schedules-end.md)
-- 50: [A follower's search for parents ran out for good](bug-50-search-runs-out.md)
-- 51: [Followers never dialled their seed again](bug-51-seed-never-dialled-again.md)
-- 52: [The TypeScript subscription hung when a node stalled in mid-answer](bug-52-stall-in-mid-answer.md)
-- 53: [On a slow line a subscription never advanced](bug-53-slow-line.md)
-- 54: [A settled subscription stayed on a node that had lost the ledger](bug-54-subscription-stays-on-stale-node.md)
-- 55: [`claim` never returned for a promise that was lost without a lie](bug-55-claim-never-returns.md)
-- 56: [`log` died at the default read limit](bug-56-log-dies-at-read-limit.md)
-- 57: [A user's slow clock stopped `send`](bug-57-slow-clock-stops-send.md)
-- 58: [After a suspension, `send` was refused for 31 s](bug-58-send-refused-after-suspension.md)
-- 59: [A gateway and a replica ran on each other's folder](bug-59-each-others-folder.md)
-- 60: [`cluster run --init` skipped the guard of `init`](bug-60-cluster-run-init.md)
-- 61: [`genesis` accepted founders that cannot run](bug-61-founders-that-cannot-run.md)
-- 62: [SIGTERM to `cluster run` cost a takeover](bug-62-sigterm-to-cluster-run.md)
-- 63: [A new `cluster run` started the old program](bug-63-the-earlier-program.md)
-- 64: [After a power cut at peak load, gateways took 13 s to start](bug-64-start-after-a-power-cut.md)
+- 1: [A replica that lacked its batches was ready](bugs/01-ready-without-its-batches.md)
+- 2: [Nodes followed a second ledger](bugs/02-nodes-follow-a-second-ledger.md)
+- 2: [Replicas on empty folders founded a second ledger](bugs/02-second-ledger-on-empty-folders.md)
+- 3: [A backlog never settled on a slow or lossy line](bugs/03-backlog-never-settles.md)
+- 4: [Seals outgrow their limit, and the chain stops for good](bugs/04-seals-outgrow-their-limit.md)
+- 5: [A gateway that registers again keeps its old id](bugs/05-old-id-after-registering-again.md)
+- 6: [A minority without the ledger stops the chain](bugs/06-minority-without-the-ledger.md)
+- 7: [Members of small zones witnessed nearly every slot](bugs/07-small-zones-witness-every-slot.md)
+- 8: [A node never got past a batch of over 32,768 fragments](bugs/08-large-batch-never-read.md)
+- 9: [A Raft leader that could call out and not be called stopped settlement](bugs/09-leader-that-takes-no-calls.md)
+- 10: [A connected majority of four or five replicas elected no leader](bugs/10-no-leader-beside-a-majority.md)
+- 11: [Clients circled between two replicas that were cut off](bugs/11-clients-circle-between-two-replicas.md)
+- 12: [A stale replica stayed ready, and stranded the gateways that asked it](bugs/12-stale-replica-stays-ready.md)
+- 13: [Equal transfers at once all printed "Paid", and only some were made](bugs/13-equal-transfers-paid-once.md)
+- 14: [A transfer that failed had paid, and its retry paid again](bugs/14-retry-pays-again.md)
+- 15: [A transfer was called refused though it paid](bugs/15-paid-transfer-refused.md)
+- 16: [`send` said "refused" for a payment in the final log](bugs/16-refused-but-ordered.md)
+- 17: [`send` failed with no warning for a payment that was then ordered again](bugs/17-broken-promise-called-failed.md)
+- 18: [One node made the Rust subscription join two histories](bugs/18-two-histories-joined.md)
+- 19: [The Rust subscription kept lost entries after a reconnect](bugs/19-lost-entries-kept.md)
+- 20: [One node made the TypeScript subscription rewind below `final`](bugs/20-rewind-below-final.md)
+- 21: [The live page showed a forged sender and payload as settled](bugs/21-live-page-forged-payment.md)
+- 22: [A slashed gateway went on leading](bugs/22-slashed-gateway-leads.md)
+- 23: [A liar cut its victim's pay to a hundredth by claiming first](bugs/23-saved-promise-paid-as-signed.md)
+- 24: [A proof was lost if all nodes restarted while the ledger was down](bugs/24-proof-lost-in-restarts.md)
+- 25: [One cut-off node made `lookup` call a settled payment pending, and `log` leave it out](bugs/25-lookup-stops-at-first-node.md)
+- 26: [TypeScript's `claim` said `lost` on one node's word](bugs/26-lost-on-one-nodes-word.md)
+- 27: [A recent bad index is not rebuilt](bugs/27-recent-bad-index.md)
+- 28: [After a sign-off, a sender was told that its honest leader lied](bugs/28-honest-leader-blamed.md)
+- 29: [A node that skipped ahead announced a rewind though nothing was replaced](bugs/29-needless-rewind.md)
+- 30: [`verify` accepted unlisted fields that were null](bugs/30-unlisted-null-fields.md)
+- 31: [A stranger's burst of requests froze a gateway](bugs/31-fetch-burst-freezes-gateways.md)
+- 32: [Eight stalled requests kept all proofs out of the ledger](bugs/32-stalled-requests-block-proofs.md)
+- 33: [A batch of reads held pages that no limit counted](bugs/33-batch-of-reads-fills-memory.md)
+- 34: [Waiting calls closed a gateway's JSON-RPC to all](bugs/34-waiting-calls-shut-out-everyone.md)
+- 35: [Kept answers left no room for promises](bugs/35-held-answers-leave-everyone-unknown.md)
+- 36: [Silent connections cut a replica off](bugs/36-silent-connections-cut-off-replicas.md)
+- 37: [Refused and invalid calls were free](bugs/37-refused-calls-delay-others.md)
+- 38: [Nothing is saved for 31 s after a pause ends](bugs/38-stale-presences-after-a-pause.md)
+- 39: [A start time in the past takes memory in proportion](bugs/39-memory-after-a-leap.md)
+- 40: [With a minority down, every node is unready and then refuses](bugs/40-unready-under-a-sound-leader.md)
+- 41: [A gateway with a full disk is ready](bugs/41-ready-with-a-full-disk.md)
+- 42: [On a hung disk a node drops records, and is ready over a frozen log](bugs/42-frozen-log-on-a-hung-disk.md)
+- 43: [A node stopped following the ledger when its disk hung](bugs/43-following-stops-on-a-hung-disk.md)
+- 44: [Catching up outruns a healthy disk](bugs/44-catching-up-outruns-the-disk.md)
+- 45: [A full disk is never pruned once the node skips ahead](bugs/45-full-disk-never-pruned.md)
+- 46: [One unreadable sector fails every start](bugs/46-unreadable-sector.md)
+- 47: [Memory and disk grow while the chain waits](bugs/47-growth-while-the-chain-waits.md)
+- 48: [Restarts before the genesis time stop saving](bugs/48-restarts-before-the-start-time.md)
+- 49: [Without the ledger, an outage near the schedule's end is not recovered from](bugs/49-outage-near-the-schedules-end.md)
+- 50: [A follower's search for parents ran out for good](bugs/50-search-runs-out.md)
+- 51: [Followers never dialled their seed again](bugs/51-seed-never-dialled-again.md)
+- 52: [The TypeScript subscription hung when a node stalled in mid-answer](bugs/52-stall-in-mid-answer.md)
+- 53: [On a slow line a subscription never advanced](bugs/53-slow-line.md)
+- 54: [A settled subscription stayed on a node that had lost the ledger](bugs/54-subscription-stays-on-stale-node.md)
+- 55: [`claim` never returned for a promise that was lost without a lie](bugs/55-claim-never-returns.md)
+- 56: [`log` died at the default read limit](bugs/56-log-dies-at-read-limit.md)
+- 57: [A user's slow clock stopped `send`](bugs/57-slow-clock-stops-send.md)
+- 58: [After a suspension, `send` was refused for 31 s](bugs/58-send-refused-after-suspension.md)
+- 59: [A gateway and a replica ran on each other's folder](bugs/59-each-others-folder.md)
+- 60: [`cluster run --init` skipped the guard of `init`](bugs/60-cluster-run-init.md)
+- 61: [`genesis` accepted founders that cannot run](bugs/61-founders-that-cannot-run.md)
+- 62: [SIGTERM to `cluster run` cost a takeover](bugs/62-sigterm-to-cluster-run.md)
+- 63: [A new `cluster run` started the old program](bugs/63-the-earlier-program.md)
+- 64: [After a power cut at peak load, gateways took 13 s to start](bugs/64-start-after-a-power-cut.md)
 
 ### Suspected by a design review
 
-- R1: [Replay could overwrite a signed block](bug-r1-replay-overwrites-signed-blocks.md)
-- R2: [Repeats were known by 96 bits of an id](bug-r2-truncated-ids.md)
-- R3: [Three stakes could sit among every slot's witnesses](bug-r3-three-liars-in-every-slot.md)
-- R4: [Six lying leaders in a row fill the seals](bug-r4-lying-leaders-fill-the-seals.md)
-- R5: [After anyone's claim for a signed promise, no client sent the saved one](bug-r5-saved-claim-never-sent.md)
-- R6: [Two lost journals and a lagging third made the ledger sign heights again](bug-r6-heights-signed-again.md)
-- R7: [A piece was counted on a replica that had been wiped since](bug-r7-piece-counted-on-a-wiped-replica.md)
-- R8: [Skipping ahead forgets a drain, a sign-off and the peer sample](bug-r8-a-skip-forgets-orders.md)
-- R8: [Following the ledger could pass over a block](bug-r8-blocks-left-unrecorded.md)
-- R9: [A restarted gateway with a slow clock rejects its horizon](bug-r9-slow-clock-rejects-its-horizon.md)
-- R10: [Finality pauses in an early slot](bug-r10-finality-pauses-in-an-early-slot.md)
-- R11: [A disk full of backlog never prunes, and a start needs room](bug-r11-no-room-to-make-room.md)
-- R12: [Pages and promises against the size limits](bug-r12-sizes-against-limits.md)
-- R13: [Held entries need the ledger, and the disk holds more than `retain_bytes`](bug-r13-retention.md)
-- R14: [An interrupted `send` left no id](bug-r14-interrupted-send.md)
-- R14: [`log` without `--follow` could mix branches, and the stream's handshake had no timeout](bug-r14-log-mixes-branches.md)
-- R15: [TypeScript called a transaction invalid on a gateway's word](bug-r15-invalid-after-false-refusal.md)
-- R16: [Strangers shared the relay's queue, a replica's places and Raft's log](bug-r16-strangers-share-the-relay-and-the-ledger.md)
-- R17: [`stages` showed `final` before `saved`](bug-r17-final-before-saved.md)
-- R17: [Small faults of the API, each seen once](bug-r17-stalled-heads-and-lost-refusals.md)
+- R1: [Replay could overwrite a signed block](bugs/r1-replay-overwrites-signed-blocks.md)
+- R2: [Repeats were known by 96 bits of an id](bugs/r2-truncated-ids.md)
+- R3: [Three stakes could sit among every slot's witnesses](bugs/r3-three-liars-in-every-slot.md)
+- R4: [Six lying leaders in a row fill the seals](bugs/r4-lying-leaders-fill-the-seals.md)
+- R5: [After anyone's claim for a signed promise, no client sent the saved one](bugs/r5-saved-claim-never-sent.md)
+- R6: [Two lost journals and a lagging third made the ledger sign heights again](bugs/r6-heights-signed-again.md)
+- R7: [A piece was counted on a replica that had been wiped since](bugs/r7-piece-counted-on-a-wiped-replica.md)
+- R8: [Skipping ahead forgets a drain, a sign-off and the peer sample](bugs/r8-a-skip-forgets-orders.md)
+- R8: [Following the ledger could pass over a block](bugs/r8-blocks-left-unrecorded.md)
+- R9: [A restarted gateway with a slow clock rejects its horizon](bugs/r9-slow-clock-rejects-its-horizon.md)
+- R10: [Finality pauses in an early slot](bugs/r10-finality-pauses-in-an-early-slot.md)
+- R11: [A disk full of backlog never prunes, and a start needs room](bugs/r11-no-room-to-make-room.md)
+- R12: [Pages and promises against the size limits](bugs/r12-sizes-against-limits.md)
+- R13: [Held entries need the ledger, and the disk holds more than `retain_bytes`](bugs/r13-retention.md)
+- R14: [An interrupted `send` left no id](bugs/r14-interrupted-send.md)
+- R14: [`log` without `--follow` could mix branches, and the stream's handshake had no timeout](bugs/r14-log-mixes-branches.md)
+- R15: [TypeScript called a transaction invalid on a gateway's word](bugs/r15-invalid-after-false-refusal.md)
+- R16: [Strangers shared the relay's queue, a replica's places and Raft's log](bugs/r16-strangers-share-the-relay-and-the-ledger.md)
+- R17: [`stages` showed `final` before `saved`](bugs/r17-final-before-saved.md)
+- R17: [Small faults of the API, each seen once](bugs/r17-stalled-heads-and-lost-refusals.md)
 
 ### Known as limits of 0.2.0
 
-- E1: [A saved fragment loses to its signer's unsaved rival](bug-e1-saved-fragment-loses-to-its-rival.md)
-- E2: [A node without the schedule gets no proofs](bug-e2-no-schedule-no-proofs.md)
-- E3: [A starved follower gets a proof late](bug-e3-starved-followers-get-a-proof-late.md)
-- E4: [Forwarded transactions wait for a third turn](bug-e4-forwarded-and-ordered-a-turn-late.md)
-- E5: [On slow lines, takeover follows takeover and saves nothing](bug-e5-takeovers-fail-on-slow-lines.md)
-- E6: [Starved gateways depose one leader after another (open)](bug-e6-starved-gateways.md)
-- E7: [A sign-off loses promises that witnesses still hold](bug-e7-sign-off-loses-held-promises.md)
-- E8: [A gateway on a backup counts as a liar](bug-e8-backups-count-as-liars.md)
-- E9: [A sign-off makes gateways contradict their forgotten votes](bug-e9-sign-off-and-forgotten-votes.md)
-- E10: [The chain waits when five of a slot's ten witnesses die](bug-e10-five-witnesses-die.md)
-- E11: [A replica that restarts beside a dead one stops settlement](bug-e11-a-restart-beside-a-dead-replica.md)
-- E12: [A majority that registers, shows life and stops halts the chain](bug-e12-a-majority-that-stops.md)
-- E13: [A fragment on five or six nodes of a large set may be lost](bug-e13-five-copies-on-any-nodes.md)
-- E14: [A promise that was lost without a lie was never paid on an idle chain](bug-e14-no-pay-on-an-idle-chain.md)
-- E15: [A gateway did not claim for promises that it gave out just before it died](bug-e15-promise-leaves-before-its-record.md)
-- E16: [A liar can shut the holders of signed promises out, and pay itself](bug-e16-a-liar-dilutes-signed-claims.md)
-- E17: [Losses that leave no trace on the disk](bug-e17-losses-without-a-trace.md)
-- E18: [Two gateways can adopt each other's journal of format 1](bug-e18-journals-that-name-no-key.md)
-- E19: [A file whose folder could not be synced counted as held](bug-e19-unsynced-file-counted.md)
-- E20: [Clocks that are minutes wrong stop saving, or freeze the schedule](bug-e20-wrong-clocks.md)
-- E21: [Leaders that lie in a row each cost an attempt](bug-e21-liars-in-a-row.md)
-- E22: [A slot that was opened in vain costs seconds](bug-e22-a-slot-opened-in-vain.md)
-- E23: [A sound leader is deposed in one run of `narrow-lines` in ten (open)](bug-e23-a-sound-leader-deposed-on-narrow-lines.md)
-- E24: [Loss in bursts at peak can overload the leader (open)](bug-e24-overload-under-bursts-of-loss.md)
-- E25: [Four slow spells that were never explained (open)](bug-e25-four-unexplained-slow-spells.md)
-- E26: [Entries that a failed disk never took do not delay an election](bug-e26-entries-only-in-memory.md)
-- E26: [A liar can raise the slot to sign off by 17](bug-e26-slot-named-too-high.md)
-- E27: [Many addresses can fill the ledger's disks](bug-e27-free-transactions-fill-the-disks.md)
-- E28: [A replica took a reader's word for its key](bug-e28-unpaced-readers-and-waiting-health-checks.md)
-- E29: [The calls of a client that had gone ran on](bug-e29-departed-clients-and-held-buffers.md)
-- E30: [A lying witness draws the log twice, and lent pieces cost long searches](bug-e30-a-witness-draws-the-log-twice.md)
-- E31: [One address could keep new followers from a node](bug-e31-one-address-takes-all-handshakes.md)
-- E32: [A censor that gives way on every appeal keeps its turn](bug-e32-censor-that-gives-way.md)
-- E33: [A balance, a fate or an expiry came from one stale or lying node](bug-e33-old-evidence.md)
-- E34: [Honest gateways refused repeats of saved transactions](bug-e34-repeat-refused.md)
-- E35: [A slot can start 32 s early](bug-e35-slots-that-start-early.md)
-- E35: [The inbox takes batches from the leaders of four slots](bug-e35-who-may-post.md)
-- E36: [A gateway's process vanished after a pause](bug-e36-a-gateway-that-vanished.md)
-- E37: [E37, E38: two tests on real processes that had been loosened](bug-e37-a-moved-gateways-first-turn.md)
-- E39: [A handoff between distant gateways is late, and its test was moved](bug-e39-late-handoff-between-distant-gateways.md)
-- E40: [E40, W12: the simulator excused too much](bug-e40-the-simulators-excuses.md)
-- E41: [E41, W11: faults that neither the audit nor the simulator drew](bug-e41-what-the-checks-never-tried.md)
+- E1: [A saved fragment loses to its signer's unsaved rival](bugs/e1-saved-fragment-loses-to-its-rival.md)
+- E2: [A node without the schedule gets no proofs](bugs/e2-no-schedule-no-proofs.md)
+- E3: [A starved follower gets a proof late](bugs/e3-starved-followers-get-a-proof-late.md)
+- E4: [Forwarded transactions wait for a third turn](bugs/e4-forwarded-and-ordered-a-turn-late.md)
+- E5: [On slow lines, takeover follows takeover and saves nothing](bugs/e5-takeovers-fail-on-slow-lines.md)
+- E6: [Starved gateways depose one leader after another (open)](bugs/e6-starved-gateways.md)
+- E7: [A sign-off loses promises that witnesses still hold](bugs/e7-sign-off-loses-held-promises.md)
+- E8: [A gateway on a backup counts as a liar](bugs/e8-backups-count-as-liars.md)
+- E9: [A sign-off makes gateways contradict their forgotten votes](bugs/e9-sign-off-and-forgotten-votes.md)
+- E10: [The chain waits when five of a slot's ten witnesses die](bugs/e10-five-witnesses-die.md)
+- E11: [A replica that restarts beside a dead one stops settlement](bugs/e11-a-restart-beside-a-dead-replica.md)
+- E12: [A majority that registers, shows life and stops halts the chain](bugs/e12-a-majority-that-stops.md)
+- E13: [A fragment on five or six nodes of a large set may be lost](bugs/e13-five-copies-on-any-nodes.md)
+- E14: [A promise that was lost without a lie was never paid on an idle chain](bugs/e14-no-pay-on-an-idle-chain.md)
+- E15: [A gateway did not claim for promises that it gave out just before it died](bugs/e15-promise-leaves-before-its-record.md)
+- E16: [A liar can shut the holders of signed promises out, and pay itself](bugs/e16-a-liar-dilutes-signed-claims.md)
+- E17: [Losses that leave no trace on the disk](bugs/e17-losses-without-a-trace.md)
+- E18: [Two gateways can adopt each other's journal of format 1](bugs/e18-journals-that-name-no-key.md)
+- E19: [A file whose folder could not be synced counted as held](bugs/e19-unsynced-file-counted.md)
+- E20: [Clocks that are minutes wrong stop saving, or freeze the schedule](bugs/e20-wrong-clocks.md)
+- E21: [Leaders that lie in a row each cost an attempt](bugs/e21-liars-in-a-row.md)
+- E22: [A slot that was opened in vain costs seconds](bugs/e22-a-slot-opened-in-vain.md)
+- E23: [A sound leader is deposed in one run of `narrow-lines` in ten (open)](bugs/e23-a-sound-leader-deposed-on-narrow-lines.md)
+- E24: [Loss in bursts at peak can overload the leader (open)](bugs/e24-overload-under-bursts-of-loss.md)
+- E25: [Four slow spells that were never explained (open)](bugs/e25-four-unexplained-slow-spells.md)
+- E26: [Entries that a failed disk never took do not delay an election](bugs/e26-entries-only-in-memory.md)
+- E26: [A liar can raise the slot to sign off by 17](bugs/e26-slot-named-too-high.md)
+- E27: [Many addresses can fill the ledger's disks](bugs/e27-free-transactions-fill-the-disks.md)
+- E28: [A replica took a reader's word for its key](bugs/e28-unpaced-readers-and-waiting-health-checks.md)
+- E29: [The calls of a client that had gone ran on](bugs/e29-departed-clients-and-held-buffers.md)
+- E30: [A lying witness draws the log twice, and lent pieces cost long searches](bugs/e30-a-witness-draws-the-log-twice.md)
+- E31: [One address could keep new followers from a node](bugs/e31-one-address-takes-all-handshakes.md)
+- E32: [A censor that gives way on every appeal keeps its turn](bugs/e32-censor-that-gives-way.md)
+- E33: [A balance, a fate or an expiry came from one stale or lying node](bugs/e33-old-evidence.md)
+- E34: [Honest gateways refused repeats of saved transactions](bugs/e34-repeat-refused.md)
+- E35: [A slot can start 32 s early](bugs/e35-slots-that-start-early.md)
+- E35: [The inbox takes batches from the leaders of four slots](bugs/e35-who-may-post.md)
+- E36: [A gateway's process vanished after a pause](bugs/e36-a-gateway-that-vanished.md)
+- E37: [E37, E38: two tests on real processes that had been loosened](bugs/e37-a-moved-gateways-first-turn.md)
+- E39: [A handoff between distant gateways is late, and its test was moved](bugs/e39-late-handoff-between-distant-gateways.md)
+- E40: [E40, W12: the simulator excused too much](bugs/e40-the-simulators-excuses.md)
+- E41: [E41, W11: faults that neither the audit nor the simulator drew](bugs/e41-what-the-checks-never-tried.md)
 
 ### Found later, some of them in the fixes
 
-- [A third gateway can change a connection's order (open for those on duty)](bug-a-third-gateway-changes-a-connections-order.md)
-- [An absent gateway never rejoined a healthy chain](bug-absent-gateway-never-rejoins-a-healthy-chain.md)
-- [A TypeScript client with a fast clock got no balance from a follower](bug-balance-from-one-follower.md)
-- [Calls of both clients outlasted their timeouts](bug-calls-outlast-their-timeouts.md)
-- [`cluster run` stopped a whole host when one node died](bug-cluster-run-stops-a-whole-host-when-one-node-dies.md)
-- [A proof that missed a node for 10 s never reached it without the ledger](bug-convicted-leader-leads-on-after-a-cut-in-a-ledger-outage.md)
-- [Thousands of addresses used up the room for submissions that wait to settle](bug-crowd-leaves-no-room-to-wait.md)
-- [Two ways in which a client misjudged its nodes](bug-failed-fetch-rests-a-fast-rival.md)
-- [A final promise can be too long to claim](bug-final-promise-too-long-to-claim.md)
-- [A gateway outside the set was ready for a moment, and then blamed the network](bug-gateway-outside-the-set-is-ready-for-a-moment.md)
-- [Moving gateways in turn stopped the chain](bug-gateways-that-move-in-turn.md)
-- [`init` refused a new key that had taken an old one's place](bug-init-refuses-a-new-key-beside-an-old-note.md)
-- [Key files open to their group, and limits of zero](bug-key-files-and-zero-limits.md)
-- [A liar went free if the holder of its other fragment restarted](bug-liar-never-slashed-if-the-holder-of-its-rival-restarts.md)
-- [With many nodes listed, a subscription on a slow line took minutes to start](bug-many-nodes-on-a-slow-line.md)
-- [The 66th copy of a waiting transaction got no answer](bug-new-66th-copy-unanswered.md)
-- [An absent gateway rejoins while its disk takes nothing](bug-new-absent-gateway-rejoins-on-a-stalled-disk.md)
-- [One address had 12 MB/s saved, where its share is 3 to 5](bug-new-address-over-its-share.md)
-- [Submissions that were admitted and ordered got no answer](bug-new-admitted-submissions-cut-off.md)
-- [TypeScript's `balance` always threw with a fast clock and one node](bug-new-balance-with-a-fast-clock.md)
-- [A node that was behind on a slow line never caught up](bug-new-behind-on-a-slow-line.md)
-- [`tidewater claim` gave up if its only node restarted](bug-new-claim-ends-at-a-restart.md)
-- [A promise is called claimable after its evidence has expired](bug-new-claimable-after-the-evidence-has-expired.md)
-- [Cold backups go unnoticed until the next block](bug-new-cold-backups-between-blocks.md)
-- [A node whose final log is contradicted does not stop](bug-new-contradicted-final-log.md)
-- [A backup that skips ahead is taken for the gateway's own disk](bug-new-copy-believed-after-a-skip.md)
-- [The count of runs costs sound folders their votes](bug-new-count-of-runs-costs-sound-folders-their-votes.md)
-- [A damaged `ledger.state` reads as "nobody is slashed"](bug-new-damaged-file-forgets-slashings.md)
-- [A gateway that heard nobody asked to rejoin](bug-new-deaf-gateway-rejoins.md)
-- [A defragmented folder is taken for a copy](bug-new-defragmented-folders.md)
-- [Disks that are lost before the genesis time stop saving until a minute after it](bug-new-disks-lost-before-the-start-time.md)
-- [A distant gateway without users declines every turn](bug-new-distant-gateway-declines.md)
-- [Distant users wait for seconds after two attempts at a takeover](bug-new-distant-users-wait-after-two-attempts.md)
-- [Five places where the documents on the API contradicted each other](bug-new-documents-contradict-the-api.md)
-- [Emptied disks that have run once bear backups out](bug-new-emptied-disks-that-ran-once.md)
-- [Empty disks and sign-offs bear backups out](bug-new-empty-disks-bear-backups-out.md)
-- [An empty gateway with a fast clock names a slot that the others refuse](bug-new-fast-clock-names-a-slot-that-others-refuse.md)
-- [Final entries are lost with the disks of all who hold them (open)](bug-new-final-entries-go-with-all-disks.md)
-- [A gateway whose disk slowed first stayed unready after all were as slow](bug-new-first-slow-disk-stays-unready.md)
-- [The folder that a move leaves behind is never noticed](bug-new-folders-left-behind.md)
-- [`log --follow` exited on one node's bad signature](bug-new-follow-exits-on-a-bad-signature.md)
-- [Followers stay on a branch that has lost](bug-new-followers-stay-on-a-lost-branch.md)
-- [A replica forwarded along a way that lost the answers](bug-new-forwarded-answers-lost.md)
-- [Four backups of eight pass for moves](bug-new-four-backups-pass-for-moves.md)
-- [A gateway did not get through its claims in the first window](bug-new-gateway-claims-too-slowly.md)
-- [On a hung disk, reads of old entries blocked the reads that memory could serve](bug-new-hung-disk-blocks-memory.md)
-- [`cluster run --init` marks half a host](bug-new-init-marks-half-a-host.md)
-- [While gateways join, the quorum alert is silent](bug-new-joiners-hide-a-bare-quorum.md)
-- [Large transactions deposed sound leaders on slow lines](bug-new-large-transactions-depose-leaders.md)
-- [A victim's own claim did not convict the leader that had lied to it](bug-new-late-claim-convicts-nobody.md)
-- [The ledger stays without a leader after slow disks have recovered (open)](bug-new-leaderless-after-slow-disks.md)
-- [Live leaders stopped their own signs of life, and distant successors were not waited for](bug-new-live-leaders-stop-their-signs-of-life.md)
-- [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
-- [Links that got longer were taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
-- [`lookup` gave the lost promise of a node that was cut off](bug-new-lookup-gives-a-lost-promise.md)
-- [A move of all gateways stops the chain if one was stopped earlier](bug-new-move-of-all-in-turn.md)
-- [A gateway that is moved off a full disk loses its votes](bug-new-moved-from-a-full-disk.md)
-- [Gateways that are moved while the chain goes on give up their votes](bug-new-moved-gateways-go-blank.md)
-- [Moved replicas were ready on files that were never synced](bug-new-moved-replicas-never-sync.md)
-- [A sign-off loses what moved witnesses in reach hold](bug-new-moved-witnesses-wait-for-the-ledger.md)
-- [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bug-new-newcomers-seal-spoils-takeovers.md)
-- [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
-- [In a ledger outage, a client could not verify entries that the node still held](bug-new-old-entries-unverifiable-in-an-outage.md)
-- [The TypeScript client signed by a reading of the slot that was up to 30 s old](bug-new-old-reading-of-the-slot.md)
-- [Older backups bear newer ones out (open)](bug-new-older-backups-bear-newer-ones-out.md)
-- [On a slow line TypeScript's `outcome` never ended](bug-new-outcome-on-a-slow-line.md)
-- [The live page never offered to claim a loss that nobody had reported](bug-new-page-never-offers-a-claim.md)
-- [A passing read error in every Raft journal stopped the ledger for good](bug-new-passing-read-error-stops-the-ledger.md)
-- [After a long wait, nobody answered for a lost promise](bug-new-proofs-after-a-long-wait.md)
-- [Proofs left `tw_offences` and the status while the node ran](bug-new-proofs-vanish-from-the-list.md)
-- [Readers that caught up were cut off, with their payments](bug-new-readers-cut-off.md)
-- [An order that was refused for want of an account could run later](bug-new-refused-order-runs-later.md)
-- [The retry of a registration was called refused, though the stake was taken](bug-new-registration-refused-by-its-retry.md)
-- [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bug-new-repeat-not-ordered-again.md)
-- [A leader on a narrow line repeats its fragment ever more seldom](bug-new-resends-grow-without-limit.md)
-- [A restarted gateway did not have its lost transactions ordered again](bug-new-restart-forgets-lost-transactions.md)
-- [Restarted gateways with sound disks are listed as missing](bug-new-restarted-gateways-listed-as-missing.md)
-- [`send` said "cannot reach" for a payment that was saved](bug-new-saved-payment-called-unreachable.md)
-- [A second step of the clocks makes one slot last minutes (open)](bug-new-second-clock-step.md)
-- [In a ledger outage `send` waited behind balance calls](bug-new-send-waits-behind-balance-calls.md)
-- [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
-- [Settlement fell behind under 20% loss](bug-new-settlement-under-heavy-loss.md)
-- [A sign-off counts a log that nobody can fetch](bug-new-sign-off-counts-a-log-out-of-reach.md)
-- [A sign-off counts gateways on empty disks as disks](bug-new-sign-off-counts-empty-voters-as-disks.md)
-- [A sign-off on backups goes on from below the settled log](bug-new-sign-off-on-backups-skips-the-ledger.md)
-- [A sign-off of lost disks refuses the slot that the statuses name](bug-new-sign-off-refuses-the-named-slot.md)
-- [A sign-off took an old block for a new one](bug-new-sign-off-takes-an-old-block-for-a-new-one.md)
-- [A sign-off of lost disks is refused when only the ledger's clock is off](bug-new-sign-off-waits-for-the-ledgers-clock.md)
-- [A disk that is slower than the log freezes the API](bug-new-slow-disk-freezes-the-api.md)
-- [Sound leaders are deposed in a row after two attempts at a takeover](bug-new-sound-leaders-deposed-after-two-attempts.md)
-- [After the upgrade from 0.2.0, a stale replica hides a slashing](bug-new-stale-replica-hides-a-slashing.md)
-- [A subscription stayed with two slow nodes, though it knew six fast ones](bug-new-subscription-stays-with-two-slow-nodes.md)
-- [Syncs piled up on a disk that serves one at a time, and promises left without a record](bug-new-syncs-pile-up.md)
-- [Ten liars drive the chain far ahead of the clock (open)](bug-new-ten-liars-drive-the-chain-ahead.md)
-- [A gateway on a thin line leads, since its transport never gets sure of the line](bug-new-thin-gateway-leads-after-one-cut.md)
-- [One trickling node held a TypeScript subscription for minutes](bug-new-trickling-node-holds-a-subscription.md)
-- [TypeScript took a block from before the genesis time for overdue](bug-new-typescript-takes-an-early-block-for-overdue.md)
-- [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)
-- [A user deposes sound leaders with repeats](bug-new-user-deposes-leaders-with-repeats.md)
-- [Users of a gateway on a shared line wait too long (open)](bug-new-users-wait-on-a-shared-line.md)
-- [`verify` took a forged sender from a leader's promise](bug-new-verify-takes-a-forged-sender.md)
-- [`vouch` fails after a second move](bug-new-vouch-after-a-second-move.md)
-- [`vouch` run as root leaves a gateway unable to vote](bug-new-vouch-as-root.md)
-- [A wait never noticed a promise that lost on a quiet chain](bug-new-wait-misses-a-vacant-index.md)
-- [A node that withheld a final entry could have a kept promise called lost](bug-new-withheld-entry-makes-a-promise-lost.md)
-- [A lying witness gets a sound leader taken for a censor](bug-new-witness-gets-a-leader-taken-for-a-censor.md)
-- [Both clients took their own upload for a gateway's silence](bug-own-upload-taken-for-silence.md)
-- [With 64 nodes listed, a reader on a slow line never caught up](bug-races-fill-a-slow-line.md)
-- [`TidewaterDiskStalled` could not fire for a replica](bug-replica-has-no-disk-stalled-metric.md)
-- [A replica never started with one unreadable sector in its Raft journal](bug-replica-never-starts-with-an-unreadable-raft-journal.md)
-- [Three faults in claiming](bug-review-claims.md)
-- [The Rust client gave up on `expiry_too_far`](bug-rust-ignores-a-retry-time.md)
-- [The Rust subscription threw every second page away on a slow line](bug-second-opinion-throws-a-page-away.md)
-- [A TypeScript call with a short timeout never left a silent node](bug-short-timeout-never-leaves-a-silent-node.md)
-- [A gateway that was slashed under 0.2.0 led after the upgrade](bug-slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md)
-- [A gateway with a slow disk delayed every promise, and stayed ready](bug-slow-disk-delays-a-ready-gateway.md)
-- [W13: tests of the transport that were loosened](bug-w13-loosened-transport-tests.md)
-- [W6: a connection's order is promised only through an honest gateway](bug-w6-order-through-a-lying-gateway.md)
-- [W8: simulated nodes never read the settled log from the ledger](bug-w8-simulated-nodes-never-read-the-ledger.md)
-- [`cluster run` ended its host's nodes when its output had closed](bug-cluster-run-stops-its-host-once-ready-if-its-terminal-closed.md)
-- [The Rust client took a distant link for silent nodes](bug-distant-link-taken-for-silence.md)
-- [Syncs of 0.8 s on all gateways leave none ready (open)](bug-new-all-disks-called-stuck.md)
-- [A moved or upgraded node never starts under a read-only root](bug-new-copy-under-a-read-only-root.md)
-- [A flipped bit in an earlier release's last sync passes for a torn write](bug-new-flipped-bit-in-an-earlier-journal.md)
-- [Gateways on a forked log give promises for good](bug-new-forked-gateways-give-promises.md)
-- [A chain that started on fast clocks got beyond its limit](bug-new-head-start-counts-takeovers.md)
-- [A replica whose disk hung did not say so](bug-new-hung-replica-never-says-so.md)
-- [The ledger notes too small a lead if it is down at the genesis time (open)](bug-new-lead-noted-too-small.md)
-- [A move of all gateways waits if one folder was vouched for (open)](bug-new-move-waits-beside-a-vouched-folder.md)
-- [Moved folders lose their votes after an idle start on empty ones](bug-new-moved-folders-after-an-idle-start.md)
-- [A power cut soon after a move wipes a gateway's journal](bug-new-moved-gateways-never-sync.md)
-- [A liar's padded proof held back the real one, and filled every line](bug-new-padded-proof.md)
-- [After a restart, a client could not verify held entries in a ledger outage](bug-new-past-epochs-lost-in-a-restart.md)
-- [Refused proofs of 8 MB each went into Raft's log](bug-new-refused-proofs-fill-the-log.md)
-- [A starting replica blamed one that had answered](bug-new-replica-blames-one-that-has-answered.md)
-- [Runs that leave no note beside the key](bug-new-runs-that-leave-no-note.md)
-- [A sign-off misses a batch that was posted after the start](bug-new-sign-off-misses-a-late-batch.md)
-- [Gateways that waited to start were called silent](bug-new-starting-gateways-called-silent.md)
-- [Reads that shut out other reads](bug-read-turns.md)
-- [The outcome of a recent transaction needed the ledger](bug-recent-outcome-needs-the-ledger.md)
-- [The TypeScript client signed what a reused buffer held later](bug-reused-buffer-is-signed.md)
-- [Short calls of both clients stayed with silent nodes](bug-short-calls-stay-with-silent-nodes.md)
-- [On a slow clock a Rust signing outlived its timeout, and signed for a slot that had passed](bug-signing-outlives-its-timeout-on-a-slow-clock.md)
-- [A stream gave up on a repeat that was ordered again](bug-stream-gives-up-on-a-repeat.md)
-- [A test of full buffers failed now and then](bug-test-takes-a-read-limit-for-full-buffers.md)
+- [A third gateway can change a connection's order (open for those on duty)](bugs/a-third-gateway-changes-a-connections-order.md)
+- [An absent gateway never rejoined a healthy chain](bugs/absent-gateway-never-rejoins-a-healthy-chain.md)
+- [A TypeScript client with a fast clock got no balance from a follower](bugs/balance-from-one-follower.md)
+- [Calls of both clients outlasted their timeouts](bugs/calls-outlast-their-timeouts.md)
+- [`cluster run` stopped a whole host when one node died](bugs/cluster-run-stops-a-whole-host-when-one-node-dies.md)
+- [A proof that missed a node for 10 s never reached it without the ledger](bugs/convicted-leader-leads-on-after-a-cut-in-a-ledger-outage.md)
+- [Thousands of addresses used up the room for submissions that wait to settle](bugs/crowd-leaves-no-room-to-wait.md)
+- [Two ways in which a client misjudged its nodes](bugs/failed-fetch-rests-a-fast-rival.md)
+- [A final promise can be too long to claim](bugs/final-promise-too-long-to-claim.md)
+- [A gateway outside the set was ready for a moment, and then blamed the network](bugs/gateway-outside-the-set-is-ready-for-a-moment.md)
+- [Moving gateways in turn stopped the chain](bugs/gateways-that-move-in-turn.md)
+- [`init` refused a new key that had taken an old one's place](bugs/init-refuses-a-new-key-beside-an-old-note.md)
+- [Key files open to their group, and limits of zero](bugs/key-files-and-zero-limits.md)
+- [A liar went free if the holder of its other fragment restarted](bugs/liar-never-slashed-if-the-holder-of-its-rival-restarts.md)
+- [With many nodes listed, a subscription on a slow line took minutes to start](bugs/many-nodes-on-a-slow-line.md)
+- [The 66th copy of a waiting transaction got no answer](bugs/66th-copy-unanswered.md)
+- [An absent gateway rejoins while its disk takes nothing](bugs/absent-gateway-rejoins-on-a-stalled-disk.md)
+- [One address had 12 MB/s saved, where its share is 3 to 5](bugs/address-over-its-share.md)
+- [Submissions that were admitted and ordered got no answer](bugs/admitted-submissions-cut-off.md)
+- [TypeScript's `balance` always threw with a fast clock and one node](bugs/balance-with-a-fast-clock.md)
+- [A node that was behind on a slow line never caught up](bugs/behind-on-a-slow-line.md)
+- [`tidewater claim` gave up if its only node restarted](bugs/claim-ends-at-a-restart.md)
+- [A promise is called claimable after its evidence has expired](bugs/claimable-after-the-evidence-has-expired.md)
+- [Cold backups go unnoticed until the next block](bugs/cold-backups-between-blocks.md)
+- [A node whose final log is contradicted does not stop](bugs/contradicted-final-log.md)
+- [A backup that skips ahead is taken for the gateway's own disk](bugs/copy-believed-after-a-skip.md)
+- [The count of runs costs sound folders their votes](bugs/count-of-runs-costs-sound-folders-their-votes.md)
+- [A damaged `ledger.state` reads as "nobody is slashed"](bugs/damaged-file-forgets-slashings.md)
+- [A gateway that heard nobody asked to rejoin](bugs/deaf-gateway-rejoins.md)
+- [A defragmented folder is taken for a copy](bugs/defragmented-folders.md)
+- [Disks that are lost before the genesis time stop saving until a minute after it](bugs/disks-lost-before-the-start-time.md)
+- [A distant gateway without users declines every turn](bugs/distant-gateway-declines.md)
+- [Distant users wait for seconds after two attempts at a takeover](bugs/distant-users-wait-after-two-attempts.md)
+- [Five places where the documents on the API contradicted each other](bugs/documents-contradict-the-api.md)
+- [Emptied disks that have run once bear backups out](bugs/emptied-disks-that-ran-once.md)
+- [Empty disks and sign-offs bear backups out](bugs/empty-disks-bear-backups-out.md)
+- [An empty gateway with a fast clock names a slot that the others refuse](bugs/fast-clock-names-a-slot-that-others-refuse.md)
+- [Final entries are lost with the disks of all who hold them (open)](bugs/final-entries-go-with-all-disks.md)
+- [A gateway whose disk slowed first stayed unready after all were as slow](bugs/first-slow-disk-stays-unready.md)
+- [The folder that a move leaves behind is never noticed](bugs/folders-left-behind.md)
+- [`log --follow` exited on one node's bad signature](bugs/follow-exits-on-a-bad-signature.md)
+- [Followers stay on a branch that has lost](bugs/followers-stay-on-a-lost-branch.md)
+- [A replica forwarded along a way that lost the answers](bugs/forwarded-answers-lost.md)
+- [Four backups of eight pass for moves](bugs/four-backups-pass-for-moves.md)
+- [A gateway did not get through its claims in the first window](bugs/gateway-claims-too-slowly.md)
+- [On a hung disk, reads of old entries blocked the reads that memory could serve](bugs/hung-disk-blocks-memory.md)
+- [`cluster run --init` marks half a host](bugs/init-marks-half-a-host.md)
+- [While gateways join, the quorum alert is silent](bugs/joiners-hide-a-bare-quorum.md)
+- [Large transactions deposed sound leaders on slow lines](bugs/large-transactions-depose-leaders.md)
+- [A victim's own claim did not convict the leader that had lied to it](bugs/late-claim-convicts-nobody.md)
+- [The ledger stays without a leader after slow disks have recovered (open)](bugs/leaderless-after-slow-disks.md)
+- [Live leaders stopped their own signs of life, and distant successors were not waited for](bugs/live-leaders-stop-their-signs-of-life.md)
+- [One stale node made `log --level saved` print a lost branch, or fail](bugs/log-prints-a-lost-branch.md)
+- [Links that got longer were taken for a full line](bugs/longer-links-taken-for-a-full-line.md)
+- [`lookup` gave the lost promise of a node that was cut off](bugs/lookup-gives-a-lost-promise.md)
+- [A move of all gateways stops the chain if one was stopped earlier](bugs/move-of-all-in-turn.md)
+- [A gateway that is moved off a full disk loses its votes](bugs/moved-from-a-full-disk.md)
+- [Gateways that are moved while the chain goes on give up their votes](bugs/moved-gateways-go-blank.md)
+- [Moved replicas were ready on files that were never synced](bugs/moved-replicas-never-sync.md)
+- [A sign-off loses what moved witnesses in reach hold](bugs/moved-witnesses-wait-for-the-ledger.md)
+- [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bugs/newcomers-seal-spoils-takeovers.md)
+- [Replicas with slow disks never elected a leader](bugs/no-leader-on-slow-disks.md)
+- [In a ledger outage, a client could not verify entries that the node still held](bugs/old-entries-unverifiable-in-an-outage.md)
+- [The TypeScript client signed by a reading of the slot that was up to 30 s old](bugs/old-reading-of-the-slot.md)
+- [Older backups bear newer ones out (open)](bugs/older-backups-bear-newer-ones-out.md)
+- [On a slow line TypeScript's `outcome` never ended](bugs/outcome-on-a-slow-line.md)
+- [The live page never offered to claim a loss that nobody had reported](bugs/page-never-offers-a-claim.md)
+- [A passing read error in every Raft journal stopped the ledger for good](bugs/passing-read-error-stops-the-ledger.md)
+- [After a long wait, nobody answered for a lost promise](bugs/proofs-after-a-long-wait.md)
+- [Proofs left `tw_offences` and the status while the node ran](bugs/proofs-vanish-from-the-list.md)
+- [Readers that caught up were cut off, with their payments](bugs/readers-cut-off.md)
+- [An order that was refused for want of an account could run later](bugs/refused-order-runs-later.md)
+- [The retry of a registration was called refused, though the stake was taken](bugs/registration-refused-by-its-retry.md)
+- [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bugs/repeat-not-ordered-again.md)
+- [A leader on a narrow line repeats its fragment ever more seldom](bugs/resends-grow-without-limit.md)
+- [A restarted gateway did not have its lost transactions ordered again](bugs/restart-forgets-lost-transactions.md)
+- [Restarted gateways with sound disks are listed as missing](bugs/restarted-gateways-listed-as-missing.md)
+- [`send` said "cannot reach" for a payment that was saved](bugs/saved-payment-called-unreachable.md)
+- [A second step of the clocks makes one slot last minutes (open)](bugs/second-clock-step.md)
+- [In a ledger outage `send` waited behind balance calls](bugs/send-waits-behind-balance-calls.md)
+- [One leaver could make a waiting chain unrecoverable](bugs/set-changes-while-the-chain-waits.md)
+- [Settlement fell behind under 20% loss](bugs/settlement-under-heavy-loss.md)
+- [A sign-off counts a log that nobody can fetch](bugs/sign-off-counts-a-log-out-of-reach.md)
+- [A sign-off counts gateways on empty disks as disks](bugs/sign-off-counts-empty-voters-as-disks.md)
+- [A sign-off on backups goes on from below the settled log](bugs/sign-off-on-backups-skips-the-ledger.md)
+- [A sign-off of lost disks refuses the slot that the statuses name](bugs/sign-off-refuses-the-named-slot.md)
+- [A sign-off took an old block for a new one](bugs/sign-off-takes-an-old-block-for-a-new-one.md)
+- [A sign-off of lost disks is refused when only the ledger's clock is off](bugs/sign-off-waits-for-the-ledgers-clock.md)
+- [A disk that is slower than the log freezes the API](bugs/slow-disk-freezes-the-api.md)
+- [Sound leaders are deposed in a row after two attempts at a takeover](bugs/sound-leaders-deposed-after-two-attempts.md)
+- [After the upgrade from 0.2.0, a stale replica hides a slashing](bugs/stale-replica-hides-a-slashing.md)
+- [A subscription stayed with two slow nodes, though it knew six fast ones](bugs/subscription-stays-with-two-slow-nodes.md)
+- [Syncs piled up on a disk that serves one at a time, and promises left without a record](bugs/syncs-pile-up.md)
+- [Ten liars drive the chain far ahead of the clock (open)](bugs/ten-liars-drive-the-chain-ahead.md)
+- [A gateway on a thin line leads, since its transport never gets sure of the line](bugs/thin-gateway-leads-after-one-cut.md)
+- [One trickling node held a TypeScript subscription for minutes](bugs/trickling-node-holds-a-subscription.md)
+- [TypeScript took a block from before the genesis time for overdue](bugs/typescript-takes-an-early-block-for-overdue.md)
+- [`gateway update` said "A block has it." too early if only the API changed](bugs/update-announces-its-block-early.md)
+- [A user deposes sound leaders with repeats](bugs/user-deposes-leaders-with-repeats.md)
+- [Users of a gateway on a shared line wait too long (open)](bugs/users-wait-on-a-shared-line.md)
+- [`verify` took a forged sender from a leader's promise](bugs/verify-takes-a-forged-sender.md)
+- [`vouch` fails after a second move](bugs/vouch-after-a-second-move.md)
+- [`vouch` run as root leaves a gateway unable to vote](bugs/vouch-as-root.md)
+- [A wait never noticed a promise that lost on a quiet chain](bugs/wait-misses-a-vacant-index.md)
+- [A node that withheld a final entry could have a kept promise called lost](bugs/withheld-entry-makes-a-promise-lost.md)
+- [A lying witness gets a sound leader taken for a censor](bugs/witness-gets-a-leader-taken-for-a-censor.md)
+- [Both clients took their own upload for a gateway's silence](bugs/own-upload-taken-for-silence.md)
+- [With 64 nodes listed, a reader on a slow line never caught up](bugs/races-fill-a-slow-line.md)
+- [`TidewaterDiskStalled` could not fire for a replica](bugs/replica-has-no-disk-stalled-metric.md)
+- [A replica never started with one unreadable sector in its Raft journal](bugs/replica-never-starts-with-an-unreadable-raft-journal.md)
+- [Three faults in claiming](bugs/review-claims.md)
+- [The Rust client gave up on `expiry_too_far`](bugs/rust-ignores-a-retry-time.md)
+- [The Rust subscription threw every second page away on a slow line](bugs/second-opinion-throws-a-page-away.md)
+- [A TypeScript call with a short timeout never left a silent node](bugs/short-timeout-never-leaves-a-silent-node.md)
+- [A gateway that was slashed under 0.2.0 led after the upgrade](bugs/slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md)
+- [A gateway with a slow disk delayed every promise, and stayed ready](bugs/slow-disk-delays-a-ready-gateway.md)
+- [W13: tests of the transport that were loosened](bugs/w13-loosened-transport-tests.md)
+- [W6: a connection's order is promised only through an honest gateway](bugs/w6-order-through-a-lying-gateway.md)
+- [W8: simulated nodes never read the settled log from the ledger](bugs/w8-simulated-nodes-never-read-the-ledger.md)
+- [`cluster run` ended its host's nodes when its output had closed](bugs/cluster-run-stops-its-host-once-ready-if-its-terminal-closed.md)
+- [The Rust client took a distant link for silent nodes](bugs/distant-link-taken-for-silence.md)
+- [Syncs of 0.8 s on all gateways leave none ready (open)](bugs/all-disks-called-stuck.md)
+- [A moved or upgraded node never starts under a read-only root](bugs/copy-under-a-read-only-root.md)
+- [A flipped bit in an earlier release's last sync passes for a torn write](bugs/flipped-bit-in-an-earlier-journal.md)
+- [Gateways on a forked log give promises for good](bugs/forked-gateways-give-promises.md)
+- [A chain that started on fast clocks got beyond its limit](bugs/head-start-counts-takeovers.md)
+- [A replica whose disk hung did not say so](bugs/hung-replica-never-says-so.md)
+- [The ledger notes too small a lead if it is down at the genesis time (open)](bugs/lead-noted-too-small.md)
+- [A move of all gateways waits if one folder was vouched for (open)](bugs/move-waits-beside-a-vouched-folder.md)
+- [Moved folders lose their votes after an idle start on empty ones](bugs/moved-folders-after-an-idle-start.md)
+- [A power cut soon after a move wipes a gateway's journal](bugs/moved-gateways-never-sync.md)
+- [A liar's padded proof held back the real one, and filled every line](bugs/padded-proof.md)
+- [After a restart, a client could not verify held entries in a ledger outage](bugs/past-epochs-lost-in-a-restart.md)
+- [Refused proofs of 8 MB each went into Raft's log](bugs/refused-proofs-fill-the-log.md)
+- [A starting replica blamed one that had answered](bugs/replica-blames-one-that-has-answered.md)
+- [Runs that leave no note beside the key](bugs/runs-that-leave-no-note.md)
+- [A sign-off misses a batch that was posted after the start](bugs/sign-off-misses-a-late-batch.md)
+- [Gateways that waited to start were called silent](bugs/starting-gateways-called-silent.md)
+- [Reads that shut out other reads](bugs/read-turns.md)
+- [The outcome of a recent transaction needed the ledger](bugs/recent-outcome-needs-the-ledger.md)
+- [The TypeScript client signed what a reused buffer held later](bugs/reused-buffer-is-signed.md)
+- [Short calls of both clients stayed with silent nodes](bugs/short-calls-stay-with-silent-nodes.md)
+- [On a slow clock a Rust signing outlived its timeout, and signed for a slot that had passed](bugs/signing-outlives-its-timeout-on-a-slow-clock.md)
+- [A stream gave up on a repeat that was ordered again](bugs/stream-gives-up-on-a-repeat.md)
+- [A test of full buffers failed now and then](bugs/test-takes-a-read-limit-for-full-buffers.md)

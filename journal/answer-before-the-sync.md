@@ -2,8 +2,8 @@
 
 ## Problem
 
-[Since 0.3.0](bug-e15-promise-leaves-before-its-record.md) a gateway synced a record of each promise before it answered, so that it could claim for it. In a trace of `lan` that was 1.9 of 9.7 ms,
-with two thread hops, and 0.05 to 0.12 core on every gateway. It also made a slow disk slow for that gateway's users, which had needed [a loop that judged disks](bug-slow-disk-delays-a-ready-gateway.md),
+[Since 0.3.0](bugs/e15-promise-leaves-before-its-record.md) a gateway synced a record of each promise before it answered, so that it could claim for it. In a trace of `lan` that was 1.9 of 9.7 ms,
+with two thread hops, and 0.05 to 0.12 core on every gateway. It also made a slow disk slow for that gateway's users, which had needed [a loop that judged disks](bugs/slow-disk-delays-a-ready-gateway.md),
 overlapping batches, and a thread that freed overdue answers.
 
 [A fragment's holders claim for it now](holders-claim.md), so the record matters only if they are all gone. No design can have it synced with no wait, since the receipts in it come last.

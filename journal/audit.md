@@ -191,7 +191,7 @@ to get the lies. In the repeat one liar's slot had started early, under the cap,
 
 **Under the cap the chain all but stopped, and the gateways sent far more than before.** In calm they had sent 8 to 64 Mbit/s each on average, so the cap was below the load and some refusals were due. But at
 20 Mbit/s they sent 73 to 435, of which up to 82% was redundancy, and after the first 4 s hardly a transaction was saved. The queue was not too short to notice: in the one run that measured it, a TCP
-handshake between two of the machines took about 100 ms, against 10 before. So the rule that [losses at a queue add no redundancy](../docs/network.md#full-queues) did not stop the storm here, in three runs of
+handshake between two of the machines took about 100 ms, against 10 before. So the rule that [losses at a queue add no redundancy](../docs/internals/network.md#full-queues) did not stop the storm here, in three runs of
 three. [The causes](slow-lines.md) were found later. No promise was broken: saving resumed within 1 s of the cap's end.
 
 ## Jitter, and a slow return after a sign-off
@@ -463,7 +463,7 @@ No test or scenario was weakened since `fe3f1d5`. Two helpers were taken out of 
 
 `throttled-flood` saved nothing for 14.9 s under its faults, against 11.9 s before. On the slow lines one takeover after another was sealed for and saved nothing. The audit asks for no progress then, and the cause was not traced.
 
-Each of the ten promises has a check in the audit, and the 50 ms has none. [The limits](../docs/limits.md) have these exceptions, which [the earlier list](#the-promises-against-the-requirements) lacks:
+Each of the ten promises has a check in the audit, and the 50 ms has none. [The limits](../docs/reference/limits.md) have these exceptions, which [the earlier list](#the-promises-against-the-requirements) lacks:
 
 | The promise | The exception |
 | --- | --- |

@@ -35,7 +35,7 @@ would need no proof, but witnesses that forge a certificate could then empty a p
 
 ## A flood of signed promises
 
-[No amount can be promised](bug-e16-a-liar-dilutes-signed-claims.md), but nobody need be shut out. A gateway signs its claims, and has 16,384 places and an equal share.
+[No amount can be promised](bugs/e16-a-liar-dilutes-signed-claims.md), but nobody need be shut out. A gateway signs its claims, and has 16,384 places and an equal share.
 
 - We first thought that a gateway's credit bounds what a liar can send through it. It bounds only one moment: the liar can repeat that in each of its slots for a day. So the gateway counts, and passes
   on no more of one leader's signed promises than it has places for.

@@ -1,7 +1,7 @@
 # Any holder claims for a lost saved fragment
 
 **Problem.** Only the gateway that gave a promise out claimed for it. A simulated run wiped that gateway, and lost saved promises stayed unpaid. We had
-[argued that nothing could be done](bug-e15-promise-leaves-before-its-record.md), but the argument assumed destroyed holders. In that run they were only cut off, and
+[argued that nothing could be done](bugs/e15-promise-leaves-before-its-record.md), but the argument assumed destroyed holders. In that run they were only cut off, and
 had the fragments and their receipts on disk at the end. The saving path also wants to answer before the gateway's record is synced, which needs someone else to claim.
 
 The options were weighed by argument. Only the chosen ones were built, and nothing was timed.

@@ -304,7 +304,7 @@ lie, each machine sent up to 4.6 Gbit/s into that path. There were 12 takeovers,
 
 It is the loop of [the leader's link](links.md#why-a-takeover-overloaded-it), of which only the triggers had been removed. A backlog fills a queue, the drops pass for bursty loss, redundancy grows, and a
 4 MiB window is repaired each round trip. Redundancy stopped only at 150 ms of queueing, and this queue held about 80. In virtual time, one backlog congested a
-clean line for the rest of the test, though the stream needed 42% of it. [The rules now](../docs/network.md#full-queues) do not count losses at a queue, and shrink the window.
+clean line for the rest of the test, though the stream needed 42% of it. [The rules now](../docs/internals/network.md#full-queues) do not count losses at a queue, and shrink the window.
 
 The variants were switches in a build of f7b74b2 that was not committed. Each row is one run of 32 s with the two stalls: 20 gateways, 6 followers, 40,000 a second, and
 each machine capped at 700 Mbit/s, of which the busiest gateway needs about 440 when calm. Waits are that gateway's.

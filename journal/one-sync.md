@@ -2,7 +2,7 @@
 
 ## Problem
 
-After a power cut, a torn sync looks like a whole one that was damaged. [So each vote waited for a second sync](bug-e17-losses-without-a-trace.md), whose frames vouch for the first. That was 0.9 of 9.7 ms in a trace of `lan`,
+After a power cut, a torn sync looks like a whole one that was damaged. [So each vote waited for a second sync](bugs/e17-losses-without-a-trace.md), whose frames vouch for the first. That was 0.9 of 9.7 ms in a trace of `lan`,
 and half of all flushes.
 
 ## Ways to write it

@@ -3,7 +3,7 @@
 ## The problem
 
 In a model's trial as a user, a copy of a gateway's key and configuration moved the whole stake to another account in 17 minutes. Changing a key meant
-leaving and registering anew, and an overlap took a second stake and another name. [The manual](../docs/owners.md) has what was built (`c294f008`).
+leaving and registering anew, and an overlap took a second stake and another name. [The manual](../docs/operating/owners.md) has what was built (`c294f008`).
 
 The options below were weighed, and only the chosen ones built. They differ in what can go wrong, and not in anything that a run would measure.
 

@@ -47,6 +47,6 @@ A jitter of 100 ms also passed for suspect loss, since a datagram counted as los
 ## Left
 
 - A limit on a line that also loses 20% by itself is only partly mended. Chatter there drops 20 to 47%, and its p90 reaches 300 ms in some seconds. The floor is measured from few datagrams, and is set high to be safe.
-- This is one more loop, not one in place of many. The budget still finds a line's rate by delay, with its trial for [longer links](bug-new-longer-links-taken-for-a-full-line.md), and windows still shrink on queues.
+- This is one more loop, not one in place of many. The budget still finds a line's rate by delay, with its trial for [longer links](bugs/longer-links-taken-for-a-full-line.md), and windows still shrink on queues.
   The rate here is for each peer, since a node-wide one would let a lying leader slow all of a gateway's links.
 - Plain datagrams are not held to the rate.

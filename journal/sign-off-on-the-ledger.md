@@ -8,7 +8,7 @@ This replaces the mechanisms of [the first sign-off](sign-off.md), in which each
 | --- | --- |
 | Witnesses that were cut off from their peers lost their promises, though every replica heard them. | `sign-off-loses-a-promise-that-cut-off-witnesses-hold` |
 | A follower that was up and served a final entry saw it replaced. | `sign-off-replaces-a-final-entry-that-a-follower-holds` |
-| A gateway that was out of reach could post its batch afterwards, and the new chain's final entries lost. | [by argument](bug-new-sign-off-misses-a-late-batch.md) |
+| A gateway that was out of reach could post its batch afterwards, and the new chain's final entries lost. | [by argument](bugs/sign-off-misses-a-late-batch.md) |
 | A holder in reach lost its saved fragment. | the simulator: `--mix losses --seed 733102469 --pinned` at `4dcba72` |
 
 The trace of that seed: a leader and seven witnesses are wiped in slot 3, and come back. The others hear enough witnesses, so they arm slots 8 to 11 in vain. At the sign-off the leader of 11

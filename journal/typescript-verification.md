@@ -6,7 +6,7 @@ A verifier has to refuse JSON with a wrong shape, and then hash the Borsh form o
 code, a field could be shown to the application and not hashed. `formats.ts` describes each structure once, and the check, the
 encoder and the TypeScript type all come from that. Values stay in their JSON form, so a preconfirmation can be stored as it is.
 
-The client was written from `docs/formats.md`, and matched the shared vectors for hashes, the draw, promises, pages and fates on its
+The client was written from `docs/reference/formats.md`, and matched the shared vectors for hashes, the draw, promises, pages and fates on its
 first run. The vectors lacked one thing, the bytes of the transaction that loses, which a claim needs.
 
 The formats allow a verifier to refuse integers above 2^53. That would have made the client useless on a chain with a large

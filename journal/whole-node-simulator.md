@@ -4,7 +4,7 @@
 
 Separate machines kept showing overloads that one machine and the random simulator did not. That simulator has no transport, no bandwidth
 and no cost for work, and offers a dozen transactions a second. A second one ran the relay alone. So no overload could be replayed, and
-each was met with one more rule. We wanted any scenario in virtual time, on the code that ships. [The manual](../docs/simulate.md) describes
+each was met with one more rule. We wanted any scenario in virtual time, on the code that ships. [The manual](../docs/internals/virtual-time.md) describes
 the result.
 
 ## How the simulator runs the node's threads

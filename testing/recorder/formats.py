@@ -1,4 +1,4 @@
-"""Tidewater's formats, written from docs/formats.md alone."""
+"""Tidewater's formats, written from docs/reference/formats.md alone."""
 
 import functools
 import hashlib

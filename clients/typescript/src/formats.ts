@@ -1,4 +1,4 @@
-/** The structures of docs/formats.md. Hashes, keys and signatures are lower-case hex. */
+/** The structures of docs/reference/formats.md. Hashes, keys and signatures are lower-case hex. */
 
 import { concatBytes } from "@noble/hashes/utils.js";
 

@@ -1,7 +1,7 @@
 //! The runtime of a gateway, a follower or a ledger replica: threads, sockets and disks around the protocol.
 //!
 //! [`run`] is the whole life of a node's process, and [`Core`] the part of it that also runs in a simulator.
-//! `docs/architecture.md` shows its threads and queues.
+//! `docs/internals/architecture.md` shows its threads and queues.
 
 mod address_book;
 mod answering;

@@ -1,4 +1,4 @@
-//! `tidewater-lab`: measures Tidewater and tries to break it. docs/lab.md is its manual.
+//! `tidewater-lab`: measures Tidewater and tries to break it. docs/internals/lab.md is its manual.
 
 mod bridge;
 mod chain;

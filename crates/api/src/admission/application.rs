@@ -1,4 +1,4 @@
-//! The call to the chain's application, as docs/admission.md defines it.
+//! The call to the chain's application, as docs/using/admission.md defines it.
 
 use std::{error::Error, io, time::Duration};
 

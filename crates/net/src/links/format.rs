@@ -1,4 +1,4 @@
-//! What a link's datagram holds once it is opened. Integers are little-endian; docs/network.md has the layout.
+//! What a link's datagram holds once it is opened. Integers are little-endian; docs/internals/network.md has the layout.
 
 use std::ops::Range;
 

@@ -1,19 +1,0 @@
-# Many addresses can fill the ledger's disks
-
-**Found by** the design of [the clients' limits](client-limits.md#choices), which a model did. It is open.
-
-Transactions are free, and the replicas keep every settled byte. A sender with many addresses sends just what as many users would, so no rule of a gateway or of the ledger can refuse the one and serve the others.
-
-| Way out, on paper | Fails because |
-| --- | --- |
-| a cap on the log's rate | It only sets the day on which the disks are full, and the sender takes the users' share until then. |
-| dropping old pieces | The settled log must stay readable from its start. |
-| a fee | It is the cure, but the sequencer does not execute payloads, and its users have no balances on the ledger. That is another product. |
-
-A replica whose disk is full stops voting and serves what it has, so the harm is a stop until space is added.
-
-A trusted proxy that sets no `X-Forwarded-For` looks to the node like one trusted client. Its users cannot be told apart, and only the totals bind them.
-
-**Case.** `cases/free-transactions-fill-the-ledgers-disks` is expected to fail. It gives each replica 48 MB, so one address stands for the many. Of 641 saved entries 488 settled, and a later small one did not within a minute.
-
-A second model checked the argument, and found no hole.

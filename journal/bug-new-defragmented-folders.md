@@ -1,16 +1,0 @@
-# A defragmented folder is taken for a copy
-
-**Found by** an independent test of [the fix for backups](bug-e8-backups-count-as-liars.md), its find 3, which a model ran.
-
-**How it showed.** `xfs_fsr` passed over the disks of running gateways. After a later crash of all, three of eight gave up their votes, and the chain waited.
-
-**Cause.** The defragmenter frees the room that `synced` reserves, as a copy that is written over the file does. The node looked at the reserve only when it opened the file.
-
-**Fix.** The store looks at each sync, once a second when idle, and at its stop. If the reserve has gone, it reserves again and syncs the mark.
-
-**Left.** A defragmenter that runs while a crashed gateway is down, or in the second before the crash, leaves what `cp -a backup/. data/` leaves. The gateway takes the safe side, and [`vouch` undoes that](bug-new-moved-from-a-full-disk.md). No case shows this.
-
-**Cost.** One `statx` for each sync. It was not measured.
-
-**Tests.** The store's `a_running_node_whose_reserve_a_defragmenter_frees_keeps_its_votes`, and the case `defragmented-folders-taken-for-copies`.
-The test was seen to fail with the fix switched off, and the case came out right.
