@@ -50,7 +50,7 @@ The 3.47 s was the first start, and was not traced. The chain was minutes old. O
 # Reading old entries
 
 A node fetched a whole piece for each page or promise, one at a time: three bytes for each that it served, and 4.6 MB/s from 60 ms away.
-With a cache of pieces (`c675c12b`) it fetched 43 MB for 40 in `cases/old-entries-are-fetched-from-the-ledger-three-times`.
+With a cache of pieces (`c675c12b`) it fetched 43 MB for 40 in `testing/cases/reading/old-entries-are-fetched-from-the-ledger-three-times`.
 
 To read ahead, a reader must know where the next pieces begin, so each page names eight. At first those were of its own block only, and the pipeline ran dry at each block's end.
 The same example reads 600 MB from the archive through the ledger's client, 60 ms away, the two in turn:

@@ -144,7 +144,7 @@ On `9abc976` that scenario and seed were clean, with two sign-offs that the loss
 
 ## Power cuts that can show a missing sync
 
-The virtual machines keep direct writes through a power cut, and the journal uses them, so earlier runs said little about its syncs. `audit/buffered.c`
+The virtual machines keep direct writes through a power cut, and the journal uses them, so earlier runs said little about its syncs. `testing/audit/buffered.c`
 takes `O_DIRECT` off every open, and a cut then drops what was not synced. Three chains ran side by side on `da2f244`, seed 7302:
 
 | Chain | Transactions | Saved promises lost | Signed ones lost | Slashed | Longest stall after a fault | Violations |
@@ -434,7 +434,7 @@ These ran on `32304b4`, on one machine. The audit ran four scenarios at once, at
 | `sim --mix liars` | the same | **Two fail** |
 | `sim --mix losses` | seeds 9102000 to 9106999 | No violation |
 | `scripts/mutants` | 29 wrong variants and a sound one | All 29 are caught, and the sound one passes. |
-| `fuzz/run 120` | all ten targets, 15,111,129 inputs | No crash. `gateway` got only 13,286 inputs, and `store` 8,903. |
+| `testing/fuzz/run 120` | all ten targets, 15,111,129 inputs | No crash. `gateway` got only 13,286 inputs, and `store` 8,903. |
 
 The campaigns are a sixth of the 210,000 runs that [passed on `cf29bb9`](checking-the-counting-rule.md). The peak load and `scripts/crowd` were not part of this check.
 

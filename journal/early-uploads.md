@@ -48,7 +48,7 @@ Its p99 counts a second's wait for the checkpoint, and no time to save or to mak
 - I first fitted what is on its way to a time of 0.75 s, as before. At 150 ms and 5% loss a piece takes that long whatever its size, so the budget shrank: a checkpoint reached the inbox after 7.8 s, and the p99 was 20.0 s.
   With six round trips more it was 3.3 s and 16.3 s.
 - A new poster then sent again what its predecessor had begun since its last look. It now starts above the checkpoint that it has inherited, until a fresh look shows the rest.
-- A poster stays out of a stretch that two others are sending, so that they do not starve on a slow line. One liar's two offers made such a crowd, and `cases/lying-poster-holds-every-upload-place`
+- A poster stays out of a stretch that two others are sending, so that they do not starve on a slow line. One liar's two offers made such a crowd, and `testing/cases/ledger/lying-poster-holds-every-upload-place`
   saw pauses of 15 s. Only the last four posters count now, each once. Two liars among them can still hold three turns of four, as before.
 - With syncs of 20 s nothing settled within the case's 480 s, which had been met narrowly. A new folder's syncs held the lock of every write, and a slow commit was proposed again every 5 s. With both mended it settled after 277 s.
 

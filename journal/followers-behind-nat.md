@@ -22,7 +22,7 @@ A new follower claims a relay's place for 10 s without proof, so a start of many
 
 ## Result
 
-`cases/followers-behind-nat-fill-the-relays-places --open=2`, in which every second follower can be called. Two runs each, in turn, on a machine with a load average near 30, so the lags are rough.
+`testing/cases/network/followers-behind-nat-fill-the-relays-places --open=2`, in which every second follower can be called. Two runs each, in turn, on a machine with a load average near 30, so the lags are rough.
 
 | | Followers with under four parents | Lag p99, ms |
 | --- | --: | --: |

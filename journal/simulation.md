@@ -174,7 +174,7 @@ Each target ran on one core of a busy machine, with debug assertions, and none c
 | `stream` | 60 | 1,632,082 | 453 |
 
 The first minute of `store` tested nothing: libFuzzer starts with short inputs, and at 22 a second it never reached the
-13 bytes of one edit. `fuzz/run` now turns that off. `gateway` and `store` are slow, and deserve hours.
+13 bytes of one edit. `testing/fuzz/run` now turns that off. `gateway` and `store` are slow, and deserve hours.
 
 ## An earlier campaign
 

@@ -44,5 +44,5 @@ No rule has both that and the restart. Let A and B have voted C out, and let C b
 A and B see the same in both. A lease would part the two: B's word counts for a while after it last heard A, and A takes C only after that. But a machine that is paused with its clock would then fork the ledger, so it was not built.
 Of the two abilities the restart was kept. It follows one lasting fault, while the other needs a cut of over 30 s, a second fault during it, and no restart of C.
 
-If a replica dies and a second restarts before the vote, the ledger still waits (`cases/settlement-stops-when-a-replica-restarts-beside-a-dead-one`). The two may have committed a block
+If a replica dies and a second restarts before the vote, the ledger still waits (`testing/cases/ledger/settlement-stops-when-a-replica-restarts-beside-a-dead-one`). The two may have committed a block
 alone, and the second may be back on an older disk. The third sees the same in both runs, so no rule that bears an old disk can go on. A shorter silence only narrows that window, and widens the first.

@@ -70,7 +70,7 @@ All were seen to fail with the bounds, the testimony and the log line taken out.
 - Simulator, 300 s of fault each: `takeovers_that_open_and_save_nothing_do_not_outgrow_the_seals` and `takeovers_that_reach_no_witness_do_not_outgrow_the_seals`.
 - `gateway/tests/seals.rs`: the largest honest seal, each condition of a void slot, and a seal that is set aside.
 
-`cases/chain-stops-for-good-after-minutes-of-failed-takeovers`: saving resumed 1.5 s after a fault of 420 s and 108 openings, and after 0.5 s with `--control`.
+`testing/cases/saving/chain-stops-for-good-after-minutes-of-failed-takeovers`: saving resumed 1.5 s after a fault of 420 s and 108 openings, and after 0.5 s with `--control`.
 Folders that the release had left stuck in that case saved again 1.0 s after a start on this build.
 
 The simulator's three mixes ran 600 seeds each on a build that uses the new rules far more: one report in a seal, and testimony after one slot of stall. One seed failed, `liars` 500291,
@@ -80,4 +80,4 @@ Two of 700 of `losses` failed on [another change](e9-sign-off-and-forgotten-vote
 `scripts/mutants` has five new wrong variants of these rules. Each was patched in by hand, and the unit tests caught it.
 Of its 29 older variants only `checkpoint-after-seal` was run again, and was caught; the machine was too busy for the rest. Another 600 seeds of each mix passed before void slots could be listed again.
 
-`cases/chain-stops-for-good-after-failed-takeovers-and-a-short-cut` resumes 1.1 s after its fault, and its control is right. 200 seeds of each mix passed on that code.
+`testing/cases/saving/chain-stops-for-good-after-failed-takeovers-and-a-short-cut` resumes 1.1 s after its fault, and its control is right. 200 seeds of each mix passed on that code.

@@ -20,4 +20,4 @@ The others armed a slot with all three as witnesses, which could neither save no
 **Tests.** `saving_goes_on_while_a_minority_cannot_reach_the_ledger` in the simulator, where saving stopped for up to 26 s without the fix. With only the second part its longest gap was 27 ms.
 `a_gateway_says_that_it_is_unfit_before_a_slot_beyond_its_schedule_can_be_chosen` was seen to fail without that part.
 
-`cases/chain-stops-when-a-minority-loses-the-ledger` has no gap in saving, with or without `--control`.
+`testing/cases/saving/chain-stops-when-a-minority-loses-the-ledger` has no gap in saving, with or without `--control`.

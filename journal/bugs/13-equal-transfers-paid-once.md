@@ -33,5 +33,5 @@ more for each order.
 **Tests.** `tidewater::equal_transfers_that_sign_under_one_nonce_each_pay` holds one command's order back until an equal one has run. I saw
 it fail on the released program. The rules are in `crates/inbox/tests/ledger/orders.rs`, which cannot be built without the fix.
 
-**Cases.** `cases/transfers-at-once-all-say-paid-but-one-is-made` and `cases/equal-transfers-reported-paid-but-paid-once` pass, with and
+**Cases.** `testing/cases/clients/transfers-at-once-all-say-paid-but-one-is-made` and `testing/cases/clients/equal-transfers-reported-paid-but-paid-once` pass, with and
 without `--control`. All 20 and all 40 commands paid.

@@ -18,5 +18,5 @@ commands do the same.
 **Test.** `tidewater::the_retry_that_a_failed_transfer_prints_pays_exactly_once` loses the request or the answer, lets the command time out or
 interrupts it, makes an equal transfer in between, and runs the printed line twice. I saw it fail on the released program.
 
-**Case.** `cases/transfer-fails-but-pays-and-its-retry-pays-again` passes, with and without `--control`. The command still gives up after
+**Case.** `testing/cases/clients/transfer-fails-but-pays-and-its-retry-pays-again` passes, with and without `--control`. The command still gives up after
 10 s, within that case's cut. The case asks only for a warning, and the test checks the rest.

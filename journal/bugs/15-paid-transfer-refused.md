@@ -18,5 +18,5 @@ which I found by reading:
 **Tests.** `tidewater::a_transfer_whose_answer_is_lost_learns_that_it_has_paid`, which I saw fail on the released program, and in `inbox`,
 `a_verdict_outlasts_its_account` and `a_late_copy_of_a_refused_order_is_refused_too`. The deposed leader has no test.
 
-**Cases.** `cases/transfer-of-everything-says-refused-but-pays` and `cases/paid-transfer-refused-when-repeated` pass, with and without
+**Cases.** `testing/cases/clients/transfer-of-everything-says-refused-but-pays` and `testing/cases/clients/paid-transfer-refused-when-repeated` pass, with and without
 `--control`. The answer's bytes are unchanged, and a counter on the second case's rule showed that it still drops them (5 packets).

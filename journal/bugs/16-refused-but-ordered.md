@@ -33,4 +33,4 @@ to 40 s for the expiry. A null costs one call to each other node. `Error::Unknow
 `a_refusal_is_reported_only_if_no_gateway_may_have_taken_it`, whose first assertion demanded this bug. The TypeScript client had it only
 as [R15](r15-invalid-after-false-refusal.md).
 
-**Case.** `cases/send-says-refused-but-is-ordered` passes, with and without `--control`.
+**Case.** `testing/cases/clients/send-says-refused-but-is-ordered` passes, with and without `--control`.

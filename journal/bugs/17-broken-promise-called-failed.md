@@ -20,4 +20,4 @@ has the transaction's bytes and names `outcome`, and the manual says so.
 **Tests.** `api::a_broken_promise_is_a_failure_only_once_its_transaction_has_expired`, and TypeScript's "a broken promise leads to the
 outcome of its transaction". I saw both fail before the fix.
 
-**Case.** `cases/send-says-promise-broken-but-payment-goes-through` passes, with and without `--control`.
+**Case.** `testing/cases/clients/send-says-promise-broken-but-payment-goes-through` passes, with and without `--control`.

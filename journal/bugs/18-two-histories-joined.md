@@ -30,4 +30,4 @@ final, about a second later than before. `Subscription` is not `Sync`.
 and nodes that answer from any branch, lie about rewinds and hang up. Each rewind must go exactly to where the copy parts from the final log. The
 seed fixes the history, and the timing of sockets the rest. I saw it fail before the fix, at seed 0. CI runs 16 seeds, and `SEEDS=240` passed.
 
-**Case.** `cases/log-follow-joins-two-histories-from-one-node` passes, with and without `--control`.
+**Case.** `testing/cases/reading/log-follow-joins-two-histories-from-one-node` passes, with and without `--control`.

@@ -18,4 +18,4 @@ there is no final promise to compare. Both clients then ask for the node's check
 **Tests.** `api::a_rewind_that_comes_after_a_reconnect_takes_back_every_lost_entry`, and TypeScript's "entries that lost are taken back though
 nothing takes their place". I saw both fail before the fix.
 
-**Case.** `cases/log-follow-keeps-lost-entries-after-a-reconnect` passes, with and without `--control`.
+**Case.** `testing/cases/reading/log-follow-keeps-lost-entries-after-a-reconnect` passes, with and without `--control`.

@@ -17,4 +17,4 @@ The property test found the same mistake the other way round: a true final page 
 **Tests.** In `subscription.test.ts`: "an old page that overlaps final entries is neither delivered nor rewound to", and the seeded "whatever mix
 of true, stale and lost pages the nodes serve, a reader ends with the final log". I saw both fail before the fix. CI runs 16 seeds, and `SEEDS=40` passed.
 
-**Case.** `cases/exchange-pays-twice-after-a-rewind-below-final` passes, with and without `--control`.
+**Case.** `testing/cases/reading/exchange-pays-twice-after-a-rewind-below-final` passes, with and without `--control`.

@@ -17,4 +17,4 @@ I first meant to hash the paste in the page. But browsers offer `crypto.subtle` 
 
 **Test.** "an edited preconfirmation shows nothing that the log lacks", in `crates/api/page/test/page.test.ts`. I saw it fail on the released program.
 
-**Case.** `cases/live-page-shows-forged-payment-as-settled` passes, with and without `--control`.
+**Case.** `testing/cases/clients/live-page-shows-forged-payment-as-settled` passes, with and without `--control`.

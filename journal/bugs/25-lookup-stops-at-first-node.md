@@ -15,4 +15,4 @@ greatest length that any node proves with a promise. TypeScript's `lookup` alrea
 **Tests.** `api::a_promise_at_any_node_outranks_the_word_of_the_first`, which I saw fail before the fix, and
 `a_range_is_the_longest_log_and_has_nothing_of_a_branch_that_lost`, which I saw fail with the shortest length taken.
 
-**Case.** `cases/lookup-says-pending-for-a-settled-payment` passes, with and without `--control`.
+**Case.** `testing/cases/clients/lookup-says-pending-for-a-settled-payment` passes, with and without `--control`.

@@ -18,4 +18,4 @@ true of the ledger, and a later claim through an honest node is still paid.
 **Test.** "one node's refusal does not end a claim", in `ledger.test.ts`, which I saw fail before the fix. It replaces an assertion of
 "a claim goes on until the ledger proves the payment" that demanded `lost` on one refusal.
 
-**Case.** `cases/claim-says-lost-for-good-on-one-nodes-word` passes, with and without `--control`.
+**Case.** `testing/cases/clients/claim-says-lost-for-good-on-one-nodes-word` passes, with and without `--control`.

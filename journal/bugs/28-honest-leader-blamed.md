@@ -14,4 +14,4 @@ same guess.
 
 **Test.** `api::a_wait_whose_position_is_taken_blames_nobody`. I saw it fail with the old message.
 
-**Case.** `cases/honest-leader-blamed-after-a-sign-off` passes, with and without `--control`.
+**Case.** `testing/cases/sign-offs/honest-leader-blamed-after-a-sign-off` passes, with and without `--control`.

@@ -18,4 +18,4 @@ entries and loses none, and [the clients](18-two-histories-joined.md) do not rew
 
 **Test.** `api::a_node_that_skips_ahead_takes_back_only_what_was_replaced`, with none, one and two fragments lost. I saw it fail before the fix.
 
-**Cases.** `cases/rewind-though-nothing-was-replaced` and `cases/rewind-without-loss-after-skip` pass, with and without `--control`.
+**Cases.** `testing/cases/reading/rewind-though-nothing-was-replaced` and `testing/cases/reading/rewind-without-loss-after-skip` pass, with and without `--control`.

@@ -12,4 +12,4 @@
 
 **Test.** `api::an_unlisted_field_is_refused_even_if_it_is_null`. I saw it fail before the fix.
 
-**Case.** `cases/verify-accepts-unlisted-null-fields` passes, with and without `--control`.
+**Case.** `testing/cases/clients/verify-accepts-unlisted-null-fields` passes, with and without `--control`.

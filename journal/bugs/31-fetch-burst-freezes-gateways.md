@@ -5,7 +5,7 @@
 ## How it showed
 
 A fresh key sent 720,000 `Fetch` messages to each of three gateways. They answered nothing for 4 to 13 s, and the chain saved nothing
-for 3 to 7 s (`cases/fetch-burst-freezes-gateways`).
+for 3 to 7 s (`testing/cases/overload/fetch-burst-freezes-gateways`).
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 A client with no key announced eight submissions of 8 MiB and sent none of their bytes. Every proof, claim and order got "it is busy", and a proven
-liar was not slashed in 45 s (`cases/stalled-requests-block-slashing`, `cases/eight-stalled-submissions-block-proofs`).
+liar was not slashed in 45 s (`testing/cases/overload/stalled-requests-block-slashing`, `testing/cases/overload/eight-stalled-submissions-block-proofs`).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-One request of 45 KB with 600 `tw_read` calls added 270 MiB to a gateway. Nearly all of its pages were then refused (`cases/batch-of-reads-fills-memory`).
+One request of 45 KB with 600 `tw_read` calls added 270 MiB to a gateway. Nearly all of its pages were then refused (`testing/cases/overload/batch-of-reads-fills-memory`).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Nine addresses sent calls that wait 120 s, and hung up. For two minutes every call of every client was `rate_limited` (`cases/waiting-calls-shut-out-everyone`).
+Nine addresses sent calls that wait 120 s, and hung up. For two minutes every call of every client was `rate_limited` (`testing/cases/overload/waiting-calls-shut-out-everyone`).
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Nine addresses sent batches with one call that waits. The gateway then saved everybody's transactions and answered `unknown` (`cases/held-answers-leave-everyone-unknown`).
+Nine addresses sent batches with one call that waits. The gateway then saved everybody's transactions and answered `unknown` (`testing/cases/overload/held-answers-leave-everyone-unknown`).
 
 ## Cause
 

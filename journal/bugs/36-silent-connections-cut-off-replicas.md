@@ -5,7 +5,7 @@
 ## How it showed
 
 One address kept 3,000 connections to each replica and said nothing on them. Within 10 s one replica of three was cut off, and an operator's
-order timed out (`cases/silent-connections-cut-off-replicas`).
+order timed out (`testing/cases/overload/silent-connections-cut-off-replicas`).
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 One address that ignored its limits had up to 760,000 calls answered a second. Another user's median wait went from under 10 ms to over 100 ms
-on a loaded machine (`cases/refused-calls-delay-others`).
+on a loaded machine (`testing/cases/overload/refused-calls-delay-others`).
 
 ## Cause
 

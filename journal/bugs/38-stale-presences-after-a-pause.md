@@ -16,4 +16,4 @@ Stamping datagrams on arrival would not do: the kernel's stamps are of the wall 
 
 **Tests.** `what_has_waited_through_a_pause_shows_neither_the_time_nor_a_live_peer`, and `saving_resumes_at_once_after_a_long_pause_of_a_blocking_minority` in the simulator. Both were seen to fail without the fix.
 
-`cases/nothing-saved-for-30-s-after-a-pause-ends` saves 0.3 s after the pause, and its control is right.
+`testing/cases/saving/nothing-saved-for-30-s-after-a-pause-ends` saves 0.3 s after the pause, and its control is right.

@@ -12,4 +12,4 @@
 
 **Test.** `a_leap_over_weeks_reports_only_the_last_turns_as_lost`. It was seen to fail without the fix.
 
-`cases/gateways-run-out-of-memory-on-a-genesis-in-the-past` peaks at 37 MB, and `start-time-in-the-past-floods-memory-and-log` counts 7 lost turns. Their controls are right.
+`testing/cases/clocks/gateways-run-out-of-memory-on-a-genesis-in-the-past` peaks at 37 MB, and `start-time-in-the-past-floods-memory-and-log` counts 7 lost turns. Their controls are right.

@@ -22,4 +22,4 @@ At first only the relay counted for followers. In 5 of 24 simulated seeds one wa
 
 **Tests.** `nodes_stay_ready_while_a_sound_leader_outlasts_its_slot` in the simulator, seen to fail without either of the first two parts. `gateway/tests/fitness.rs` has the follower's evidence and `waiting_for`.
 
-`cases/every-node-unready-and-refusing-with-a-sound-leader` has no second unready and none refused, with or without `--control`.
+`testing/cases/saving/every-node-unready-and-refusing-with-a-sound-leader` has no second unready and none refused, with or without `--control`.

@@ -13,4 +13,4 @@ The same gap left it ready while it refused everything as `backlog_full`, and wh
 
 **Tests.** `a_gateway_whose_disk_takes_no_sync_is_not_ready` in the simulator, seen to fail without the disk among the reasons, and `gateway/tests/fitness.rs` for the follower, the backlog and the sign-off.
 
-`cases/gateway-ready-while-disk-is-full` is ready in 0 of 100 looks. It and `ready-with-a-full-disk-and-no-vote` are right with and without `--control`.
+`testing/cases/disks/gateway-ready-while-disk-is-full` is ready in 0 of 100 looks. It and `ready-with-a-full-disk-and-no-vote` are right with and without `--control`.

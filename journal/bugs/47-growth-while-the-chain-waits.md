@@ -16,4 +16,4 @@ It does not stop at once because the others give up on a slot that saves nothing
 
 **Test.** `a_leader_that_waits_for_a_quorum_signs_no_more_the_longer_it_waits` in the simulator. It was seen to fail without the fix.
 
-In `cases/memory-and-disk-grow-while-chain-waits` a witness takes 3 MB of memory and 2 MB of disk in 120 s, as in its control. That ends before the ten minutes, which only the simulator has run.
+In `testing/cases/disks/memory-and-disk-grow-while-chain-waits` a witness takes 3 MB of memory and 2 MB of disk in 120 s, as in its control. That ends before the ten minutes, which only the simulator has run.

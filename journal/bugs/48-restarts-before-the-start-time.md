@@ -17,9 +17,9 @@ Replicas and clients do not take that block for overdue until after the genesis 
 
 **Test.** `restarts_before_the_genesis_time_do_not_stop_saving` in the simulator. It was seen to fail without the fix.
 
-`cases/restarts-before-the-start-time-stop-saving` saves after each of 24 restarts, with or without `--control`.
+`testing/cases/clocks/restarts-before-the-start-time-stop-saving` saves after each of 24 restarts, with or without `--control`.
 
-`before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain` is the inbox's test of the command, and does not build without it. With a lookahead of 24 slots, `cases/restarts-before-the-start-time-use-up-the-schedule`
+`before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain` is the inbox's test of the command, and does not build without it. With a lookahead of 24 slots, `testing/cases/clocks/restarts-before-the-start-time-use-up-the-schedule`
 stopped saving after 15 restarts before the fix. With it, it saved after each of 35, and all replicas stayed ready. The case as written was still saving in slot 362, twice the first schedule, but its 199 restarts of about 6 s each did not end within the runner's 20 minutes on a busy machine.
 
 ## While the first leader is down
@@ -30,7 +30,7 @@ stopped saving after 15 restarts before the fix. With it, it saved after each of
 
 **Cost.** Before the genesis time a gateway posts while it leads, and replicas of earlier programs refuse those batches.
 
-**Test.** `before_the_genesis_time_the_leader_of_a_checkpoints_slot_may_post_it`, seen to fail without the fix. The poster's half is shown by `cases/schedule-runs-out-early-while-the-first-leader-is-down`.
+**Test.** `before_the_genesis_time_the_leader_of_a_checkpoints_slot_may_post_it`, seen to fail without the fix. The poster's half is shown by `testing/cases/clocks/schedule-runs-out-early-while-the-first-leader-is-down`.
 
 ## A lead that outlasts the genesis time
 

@@ -14,4 +14,4 @@
 
 **Test.** `without_the_ledger_saving_resumes_after_an_outage_near_the_schedules_end` in the simulator. It was seen to fail without the fix.
 
-`cases/nothing-saved-before-the-schedule-ends` resumes in 0.2 s, with or without `--control`.
+`testing/cases/clocks/nothing-saved-before-the-schedule-ends` resumes in 0.2 s, with or without `--control`.

@@ -5,7 +5,7 @@
 ## How it showed
 
 With 20 gateways, a follower had none of its five parents after a cut of 15 s, until it was restarted. It lagged 420 ms in place of 60
-(`cases/follower-has-no-parents-after-network-cut`).
+(`testing/cases/network/follower-has-no-parents-after-network-cut`).
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 Two followers reached the network only through a seed, which was down for 20 s. They stayed unready after it was back
-(`cases/followers-never-return-to-restarted-seed`).
+(`testing/cases/network/followers-never-return-to-restarted-seed`).
 
 ## Cause
 

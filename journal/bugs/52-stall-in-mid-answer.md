@@ -14,4 +14,4 @@ collection.
 
 **Test.** "a node that stalls is left, also after a garbage collection", in `subscription.test.ts`. I saw it fail before the fix.
 
-**Case.** `cases/subscribe-hangs-when-a-node-stalls-mid-answer` passes, with and without `--control`.
+**Case.** `testing/cases/reading/subscribe-hangs-when-a-node-stalls-mid-answer` passes, with and without `--control`.

@@ -17,4 +17,4 @@ page still never arrives.
 **Tests.** `api::a_page_that_takes_longer_than_a_call_arrives`, which I saw fail before the fix. TypeScript's "a page that takes eight seconds
 arrives at the first try" passed before it, since [bug 52](52-stall-in-mid-answer.md) disarmed the timeout. The doubling has no test.
 
-**Case.** `cases/log-follow-never-advances-on-a-slow-line` passes, with and without `--control`.
+**Case.** `testing/cases/reading/log-follow-never-advances-on-a-slow-line` passes, with and without `--control`.

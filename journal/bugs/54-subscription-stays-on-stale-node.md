@@ -14,4 +14,4 @@ TypeScript client changes its node after each quiet second, and did not have thi
 
 **Test.** `api::a_subscription_leaves_a_node_that_is_ready_and_has_nothing_new`, at each level. I saw it fail before the fix.
 
-**Case.** `cases/log-follow-settled-hangs-on-a-node-without-the-ledger` passes, with and without `--control`.
+**Case.** `testing/cases/reading/log-follow-settled-hangs-on-a-node-without-the-ledger` passes, with and without `--control`.

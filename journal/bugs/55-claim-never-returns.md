@@ -18,4 +18,4 @@ times beyond its timeout.
 **Tests.** `api::a_claim_ends_as_lost_once_most_nodes_have_tried_it_and_blocks_show_no_stake`, and the test of that name in `ledger.test.ts`. I saw
 both fail before the fix.
 
-**Case.** `cases/claim-never-returns-for-a-promise-lost-without-a-lie` passes, with and without `--control`.
+**Case.** `testing/cases/clients/claim-never-returns-for-a-promise-lost-without-a-lie` passes, with and without `--control`.

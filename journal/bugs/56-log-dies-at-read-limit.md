@@ -12,4 +12,4 @@
 
 **Test.** `api::a_range_waits_out_the_limit_on_reads`. I saw it fail with the retry taken out.
 
-**Case.** `cases/log-dies-at-the-read-limit` passes, with and without `--control`.
+**Case.** `testing/cases/reading/log-dies-at-the-read-limit` passes, with and without `--control`.

@@ -13,4 +13,4 @@ lookahead. It had no way to learn that its own clock was the wrong one.
 
 **Test.** `api::a_lone_node_moves_the_expiry_as_far_as_a_signed_schedule_goes`. I saw it fail before the fix.
 
-**Case.** `cases/send-refused-as-expired-with-one-slow-clock` passes, with and without `--control`.
+**Case.** `testing/cases/clients/send-refused-as-expired-with-one-slow-clock` passes, with and without `--control`.

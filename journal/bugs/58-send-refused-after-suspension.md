@@ -14,4 +14,4 @@ second, as before.
 
 **Tests.** `api::a_running_chain_sets_the_expiry_though_every_clock_has_leapt`, and the test of that name in `client.test.ts`. I saw both fail before the fix.
 
-**Case.** `cases/send-refused-for-30-s-after-a-suspension` passes, with and without `--control`. `cases/fast-clock-breaks-send` still passes.
+**Case.** `testing/cases/clients/send-refused-for-30-s-after-a-suspension` passes, with and without `--control`. `testing/cases/clients/fast-clock-breaks-send` still passes.

@@ -5,7 +5,7 @@
 ## How it showed
 
 With their data folders swapped, both said ready and wrote into the other's folder. The gateway's own folder thus became an old copy
-(`cases/gateway-and-replica-start-on-each-others-folder`).
+(`testing/cases/backups/gateway-and-replica-start-on-each-others-folder`).
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 A host was replaced and given its folder from the output of `cluster new` again. `cluster run --init` wrote a journal which said that the key had
-never voted, while `init` refused the same folder (`cases/cluster-run-init-accepts-a-gateway-that-has-voted`). No loss was shown.
+never voted, while `init` refused the same folder (`testing/cases/operating/cluster-run-init-accepts-a-gateway-that-has-voted`). No loss was shown.
 
 ## Cause
 

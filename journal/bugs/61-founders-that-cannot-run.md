@@ -5,7 +5,7 @@
 ## How it showed
 
 It wrote a file for one or two replicas, two nodes at one address, a replica at 0.0.0.0, and one key for a replica and a gateway
-(`cases/genesis-accepts-founders-that-cannot-run`). A genesis cannot be mended once its chain has begun.
+(`testing/cases/operating/genesis-accepts-founders-that-cannot-run`). A genesis cannot be mended once its chain has begun.
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 The host's gateway was leading. It got SIGINT, handed nothing over, and all users waited for a takeover
-(`cases/sigterm-to-cluster-run-costs-a-takeover`).
+(`testing/cases/operating/sigterm-to-cluster-run-costs-a-takeover`).
 
 ## Cause
 

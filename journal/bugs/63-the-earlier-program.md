@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A new release, unpacked beside the old one, started nodes of the old release and printed "Ready." (`cases/cluster-run-starts-the-earlier-program`).
+A new release, unpacked beside the old one, started nodes of the old release and printed "Ready." (`testing/cases/upgrades/cluster-run-starts-the-earlier-program`).
 
 ## Cause
 

@@ -30,5 +30,5 @@ A second model checked this. An index of ids would not make the case pass: most 
 
 ## Case
 
-`cases/gateways-that-share-a-disk-start-late` is expected to fail. It scales the run down to a window of 32 MB and a disk of 16 MB a second, which a preloaded library plays. The gateways are killed, and no power is cut.
+`testing/cases/disks/gateways-that-share-a-disk-start-late` is expected to fail. It scales the run down to a window of 32 MB and a disk of 16 MB a second, which a preloaded library plays. The gateways are killed, and no power is cut.
 Saving resumed after 56 s on one such disk, and after 7.4 s with one for each, at a load of over 100 on 32 cores.

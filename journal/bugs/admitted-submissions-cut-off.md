@@ -5,7 +5,7 @@
 ## How it showed
 
 300 addresses each sent 100 transactions with `wait: settled` while the ledger was paused. All were ordered, but 5,000 got a closed connection
-(`cases/many-light-users-get-no-answer-for-ordered-payments`).
+(`testing/cases/overload/many-light-users-get-no-answer-for-ordered-payments`).
 
 ## Cause
 

@@ -9,4 +9,4 @@
 **Why it stays.** No fix was built. The second could count from the end of the last sync, which only moves the limit to syncs of 1 s. But the same verdict keeps a single such gateway from leading and from being counted on as a witness,
 so any looser limit would let one bad disk slow every user. The verdict would have to compare with the others' disks, as [the one for readiness](first-slow-disk-stays-unready.md) does. Nothing is lost meanwhile.
 
-**Test.** `cases/syncs-of-800-ms-leave-no-gateway-ready` is expected to fail.
+**Test.** `testing/cases/disks/syncs-of-800-ms-leave-no-gateway-ready` is expected to fail.

@@ -16,6 +16,6 @@ that from a fast clock of its own: both give the same answers. `query` says `sta
 **Test.** "a fast clock does not keep the balance from a client of one node", which I saw fail before the fix. The mock nodes of "a balance from an old
 block needs a second node" also tell the true time, and its assertions are unchanged.
 
-**Case.** `cases/balance-throws-with-one-fast-clock` passes, with and without `--control`, in one run of each.
+**Case.** `testing/cases/clients/balance-throws-with-one-fast-clock` passes, with and without `--control`, in one run of each.
 
 **Later.** That cost was a wrong answer, and the client could tell after all: [it has a transaction saved](e33-old-evidence.md), and no longer asks for the node's clock.

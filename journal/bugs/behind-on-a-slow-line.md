@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A node had to fetch 8 MB over a line of 2 Mbit/s, which takes 32 s. Its peers' answers filled the line and brought it almost nothing (`cases/node-behind-on-a-slow-line-never-catches-up`).
+A node had to fetch 8 MB over a line of 2 Mbit/s, which takes 32 s. Its peers' answers filled the line and brought it almost nothing (`testing/cases/network/node-behind-on-a-slow-line-never-catches-up`).
 With the ledger alone and 600 kbit/s it began one page anew for ever.
 
 ## Causes and fixes
@@ -25,7 +25,7 @@ All four are limits on time or size that did not look at progress.
 
 ## At 1 Mbit/s
 
-An independent test of this fix, which a model ran, found that the node still barely moved at 1 Mbit/s (`cases/node-behind-on-a-line-of-1-mbit-does-not-catch-up`). With all four fixes it had 65 of 160 entries after 265 s.
+An independent test of this fix, which a model ran, found that the node still barely moved at 1 Mbit/s (`testing/cases/network/node-behind-on-a-line-of-1-mbit-does-not-catch-up`). With all four fixes it had 65 of 160 entries after 265 s.
 So on a line that has proved slow, an answer that breaks off keeps the rest of its allowance, and the ledger has the line meanwhile. The case then passed once, in 205 s of its 256.
 `an_answer_that_breaks_off_on_a_slow_line_leaves_that_to_the_ledger_for_a_while` was seen to fail without that.
 

@@ -1,7 +1,7 @@
 # Calls of both clients outlasted their timeouts
 
 **Found by** a comparison of the two clients with each other and with their documents, which a model did. An independent test of the clients, which a model ran, showed TypeScript's
-on real processes (`cases/typescript-calls-take-twice-their-timeout`).
+on real processes (`testing/cases/clients/typescript-calls-take-twice-their-timeout`).
 
 | Call | What it did | Now |
 | --- | --- | --- |

@@ -5,7 +5,7 @@
 ## How it showed
 
 An operator started `cluster run` on one host and closed the terminal, which the command outlives on purpose. When the other hosts came up,
-it aborted, and its nodes were killed with it. No log said why (`cases/cluster-run-stops-its-host-once-ready-if-its-terminal-closed`).
+it aborted, and its nodes were killed with it. No log said why (`testing/cases/operating/cluster-run-stops-its-host-once-ready-if-its-terminal-closed`).
 
 ## Cause
 

@@ -13,4 +13,4 @@ Once the ledger was far ahead they skipped to it, deleted their old segments, an
 
 **Test.** `a_node_whose_final_log_the_ledger_contradicts_is_stopped_and_does_not_skip_ahead`, seen to fail without either check.
 
-In `cases/contradicted-final-log-never-stops-the-node` both nodes exit with status 3. In its control neither does.
+In `testing/cases/saving/contradicted-final-log-never-stops-the-node` both nodes exit with status 3. In its control neither does.

@@ -10,7 +10,7 @@
 A folder is compared by its own journal, and needs no count.
 
 **Left.** A run that only armed [speaks only against a copy](runs-that-leave-no-note.md). If three peers have stayed up and heard its wishes, the real folder counts as out of date, as it always did. `vouch` does not undo that.
-`cases/own-disks-lose-their-votes-beside-peers-that-stayed-up` is expected to fail. No fix was tried: a later wish is the only sign of some snapshots, and does not say whether its run gave receipts.
+`testing/cases/backups/own-disks-lose-their-votes-beside-peers-that-stayed-up` is expected to fail. No fix was tried: a later wish is the only sign of some snapshots, and does not say whether its run gave receipts.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@
 **Cause.** Room for a client's first submission was a sixteenth of the limit, or 2,400 small ones, while a node takes 16,384 connections.
 
 **Fix.** Past that room, a client's only submission takes the 8 KiB that come with its connection. So `connections` bounds those, and every client that has a connection gets one.
-Keeping room for all of them within the limit would have refused the load of `cases/many-light-users-get-no-answer-for-ordered-payments`.
+Keeping room for all of them within the limit would have refused the load of `testing/cases/overload/many-light-users-get-no-answer-for-ordered-payments`.
 
 **Cost.** Up to 8 KiB for each connection beyond `in_flight_bytes`. A call of over 5 KiB still gets `rate_limited` on a node that full, and can wait for `saved` and then for the entry, as both clients do.
 

@@ -11,5 +11,5 @@ A lower bound would be a guess, since the ledger may have been down all the whil
 
 **Cost.** The chain still runs about five minutes ahead of the clock afterwards, with one leader until that fails or the time catches up.
 
-**Tests.** `before_the_genesis_time_only_the_schedule_bounds_forgotten_votes` also demands slots to go on in, and was seen to fail without them. `cases/sign-off-after-disks-lost-before-the-start-time-stops-saving` saves within a second of the sign-off,
-and in `cases/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` nobody is slashed.
+**Tests.** `before_the_genesis_time_only_the_schedule_bounds_forgotten_votes` also demands slots to go on in, and was seen to fail without them. `testing/cases/sign-offs/sign-off-after-disks-lost-before-the-start-time-stops-saving` saves within a second of the sign-off,
+and in `testing/cases/sign-offs/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` nobody is slashed.

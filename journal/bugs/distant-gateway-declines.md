@@ -13,4 +13,4 @@ sets its clock by those, so it sees none.
 
 **Test.** `distance_does_not_make_a_line_look_thin_or_sound`, seen to fail without the fix.
 
-In `cases/distant-gateway-without-users-never-leads` the two lead 8 of their 8 turns, with or without `--control`.
+In `testing/cases/saving/distant-gateway-without-users-never-leads` the two lead 8 of their 8 turns, with or without `--control`.

@@ -2,8 +2,8 @@
 
 **Found by** an independent test of the clients, which a model ran.
 
-**How it showed.** The user's link had a round trip of 700 ms. With 16 gateways listed, every `send` failed though its payment was ordered (`cases/send-fails-on-a-distant-link-with-many-nodes`).
-With a clock that was ten minutes slow, every `send` was refused as expired (`cases/send-on-a-distant-link-trusts-a-wrong-clock`).
+**How it showed.** The user's link had a round trip of 700 ms. With 16 gateways listed, every `send` failed though its payment was ordered (`testing/cases/clients/send-fails-on-a-distant-link-with-many-nodes`).
+With a clock that was ten minutes slow, every `send` was refused as expired (`testing/cases/clients/send-on-a-distant-link-trusts-a-wrong-clock`).
 
 **Cause.** A new connection and a call take 1.4 s. A signing dropped each call after 1 s, and then went by its own clock. A submission dropped each after 1.25 s, and gave more only after a whole round.
 

@@ -1,6 +1,6 @@
 # E10: the chain waits when five of a slot's ten witnesses die
 
-**Found by** the project's own runs of `many-down`, and shown on real processes by `cases/chain-waits-when-five-witnesses-die`. It stays open, since no fix is possible.
+**Found by** the project's own runs of `many-down`, and shown on real processes by `testing/cases/saving/chain-waits-when-five-witnesses-die`. It stays open, since no fix is possible.
 
 **Why.** The requirements count a fragment as saved once five nodes other than its signer store it, and then demand it at its position. Take two runs in which the leader and five witnesses stop at the same moment.
 

@@ -14,7 +14,7 @@ A has the same disk in both, C has the same memory and disk, and B is silent. An
 A lease does not help, since in the second run the block was served before A started. Nor does a mark of a clean stop, since the copy can be taken after one. Having C confirm each block would, but then one dead replica stops the ledger with no restart at all.
 What remains is a counter that no copy can roll back, which is hardware that the replicas do not have, or an operator's word that B knows nothing more. The manual gives that word as starting B elsewhere on an empty folder.
 
-**Test.** `cases/settlement-stops-when-a-replica-restarts-beside-a-dead-one` is expected to fail. `an_old_disk_that_nobody_in_reach_can_expose_undoes_no_block` plays the second run.
+**Test.** `testing/cases/ledger/settlement-stops-when-a-replica-restarts-beside-a-dead-one` is expected to fail. `an_old_disk_that_nobody_in_reach_can_expose_undoes_no_block` plays the second run.
 
 ## Five replicas
 
@@ -39,7 +39,7 @@ One thing did rest on every replica hearing of a start: a leader stops counting 
 | start counters in every message | It was the earlier guess, and is not needed: Raft's own check of the log does that work. |
 
 **A regression.** An independent test of this fix, which a model ran, restarted four followers together, one a moment late. The first three asked for an entry that needed themselves, and waited 30 s for it.
-A replica goes on asking everyone while that call is out, and the call ends with the leader's majority. See `a_replica_that_has_asked_for_an_entry_rejoins_once_all_have_answered` and `cases/four-followers-restarted-together-stop-settlement-for-30-s`.
+A replica goes on asking everyone while that call is out, and the call ends with the leader's majority. See `a_replica_that_has_asked_for_an_entry_rejoins_once_all_have_answered` and `testing/cases/ledger/four-followers-restarted-together-stop-settlement-for-30-s`.
 
 **Cost.** One empty entry for each such start, and a message between replicas.
 

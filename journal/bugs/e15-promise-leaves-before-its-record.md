@@ -5,7 +5,7 @@
 ## How it showed
 
 A gateway wrote its records up to 20 ms after the answer, and synced them only once they were in doubt, 4 to 5 s later. Beyond 256 MiB it dropped the oldest. Its user then had to claim.
-`cases/promise-forgotten-by-a-gateway-killed-right-after-it` shows the first on real processes. It passes with the fix, with and without `--control`. The power cut and the overflow are shown in tests.
+`testing/cases/saving/promise-forgotten-by-a-gateway-killed-right-after-it` shows the first on real processes. It passes with the fix, with and without `--control`. The power cut and the overflow are shown in tests.
 
 ## Cause
 
@@ -20,7 +20,7 @@ Saved promises [no longer wait for the sync](../answer-before-the-sync.md).
 - **What overflows the book is set aside** in files of its own, and comes back when there is room, saved promises first.
 
 The first form of this fix made a gateway with a hung disk claim for nothing, which was found by an independent test of these fixes, which a model ran. Only the thread that hung could move records into the book.
-The thread that gives out overdue answers does that too, and the files are written when the disk returns. See `cases/gateway-with-a-hung-disk-never-claims`.
+The thread that gives out overdue answers does that too, and the files are written when the disk returns. See `testing/cases/slashing/gateway-with-a-hung-disk-never-claims`.
 
 ## Ideas that lost
 

@@ -15,7 +15,7 @@ Each gateway gets one answer in 50 ms at most, and so do all other nodes togethe
 **Cost.** Two appended messages. On a default genesis nobody asks until the ledger has been out of reach for about four minutes.
 
 **After a long stop.** Peers served only the eight minutes of epochs that their protocol holds, though their nodes keep 1,024. A gateway that came back after ten minutes, without the ledger, never caught up, as a model showed with
-`cases/node-without-the-ledger-never-catches-up-after-a-long-stop`. They serve all that the node keeps. The test is `an_epoch_that_has_left_the_schedule_is_still_asked_of_the_node`.
+`testing/cases/network/node-without-the-ledger-never-catches-up-after-a-long-stop`. They serve all that the node keeps. The test is `an_epoch_that_has_left_the_schedule_is_still_asked_of_the_node`.
 
 **What is left.** A node whose schedule ended before what its peers keep still needs the ledger: 18 hours. `crates/settle/src/epochs.rs` tests that limit, and has a test beyond it that is expected to fail. The nodes of the lab's `simulate` pass no epochs on.
 

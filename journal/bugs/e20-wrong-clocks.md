@@ -21,7 +21,7 @@ A chain that has followed the clocks already [keeps about its lead](second-clock
 The bound on forgotten votes still goes by the wall clocks, which the chain may have followed before.
 
 **A regression.** At first the clocks also had to be near the schedule's end, which moves in steps. An independent test, which a model ran, set them 250 s ahead: the chain leapt, fell back, and one slot lasted four minutes.
-See `leaders_keep_taking_turns_while_all_clocks_are_four_minutes_ahead` and `cases/one-slot-lasts-four-minutes-on-clocks-250-s-ahead`.
+See `leaders_keep_taking_turns_while_all_clocks_are_four_minutes_ahead` and `testing/cases/clocks/one-slot-lasts-four-minutes-on-clocks-250-s-ahead`.
 
 **Cost.** If it is the ledger that is wrong, the chain's slots lag the true time with it, and an expiry has to come from a node's status, as the clients' do.
 
@@ -29,4 +29,4 @@ See `leaders_keep_taking_turns_while_all_clocks_are_four_minutes_ahead` and `cas
 no block, and so no order, proof or claim, would then come while the gateways lack a quorum.
 `replicas_that_start_a_day_ahead_with_no_gateway_in_reach_do_not_publish_a_day_of_schedule` is expected to fail.
 
-**Test.** `saving_goes_on_while_all_clocks_are_at_or_beyond_the_schedules_end` in the simulator, and `cases/saving-stops-when-the-gateways-clocks-pass-the-schedule`.
+**Test.** `saving_goes_on_while_all_clocks_are_at_or_beyond_the_schedules_end` in the simulator, and `testing/cases/clocks/saving-stops-when-the-gateways-clocks-pass-the-schedule`.

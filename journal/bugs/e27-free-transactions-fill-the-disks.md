@@ -14,6 +14,6 @@ A replica whose disk is full stops voting and serves what it has, so the harm is
 
 A trusted proxy that sets no `X-Forwarded-For` looks to the node like one trusted client. Its users cannot be told apart, and only the totals bind them.
 
-**Case.** `cases/free-transactions-fill-the-ledgers-disks` is expected to fail. It gives each replica 48 MB, so one address stands for the many. Of 641 saved entries 488 settled, and a later small one did not within a minute.
+**Case.** `testing/cases/ledger/free-transactions-fill-the-ledgers-disks` is expected to fail. It gives each replica 48 MB, so one address stands for the many. Of 641 saved entries 488 settled, and a later small one did not within a minute.
 
 A second model checked the argument, and found no hole.

@@ -36,4 +36,4 @@ The median fell, and the slowest, which the promise is about, did not reliably.
 The receiving thread could also show the proof to clients and flood it, without the protocol's turn. That leaves one wait of the three, and was not tried. No design leaves none: a process whose threads get no core for
 2 s does nothing in that time, just as one that is paused. In the trace that one wait alone was over 2 s at times.
 
-`cases/starved-followers-get-a-proof-late` is expected to fail. It needs a whole machine, and was not run, nor was the scenario at its full size. The late proof under 20% loss in bursts without starving was not traced.
+`testing/cases/slashing/starved-followers-get-a-proof-late` is expected to fail. It needs a whole machine, and was not run, nor was the scenario at its full size. The late proof under 20% loss in bursts without starving was not traced.

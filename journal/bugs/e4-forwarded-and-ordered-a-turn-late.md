@@ -29,7 +29,7 @@ So the first windows are not the whole cause, and the limit showed no gain. Four
 One transaction of 128 KiB takes three quarters of a turn, and any gateway may forward one at any time. No gateway knows what the others have just forwarded, so no rule of its own can bound the sum, short of refusing every large
 transaction on such a line. The leader would have to grant room before a gateway commits to a transaction. That needs a new message and costs a round trip, and was not tried.
 
-`cases/forwarded-transactions-wait-for-a-third-turn` is expected to fail. The runs above used its command.
+`testing/cases/saving/forwarded-transactions-wait-for-a-third-turn` is expected to fail. The runs above used its command.
 
 ## A second attempt
 

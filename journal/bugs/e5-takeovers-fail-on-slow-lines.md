@@ -32,7 +32,7 @@ At first the small window and the holding back applied to clean handoffs too. A 
 so longer attempts would go to [liars](e21-liars-in-a-row.md) too.
 
 At 2 Mbit/s one run still had a gap of 8.2 s, and then saved a little. That line saves about 40 of the 6,750 transactions a second even with no other fault.
-A later run of 18 s had a gap of 9.2 s at 2 Mbit/s, and of 12.5 s at 1 Mbit/s. The second is `cases/saving-pauses-on-very-slow-lines`, which is expected to fail.
+A later run of 18 s had a gap of 9.2 s at 2 Mbit/s, and of 12.5 s at 1 Mbit/s. The second is `testing/cases/network/saving-pauses-on-very-slow-lines`, which is expected to fail.
 
 ## Cost
 

@@ -17,7 +17,7 @@ which no patience covers. We did not trace where that time goes.
 
 The first version also held back at clean handoffs. So the simulated run is better, and nothing shows that real processes are. Patience that follows a gateway's own lateness was not tried, and neither was a run in which the starvation ends.
 
-**Test.** `cases/saving-pauses-on-starved-gateways` is expected to fail. It is `simulate` with every processor cost times 200, and had gaps of 23 s and 13 s on two commits. Times 20, the longest is 23 ms.
+**Test.** `testing/cases/saving/saving-pauses-on-starved-gateways` is expected to fail. It is `simulate` with every processor cost times 200, and had gaps of 23 s and 13 s on two commits. Times 20, the longest is 23 ms.
 The gateways are starved from their start there, so it may not have the cause of the real runs, which depend on what else the machine does.
 
 ## The second attempt

@@ -19,7 +19,7 @@
   `tw_signOff` itself does not ask the ledger.
 - *The charge.* A witness that was cut off and one that stayed away on purpose leave the same evidence, and a late seal proves nothing, since either can sign one. To spare them would make it free to lose a saved promise, and leave its holder unpaid.
 
-`cases/sign-off-loses-a-promise-that-cut-off-witnesses-hold` passes `--yes`, so it is still expected to fail. Nine other cases make a promise lose in just that way.
+`testing/cases/sign-offs/sign-off-loses-a-promise-that-cut-off-witnesses-hold` passes `--yes`, so it is still expected to fail. Nine other cases make a promise lose in just that way.
 A second model checked these three arguments, and found no hole in them. The first holds whatever is built for the second.
 
 **Not built.** Passing the cut-off tail through the ledger: the witnesses' seals would have to travel that way too, for each attempt. Counting a blank gateway's report would change which openings are valid.
@@ -28,7 +28,7 @@ A second model checked these three arguments, and found no hole in them. The fir
 
 ## Tests
 
-- `cases/sign-off-of-witnesses-that-the-ledger-hears` is the first case with the manual's command. It lost its promise before the fix, and keeps it.
+- `testing/cases/sign-offs/sign-off-of-witnesses-that-the-ledger-hears` is the first case with the manual's command. It lost its promise before the fix, and keeps it.
 - The simulator's `a_sign_off_keeps_what_a_witness_in_reach_holds_though_the_next_leader_lacks_its_seal` was seen to fail without the refusal. No test has a leader that hides the seal on purpose, and only the case covers the command.
 - The new message shifts the simulator's draws. `a_third_lying_witness_can_lose_a_saved_fragment_and_the_run_says_so` then found 9 losses in 48 seeds, so it looks for its 12 in 96.
 - That shift also showed a fault in `a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds`. Gateways that had not signed gave receipts in a slot that a quorum had signed off, and a later takeover adopted it.

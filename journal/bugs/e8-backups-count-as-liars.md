@@ -43,7 +43,7 @@ Several gateways that crashed and were then copied can need `vouch` or a sign-of
 
 - The store's `copies.rs` puts backups back with `mv`, `cp`, `cp -a` and `tar`.
 - The simulator's `backups.rs`. Fresh snapshots [have a bound](../extra-seal.md#the-bound-that-remains).
-- `cases/backups-deny-their-receipts`, and the audit's `backups-of-all-holders`, which has the faults of seed 5009 again.
+- `testing/cases/backups/backups-deny-their-receipts`, and the audit's `backups-of-all-holders`, which has the faults of seed 5009 again.
 - Three cases need a backup that goes unnoticed, and so vouch for theirs: `old-backups-never-slashed-after-a-long-outage`, `claim-refused-for-too-many-epochs-after-a-long-wait` and `contradicted-final-log-never-stops-the-node`.
 - Three of the store's tests set `synced` back by writing a new file over it, which is a copy. They write in place instead, as a power cut does.
 

@@ -7,4 +7,4 @@
 **No fix is possible** but to wait for ever, as the chain does until its operators sign off. No gateway or replica has the entry, or knows that there was one. Followers may, but they are not bound to keep or serve anything.
 To call nothing final until the ledger has it would make that level the same as settled.
 
-**Test.** `cases/sign-off-after-all-disks-are-lost-replaces-a-final-entry` is expected to fail.
+**Test.** `testing/cases/sign-offs/sign-off-after-all-disks-are-lost-replaces-a-final-entry` is expected to fail.

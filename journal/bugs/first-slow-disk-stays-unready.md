@@ -8,7 +8,7 @@
 
 **Fix.** The verdict ends once trips have matched the disk for 5 s. The report suggested that one such trip should do. But a takeover gives one, and readiness would come and go.
 
-**Without users.** A further independent test, which a model ran, sent only through ready gateways (`cases/sound-gateway-stays-unready-when-all-disks-are-slow`). One that had lost its users saw no trip, and stayed unready.
+**Without users.** A further independent test, which a model ran, sent only through ready gateways (`testing/cases/disks/sound-gateway-stays-unready-when-all-disks-are-slow`). One that had lost its users saw no trip, and stayed unready.
 A witness now times one fragment after another, from its receipt to the news that it is saved. The least such time over 5 s counts as a trip, but can only end the verdict. The least is taken since a takeover, or a slot that needs this disk, makes some fragments slow.
 
 | Idea that lost, on paper | Why |
@@ -22,4 +22,4 @@ With three slow disks of eight, many slots need one of them, so such a gateway i
 One that kept its users did the same before. It refuses nothing either way.
 
 **Tests.** `a_disk_that_slowed_first_is_no_longer_slow_once_all_have_been_for_a_while`, `a_gateway_without_users_is_no_longer_slow_once_all_that_it_witnesses_is_saved_as_slowly` and `a_witness_reports_how_long_a_fragment_took_to_be_saved`.
-`cases/gateway-without-users-stays-unready-when-all-disks-slow-down` waits for the verdict before it takes the users away. Without the fix it showed the bug in one run of two.
+`testing/cases/disks/gateway-without-users-stays-unready-when-all-disks-slow-down` waits for the verdict before it takes the users away. Without the fix it showed the bug in one run of two.

@@ -12,4 +12,4 @@
 
 **Test.** `cluster::a_followed_log_goes_on_after_a_bad_signature`, which I saw fail before the fix.
 
-**Case.** `cases/log-follow-exits-on-one-nodes-bad-signature` passes, with and without `--control`, in one run of each.
+**Case.** `testing/cases/reading/log-follow-exits-on-one-nodes-bad-signature` passes, with and without `--control`, in one run of each.

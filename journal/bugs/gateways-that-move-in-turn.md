@@ -5,7 +5,7 @@
 ## How it showed
 
 Four of eight gateways moved as the manual says, each after the one before was ready. Nothing was saved for up to 48 s
-(`cases/moving-four-gateways-in-turn-stops-the-chain`).
+(`testing/cases/backups/moving-four-gateways-in-turn-stops-the-chain`).
 
 ## Cause
 

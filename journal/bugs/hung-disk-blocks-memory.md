@@ -15,4 +15,4 @@ The lock under which a block's tree is built was a second way to wait for the di
 
 **Test.** `api::what_memory_holds_is_served_while_reads_of_old_entries_hang_on_the_disk`. I saw it fail with one queue.
 
-**Case.** `cases/hung-disk-blocks-reads-from-memory` passes, with and without `--control`.
+**Case.** `testing/cases/disks/hung-disk-blocks-reads-from-memory` passes, with and without `--control`.

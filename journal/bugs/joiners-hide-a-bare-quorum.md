@@ -11,4 +11,4 @@ It now also names those of coming sets, and gateways that are heard but unfit. *
 
 **Tests.** `members_of_a_coming_set_do_not_make_up_the_running_sets_quorum` and `a_chain_with_no_slot_that_can_run_misses_the_unfit_and_the_silent_members_of_a_coming_set`, both seen to fail without the fix.
 
-`cases/quorum-alert-silent-while-gateways-join` is right with and without `--control`.
+`testing/cases/operating/quorum-alert-silent-while-gateways-join` is right with and without `--control`.

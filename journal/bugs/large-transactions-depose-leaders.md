@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the core, which a model ran.
 
-**How it showed.** Twelve gateways had lines of 10 Mbit/s, and one user sent 128 KiB a second. Nine slots of 13 began by takeover (`cases/large-transactions-depose-leaders-on-slow-lines`).
+**How it showed.** Twelve gateways had lines of 10 Mbit/s, and one user sent 128 KiB a second. Nine slots of 13 began by takeover (`testing/cases/saving/large-transactions-depose-leaders-on-slow-lines`).
 
 **Causes.** The tester's reading was right: leaders [stopped their signs of life](live-leaders-stop-their-signs-of-life.md). Mending only that changed little in `simulate`. Such a transaction takes over 0.4 s to be saved,
 and short messages overtake it, so every timer took it for lost:

@@ -14,5 +14,5 @@ So a replica probes only while it hears no leader and its journal has been idle 
 
 **Cost.** The wait can still outlast the fault by two of the slow syncs. If only some of its syncs are slow, a quick probe ends the wait early.
 
-**Tests.** `the_wait_for_a_slow_disk_ends_once_a_probe_finds_it_sound` does not build without the fix. Only `cases/ledger-stays-leaderless-after-slow-disks-recover` shows that a replica probes: orders were taken after 5.7 s, and after 33.6 s without the fix.
+**Tests.** `the_wait_for_a_slow_disk_ends_once_a_probe_finds_it_sound` does not build without the fix. Only `testing/cases/ledger/ledger-stays-leaderless-after-slow-disks-recover` shows that a replica probes: orders were taken after 5.7 s, and after 33.6 s without the fix.
 The other cases of elections on slow disks came out the same before and after, in one run each.

@@ -3,7 +3,7 @@
 **Found by** the project's own runs of `simulate`, which [left it untraced](distant-users-wait-after-two-attempts.md), and by an independent test of the core on real processes. Models ran both.
 
 **How it showed.** With round trips of 200 ms and transactions of 100 KB, a dead leader's sound successor lost its turn in 6 runs of 24. From 240 ms on, leaders were also deposed with no fault at all, 7 of 35
-(`cases/distant-leaders-deposed-as-they-open`).
+(`testing/cases/saving/distant-leaders-deposed-as-they-open`).
 
 **Causes.** A trace of every message showed two.
 

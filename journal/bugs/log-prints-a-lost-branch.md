@@ -18,4 +18,4 @@ or make the command fail after its timeout.
 **Test.** `api::a_range_ignores_a_saved_tail_that_a_checkpoint_has_outrun`, with four shapes of the sound log and both orders of the nodes.
 I saw it fail before the fix, with the lost entries read.
 
-**Case.** `cases/log-fails-because-one-node-is-on-a-lost-branch` passes, with and without `--control`, in one run of each.
+**Case.** `testing/cases/reading/log-fails-because-one-node-is-on-a-lost-branch` passes, with and without `--control`, in one run of each.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Every link took 40 ms more, with no limit on any line. For 30 s most transactions were refused, and the rest waited for seconds (`cases/a-step-in-latency-stops-saving`).
+Every link took 40 ms more, with no limit on any line. For 30 s most transactions were refused, and the rest waited for seconds (`testing/cases/network/a-step-in-latency-stops-saving`).
 
 ## Cause
 
@@ -15,8 +15,8 @@ A receiver calls all delay above the least of the last 15 to 30 s a queue. The s
 If the least delay was level within 2 ms over two windows of 300 ms after a cut, and nine tenths had arrived, the sender restored its rate, and each link subtracted the delay that it reported.
 
 An independent test of that fix, which a model ran, found two faults. A queue that other traffic keeps full is level too, and once it was subtracted nothing showed it again. The gateway flooded its line: waits of 8 to 17 s against
-2.5 to 4.1 s, and up to 91,000 dropped packets against under 350 (`cases/gateway-floods-a-shared-line-that-it-takes-for-distance`). And a delay that grows gradually, or varies by 10 ms, is never level
-(`cases/links-that-get-longer-unsteadily-stop-saving`).
+2.5 to 4.1 s, and up to 91,000 dropped packets against under 350 (`testing/cases/network/gateway-floods-a-shared-line-that-it-takes-for-distance`). And a delay that grows gradually, or varies by 10 ms, is never level
+(`testing/cases/network/links-that-get-longer-unsteadily-stop-saving`).
 
 Moving the base at the receiver would mend its count of losses too. But a receiver cannot know that the rate was cut.
 
@@ -41,7 +41,7 @@ The protocol hears of a line's rate only once the first experiment is over, so a
 
 ## A regression
 
-An independent test of this fix, which a model ran, found that on a shared line with a queue of 1 s the gateway forgot that its line was thin, and led again, in 6 runs of 12 (`cases/gateway-on-a-full-line-with-a-deep-queue-leads-again`).
+An independent test of this fix, which a model ran, found that on a shared line with a queue of 1 s the gateway forgot that its line was thin, and led again, in 6 runs of 12 (`testing/cases/saving/gateway-on-a-full-line-with-a-deep-queue-leads-again`).
 Such a queue hardly drops. Its growth was hidden by an allowance of twice the pace under the cut, and failed a trial only in its first second or so.
 
 The allowance is smaller and ends at 100 ms, growth that stays fails a trial at any age, and a line that has failed one counts as thin for a minute. `a_deep_queue_that_other_traffic_keeps_up_leaves_the_line_known` was seen to fail without that.
@@ -79,4 +79,4 @@ whose limit vanishes gets its earlier size back. `a_limit_that_vanishes_leaves_t
 The cost is that a gateway on a shared line forwards a whole window as a trial begins.
 
 Growth that comes after the lifting still fails the trial: three steps of 40 ms limit a node for 9 s (`links_that_get_longer_in_several_steps_limit_the_node_only_briefly`, expected to fail).
-So does slow growth by over 100 ms, which an independent test found and a model ran (`cases/links-that-get-longer-slowly-by-180-ms-stop-saving`). A deep queue that other traffic fills looks the same, and allowing more brought the regression above.
+So does slow growth by over 100 ms, which an independent test found and a model ran (`testing/cases/network/links-that-get-longer-slowly-by-180-ms-stop-saving`). A deep queue that other traffic fills looks the same, and allowing more brought the regression above.

@@ -11,4 +11,4 @@ Doubling one shared time would have let each further node that trickles cost twi
 
 **Cost.** Two nodes in a row that trickle cost 75 s more, if no rival overtakes them.
 
-**Tests.** `a_slow_line_is_learnt_once_for_all_nodes`, its namesake in TypeScript, and `cases/subscription-starts-late-on-a-slow-line-with-many-nodes`.
+**Tests.** `a_slow_line_is_learnt_once_for_all_nodes`, its namesake in TypeScript, and `testing/cases/reading/subscription-starts-late-on-a-slow-line-with-many-nodes`.

@@ -11,4 +11,4 @@ This describes release 0.3.0. [Tickets on the ledger](../moves.md) have since re
 **Why it stays.** The five and one of the older two are a quorum. They can have run without the gateway on its own disk, and be on backups of that time. Every file is the same in both runs, and in that one a final entry is lost.
 To count a vouched folder as a copy would end this wait and allow that loss. Undoing the fix would too.
 
-**Test.** `cases/move-of-all-waits-if-one-was-vouched-for` is expected to fail.
+**Test.** `testing/cases/backups/move-of-all-waits-if-one-was-vouched-for` is expected to fail.

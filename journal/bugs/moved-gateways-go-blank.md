@@ -25,7 +25,7 @@ It rests on one assumption about time. The first presence that this honest peer 
 **Cost.** A new message. A start needs an answer from one more peer, which is still no more than a quorum. A copy that is not borne out waits a second before it votes as a blank one.
 
 **Left.** With fewer peers that have stayed up, after a second start on the copy, or once it has skipped ahead, the copy is given up as before, and [`vouch` undoes that](moved-from-a-full-disk.md).
-`cases/moved-gateways-a-crash-and-a-restart-stop-the-chain` is expected to fail. Peers could keep what they have heard on disk, which was not tried.
+`testing/cases/backups/moved-gateways-a-crash-and-a-restart-stop-the-chain` is expected to fail. Peers could keep what they have heard on disk, which was not tried.
 
 **Tests.** The simulator's `gateways_that_are_moved_while_the_chain_goes_on_keep_their_votes_for_the_next_crash` and the case `moved-gateways-and-one-crash-stop-the-chain` were expected to fail before, and are unchanged.
 The protocol's `moves.rs` has the limits of the rule. `peers_that_have_heard_no_later_wish_do_not_bear_a_copy_out` and the case `backups-borne-out-by-peers-that-were-cut-off` keep the first attempt from coming back.

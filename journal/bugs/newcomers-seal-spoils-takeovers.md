@@ -13,4 +13,4 @@ The same mistake let in a gateway that has left, whose key a witness may have fo
 **Cost.** None.
 
 **Test.** `an_opening_has_no_vote_or_seal_of_a_gateway_whose_set_is_still_to_come` checks a leader's opening against the shorter schedule. It was seen to fail without the fix.
-`cases/takeovers-refused-for-a-newcomers-seal` is right: 11 leaders were paused, no takeover was refused, and saving never paused for 0.5 s.
+`testing/cases/saving/takeovers-refused-for-a-newcomers-seal` is right: 11 leaders were paused, no takeover was refused, and saving never paused for 0.5 s.

@@ -39,7 +39,7 @@ The tests are `a_piece_is_kept_however_long_the_disks_take` and `no_pile_of_bloc
 
 **Open: an election on such disks takes minutes.** With syncs of 10 s and one pause of the leader, a transaction settled within 240 s in one run of two, and in neither of two before these fixes, at a load of about 250.
 The wait of eight syncs was the attempt. It counts only once two writes have been slow, so the first terms still end each other. An election that comes by chance also fails the case above, as it did one run of its control.
-`cases/ledger-election-takes-minutes-on-very-slow-disks` is expected to fail.
+`testing/cases/ledger/ledger-election-takes-minutes-on-very-slow-disks` is expected to fail.
 
 **Tests.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
 `the_wait_doubles_with_each_failed_term_and_ends_with_a_second_commit` checks the waits on a made-up clock.

@@ -12,4 +12,4 @@
 
 **Test.** "a node that is sending has a quarter of the time before the next is asked", on a fake clock. I saw it fail without the fix.
 
-**Case.** `cases/outcome-never-ends-on-a-slow-line` passes, with and without `--control`.
+**Case.** `testing/cases/clients/outcome-never-ends-on-a-slow-line` passes, with and without `--control`.

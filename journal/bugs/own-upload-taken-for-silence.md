@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients and the API, which a model ran.
 
-**How it showed.** On an uplink of 384 kbit/s a payload of 128 KiB takes 5.7 s. With eight gateways listed, neither client got it saved (`cases/large-send-fails-on-a-slow-uplink`).
+**How it showed.** On an uplink of 384 kbit/s a payload of 128 KiB takes 5.7 s. With eight gateways listed, neither client got it saved (`testing/cases/clients/large-send-fails-on-a-slow-uplink`).
 
 **Cause.** After a second they offered it to the next gateway too. The copies split the line, and none arrived in time.
 

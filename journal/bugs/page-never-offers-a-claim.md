@@ -13,4 +13,4 @@ it sends those to [the path for long claims](r12-sizes-against-limits.md), which
 
 **Test.** The page's "a broken promise is followed to its compensation" begins at `lost`. I saw it fail with the old condition.
 
-**Case.** `cases/live-page-never-offers-to-claim-an-unreported-loss` passes, with and without `--control`.
+**Case.** `testing/cases/clients/live-page-never-offers-to-claim-an-unreported-loss` passes, with and without `--control`.

@@ -12,4 +12,4 @@
 
 **Test.** `api::a_proof_is_listed_after_the_node_has_forgotten_its_epoch`. I saw it fail with the old filter.
 
-**Case.** `cases/proofs-vanish-from-tw-offences` passes, with and without `--control`.
+**Case.** `testing/cases/slashing/proofs-vanish-from-tw-offences` passes, with and without `--control`.

@@ -14,4 +14,4 @@ can pass it. `a_slot_is_not_ended_for_a_gateway_without_whose_record_no_takeover
 
 **Test.** `an_early_slot_is_ended_for_one_restarted_gateway_if_the_others_that_are_up_are_no_quorum`. It was seen to fail without the fix.
 
-`cases/one-empty-disk-in-an-early-slot-needs-a-sign-off` is right with and without `--control`.
+`testing/cases/sign-offs/one-empty-disk-in-an-early-slot-needs-a-sign-off` is right with and without `--control`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients and the API, which a model ran. [Giving each rival its own rest](subscription-stays-with-two-slow-nodes.md) caused it.
 
-**How it showed.** The log grew at 72% of a line of 1.5 Mbit/s. Both clients fetched nearly every page twice, and fell further behind (`cases/slow-line-reader-with-many-nodes-never-catches-up`).
+**How it showed.** The log grew at 72% of a line of 1.5 Mbit/s. Both clients fetched nearly every page twice, and fell further behind (`testing/cases/reading/slow-line-reader-with-many-nodes-never-catches-up`).
 
 **Cause.** A rival rests for 64 times its waste, so of 63 one was always due. And each took half of the line until the step ended.
 

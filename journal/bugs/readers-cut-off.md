@@ -5,7 +5,7 @@
 ## How it showed
 
 150 addresses subscribed from index 0 and read at 400 kB/s. The node closed about half of the subscriptions, and dozens of connections that awaited
-a promise for an ordered payment (`cases/readers-catching-up-are-cut-off-with-their-payments`).
+a promise for an ordered payment (`testing/cases/overload/readers-catching-up-are-cut-off-with-their-payments`).
 
 ## Cause
 

@@ -3,7 +3,7 @@
 **Found by** reading, which a model did, after an independent test that a model ran had reported slow calls of `outcome` and `lookup`. An independent test of the clients, which a model ran, found it too.
 
 **How it showed.** The gateways had pruned over half of the log, and the ledger was down. Neither client could settle a transaction that had just expired, though every gateway held all
-of its slots (`cases/outcome-needs-the-ledger-for-a-recent-transaction`). Any chain that has run for long is pruned so far.
+of its slots (`testing/cases/clients/outcome-needs-the-ledger-for-a-recent-transaction`). Any chain that has run for long is pruned so far.
 
 **Cause.** The search for the first of those slots halved the whole log, so its first questions were for entries that only the ledger has.
 

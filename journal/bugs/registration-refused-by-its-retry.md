@@ -18,4 +18,4 @@ with other details.
 
 **Test.** `cluster::the_retry_of_a_registration_is_not_refused_because_its_zone_or_name_reads_otherwise`. I saw it fail before the fix, on the zone.
 
-**Case.** `cases/register-called-refused-by-its-own-retry` passes, with and without `--control`, in one run of each.
+**Case.** `testing/cases/operating/register-called-refused-by-its-own-retry` passes, with and without `--control`, in one run of each.

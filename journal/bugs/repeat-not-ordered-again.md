@@ -16,4 +16,4 @@ The finder also read that [a restarted gateway does not resend](restart-forgets-
 
 **Test.** `protocol::a_repeat_that_was_answered_from_the_log_goes_to_the_next_leader_once_if_its_fragment_loses`. I saw it fail before the fix.
 
-**Case.** `cases/lost-transaction-not-ordered-again-after-a-failover` passes, with and without `--control`.
+**Case.** `testing/cases/saving/lost-transaction-not-ordered-again-after-a-failover` passes, with and without `--control`.

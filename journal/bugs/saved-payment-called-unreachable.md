@@ -18,4 +18,4 @@ an order's command prints its retry for every failure to get an answer. Neither 
 
 **Test.** `api::a_gateway_that_stops_before_its_promise_is_checked_leaves_the_outcome_unknown`. I saw it fail with `Unreachable` before the fix.
 
-**Case.** `cases/send-says-cannot-reach-but-is-ordered` passes, with and without `--control`, in one run of each.
+**Case.** `testing/cases/clients/send-says-cannot-reach-but-is-ordered` passes, with and without `--control`, in one run of each.

@@ -10,7 +10,7 @@
 whether they get there by steps or by drift. Every gateway works it out from the log and the ledger alone, so one that restarts agrees with the others.
 
 **A regression.** At first such a log went to the whole half lookahead. A further independent test, which a model ran, stepped the clocks by 45 s and then by a day. The chain leapt to 150 s,
-which halved the schedule's reserve and made one slot last 150 s after the correction (`cases/clocks-a-day-ahead-push-the-chain-150-s-ahead`).
+which halved the schedule's reserve and made one slot last 150 s after the correction (`testing/cases/clocks/clocks-a-day-ahead-push-the-chain-150-s-ahead`).
 
 | Idea that lost, on paper | Why |
 | --- | --- |
@@ -22,5 +22,5 @@ which halved the schedule's reserve and made one slot last 150 s after the corre
 
 **What is left.** Gateways that all start on clocks over half a lookahead ahead may leap before they hear the ledger. One slot can then last for as long as they are beyond that limit.
 
-**Tests.** `the_chains_time_never_falls_back_while_the_clocks_get_ahead_of_the_ledgers_by_steps_or_drift`, `clocks_that_are_overruled_leave_the_chain_about_the_lead_that_it_has`, the simulator's `leaders_keep_taking_turns_after_a_second_step_of_all_clocks`, and `cases/second-clock-step-makes-one-slot-last-minutes`.
-`cases/one-slot-lasts-four-minutes-on-clocks-250-s-ahead` used to pass as soon as the chain had not followed the clocks, and so on a stopped chain too. It now always asks for turns and saving.
+**Tests.** `the_chains_time_never_falls_back_while_the_clocks_get_ahead_of_the_ledgers_by_steps_or_drift`, `clocks_that_are_overruled_leave_the_chain_about_the_lead_that_it_has`, the simulator's `leaders_keep_taking_turns_after_a_second_step_of_all_clocks`, and `testing/cases/clocks/second-clock-step-makes-one-slot-last-minutes`.
+`testing/cases/clocks/one-slot-lasts-four-minutes-on-clocks-250-s-ahead` used to pass as soon as the chain had not followed the clocks, and so on a stopped chain too. It now always asks for turns and saving.

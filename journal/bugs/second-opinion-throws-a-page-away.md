@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients and the API, which a model ran.
 
-**How it showed.** With two nodes and pages that took over 3 s, `log --follow` fell behind for ever (`cases/log-follow-throws-away-every-second-page-on-a-slow-line`).
+**How it showed.** With two nodes and pages that took over 3 s, `log --follow` fell behind for ever (`testing/cases/reading/log-follow-throws-away-every-second-page-on-a-slow-line`).
 
 **Cause.** A page that had arrived and was not yet taken counted as nothing new, so another node was asked. Its answer was acted on after the next page had arrived, and the move dropped that page.
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-With the ledger down and 24 wallets behind one address, `send` failed after 16 s for a payment that was saved (`cases/send-fails-behind-balance-calls-in-a-ledger-outage`).
+With the ledger down and 24 wallets behind one address, `send` failed after 16 s for a payment that was saved (`testing/cases/clients/send-fails-behind-balance-calls-in-a-ledger-outage`).
 
 ## Cause
 

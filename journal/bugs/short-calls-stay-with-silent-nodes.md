@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients' fixes, which a model ran, as a lead.
 
-**How it showed.** With three of eight gateways paused and `timeoutMs: 2000`, every `outcome` of one TypeScript client failed (`cases/short-outcomes-never-leave-a-silent-gateway`).
+**How it showed.** With three of eight gateways paused and `timeoutMs: 2000`, every `outcome` of one TypeScript client failed (`testing/cases/clients/short-outcomes-never-leave-a-silent-gateway`).
 The other two rows showed on a mock clock.
 
 | Call | Cause | Fix |

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients' fixes, which a model ran. [Sharing the timeout among a call's steps](calls-outlast-their-timeouts.md) caused it.
 
-**How it showed.** With the first of eight gateways paused and `timeoutMs: 2000`, every `send` of one client failed (`cases/typescript-send-never-leaves-a-silent-gateway`).
+**How it showed.** With the first of eight gateways paused and `timeoutMs: 2000`, every `send` of one client failed (`testing/cases/clients/typescript-send-never-leaves-a-silent-gateway`).
 
 **Cause.** A node had a second of silence before the next was asked, and only then went to the back of the line. Each of a signing's two steps had a second at most, so it ended first.
 Any step with so little time did the same, and so did a `wait` of up to 6 s.

@@ -25,5 +25,5 @@ A gateway that first starts after the genesis time may refuse the slot named by 
 The first two were seen to fail without the fix. The simulator's tests of sign-offs and backups pass.
 
 The tester's case gained no lead in 60 restarts on a loaded machine, and so passed without its trigger. With `LEAD=4` it had one, and saved after 4 s.
-`cases/sign-off-refuses-the-slot-that-the-status-names` gains its lead before the genesis time instead, and checks that it has one. Five gateways refuse there without the fix. With it none does, and saving resumes after 4 s.
+`testing/cases/sign-offs/sign-off-refuses-the-slot-that-the-status-names` gains its lead before the genesis time instead, and checks that it has one. Five gateways refuse there without the fix. With it none does, and saving resumes after 4 s.
 These are right too, each in one run: `sign-off-refused-when-only-the-ledgers-clock-is-off`, `sign-off-after-disks-lost-before-the-start-time-stops-saving`, and the three cases of slashings after a sign-off in the bound's journal file. I ran no controls.

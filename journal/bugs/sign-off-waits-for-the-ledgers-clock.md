@@ -11,4 +11,4 @@
 **Cost.** A ledger whose time is ahead raises the slot to sign off by as much, up to the schedule's end.
 
 **Tests.** `forgotten_votes_are_bounded_by_the_ledgers_time_and_log_if_those_are_ahead`, which was seen to fail without the fix, and the API's `a_clock_that_differs_from_the_ledgers_bars_no_sign_off`. The second replaces `with_too_few_disks_left_a_sign_off_needs_a_right_clock`, which demanded the refusal.
-`cases/sign-off-refused-when-only-the-ledgers-clock-is-off` saves 1 s after the sign-off. In `cases/empty-disks-on-slow-clocks-slashed-after-a-sign-off` nobody is slashed.
+`testing/cases/sign-offs/sign-off-refused-when-only-the-ledgers-clock-is-off` saves 1 s after the sign-off. In `testing/cases/sign-offs/empty-disks-on-slow-clocks-slashed-after-a-sign-off` nobody is slashed.

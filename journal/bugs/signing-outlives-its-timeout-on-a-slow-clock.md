@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients' fixes, which a model ran.
 
-**How it showed.** The user's clock was 50 minutes slow, and four paused nodes came before the only sound one. `send --timeout 6` took 26 s (`cases/signing-outlives-its-timeout-on-a-slow-clock`).
+**How it showed.** The user's clock was 50 minutes slow, and four paused nodes came before the only sound one. `send --timeout 6` took 26 s (`testing/cases/clients/signing-outlives-its-timeout-on-a-slow-clock`).
 With eight it took 61 s, and was refused as expired.
 
 **Cause.** With a single opinion on the slot, the signing checks it against a signed epoch. It asked for that with no deadline, from the silent nodes on. And it took the slot as it was when the node had named it.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the fixes, which a model ran. [The fix of E15](e15-promise-leaves-before-its-record.md) caused it.
 
-**How it showed.** One gateway's syncs took 300 ms. Its users waited 316 to 623 ms at the median, and `/readyz` was 200 (`cases/slow-disk-delays-every-promise-of-a-ready-gateway`).
+**How it showed.** One gateway's syncs took 300 ms. Its users waited 316 to 623 ms at the median, and `/readyz` was 200 (`testing/cases/disks/slow-disk-delays-every-promise-of-a-ready-gateway`).
 
 **Cause.** One thread synced, so an answer waited for the running sync, then its own, and in a new slot for the folder's too. Readiness knew only a disk that is stuck for a second.
 

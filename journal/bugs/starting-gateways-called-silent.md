@@ -8,4 +8,4 @@
 
 **Fix.** Such a question counts as a sign of life in the status and the metrics. A gateway that was heard starting and then fell silent is `down`, not `unheard`. Votes and takeovers do not use either.
 
-**Tests.** `a_gateway_that_is_starting_is_silent_only_since_its_last_question`, and `cases/peer-down-alert-accuses-gateways-that-are-up`.
+**Tests.** `a_gateway_that_is_starting_is_silent_only_since_its_last_question`, and `testing/cases/operating/peer-down-alert-accuses-gateways-that-are-up`.

@@ -20,5 +20,5 @@ At 1 Mbit/s with eight nodes, a log that the line brings in 14 s took 29 s (Type
 **Tests.** "a rival that was no faster keeps no other from its turn, and gets one again itself" failed on the earlier TypeScript client.
 The three tests in `crates/client/src/rivals.rs` call new functions, so I saw them fail on a copy with the old rule put back: one lost race holds all rivals back for good, and their order is fixed.
 
-**Cases.** One run of each, on a loaded machine. `cases/subscription-stays-with-two-slow-nodes` is right, after 7 s (TypeScript) and 8 s (Rust). With seven slow nodes of eight it took 11 s and 18 s.
+**Cases.** One run of each, on a loaded machine. `testing/cases/reading/subscription-stays-with-two-slow-nodes` is right, after 7 s (TypeScript) and 8 s (Rust). With seven slow nodes of eight it took 11 s and 18 s.
 `subscription-starves-on-a-slow-line-with-many-nodes`, `log-follow-never-advances-on-a-slow-line`, `subscribe-held-for-minutes-by-a-trickling-node` and `subscribe-hangs-when-a-node-stalls-mid-answer` are still right.

@@ -19,7 +19,7 @@ Two pages at once halve a slow line, so the head start grows to one and a half t
 **The race starved slow lines.** That was found by an independent test of these fixes, which a model ran: at 1 Mbit/s with eight honest nodes, no entry came in 90 s. One more download began each second, and the head start grew only after a success.
 I had run the slow line's case, but its reader has one node. Only one rival fetches a page at a time, and after a shared step that fails, the head start is twice that step. A slow line still loses up to one step to learn that,
 and two nodes that both trickle hold a reader as long as one did before. The test is "one rival at a time fetches a page, and none once that has been in vain"; in Rust only
-`cases/subscription-starves-on-a-slow-line-with-many-nodes` shows it.
+`testing/cases/reading/subscription-starves-on-a-slow-line-with-many-nodes` shows it.
 That fix [kept a reader with two slow nodes](subscription-stays-with-two-slow-nodes.md), so each rival has a head start of its own.
 
 The tests are "a node that trickles is overtaken, however much time it has left" and `api::a_subscription_overtakes_a_node_that_trickles_before_it_gives_up_on_it`. I saw both fail without the race.
@@ -28,4 +28,4 @@ The tests are "a node that trickles is overtaken, however much time it has left"
 
 **Test.** "a node gets more time only for an entry that it proves, or if all nodes are slow". I saw it fail before the fix, with the time doubling.
 
-**Case.** `cases/subscribe-held-for-minutes-by-a-trickling-node` passes, with and without `--control`, in one run of each.
+**Case.** `testing/cases/reading/subscribe-held-for-minutes-by-a-trickling-node` passes, with and without `--control`, in one run of each.

@@ -10,5 +10,5 @@
 
 **Test.** "a block from before the genesis time is not overdue until after that time". I saw it fail without the fix.
 
-**Case.** `cases/typescript-takes-an-early-block-for-overdue` is wrong without the fix and right with it, in one run of each.
+**Case.** `testing/cases/clients/typescript-takes-an-early-block-for-overdue` is wrong without the fix and right with it, in one run of each.
 My first version stopped the restarts at the first block, and was right without the fix too. The case goes on to 28 restarts, as the tester did.

@@ -12,4 +12,4 @@
 
 **Test.** `cluster::an_update_of_the_api_alone_waits_for_its_block`, which I saw fail before the fix.
 
-**Case.** `cases/update-says-a-block-has-it-too-early` passes, with and without `--control`, in one run of each.
+**Case.** `testing/cases/operating/update-says-a-block-has-it-too-early` passes, with and without `--control`, in one run of each.

@@ -18,5 +18,5 @@ A wait that times out gives its promise: in `Error::Unknown`, in `UnconfirmedErr
 **Tests.** `api::a_wait_sends_again_what_has_lost_on_a_quiet_chain` and `a_wait_that_times_out_gives_the_promise_that_it_holds`, and in TypeScript "a wait throws if the final log leaves the position vacant" and
 "a submission that is saved and gets no further gives its promise". I saw all four fail without the fix.
 
-**Cases.** `cases/send-drops-a-promise-lost-on-a-quiet-chain` and `cases/wait-never-sees-a-promise-lost-on-a-quiet-chain` pass, with and without `--control`.
+**Cases.** `testing/cases/clients/send-drops-a-promise-lost-on-a-quiet-chain` and `testing/cases/clients/wait-never-sees-a-promise-lost-on-a-quiet-chain` pass, with and without `--control`.
 The first had waited for the fate `lost`, and could not set up with the fix: the transaction is back at its index before a block shows the vacancy. It now checks that the final log has passed the fragment over.

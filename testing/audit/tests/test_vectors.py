@@ -7,17 +7,16 @@ from pathlib import Path
 
 import pytest
 from nacl.signing import SigningKey
-
-from audit import formats as f
-from audit import offences, state
-from audit.borsh import InvalidError, Json, variant
-from audit.chain import Chain
-from audit.checks import misplaced_successors
-from audit.lanes import single_path
+from testing.audit import formats as f
+from testing.audit import offences, state
+from testing.audit.borsh import InvalidError, Json, variant
+from testing.audit.chain import Chain
+from testing.audit.checks import misplaced_successors
+from testing.audit.lanes import single_path
 
 
 def vectors(name: str) -> Json:
-    return json.loads((Path(__file__).parents[2] / "vectors" / f"{name}.json").read_text())
+    return json.loads((Path(__file__).parents[3] / "vectors" / f"{name}.json").read_text())
 
 
 def chain_with(epochs: list[Json]) -> Chain:

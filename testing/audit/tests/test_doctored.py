@@ -5,16 +5,15 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-
-from audit import formats as f
-from audit import record as r
-from audit.borsh import Json
-from audit.checks import CHECKS
-from audit.report import summarize
+from testing.audit import formats as f
+from testing.audit import record as r
+from testing.audit.borsh import Json
+from testing.audit.checks import CHECKS
+from testing.audit.report import summarize
 
 from .story import FORKED_SLOT, STAKE, Story
 
-ROOT = Path(__file__).parents[2]
+ROOT = Path(__file__).parents[3]
 Doctor = Callable[[Story], object]
 CASES: list[tuple[str, Doctor, int]] = []
 
@@ -620,7 +619,7 @@ def test_a_doctored_record_is_caught(check: str, doctor: Doctor, version: int) -
 def test_every_check_has_a_doctored_record_and_a_listed_promise() -> None:
     names = {check.__name__ for check in CHECKS}
     assert {check for check, _, _ in CASES} == names
-    for page in ("audit/README.md", "docs/internals/checking.md"):
+    for page in ("testing/audit/README.md", "docs/internals/checking.md"):
         assert [name for name in names if f"`{name}`" not in (ROOT / page).read_text()] == []
 
 

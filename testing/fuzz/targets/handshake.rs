@@ -4,17 +4,17 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/net/src/cipher.rs"]
+#[path = "../../../crates/net/src/cipher.rs"]
 mod cipher;
-#[path = "../../crates/erasure/src/lib.rs"]
+#[path = "../../../crates/erasure/src/lib.rs"]
 mod code;
-#[path = "../../crates/net/src/handshake.rs"]
+#[path = "../../../crates/net/src/handshake.rs"]
 mod handshake;
-#[path = "../../crates/net/src/message.rs"]
+#[path = "../../../crates/net/src/message.rs"]
 mod message;
-#[path = "../../crates/net/src/version.rs"]
+#[path = "../../../crates/net/src/version.rs"]
 mod version;
-#[path = "../../crates/net/src/wire.rs"]
+#[path = "../../../crates/net/src/wire.rs"]
 mod wire;
 
 use std::sync::LazyLock;

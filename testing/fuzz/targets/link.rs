@@ -4,15 +4,15 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/erasure/src/lib.rs"]
+#[path = "../../../crates/erasure/src/lib.rs"]
 mod code;
-#[path = "../../crates/net/src/links/format.rs"]
+#[path = "../../../crates/net/src/links/format.rs"]
 mod format;
-#[path = "../../crates/net/src/message.rs"]
+#[path = "../../../crates/net/src/message.rs"]
 mod message;
-#[path = "../../crates/net/src/links/reassembly.rs"]
+#[path = "../../../crates/net/src/links/reassembly.rs"]
 mod reassembly;
-#[path = "../../crates/net/src/wire.rs"]
+#[path = "../../../crates/net/src/wire.rs"]
 mod wire;
 
 use code::sliding::{Decoder, WINDOW_SYMBOLS};

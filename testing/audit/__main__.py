@@ -18,7 +18,7 @@ LAB_WARMUP_S = 4
 
 
 def parser() -> argparse.ArgumentParser:
-    top = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    top = argparse.ArgumentParser(prog="python -m testing.audit", description=__doc__)
     commands = top.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a scenario's cluster, and audit it")
     run.add_argument("scenario", type=Path, help="with [[round]] for a devnet, else for the lab")

@@ -4,7 +4,7 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/api/src/frames.rs"]
+#[path = "../../../crates/api/src/frames.rs"]
 mod frames;
 
 use bytes::BytesMut;

@@ -4,17 +4,17 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/net/src/assembly.rs"]
+#[path = "../../../crates/net/src/assembly.rs"]
 mod assembly;
-#[path = "../../crates/erasure/src/lib.rs"]
+#[path = "../../../crates/erasure/src/lib.rs"]
 mod code;
-#[path = "../../crates/net/src/inbound.rs"]
+#[path = "../../../crates/net/src/inbound.rs"]
 mod inbound;
-#[path = "../../crates/net/src/limits.rs"]
+#[path = "../../../crates/net/src/limits.rs"]
 mod limits;
-#[path = "../../crates/net/src/message.rs"]
+#[path = "../../../crates/net/src/message.rs"]
 mod message;
-#[path = "../../crates/net/src/wire.rs"]
+#[path = "../../../crates/net/src/wire.rs"]
 mod wire;
 
 use message::Class;

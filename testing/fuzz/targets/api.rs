@@ -6,13 +6,13 @@ use std::sync::{LazyLock, Mutex};
 use damage::{Calls, Pages};
 use tidewater_fuzz::edits;
 
-#[path = "../../crates/api/tests/api/damage.rs"]
+#[path = "../../../crates/api/tests/api/damage.rs"]
 mod damage;
 #[allow(dead_code)]
-#[path = "../../crates/api/tests/api/node.rs"]
+#[path = "../../../crates/api/tests/api/node.rs"]
 mod node;
 #[allow(dead_code)]
-#[path = "../../crates/api/tests/api/world.rs"]
+#[path = "../../../crates/api/tests/api/world.rs"]
 mod world;
 
 static CALLS: LazyLock<Mutex<Calls>> = LazyLock::new(|| Mutex::new(Calls::start()));

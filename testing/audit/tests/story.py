@@ -7,11 +7,10 @@ fragment saved, is slashed, and the loser is paid.
 from typing import Any
 
 from nacl.signing import SigningKey
-
-from audit import formats as f
-from audit import record as r
-from audit.borsh import Json
-from audit.chain import Chain
+from testing.audit import formats as f
+from testing.audit import record as r
+from testing.audit.borsh import Json
+from testing.audit.chain import Chain
 
 from .test_vectors import vectors
 
