@@ -87,3 +87,24 @@ that ships. So 11-7-7 is a variant in `scripts/mutants` that must pass, and it d
 - A fault meant for the other holders could fall on those that had just been rolled back, so that test reached its branch in 19 runs of 40.
 - Two lying witnesses sign whatever the other has. A flood of headers overflowed their memory of that, and `liars` 34333 on 1403ffd never ended.
   The rest of that campaign of 5,000 was lost with it.
+
+## How often the rare paths ran
+
+This campaign had `--pinned --seed 33000`.
+
+| | `crashes` | `liars` |
+| --- | --: | --: |
+| **runs** | **1,500** | **2,000** |
+| faults | 12,589 | 17,416 |
+| takeover | 3,380 | 6,416 |
+| takeover on the fewest seals | 691 | 928 |
+| takeover on restarted seals | 875 | 447 |
+| takeover with an old disk's seal | 475 | 284 |
+| takeover across a change of size | 251 | 319 |
+| saved across a partition | 0 | 25,145 |
+| five copies kept without a certificate | 3,051 | 2,233 |
+| runs with nuisances alone | 0 | 95 |
+| slashing | 0 | 3,734 |
+| claim paid | 0 | 25,168 |
+| saved fragment lost to its signer's other one | 0 | 10 |
+| stall of over 5 s | 0 | 1 |

@@ -79,7 +79,7 @@ On separate machines, gateways that fed 960 starved followers sent 331 Mbit/s, a
 suspected, but arithmetic explains most of it. Each gateway fed five shards, 1.25 times a 70 Mbit/s stream, and coding for 20% loss nearly
 doubled that. A witness also received the whole relay, only to feed it. On top came 2 MiB pages, with limits for each peer but none in total.
 
-[The rules now](../docs/internals/relay.md#what-followers-cost-a-gateway) give each of many gateways one stripe, and everything else one ration. To
+[The rules now](../docs/internals/relay.md#followers) give each of many gateways one stripe, and everything else one ration. To
 reproduce the case on one machine, 40 followers were pinned to one core for 18 s, beside 25 gateways at 40,000 transactions a second with 20% loss
 and 16,000-byte datagrams. Each column is one run, and the second also has other changes to the leader's traffic.
 
@@ -158,7 +158,7 @@ The first four rows add up, on 16 threads. In the others one part is left out, o
 | Before | 14,123 | 11,367 |
 | Redundancy kept for late followers | 13,206 | 5,291 |
 | Cheaper session ids, and fewer probes on idle links only | 12,878, 13,697 | 5,696, 7,176 |
-| Fewer probes on all followers' links, and [waits that follow the read delay](../docs/internals/relay.md#short-of-processor-time) | 922 | 612 |
+| Fewer probes on all followers' links, and [waits that follow the read delay](../docs/internals/relay.md#fetching) | 922 | 612 |
 | All of it, on 14 threads | 3,178, 3,531 | 950, 869 |
 | Without the read delay | 13,533, 13,402 | 5,484, 4,130 |
 | Without the kept redundancy | 9,011, 10,748 | 1,997, 2,402 |

@@ -100,7 +100,7 @@ submits in bursts every 100 ms, inside the validator, so there is no client hop.
 
 - 20 vCPUs (AMD EPYC) for all members and the client together. One ext4 virtual disk for all members, so their fsyncs
   compete; a lone 4 KiB fdatasync took 0.29 ms at p50. No network delay.
-- [`testing/peers/run`](../docs/internals/yardsticks.md#etcd-and-nats) starts a fresh cluster for each run in a private network namespace; `--help` has examples.
+- [`testing/peers/run`](../docs/internals/lab.md#yardsticks) starts a fresh cluster for each run in a private network namespace; `--help` has examples.
   Runs are short: 2 s of warm-up, then 4-8 s measured (7-14 s with a kill). Compaction and long-run growth are not covered.
 - The client is open-loop on 8 connections, times each transaction from its intended send time
   and never retries. Its pacer lagged at most 11 ms, except 19 ms in one overloaded run. Load goes to the leader, or in

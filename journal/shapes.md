@@ -9,7 +9,7 @@ the shape stays, and the node's saving path is what must be rewritten. [The prof
 
 ## Method
 
-The bare program is [`shapes`](../docs/internals/yardsticks.md#shapes). It is a bound that the product will not quite reach, since it has no clients, encryption, followers or
+The bare program is [`shapes`](../docs/reference/lab.md#shapes). It is a bound that the product will not quite reach, since it has no clients, encryption, followers or
 handoffs, and counts an ideal code in place of coding.
 
 64 four-core virtual machines with IFMA ran a gateway each. Three more ran the ledger, and 16 one-core machines two followers each. The machines' network had the round

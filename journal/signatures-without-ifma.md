@@ -132,3 +132,19 @@ No loop was blocked for 4 ms, and one waited that long for a core.
 | Half-size scalars | A third of a lone check, which is under 1% of `peak` |
 | Gateways' tables with six bits | 15% of those checks, for 11 MB in each process |
 | Weights of 80 bits | 8%, but it changes the chance of passing a bad signature |
+
+## All engines side by side
+
+`cargo bench -p tidewater-rules --bench signatures`. These are the best times in microseconds, with warm caches, on one thread. Users are drawn from 3 million with a Zipf exponent of 1.
+The Intel Xeon (Emerald Rapids) was busy with other work, and the AMD EPYC (Zen 3) was idle.
+
+| Signatures | 1 user | 2 users | 16 | 64 | 512 | 1 gateway | 6 gateways | 64 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Xeon, IFMA | 27 | 40 | 101 | 282 | 1,563 | 12 | 25 | 273 |
+| Xeon, AVX-512 | 45 | 53 | 132 | 369 | 2,079 | 15 | 34 | 385 |
+| Xeon, AVX2 | 42 | 51 | 163 | 515 | 3,300 | 16 | 50 | 733 |
+| EPYC, AVX2 | 32 | 37 | 137 | 486 | 2,768 | 13 | 43 | 456 |
+
+- Signing takes 10 µs.
+- A certificate has six signatures with seven witnesses, and eight with ten. Six take about 70 µs when every cache is cold.
+- Finding one bad signature makes a batch cost about twice as much. A batch of only bad ones costs 35 to 60 µs for each.

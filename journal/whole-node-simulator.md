@@ -4,7 +4,7 @@
 
 Separate machines kept showing overloads that one machine and the random simulator did not. That simulator has no transport, no bandwidth
 and no cost for work, and offers a dozen transactions a second. A second one ran the relay alone. So no overload could be replayed, and
-each was met with one more rule. We wanted any scenario in virtual time, on the code that ships. [The manual](../docs/internals/virtual-time.md) describes
+each was met with one more rule. We wanted any scenario in virtual time, on the code that ships. [The manual](../docs/internals/lab.md#virtual-time) describes
 the result.
 
 ## How the simulator runs the node's threads
@@ -160,3 +160,24 @@ Its checks now run on whole nodes, in `lab/src/simulate/relay_tests.rs`, with tw
 A follower's lag now counts from being saved, and no longer from being published, under the same limit. A slow follower has a thin line in place
 of a fixed delay. The leader's cost is checked on one relay alone, since a whole gateway also talks to followers, and sends 3% more among 400
 than among 100. Its curve up to 10,000 followers is in `docs/relay.md` at `7de8819`; that many whole nodes do not fit in memory.
+
+## What a run took before 0.4.0
+
+These runs had eight threads of a busy machine (AMD EPYC). `fleet` had 1,200-byte datagrams and gigabit lines.
+
+| Scenario | Wall time | Processor time | Memory |
+| --- | --: | --: | --: |
+| `peak` | 2.6 minutes | 15 minutes | 11 GB |
+| `fleet` | 36 minutes | 3.5 hours | 48 GB |
+| `fleet`, with loss in bursts of four | 34 minutes | 4.1 hours | 36 GB |
+
+With 10,000 followers at 4,000 transactions a second, 6 s of traffic take 25 minutes on one thread, and 22 GB.
+
+Its waits against those of real machines, from before the new saving path:
+
+| Costs | Compared with | p50 | p99 |
+| --- | --- | --: | --: |
+| quiet | 20 gateways on quiet machines, 20% loss | +17% | +21% |
+| tunnelled | `peak` on crowded hosts, with a leader killed | +10% | -12 to -21% |
+| tunnelled | The same with 20% loss | +4 to +7% | -15 to -18% |
+| tunnelled | `bursty` on crowded hosts | -15% | -36% |

@@ -15,7 +15,7 @@ kernel's queue behind them for longer than their patience. The 8,192 places for 
 ## Fix
 
 The replica accepts whoever comes. When places run out, the quietest connection of the address that holds most is closed. That rule is
-the new crate `shares`, and [the docs](../../docs/internals/base-ledger.md#admission) list where it applies.
+the new crate `shares`, and [the docs](../../docs/reference/wire.md#room-on-the-port) list where it applies.
 
 - Addresses from which a replica has finished its handshake, or a gateway has sent a fresh signed clock report, keep half of the places.
   A key in a hello earns nothing.

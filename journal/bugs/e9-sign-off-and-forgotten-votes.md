@@ -25,7 +25,7 @@ schedule's last slot, since one clock had been an hour ahead for that moment. It
 Another independent tester, a model, then had the emptied gateways come back on clocks 100 s slow, which lowered the bound and got an honest leader slashed. So the bound goes by [the ledger's time](sign-off-waits-for-the-ledgers-clock.md) if that is later,
 and cannot fall after a sign-off. `a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon` was seen to fail before.
 
-A chain can also be ahead of both clocks: after [a leap on wrong ones](../../docs/internals/protocol.md#time), after restarts before the genesis time, or because the ledger's time is slow too. Its batches still settle, so the settled log shows that.
+A chain can also be ahead of both clocks: after [a leap on wrong ones](../../docs/internals/handoffs.md#time), after restarts before the genesis time, or because the ledger's time is slow too. Its batches still settle, so the settled log shows that.
 If it ends ahead of the time, the bound is 34 slots past its end. That allows for one takeover after the last batch, and for the wishes beyond it.
 
 [The fix of bug 48](48-restarts-before-the-start-time.md) lets a chain run far ahead before the genesis time, and an independent tester, a model, got an honest gateway slashed that way. For a start before that time the bound is

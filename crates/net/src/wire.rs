@@ -1,4 +1,4 @@
-//! The datagram formats. Integers are little-endian; docs/internals/network.md has the layout.
+//! The datagram formats. Integers are little-endian; docs/reference/wire.md has the layout.
 
 use bytes::{Buf, BufMut};
 

@@ -2,7 +2,7 @@
 //!
 //! The leader cuts each bundle into coded shards under one signature, and gives each to a gateway that sends it to the
 //! rest. Below the gateways the shards run down five trees, the stripes, and each follower relays in one stripe only.
-//! On every link they travel as [`Parcel`]s. `docs/internals/relay.md` gives the rules.
+//! On every link they travel as [`Parcel`]s. `docs/internals/relay.md` explains the design.
 //!
 //! A driver gives a [`Relay`] its inputs, takes the [`Output`]s from [`Relay::poll`], and calls [`Relay::tick`] at
 //! [`Relay::deadline`]. The same seed and inputs give the same outputs. Delivery is best effort and in any order: the

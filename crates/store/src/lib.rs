@@ -2,7 +2,7 @@
 //!
 //! A [`Writer`] appends records, as a rule without blocking, and a [`Log`] shows them at once. One thread writes and syncs the
 //! segment files; another indexes and prunes them; a third times the first.
-//! `docs/internals/storage.md` describes the files and what recovery does.
+//! `docs/internals/storage.md` explains the design, and `docs/reference/data-folders.md` lists the files.
 
 mod claim;
 mod cursor;

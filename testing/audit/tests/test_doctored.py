@@ -619,7 +619,7 @@ def test_a_doctored_record_is_caught(check: str, doctor: Doctor, version: int) -
 def test_every_check_has_a_doctored_record_and_a_listed_promise() -> None:
     names = {check.__name__ for check in CHECKS}
     assert {check for check, _, _ in CASES} == names
-    for page in ("testing/audit/README.md", "docs/internals/checking.md"):
+    for page in ("testing/audit/README.md", "docs/reference/checks.md"):
         assert [name for name in names if f"`{name}`" not in (ROOT / page).read_text()] == []
 
 
@@ -628,6 +628,6 @@ def test_every_test_that_the_manual_maps_to_a_promise_exists() -> None:
         files = (x for top in ("crates", "testing") for x in (ROOT / top / crate).rglob("*.rs"))
         return any(f"fn {test}(" in file.read_text() for file in files)
 
-    named = re.findall(r"`([\w-]+)::(\w+)`", (ROOT / "docs/internals/checking.md").read_text())
+    named = re.findall(r"`([\w-]+)::(\w+)`", (ROOT / "docs/reference/checks.md").read_text())
     assert len(named) > 10
     assert [name for name in named if not exists(*name)] == []

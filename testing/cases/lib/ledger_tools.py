@@ -195,7 +195,7 @@ REJECTIONS = (
 
 
 class Wire:
-    """One connection to a replica, as docs/internals/base-ledger.md#wire-format has it."""
+    """One connection to a replica, as docs/reference/wire.md#the-ledgers-port has it."""
 
     def __init__(self, chain, node, timeout=5):
         self.socket = socket.create_connection(door(node), timeout)

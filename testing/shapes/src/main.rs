@@ -1,4 +1,4 @@
-//! Compares message patterns for a sequencer's saving path. docs/internals/yardsticks.md says what is modelled.
+//! Compares message patterns for a sequencer's saving path. docs/reference/lab.md says what is modelled.
 
 mod disk;
 mod duty;

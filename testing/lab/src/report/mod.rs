@@ -106,7 +106,7 @@ pub struct SlotRow {
     pub duty_packets_per_s: Option<f64>,
 }
 
-/// docs/internals/lab.md describes the fields.
+/// docs/reference/lab.md describes the fields.
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub violations: Violations,

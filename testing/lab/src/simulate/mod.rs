@@ -1,4 +1,4 @@
-//! `tidewater-lab simulate`: a scenario in virtual time, on the nodes' own core. docs/internals/virtual-time.md is its manual.
+//! `tidewater-lab simulate`: a scenario in virtual time, on the nodes' own core. docs/internals/lab.md is its manual.
 //!
 //! | file | simulates |
 //! | --- | --- |

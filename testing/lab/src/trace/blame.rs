@@ -15,7 +15,7 @@ use crate::{
 const CROWD: usize = 3;
 const NODES_NAMED: usize = 10;
 
-/// In the order in which a transaction meets them. docs/internals/lab.md describes each.
+/// In the order in which a transaction meets them. docs/reference/lab.md describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
