@@ -284,7 +284,7 @@ impl Repair {
                 ctx.now + ctx.line.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3)) + slack / 2;
             want.tries += 1;
             let source = match ctx.me {
-                None if tip.is_none() => self.sources.choose(ctx, &want.sources, want.tries),
+                None if tip.is_none() => self.sources.choose(ctx, chain.running(), &want.sources, want.tries),
                 _ => ctx.pick(&want.sources),
             };
             let Some(source) = source else { continue };

@@ -40,10 +40,10 @@ pub(super) struct Sources {
 
 impl Sources {
     /// Gateways have little to spare, so they get every fourth of the `tries`, and one when no follower has helped.
-    pub fn choose(&mut self, ctx: &mut Context, sample: &[PublicKey], tries: u32) -> Option<PublicKey> {
+    pub fn choose(&mut self, ctx: &mut Context, running: Slot, sample: &[PublicKey], tries: u32) -> Option<PublicKey> {
         let (mut gateways, followers): (Vec<_>, Vec<_>) =
             sample.iter().partition(|key| ctx.schedule.id_of(key).is_some());
-        let slot = ctx.schedule.genesis().slot_at(ctx.unix_ms);
+        let slot = running.max(ctx.schedule.genesis().slot_at(ctx.unix_ms));
         let members = ctx.schedule.epochs().next_back().into_iter().flat_map(|epoch| &epoch.members);
         let mut free = ctx.keys(members.map(|member| member.id).filter(|id| !is_excused(ctx, slot, *id)));
         if gateways.is_empty() && !followers.is_empty() {
@@ -58,7 +58,8 @@ impl Sources {
         } else if tries.is_multiple_of(4) && !free.is_empty() {
             fresh.clear();
         }
-        let choices = [Vec::from_iter(self.helper.take()), fresh, gateways, free, followers];
+        let untried = Vec::from_iter(free.iter().copied().filter(|key| !self.unhelpful.contains(key)));
+        let choices = [Vec::from_iter(self.helper.take()), fresh, gateways, untried, free, followers];
         let source = ctx.pick(choices.iter().find(|choice| !choice.is_empty())?)?;
         self.unhelpful.drain(..self.unhelpful.len().saturating_sub(PASSED_OVER - 1));
         self.unhelpful.push_back(source);

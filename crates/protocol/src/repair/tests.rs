@@ -180,19 +180,28 @@ fn a_follower_that_cannot_close_a_gap_keeps_a_bounded_amount_above_it() {
 }
 
 #[test]
+fn a_follower_asks_each_gateway_off_duty_in_a_slot_that_runs_ahead_of_the_clock() {
+    let (mut ctx, mut sources, running) = (Follower::new(101).ctx, Sources::default(), Slot(11));
+    (ctx.schedule, ctx.unix_ms) = (schedule(16), 3_000);
+    let mut asked = Vec::from_iter((1..=5).map(|tries| sources.choose(&mut ctx, running, &[], tries).unwrap()));
+    asked.sort_by_key(|key| ctx.schedule.id_of(key));
+    assert_eq!(asked, ctx.keys((0..16).filter(|id| !is_on_duty(&ctx, running, *id))));
+}
+
+#[test]
 fn a_follower_tries_each_peer_in_turn_stays_with_one_that_helps_and_spares_gateways_on_duty() {
     let (mut ctx, mut sources) = (Follower::new(101).ctx, Sources::default());
     (ctx.schedule, ctx.unix_ms) = (schedule(16), 3_000);
     let (slot, duty) = (1, ctx.duty(Slot(1)).unwrap());
     let sample = Vec::from_iter((110..116).chain([duty.leader]).map(|n| key(n).public()));
-    let asked = Vec::from_iter((1..=8).map(|tries| sources.choose(&mut ctx, &sample, tries).unwrap()));
+    let asked = Vec::from_iter((1..=8).map(|tries| sources.choose(&mut ctx, Slot(0), &sample, tries).unwrap()));
     assert!(sample[..6].iter().all(|follower| asked.contains(follower)), "{asked:?}");
     let gateways = Vec::from_iter(asked.iter().filter_map(|key| ctx.schedule.id_of(key)));
     assert!(gateways.len() == 2 && gateways.iter().all(|id| !is_on_duty(&ctx, Slot(slot), *id)));
 
     sources.helped(&ctx, sample[3], true);
-    assert_eq!(sources.choose(&mut ctx, &sample, 4), Some(sample[3]));
-    assert!((1..20).all(|tries| sources.choose(&mut ctx, &sample[..1], tries) == Some(sample[0])));
+    assert_eq!(sources.choose(&mut ctx, Slot(0), &sample, 4), Some(sample[3]));
+    assert!((1..20).all(|tries| sources.choose(&mut ctx, Slot(0), &sample[..1], tries) == Some(sample[0])));
 }
 
 #[test]
