@@ -11,7 +11,11 @@ use crate::{
 };
 
 /// One entry of the replicated log. Its signatures have been checked.
+///
+/// The tags are stored. No release has written 7, 10 or 11.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 #[serde(rename_all = "snake_case")]
 pub enum Command {
     /// [`Command::Seal`] as release 0.1.0 has stored it. It lengthened epochs by the time since the last settled slot.
@@ -39,26 +43,13 @@ pub enum Command {
         offence: Arc<Offence>,
         reporter: PublicKey,
     },
-    /// [`Command::Seal`] as programs between 0.2.0 and 0.3.0 have stored it. They changed the set on signatures of any age,
-    /// published every zone under its own name, and let an order run that had been refused for want of an account.
-    SealWithoutDates {
-        entropy: Hash,
-    },
     /// The verdict of the check on each claim of a request.
-    Claims(Vec<Result<Loss, Rejection>>),
+    Claims(Vec<Result<Loss, Rejection>>) = 8,
     NamedOrder(NamedOrder),
-    /// [`Command::Seal`] as later programs before 0.3.0 have stored it. They counted the lookahead from the clock alone.
-    SealWithoutLead {
-        entropy: Hash,
-    },
-    /// [`Command::Seal`] before the genesis time, as those programs have stored it.
-    SealAheadWithoutLead {
-        entropy: Hash,
-    },
     /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
     Seal {
         entropy: Hash,
-    },
+    } = 12,
     Stall(StallRequest),
     Readiness(Readiness),
     /// Charges the signers that a proof lists which convicts nobody. `leader` has the slot that it is about.

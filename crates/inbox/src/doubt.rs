@@ -94,16 +94,6 @@ impl Doubt {
         block.has_batch || !has_waited
     }
 
-    /// [`Doubt::note_block`] for [`crate::Command::SealWithoutDates`].
-    pub fn note_block_without_dates(&mut self, genesis: &Genesis, gateways: &Gateways, block: &Progress) -> bool {
-        let usual = Progress::usual_slots(genesis);
-        if self.moved_at.is_some_and(|at| block.has_gap(genesis) || block.now.since(at) > usual) {
-            self.gateways = gateways.keys().copied().collect();
-        }
-        self.moved_at = block.has_batch.then_some(block.now).or(self.moved_at);
-        block.has_batch || block.now.since(*block.slots.end()) <= USUAL_LAG_SLOTS
-    }
-
     pub fn covers(&self, id: GatewayId) -> bool {
         self.gateways.contains(&id)
     }

@@ -31,7 +31,6 @@ const SEED_TRIES_PER_MEMBER: usize = 8;
 pub(crate) enum Sealer {
     FirstRelease,
     WithoutTrialDraw,
-    WithoutDates,
     Current,
 }
 
@@ -41,7 +40,6 @@ impl Sealer {
         let (genesis, Registry { doubt, gateways, lagging, .. }) = (schedule.genesis(), registry);
         match self {
             Sealer::Current => doubt.note_block(genesis, gateways, lagging, schedule.end_slot(), block),
-            Sealer::WithoutDates => doubt.note_block_without_dates(genesis, gateways, block),
             Sealer::FirstRelease | Sealer::WithoutTrialDraw => true,
         }
     }
@@ -50,12 +48,12 @@ impl Sealer {
         match self {
             // Who is live is known only from batches. Any member may be one that the waiting chain's quorum needs.
             _ if !log_moves => ids_of(last),
-            Sealer::Current | Sealer::WithoutDates => sets::next(rules, registry, last.end_slot, self),
+            Sealer::Current => sets::next(rules, registry, last.end_slot),
             _ => sets::by_quorum(registry, last.end_slot, &BTreeSet::new()).ids(),
         }
     }
 
-    pub fn as_published(self, rules: u32, members: Vec<Member>) -> Vec<Member> {
+    fn as_published(self, rules: u32, members: Vec<Member>) -> Vec<Member> {
         if self == Sealer::Current { zones::balanced(rules, members) } else { members }
     }
 

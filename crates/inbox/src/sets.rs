@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_rules::{GatewayId, MAX_GATEWAYS, MIN_GATEWAYS, Member, Slot, quorum};
 
-use crate::{Gateway, Standing, adoption::Lagging, doubt::Doubt, epochs::Sealer, registry::Registry, trial::Trial};
+use crate::{Gateway, Standing, adoption::Lagging, doubt::Doubt, registry::Registry, trial::Trial, zones};
 
 /// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
 const RUNNABLE_SHARE: usize = 3;
@@ -23,7 +23,7 @@ pub(crate) struct Set<'a> {
 }
 
 /// The set that follows the one that ends at `first_slot`, with only the changes that a trial draw shows to be safe.
-pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot, sealer: Sealer) -> Vec<GatewayId> {
+pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
     let mut waiting = BTreeSet::new();
     loop {
         let set = by_quorum(registry, first_slot, &waiting);
@@ -36,7 +36,7 @@ pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot, sealer: Se
         everywhere.retain(|id| registry.backed_by(*id).is_empty());
         if !everywhere.is_empty() {
             waiting.extend(everywhere);
-        } else if set.runs_often(&Trial::of(rules, sealer.as_published(rules, set.in_order()))) {
+        } else if set.runs_often(&Trial::of(rules, zones::balanced(rules, set.in_order()))) {
             return set.ids();
         } else {
             // Each trial costs a draw, so the last quarter waits at once, with all who queue behind it.

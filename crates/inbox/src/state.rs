@@ -30,8 +30,8 @@ use crate::{
     stall::Stall,
 };
 
-/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, 3 before the dates, 4 before the lead,
-/// and 5 before the board.
+/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 5 before the board. No release
+/// has written 3 or 4.
 const VERSION: u8 = 6;
 
 /// The ledger's state. Its Borsh encoding is a snapshot.
@@ -100,12 +100,6 @@ impl State {
                 let reached = now + ahead.min(self.lead_slots);
                 Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, reached))))
             }
-            Command::SealWithoutLead { entropy } => self.seal_if_due(entropy, time_ms, Sealer::Current),
-            Command::SealAheadWithoutLead { entropy } => {
-                ensure(self.block_due_ahead(time_ms), Rejection::NotDue)?;
-                Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, self.inbox.tip.slot))))
-            }
-            Command::SealWithoutDates { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutDates),
             Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
             Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Sealer::FirstRelease),
             Command::Batch(batch) => self.post(&batch, time_ms),
@@ -465,7 +459,7 @@ impl BorshSerialize for State {
 impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
         let version = u8::deserialize_reader(reader)?;
-        if !(1..=VERSION).contains(&version) {
+        if !matches!(version, 1 | 2 | 5..=VERSION) {
             return Err(io::Error::new(io::ErrorKind::Unsupported, "the ledger snapshot has an unknown version"));
         }
         let schedule = read_schedule(reader)?;
@@ -493,11 +487,7 @@ impl BorshDeserialize for State {
         if version > 2 {
             (state.penalties.advances, state.verdicts, state.registry.doubt) =
                 BorshDeserialize::deserialize_reader(reader)?;
-        }
-        if version > 3 {
             (state.registry.doubt.dates, state.accounts.floors) = BorshDeserialize::deserialize_reader(reader)?;
-        }
-        if version > 4 {
             state.lead_slots = u64::deserialize_reader(reader)?;
         }
         if version > 5 {

@@ -18,7 +18,6 @@ pub enum Cause {
     NoBlockYet,
     /// A header, promise or offence does not verify.
     InvalidEvidence,
-    Unauthorized,
     LedgerUnavailable,
     LedgerRejected,
     /// The gateway's application has refused this submission. The message has its reason.
@@ -40,7 +39,6 @@ impl Cause {
             Cause::RateLimited => 3,
             Cause::NoBlockYet => 4,
             Cause::InvalidEvidence => 5,
-            Cause::Unauthorized => 6,
             Cause::LedgerUnavailable => 7,
             Cause::LedgerRejected => 8,
         }

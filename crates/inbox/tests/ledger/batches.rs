@@ -125,27 +125,6 @@ fn before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain() {
 }
 
 #[test]
-fn stored_seals_without_a_lead_count_the_lookahead_from_the_chain_only_before_the_genesis_time() {
-    let (mut world, entropy) = (World::new(8), Hash::ZERO);
-    let early_ms = world.time_ms() - 60_000;
-    let seal = |world: &mut World, time_ms| world.state.apply(Command::SealAheadWithoutLead { entropy }, time_ms);
-    assert_eq!(seal(&mut world, early_ms), Err(Rejection::NotDue));
-    for _ in 0..3 {
-        let near_end = world.fragment(world.schedule().end_slot() - 2, &world.head(), &[]);
-        world.post(std::slice::from_ref(&near_end)).unwrap();
-        world.log.push(near_end);
-        assert_eq!(seal(&mut world, early_ms + 120_000), Err(Rejection::NotDue));
-        seal(&mut world, early_ms).unwrap();
-        assert!(world.schedule().end_slot() > world.head().slot + world.state.genesis().lookahead_slots);
-    }
-    let end = world.schedule().end_slot();
-    world.post(&[world.fragment(end - 1, &world.head(), &[])]).unwrap();
-    world.seal = |entropy| Command::SealWithoutLead { entropy };
-    world.idle(2);
-    assert_eq!((world.state.height(), world.schedule().end_slot()), (4, end));
-}
-
-#[test]
 fn the_schedule_follows_the_chain_as_far_ahead_of_the_clock_as_it_was_at_the_genesis_time() {
     let mut world = World::new(8);
     let (early_ms, lookahead) = (world.time_ms() - 60_000, world.state.genesis().lookahead_slots);

@@ -200,16 +200,6 @@ fn a_majority_that_shows_life_and_then_stops_leaves_a_quorum() {
 }
 
 #[test]
-fn a_stored_seal_without_dates_lets_go_whom_it_let_go_then() {
-    let mut world = World::new(10);
-    world.seal = |entropy| borsh::from_slice(&[&[7][..], &entropy.0].concat()).unwrap();
-    world.run(15);
-    ask(&mut world, true);
-    world.run(1);
-    assert_eq!(newest_set(&world).len(), 9);
-}
-
-#[test]
 fn gateways_join_while_the_log_trails_the_ledgers_clock_steadily() {
     let mut world = World::new(10);
     join(&mut world, 10);

@@ -47,6 +47,26 @@ fn pages_give_every_account_once() {
 }
 
 #[test]
+fn stored_commands_keep_the_tags_that_releases_gave_them() {
+    let entropy = Hash::ZERO;
+    let tagged = [
+        (0, Command::SealOfFirstRelease { entropy }),
+        (4, Command::ClaimsRaisingUnpaid(Vec::new())),
+        (5, Command::SealWithoutTrialDraw { entropy }),
+        (8, Command::Claims(Vec::new())),
+        (12, Command::Seal { entropy }),
+        (16, Command::GatewayClaims { gateway: 0, losses: Vec::new() }),
+    ];
+    for (tag, command) in tagged {
+        let bytes = borsh::to_vec(&command).unwrap();
+        assert_eq!((bytes[0], borsh::from_slice(&bytes).ok()), (tag, Some(command)));
+    }
+    for tag in [7, 10, 11] {
+        assert!(borsh::from_slice::<Command>(&[&[tag][..], &entropy.0].concat()).is_err());
+    }
+}
+
+#[test]
 fn a_replica_restored_from_a_snapshot_seals_the_same_blocks() {
     let mut lie = Lie::new(1, 1).exposed();
     lie.claim(&lie.claims(true));
