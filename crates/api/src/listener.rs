@@ -47,7 +47,9 @@ use crate::{
 
 /// How long a connection may wait between requests.
 const IDLE_TIME: Duration = Duration::from_secs(30);
-pub(crate) const MAX_HEAD_BYTES: usize = 32 * 1024;
+const MAX_HEAD_BYTES: usize = 32 * 1024;
+/// No limit counts the library's buffer, and its default of 400 KB would come to 6 GB over all connections.
+const BUFFER_BYTES: usize = MAX_HEAD_BYTES;
 /// Connections past the limits that may wait, in case they are health checks. The oldest makes way for a new one.
 const SPARE_PLACES: usize = 128;
 /// How long such a connection may take to begin its request.
@@ -209,9 +211,8 @@ async fn converse(socket: TcpStream, peer: Peer, router: Router, keep_alive: boo
             Ok(response)
         }
     });
-    let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(MAX_HEAD_BYTES);
-    builder.keep_alive(keep_alive).half_close(true);
+    let mut builder = http_builder(keep_alive);
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME);
     let serve = async {
         let ended = builder.serve_connection(TokioIo::new(Box::pin(timed)), service).with_upgrades().await;
         if ended.is_err() && socket.has_slow_head() {
@@ -231,4 +232,10 @@ async fn converse(socket: TcpStream, peer: Peer, router: Router, keep_alive: boo
 /// The last run of `bytes` that is UTF-8.
 fn last_text(bytes: &[u8]) -> &str {
     bytes.utf8_chunks().last().map_or("", |chunk| chunk.valid())
+}
+
+pub(crate) fn http_builder(keep_alive: bool) -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.keep_alive(keep_alive).half_close(true).max_header_size(MAX_HEAD_BYTES).max_buf_size(BUFFER_BYTES);
+    builder
 }

@@ -11,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
+use hyper::{Request, body::Incoming, service::service_fn};
 use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use tidewater_client::wire::{Cause, RpcError};
@@ -26,7 +26,7 @@ use tower_service::Service;
 use crate::{
     http::{JSON, add_common_headers, preflight, readiness},
     jsonrpc,
-    listener::{MAX_HEAD_BYTES, next_client},
+    listener::{http_builder, next_client},
     page,
 };
 
@@ -73,9 +73,7 @@ pub async fn serve(listener: TcpListener, monitor: Arc<dyn Monitor>) {
 
 async fn converse(socket: TcpStream, router: Router) -> io::Result<()> {
     let service = service_fn(|request: Request<Incoming>| router.clone().call(request));
-    let mut builder = http1::Builder::new();
-    builder.keep_alive(false).half_close(true).max_buf_size(MAX_HEAD_BYTES);
-    builder.serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
+    http_builder(false).serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
 }
 
 async fn call(State(monitor): Shared, body: Body) -> Response {

@@ -527,7 +527,7 @@ impl Shared {
     async fn run_raft(self: &Arc<Self>, first_boot: bool, alive: Alive) -> io::Result<()> {
         let machine =
             Machine::new(self.base.genesis(), self.views.clone(), self.journal.clone(), self.files.clone(), alive)?;
-        let config = Arc::new(raft::config(self.settings.snapshot_entries));
+        let config = Arc::new(raft::config(self.settings.snapshot_entries)?);
         let raft = Raft::new(self.me as u64, config, Network(self.peers.clone()), self.journal.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
         let run = async {
@@ -555,6 +555,7 @@ impl Shared {
                 if self.yielding.swap(yielding, Relaxed) != yielding && yielding {
                     tracing::warn!("calls to or from most other replicas fail, so this one leaves the lead to others");
                 }
+                // New entries would renew its lease too, but a replica that is not ready takes no request.
                 raft.runtime_config().heartbeat(!stalled && !yielding);
                 // The metrics show a vote only after its sync, when Raft may already be standing again.
                 let vote = self.journal.image().vote;

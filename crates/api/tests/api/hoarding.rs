@@ -330,6 +330,20 @@ async fn a_head_or_a_small_message_that_stalls_is_told_so() {
 }
 
 #[tokio::test]
+async fn a_head_may_have_32_kib_and_no_more() {
+    let world = World::new();
+    let node = Node::start(&world);
+    for (bytes, status) in [(32_768, "HTTP/1.1 200"), (32_769, "HTTP/1.1 431")] {
+        let (start, mut socket) =
+            ("GET /healthz HTTP/1.1\r\nConnection: close\r\nFill: ", raw::connect(&node, 2).await);
+        socket.write_all(format!("{start:x<0$}\r\n\r\n", bytes - 4).as_bytes()).await.unwrap();
+        let mut answer = [0; 12];
+        soon(socket.read_exact(&mut answer)).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&answer), status);
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_sends_all_of_too_large_a_body_is_told_so() {
     let world = World::new();
     let node = Node::start(&world);

@@ -27,7 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_ledger_client::link::invalid;
 use tidewater_rules::Hash;
 use tidewater_store::{BLOCK_BYTES, Disk, DiskFile, Mode, is_damage};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::{
     Entry, LogId, Types, Vote,
@@ -38,6 +38,8 @@ use crate::frame::{self, Unreadable};
 
 /// About how many bytes of entries go to a peer in one message.
 const MESSAGE_BYTES: usize = 2 << 20;
+/// Raft does not wait for an append's sync. Past this many it is made to, and a leader then falls silent.
+const UNSYNCED_APPENDS: usize = 4_096;
 pub const SALT_BYTES: usize = 16;
 
 /// Each frame starts with these counts, which version 0.1.0 kept of the replicas' writes. They are now empty.
@@ -51,8 +53,9 @@ struct Job {
 #[derive(Clone)]
 pub struct Journal {
     image: Arc<Mutex<Image>>,
-    /// Raft has a bounded number of writes outstanding, which bounds this queue.
     jobs: mpsc::Sender<Job>,
+    /// It bounds `jobs`, since a purge follows appends and every other change is awaited.
+    append_room: Arc<Semaphore>,
     disk: Arc<dyn Disk>,
     /// The file that gave a read error at the start.
     unreadable: Option<Arc<Path>>,
@@ -159,6 +162,7 @@ impl Journal {
         Ok(Journal {
             image: Arc::new(Mutex::new(image)),
             jobs,
+            append_room: Arc::new(Semaphore::new(UNSYNCED_APPENDS)),
             disk,
             unreadable: unreadable.map(Arc::from),
             write_times,
@@ -317,7 +321,12 @@ impl RaftLogStorage<Types> for Journal {
         I: IntoIterator<Item = Entry> + Send,
         I::IntoIter: Send,
     {
-        self.queue(|_| Change::Append(entries.into_iter().collect()), |result| callback.io_completed(result));
+        let room = self.append_room.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let done = |result| {
+            drop(room);
+            callback.io_completed(result);
+        };
+        self.queue(|_| Change::Append(entries.into_iter().collect()), done);
         Ok(())
     }
 
@@ -334,8 +343,10 @@ impl RaftLogStorage<Types> for Journal {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tidewater_faultdisk::FaultDisk;
     use tidewater_store::OsDisk;
+    use tokio::task::unconstrained;
 
     use super::*;
     use crate::raft::SnapshotMeta;
@@ -384,6 +395,21 @@ mod tests {
             disk.cut_power(seed).unwrap();
             assert!(read(&OsDisk, &path).unwrap().0.vote >= Some(Vote::new(2, 0)), "seed {seed}");
         }
+    }
+
+    #[tokio::test]
+    async fn appends_wait_once_a_hung_disk_has_too_many_before_it() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+        let mut journal = Journal::open(disk.clone(), dir.path().join("raft"), ()).unwrap();
+        journal.rewrite(|_| {}).await.unwrap();
+        disk.set_hung(true);
+        for _ in 0..UNSYNCED_APPENDS {
+            journal.append([], IOFlushed::noop()).await.unwrap();
+        }
+        assert!(unconstrained(journal.append([], IOFlushed::noop())).now_or_never().is_none());
+        disk.set_hung(false);
+        journal.append([], IOFlushed::noop()).await.unwrap();
+        journal.save_vote(&Vote::new(1, 0)).await.unwrap();
     }
 
     #[tokio::test]

@@ -12,7 +12,7 @@ pub mod replay;
 pub mod stall;
 mod touch;
 
-use std::fmt;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use openraft::{SnapshotPolicy, alias};
@@ -55,8 +55,8 @@ fn higher(a: Option<Vote>, b: Option<Vote>) -> Option<Vote> {
     if b > a { b } else { a }
 }
 
-pub fn config(snapshot_entries: u64) -> openraft::Config {
-    openraft::Config {
+pub fn config(snapshot_entries: u64) -> io::Result<openraft::Config> {
+    let config = openraft::Config {
         cluster_name: "ledger".into(),
         heartbeat_interval: 100,
         election_timeout_min: ELECTION_TIMEOUT_MS,
@@ -72,5 +72,6 @@ pub fn config(snapshot_entries: u64) -> openraft::Config {
         allow_log_reversion: Some(true),
         enable_leader_restore: Some(false),
         ..Default::default()
-    }
+    };
+    config.validate().map_err(io::Error::other)
 }
