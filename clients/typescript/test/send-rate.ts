@@ -1,14 +1,14 @@
-/** Times verified sends from one process: `node send-rate.js GENESIS URL,... [send|ordered] [IN_FLIGHT] [SECONDS]`. */
+/** Times one process's verified sends: `node send-rate.js GENESIS URL,... [send|ordered] [IN_FLIGHT] [SECONDS] [BYTES]`. */
 
 import { readFileSync } from "node:fs";
 
 import { Client, Key } from "@tidewater/client";
 
-const [genesis = "", urls = "", way = "send", inFlight = "1000", seconds = "10"] = process.argv.slice(2);
+const [genesis = "", urls = "", way = "send", inFlight = "1000", seconds = "10", bytes = "110"] = process.argv.slice(2);
 const [client, key, payload] = [
   new Client(readFileSync(genesis, "utf8"), urls.split(",")),
   Key.generate(),
-  new Uint8Array(110),
+  new Uint8Array(Number(bytes)),
 ];
 const sender = client.ordered(key);
 const send = way === "ordered" ? () => sender.send(payload) : () => client.send(key, payload);

@@ -1,4 +1,4 @@
-//! Times verified sends from one process: `send_rate GENESIS URL,... [send|ordered|paced] [COUNT] [SECONDS]`.
+//! Times verified sends from one process: `send_rate GENESIS URL,... [send|ordered|paced] [COUNT] [SECONDS] [BYTES]`.
 //!
 //! The count is how many are kept in flight, or for `paced` how many are sent each millisecond.
 
@@ -11,13 +11,11 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewater_client::{Client, Level, SecretKey, read_genesis};
 use tokio::{sync::mpsc, task::JoinSet};
 
-const PAYLOAD: [u8; 110] = [0; 110];
-
-async fn send(client: Client, in_flight: usize, end: Instant) -> Vec<Duration> {
+async fn send(client: Client, payload: &'static [u8], in_flight: usize, end: Instant) -> Vec<Duration> {
     let keep_sending = |client: Client| async move {
         let (key, mut waits) = (SecretKey::from_seed(rand::random()), Vec::new());
         while let Some(began) = Some(Instant::now()).filter(|now| *now < end) {
-            client.send(&key, waits.len() as u64, &PAYLOAD, Level::Saved).await.unwrap();
+            client.send(&key, waits.len() as u64, payload, Level::Saved).await.unwrap();
             waits.push(began.elapsed());
         }
         waits
@@ -25,12 +23,12 @@ async fn send(client: Client, in_flight: usize, end: Instant) -> Vec<Duration> {
     JoinSet::from_iter((0..in_flight).map(|_| keep_sending(client.clone()))).join_all().await.concat()
 }
 
-async fn send_in_order(client: Client, in_flight: usize, end: Instant) -> Vec<Duration> {
+async fn send_in_order(client: Client, payload: &'static [u8], in_flight: usize, end: Instant) -> Vec<Duration> {
     let (open, mut oldest) = mpsc::channel(in_flight);
     tokio::spawn(async move {
         let mut sender = client.ordered(SecretKey::from_seed(rand::random()));
         while let Some(began) = Some(Instant::now()).filter(|now| *now < end) {
-            open.send((began, sender.send(0, &PAYLOAD).await.unwrap())).await.unwrap();
+            open.send((began, sender.send(0, payload).await.unwrap())).await.unwrap();
         }
     });
     let mut waits = Vec::new();
@@ -41,13 +39,13 @@ async fn send_in_order(client: Client, in_flight: usize, end: Instant) -> Vec<Du
     waits
 }
 
-async fn send_paced(client: Client, each_ms: usize, end: Instant) -> Vec<Duration> {
+async fn send_paced(client: Client, payload: &'static [u8], each_ms: usize, end: Instant) -> Vec<Duration> {
     let (key, mut sends) = (Arc::new(SecretKey::from_seed(rand::random())), JoinSet::new());
     let mut ticks = tokio::time::interval(Duration::from_millis(1));
     while ticks.tick().await.into_std() < end {
         for (client, key, began) in vec![(client.clone(), key.clone(), Instant::now()); each_ms] {
             sends.spawn(async move {
-                client.send(&key, rand::random(), &PAYLOAD, Level::Saved).await.unwrap();
+                client.send(&key, rand::random(), payload, Level::Saved).await.unwrap();
                 began.elapsed()
             });
         }
@@ -62,10 +60,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         Client::new(read_genesis(argument(1, "genesis.json").as_ref())?, argument(2, "").split_terminator(','))?;
     let (in_flight, began) = (argument(4, "2000").parse()?, Instant::now());
     let end = began + Duration::from_secs(argument(5, "10").parse()?);
+    let payload = vec![0; argument(6, "110").parse()?].leak();
     let mut waits = match &*argument(3, "send") {
-        "ordered" => send_in_order(client, in_flight, end).await,
-        "paced" => send_paced(client, in_flight, end).await,
-        _ => send(client, in_flight, end).await,
+        "ordered" => send_in_order(client, payload, in_flight, end).await,
+        "paced" => send_paced(client, payload, in_flight, end).await,
+        _ => send(client, payload, in_flight, end).await,
     };
     let rate = waits.len() as f64 / began.elapsed().as_secs_f64();
     let each = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))? / waits.len() as u32;
