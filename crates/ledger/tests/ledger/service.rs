@@ -1,6 +1,6 @@
 //! What a healthy ledger does, and what it refuses.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -143,7 +143,11 @@ async fn junk_gets_a_refusal_and_harms_nobody() {
     let send = async |hello: Hello, head: &[u8], body: &[u8]| {
         let mut link = dial.link(WAIT).await?;
         link.send(&encode(&hello), &[]).await?;
-        link.send(head, body).await?;
+        match link.send(head, body).await {
+            // The replica may have refused already. Its reason is still to be read, as the client does.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+            sent => sent?,
+        }
         Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await?.0)
     };
     let hello = Hello::new(&chain, None);
