@@ -5,6 +5,7 @@ use std::{
     io::Write,
     path::Path,
     process::Output,
+    time::Duration,
 };
 
 use rustix::{
@@ -30,20 +31,20 @@ fn at_a_terminal(dir: &Path, line: &str, answer: &str) -> Output {
 async fn five_paused_witnesses_are_named_everywhere_and_a_sign_off_asks_first() {
     let bench = Bench::start(16, 0).await;
     let dir = bench.folder.path();
-    let api = &bench.node("gateway-0").api;
-    let earlier = ready(api).await.slot;
-    let running = eventually("a slot begins", async || Some(ready(api).await).filter(|now| now.slot > earlier)).await;
+    let running = bench.pause_five_witnesses().await;
     let mut paused = running.witnesses[..5].to_vec();
     // It has no duty in the slot, so the chain does not wait for it.
     let is_idle = |name: &String| !running.witnesses.contains(name) && running.leader.as_ref() != Some(name);
     let bystander = (0..16).map(|n| format!("gateway-{n}")).find(is_idle).unwrap();
-    paused.iter().chain([&bystander]).for_each(|name| bench.signal(name, Signal::STOP));
+    bench.signal(&bystander, Signal::STOP);
     paused.sort();
 
     let own = &running.witnesses[5];
     let (api, folder) = (&bench.node(own).api, dir.join("nodes").join(own));
     let rpc = Rpc::new(api).unwrap();
     let has_stood = async || rpc.status().await.ok().filter(|status| status.idle_ms > 5_000);
+    // The log can have stopped growing some time before the last signal.
+    tokio::time::sleep(Duration::from_secs(5)).await;
     let mut status = eventually("the chain has stood for 5 s", has_stood).await;
     status.missing.sort();
     assert_eq!(status.missing, paused);

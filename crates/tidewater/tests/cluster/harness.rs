@@ -20,6 +20,7 @@ use tidewater_node::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::{Semaphore, SemaphorePermit},
 };
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
@@ -100,11 +101,27 @@ pub fn log_in(dir: &Path) -> std::fs::File {
     std::fs::File::options().create(true).append(true).open(dir.join("node.log")).unwrap()
 }
 
+/// Waits until this test is among the dozen that may run. With more, their nodes' syncs hold each other up on the one disk.
+fn take_turn() {
+    static TURNS: Semaphore = Semaphore::const_new(12);
+    thread_local! {
+        /// It is given back when the test's thread ends.
+        static TURN: SemaphorePermit<'static> = loop {
+            match TURNS.try_acquire() {
+                Ok(turn) => break turn,
+                Err(_) => std::thread::sleep(Duration::from_millis(50)),
+            }
+        };
+    }
+    TURN.with(|_| {});
+}
+
 /// A temporary folder, which is kept for its logs if the test fails.
 pub struct Folder(TempDir);
 
 impl Folder {
     pub fn new() -> Folder {
+        take_turn();
         Folder(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap())
     }
 
@@ -141,6 +158,12 @@ pub async fn within<T>(patience: Duration, what: &str, mut probe: impl AsyncFnMu
 pub async fn ready(api: &str) -> Status {
     let rpc = Rpc::new(api).unwrap();
     eventually(&format!("{api} is ready"), async || rpc.status().await.ok().filter(|status| status.ready)).await
+}
+
+/// Waits until the ledger serves a current block. Gateways can be ready before that, and commands give up on it after 10 s.
+pub async fn ledger_runs(genesis: &Path) {
+    let ledger = tidewater_ledger_client::Client::new(read_genesis(genesis).unwrap());
+    eventually("the ledger runs", async || ledger.latest().await.ok().flatten()).await;
 }
 
 /// Whether a gateway leads in its first turn once it is ready. The draw can give it none for minutes.
@@ -261,6 +284,29 @@ impl Bench {
 
     pub fn signal(&self, name: &str, signal: Signal) {
         self.processes[self.place(name)].as_ref().unwrap().signal(signal);
+    }
+
+    /// Pauses the first five witnesses of a running slot, and returns the status in that slot.
+    pub async fn pause_five_witnesses(&self) -> Status {
+        let api = &self.node("gateway-0").api;
+        let attempt = async |_| {
+            let earlier = ready(api).await.slot;
+            let running =
+                eventually("a slot begins", async || Some(ready(api).await).filter(|now| now.slot > earlier)).await;
+            let paused = &running.witnesses[..5];
+            paused.iter().for_each(|name| self.signal(name, Signal::STOP));
+            for node in self.cluster.with_role(Role::Gateway).filter(|node| !paused.contains(&node.name)) {
+                let rpc = Rpc::new(&node.api).unwrap();
+                let has_reached = async || rpc.status().await.ok().filter(|now| now.slot >= running.slot);
+                // A leader may hand its turn on at once, so the signals can come too late.
+                if eventually("the others are in the slot", has_reached).await.slot > running.slot {
+                    paused.iter().for_each(|name| self.signal(name, Signal::CONT));
+                    return None;
+                }
+            }
+            Some(running)
+        };
+        some_try("the witnesses were paused within their slot", attempt).await
     }
 
     pub fn restart(&mut self, name: &str) {

@@ -136,6 +136,7 @@ async fn gateways_that_have_both_moved_find_each_other_before_the_next_epoch() {
     let mut bench = Bench::planned(8, 0, |plan| plan.genesis.epoch_slots = 10_000);
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     let (ports, dir) = (Ports::claim(2).unwrap(), bench.folder.path().to_owned());
+    ledger_runs(&bench.cluster.genesis).await;
     for (name, port) in ["gateway-0", "gateway-1"].into_iter().zip(ports.list()) {
         let (node, address) = (bench.node(name).clone(), format!("127.0.0.1:{port}"));
         ready(&node.api).await;

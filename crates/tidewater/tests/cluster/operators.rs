@@ -51,6 +51,7 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     let _founders: Vec<_> = founders.iter().map(|(name, _)| launch(dir, name)).collect();
     let api = |n: usize| format!("http://127.0.0.1:{}", ports[n][1]);
     ready(&api(0)).await;
+    ledger_runs(&dir.join("genesis.json")).await;
 
     let addresses = set_up(dir, "new", "gateway", ports[11]);
     let register = format!("gateway register {addresses} --zone elsewhere");
@@ -120,10 +121,7 @@ async fn a_slot_with_too_few_witnesses_waits_for_a_sign_off() {
     let mut promises = vec![save(&gateways(&bench.cluster), "before").await];
     assert_settles(&bench.client("gateway-0"), &promises).await;
 
-    // A slot that has just begun is still running when its witnesses die.
-    let api = bench.node("gateway-0").api.clone();
-    let earlier = ready(&api).await.slot;
-    let running = eventually("a slot begins", async || Some(ready(&api).await).filter(|now| now.slot > earlier)).await;
+    let running = bench.pause_five_witnesses().await;
     let lost = &running.witnesses[..5];
     for (node, process) in bench.cluster.nodes.iter().zip(&mut bench.processes) {
         process.take_if(|_| lost.contains(&node.name));

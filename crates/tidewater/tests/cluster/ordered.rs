@@ -58,6 +58,7 @@ async fn an_ordered_sender_begins_to_name_predecessors_once_its_chain_has_adopte
     let client = gateways(&bench.cluster);
     let mut sender = client.ordered(SecretKey::from_seed([7; 32]));
     let mut all = vec![sender.send(0, b"in order").await.unwrap()];
+    ledger_runs(&bench.cluster.genesis).await;
     for node in bench.cluster.with_role(Role::Gateway).take(6) {
         succeeds(bench.folder.path(), &format!("rules adopt --version 5 --config {}", node.config.display()));
     }

@@ -1,6 +1,6 @@
 //! A promise is lost to a sign-off, and its holder is paid.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use rustix::process::Signal;
 use tidewater_client::{Fate, Level, Promise, Rpc, keys, wire::Status};
@@ -31,6 +31,7 @@ async fn fresh_slot(bench: &Bench) -> Status {
 async fn sign_off(bench: &Bench, signers: &[&String]) {
     let saver = client(&bench.cluster.genesis, [&bench.node(signers[0]).api]).with_timeout(Duration::from_secs(3));
     let key = keys::generate();
+    ledger_runs(&bench.cluster.genesis).await;
     let resumed = async || {
         let mut named = Vec::new();
         for signer in signers {
@@ -125,6 +126,18 @@ async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_t
     some_try("the charged gateway led", async |_| leads_its_next_turn(&bench.node(own).api).await.then_some(())).await;
 }
 
+/// Waits for a sync of the journal that has begun after the call. A node with nothing left to sync makes none.
+async fn has_synced(data_dir: &Path) {
+    let mark = || fs::read(data_dir.join("synced")).unwrap();
+    let two_syncs = async {
+        for _ in 0..2 {
+            let before = mark();
+            eventually("a sync ends", async || (mark() != before).then_some(())).await;
+        }
+    };
+    _ = tokio::time::timeout(Duration::from_secs(10), two_syncs).await;
+}
+
 async fn destroy(bench: &mut Bench, name: &str) {
     bench.stop(name, Signal::KILL).await;
     fs::remove_dir_all(&bench.node(name).data_dir).unwrap();
@@ -139,12 +152,11 @@ async fn a_witness_that_was_away_claims_for_a_user_whose_gateway_is_gone_for_goo
     for name in &others {
         bench.exit_of(name).await;
     }
-    // It gives a receipt for each of the leader's empty fragments, so what it knows is soon synced.
     let away = wiped.remove(0);
     let witness = Rpc::new(&bench.node(away).api).unwrap();
     let knows = async || witness.status().await.ok().filter(|status| status.lengths.saved > promise.index);
     eventually("the witness knows that it is saved", knows).await;
-    tokio::time::sleep(Duration::from_millis(300)).await;
+    has_synced(&bench.node(away).data_dir).await;
 
     bench.stop(away, Signal::KILL).await;
     for name in wiped.iter().chain([&own]) {
