@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_ledger::Status;
 use tidewater_ledger_client::{
     link::MAX_RESPONSE,
     wire::{Hello, Request, Response},
@@ -10,7 +11,7 @@ use tidewater_rules::encode;
 
 use crate::common::*;
 
-/// The leader dies, and `slow` of the other two have slow disks until one of them has committed an entry as leader.
+/// The leader dies, and `slow` of the other two have slow disks until one of them has made a block as leader.
 async fn a_leader_is_elected(slow: usize, sync_time: Duration) {
     let mut cluster = Cluster::running(3).await;
     let ranks = cluster.by_rank().await;
@@ -18,7 +19,12 @@ async fn a_leader_is_elected(slow: usize, sync_time: Duration) {
     let term = cluster.status(leader).term;
     others[..slow].iter().for_each(|&n| cluster.nodes[n].disk.set_sync_time(sync_time));
     cluster.stop(leader).await;
-    until(|| others.iter().map(|&n| cluster.status(n)).any(|it| it.is_leader && it.ready && it.term > term)).await;
+    // On such disks a block takes about as long to make as it counts as current, so it may be overdue when it comes.
+    let is_sound = |it: &Status| it.waiting_for.as_ref().is_none_or(|why| why.contains("overdue"));
+    let new_leader =
+        || others.iter().map(|&n| cluster.status(n)).find(|it| it.is_leader && is_sound(it) && it.term > term);
+    let mut first_height = None;
+    until(|| new_leader().is_some_and(|it| it.height > *first_height.get_or_insert(it.height))).await;
     others.iter().for_each(|&n| cluster.nodes[n].disk.set_slow(false));
     cluster.settle().await;
     cluster.check().await;
