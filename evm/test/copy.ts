@@ -8,7 +8,7 @@ import { pipeline } from "node:stream";
 import { text } from "node:stream/consumers";
 
 import { Key } from "@tidewater/client";
-import { type Devnet, until } from "@tidewater/testing";
+import { type Devnet, ownHost, until } from "@tidewater/testing";
 
 import { ADAPTER, ETHREX, PATIENCE_MS, Program } from "./programs.js";
 import { funded, range } from "./wallet.js";
@@ -58,7 +58,7 @@ export class Copy {
   async startEngine(): Promise<void> {
     this.engine = await Program.start(ETHREX, [
       ...["--genesis", join(this.dir, "genesis.json"), "--dir", join(this.dir, "ethrex")],
-      ...["--jwt-secret", join(this.dir, "jwt.hex"), "--listen", "127.0.0.1:0"],
+      ...["--jwt-secret", join(this.dir, "jwt.hex"), "--listen", `${ownHost()}:0`],
     ]);
   }
 
@@ -66,7 +66,7 @@ export class Copy {
     const engine = `http://127.0.0.1:${(this.proxy.address() as AddressInfo).port}`;
     this.adapter = await Program.start(ADAPTER, [
       ...["run", "--genesis", this.devnet.genesisPath, "--node", this.node, "--key", join(this.dir, "adapter.key")],
-      ...["--engine", engine, "--jwt-secret", join(this.dir, "jwt.hex"), "--listen", "127.0.0.1:0"],
+      ...["--engine", engine, "--jwt-secret", join(this.dir, "jwt.hex"), "--listen", `${ownHost()}:0`],
     ]);
   }
 

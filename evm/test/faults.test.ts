@@ -99,8 +99,8 @@ test("two engines agree on every block through killed leaders, rewinds and crash
   });
 
   await t.test("leaders are killed, and a block is undone", async () => {
-    const first = await devnet.killLeader();
-    await devnet.killLeader((node) => node !== first);
+    await devnet.killLeader();
+    await devnet.killLeader();
     // So the adapter is killed next in a slot whose false branch it will read again.
     rewound.adapter.log = "";
     await until("a rewind", () => /undone_blocks=[1-9]/.test(rewound.adapter.log), PATIENCE_MS);

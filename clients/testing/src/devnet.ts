@@ -22,6 +22,7 @@ export interface DevnetNode {
 /** A real `tidewater devnet` of a few gateways and 2 followers, in a folder of its own. */
 export class Devnet {
   readonly genesis: string;
+  readonly #killed = new Set<DevnetNode>();
 
   private constructor(
     private readonly child: ChildProcess,
@@ -73,10 +74,14 @@ export class Devnet {
   async killLeader(allowed: (node: DevnetNode) => boolean = () => true): Promise<DevnetNode> {
     const client = new Client(this.genesis, [this.node("follower").api]);
     const { slot } = await client.status();
-    const leader = await until("a new slot", async () => {
+    const living = this.nodes.filter((node) => allowed(node) && !this.#killed.has(node));
+    const leading = async () => {
       const now = await client.status();
-      return now.slot > slot ? this.nodes.find((node) => node.name === now.leader && allowed(node)) : undefined;
-    });
+      return now.slot > slot ? living.find(({ name }) => name === now.leader) : undefined;
+    };
+    // The draw can give one gateway no turn for a minute or more.
+    const leader = await until("a new slot", leading, 120_000);
+    this.#killed.add(leader);
     process.kill(leader.pid, "SIGKILL");
     return leader;
   }

@@ -2,4 +2,4 @@
 
 export { launchChromium } from "./browser.js";
 export { Devnet, type DevnetNode } from "./devnet.js";
-export { ROOT, seeded, until, vectorText } from "./support.js";
+export { ownHost, ROOT, seeded, until, vectorText } from "./support.js";

@@ -1,3 +1,4 @@
+import { randomInt } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -6,6 +7,11 @@ export const ROOT = fileURLToPath(new URL("../../../", import.meta.url));
 
 export function vectorText(name: string): string {
   return readFileSync(`${ROOT}vectors/${name}.json`, "utf8");
+}
+
+/** A loopback address for one server. On 127.0.0.1 another test's server could get its port once it has stopped. */
+export function ownHost(): string {
+  return [127, randomInt(1, 250), randomInt(256), randomInt(1, 250)].join(".");
 }
 
 export async function until<T>(what: string, look: () => T | Promise<T>, timeoutMs = 30_000): Promise<NonNullable<T>> {

@@ -4,7 +4,7 @@ import { setImmediate } from "node:timers/promises";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { BrokenPromiseError, Client, type Evidence, parseTransaction, UnconfirmedError } from "@tidewater/client";
-import { vectorText } from "@tidewater/testing";
+import { until, vectorText } from "@tidewater/testing";
 
 import { tagged } from "#internal/crypto";
 import { Epoch, type Header } from "#internal/formats";
@@ -52,7 +52,8 @@ test("a send offers the same bytes until one gateway proves them saved", async (
   );
   const promised = await new Client(genesis, await Promise.all(urls)).send(user, "hello");
   assert.deepEqual([promised.index, promised.level, promised.sender], [2, "saved", user.public]);
-  assert(offered.length >= submits.length);
+  // An earlier offer can still be on its way when the last is answered.
+  await until("an offer at each gateway", () => offered.length >= submits.length);
   assert.deepEqual(new Set(offered), new Set([promised.transaction]));
 });
 

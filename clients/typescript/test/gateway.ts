@@ -1,8 +1,6 @@
 /** A mock gateway that takes transactions over the binary stream and in batches, and saves what comes together as one fragment. */
 
-import { once } from "node:events";
 import { createServer, type IncomingMessage } from "node:http";
-import type { AddressInfo } from "node:net";
 import type { Duplex } from "node:stream";
 import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
@@ -13,7 +11,7 @@ import { encode, raw } from "#internal/codec";
 import { Answer } from "#internal/frames";
 import { Run } from "#internal/merkle";
 
-import { Branch, chain, signHeader, statusAt } from "./mock.js";
+import { Branch, chain, listen, signHeader, statusAt } from "./mock.js";
 
 export class Log {
   readonly entries: Transaction[] = [];
@@ -70,9 +68,7 @@ export class Gateway {
     if (hasStream)
       server.on("upgrade", (request, socket) => (gateway.seen.requests.push(request), gateway.#stream(socket)));
     server.on("connection", (socket) => (gateway.seen.connections++, context.after(() => socket.destroy())));
-    await once(server.listen(0, "127.0.0.1"), "listening");
-    context.after(() => server.close());
-    return Object.assign(gateway, { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` });
+    return Object.assign(gateway, { url: await listen(context, server) });
   }
 
   #respond(body: Call | Call[]): unknown {

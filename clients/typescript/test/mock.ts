@@ -18,7 +18,7 @@ import {
   type Transaction,
   Verifier,
 } from "@tidewater/client";
-import { vectorText } from "@tidewater/testing";
+import { ownHost, vectorText } from "@tidewater/testing";
 
 import { bool, encode, option, struct, u32 } from "#internal/codec";
 import { tagged } from "#internal/crypto";
@@ -219,9 +219,10 @@ export function serve(context: TestContext, methods: Methods): Promise<string> {
 }
 
 export async function listen(context: TestContext, server: Server): Promise<string> {
-  await once(server.listen(0, "127.0.0.1"), "listening");
+  const host = ownHost();
+  await once(server.listen(0, host), "listening");
   context.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return `http://${host}:${(server.address() as AddressInfo).port}`;
 }
 
 /** Mocks the timers. The function that it gives runs a call to its end, in steps of `stepMs`. */

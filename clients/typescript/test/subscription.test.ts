@@ -1,7 +1,5 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
@@ -14,7 +12,7 @@ import { Nodes } from "#internal/nodes";
 import { Rivals } from "#internal/rivals";
 import { Reader } from "#internal/subscription";
 
-import { answer, Branch, genesis, type Methods, type Params, reads, refuse, serve } from "./mock.js";
+import { answer, Branch, genesis, listen, type Methods, type Params, reads, refuse, serve } from "./mock.js";
 
 /** Keeps a copy of the log as an application would, and checks each update against the contract. */
 function follow(context: TestContext, urls: string[], options: SubscribeOptions = {}) {
@@ -303,7 +301,7 @@ test("whatever mix of true, stale and lost pages the nodes serve, a reader ends 
 });
 
 /** A node that sends each answer in `parts`, and calls `between` after each one but the last. */
-async function dribbling(context: TestContext, methods: Methods, parts: number, between: () => Promise<unknown>) {
+function dribbling(context: TestContext, methods: Methods, parts: number, between: () => Promise<unknown>) {
   const server = createServer((request, response) => {
     void answer(methods, request).then(async ([, text]) => {
       const size = Math.ceil(text.length / parts);
@@ -314,9 +312,7 @@ async function dribbling(context: TestContext, methods: Methods, parts: number, 
       response.end();
     });
   });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return listen(context, server);
 }
 
 test("silence in the middle of an answer ends it, and slowness does not", { concurrency: true }, async (context) => {
@@ -454,9 +450,7 @@ test("a node that trickles is overtaken, however much time it has left", async (
     const timer = setInterval(() => response.write(" "), 100);
     response.on("close", () => clearInterval(timer));
   });
-  await once(trickling.listen(0, "127.0.0.1"), "listening");
-  context.after(() => trickling.close().closeAllConnections());
-  const urls = [`http://127.0.0.1:${(trickling.address() as AddressInfo).port}`, await serve(context, honest)];
+  const urls = [await listen(context, trickling), await serve(context, honest)];
   const nodes = new Nodes(urls, new Verifier(genesis));
   const updates = new Reader(nodes, 0, "saved", forEver).updates({ signal: AbortSignal.timeout(60_000) });
   const next = async () => {

@@ -136,16 +136,22 @@ test("a chain that waits for paused witnesses names them, and goes on when they 
   const wake = () => paused.splice(0).forEach(({ pid }) => process.kill(pid, "SIGCONT"));
   context.after(() => (wake(), small.stop()));
   const watcher = new Client(small.genesis, [small.node("follower").api]);
-  const { slot } = await until("a running chain", async () => {
-    const status = await watcher.status();
-    return status.ready ? status : undefined;
-  });
-  const { witnesses } = await until("a new slot", async () => {
-    const status = await watcher.status();
-    return status.slot > slot ? status : undefined;
-  });
-  paused.push(...small.nodes.filter(({ name }) => witnesses.slice(0, 5).includes(name)));
-  for (const { pid } of paused) process.kill(pid, "SIGSTOP");
+  const reached = (slot: number) =>
+    until("a new slot", async () => {
+      const status = await watcher.status();
+      return status.ready && status.slot >= slot ? status : undefined;
+    });
+  const pauseWitnesses = async () => {
+    wake();
+    const { slot, witnesses } = await reached((await reached(0)).slot + 1);
+    paused.push(...small.nodes.filter(({ name }) => witnesses.slice(0, 5).includes(name)));
+    for (const { pid } of paused) process.kill(pid, "SIGSTOP");
+    const others = small.nodes.filter((node) => node.role === "gateway" && !paused.includes(node));
+    const statuses = await Promise.all(others.map(({ api }) => new Client(small.genesis, [api]).status()));
+    // A leader may hand its turn on at once, so the signals can come too late.
+    return statuses.every((status) => status.slot <= slot) ? witnesses : undefined;
+  };
+  const witnesses = await until("a pause within the witnesses' slot", pauseWitnesses);
 
   const page = await open(context, small.nodes.find(({ name }) => name === witnesses[5]) ?? assert.fail());
   const names = paused.map(({ name }) => name);

@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    node::{Conduct, Node},
+    node::{Conduct, Node, own_address},
     world::{World, genesis, user},
 };
 
@@ -26,7 +26,7 @@ struct Proxy {
 
 impl Proxy {
     async fn before(node: &Node, strip: &'static [&str]) -> Proxy {
-        let (listener, far) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.address().to_owned());
+        let (listener, far) = (TcpListener::bind(own_address()).await.unwrap(), node.address().to_owned());
         let proxy = Proxy { address: listener.local_addr().unwrap().to_string(), sent: Arc::default() };
         let sent = proxy.sent.clone();
         tokio::spawn(async move {
