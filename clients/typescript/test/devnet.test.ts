@@ -115,7 +115,7 @@ test("the packed client runs the guide's example from an empty folder, and works
     execFileSync(program, args, { cwd: folder, encoding: "utf8" }).trim();
   const tarball = run("npm", "pack", "--silent", "--ignore-scripts", `${ROOT}clients/typescript`);
   run("npm", "install", "--prefix", folder, "--prefer-offline", "--no-audit", `./${tarball}`);
-  const example = /```js\n(.*?)```/s.exec(readFileSync(`${ROOT}docs/using/clients.md`, "utf8"))?.[1];
+  const example = /```js\n(.*?)```/s.exec(readFileSync(`${ROOT}docs/using/README.md`, "utf8"))?.[1];
   writeFileSync(join(folder, "hello.mjs"), example ?? "");
   assert.match(run("node", "hello.mjs", devnet.genesisPath), /^(saved|final) at index (\d+)\n\2 hello$/);
 

@@ -67,3 +67,12 @@ pub use verifier::Verifier;
 pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }
+
+/// Compiles the guide's examples.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/using/README.md")]
+#[doc = include_str!("../../../docs/using/sending.md")]
+#[doc = include_str!("../../../docs/using/reading.md")]
+#[doc = include_str!("../../../docs/using/claiming.md")]
+#[doc = include_str!("../../../docs/using/engines.md")]
+struct Guide;

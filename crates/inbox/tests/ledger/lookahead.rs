@@ -40,7 +40,7 @@ fn from_version_5_a_long_lookahead_does_not_put_off_noticing_an_absence() {
 
 /// `cargo test -p tidewater-inbox --test ledger lookahead -- --ignored --nocapture`
 #[test]
-#[ignore = "it prints the figures of docs/operating/upgrades.md"]
+#[ignore = "it prints the figures of journal/lookahead.md"]
 fn minutes_that_each_change_of_the_set_takes() {
     let is_seated = |world: &World, id| world.schedule().epoch(world.now).unwrap().member(id).is_some();
     for lookahead_slots in [150, 450, 1_800] {

@@ -57,7 +57,7 @@ pub enum Command {
     Enqueue(enqueue::Args),
     /// Pay from one key's balance on the ledger to another's.
     Transfer(membership::TransferArgs),
-    /// Tell your gateway that the missing witnesses of a slot are gone for good.
+    /// Vote for the chain to go on without a slot's witnesses that are gone for good.
     ///
     /// Once a quorum of operators have done so, the chain goes on without those witnesses. Saved transactions that
     /// only they held are lost. It shows who is missing and, at a terminal, asks first.

@@ -86,8 +86,25 @@ async fn the_doctor_judges_a_stopped_nodes_folder_and_port_and_changes_nothing()
     assert!(on_folder("ledger-0", foreign.path()).says("folder", "another replica"));
     assert!(contents(&copy) == before && contents(&node.data_dir) == before);
 
+    // A node that is to replace a key must not be told to pay a second stake.
+    succeeds(bench.folder.path(), "key new new.key");
+    let successor = edited("gateway-0", &|config| config.key = "new.key".into());
+    let is_advised = async || Report::of(&successor).says("registration", "replace-key").then_some(());
+    eventually("the doctor names the owner's order", is_advised).await;
+
     // It calls the others and so becomes ready, but no follower could find it.
     let moved = edited("gateway-0", &|config| config.network.listen.set_port(spare.list()[0]));
     let _process = Process::start(bench.folder.path(), "run --config edited.toml");
     diagnosed(&moved, &["inbound"], "inbound", "answers no call").await;
+}
+
+#[tokio::test]
+async fn the_doctor_finds_a_failed_archive_behind_a_ready_replica() {
+    let mut bench = Bench::planned(8, 0, |_| {});
+    let file = bench.node("ledger-0").config.clone();
+    let mut config = Config::load(&file).unwrap();
+    config.ledger.archives.push_mut(Default::default()).folder = Some(bench.folder.path().join("unmounted"));
+    fs::write(&file, config.to_toml().unwrap()).unwrap();
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    diagnosed(&file, &["archive"], "archive", "unmounted").await;
 }

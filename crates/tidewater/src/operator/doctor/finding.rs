@@ -25,6 +25,7 @@ pub enum Check {
     Clock,
     Api,
     Ready,
+    Archive,
     Syncs,
     Buffers,
 }

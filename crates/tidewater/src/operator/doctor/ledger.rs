@@ -1,11 +1,11 @@
-//! What the ledger shows: its own health, the time, the rules, and how a gateway is registered.
+//! What the ledger shows: its own health and its archives', the time, the rules, and how a gateway is registered.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidewater_client::unix_ms;
 use tidewater_inbox::{AdoptionStatus, Gateway, Ownership, Query, Standing};
-use tidewater_ledger_client::{CLOCK_TOLERANCE_MS, Client, ClockOffsets, Status};
+use tidewater_ledger_client::{CLOCK_TOLERANCE_MS, Client, ClockOffsets, Status, wire::ArchiveStatus};
 use tidewater_rules::{Block, LATEST_RULES, Member, PublicKey, Schedule};
 use tidewater_store::OsDisk;
 
@@ -78,7 +78,13 @@ impl Ledger {
         let mut findings = vec![self.health(patient), self.rules(), judge_clock(self.clock)];
         findings.extend(patient.is_gateway().then(|| self.registration(patient)));
         findings.extend(self.ownership.map(|ownership| judge_owner(ownership, patient)));
+        findings.extend(self.archives(patient).unwrap_or_default().iter().map(judge_archive));
         findings
+    }
+
+    fn archives(&self, Patient { genesis, key, .. }: &Patient) -> Option<&[ArchiveStatus]> {
+        let place = genesis.ledger.iter().position(|replica| replica.key == *key)?;
+        Some(&self.replicas[place].as_ref()?.history.as_ref()?.archives)
     }
 
     fn health(&self, Patient { genesis, .. }: &Patient) -> Finding {
@@ -121,9 +127,16 @@ impl Ledger {
 
     fn registration(&self, patient: &Patient) -> Finding {
         let check = Check::Registration;
-        let Some((block, _)) = &self.registry else { return check.note("unknown without a block of the ledger") };
+        let Some((block, gateways)) = &self.registry else {
+            return check.note("unknown without a block of the ledger");
+        };
         let Some(entry) = self.entry(&patient.key) else {
-            let step = "Run `tidewater join` on this folder. If you just have, wait for the next block.";
+            let step = if gateways.iter().any(|gateway| gateway.member.name == patient.config.name) {
+                "Another key has this name. To replace that key, have its owner order `replace-key`, and wait for the \
+                 next block. To add a gateway, choose another name and run `tidewater join` on this folder."
+            } else {
+                "Run `tidewater join` on this folder. If you just have, wait for the next block."
+            };
             return check.wrong(format!("block {} does not list this key", block.height), step);
         };
         let found = format!("{}, as {}, with a stake of {}", entry.standing.name(), entry.member.name, entry.stake);
@@ -167,6 +180,18 @@ fn judge_owner(Ownership { owner, next_owner, .. }: Ownership, patient: &Patient
     }
 }
 
+fn judge_archive(ArchiveStatus { name, height, lacking_files, fault }: &ArchiveStatus) -> Finding {
+    match fault {
+        Some(fault) => Check::Archive
+            .wrong(fault, "Restore the archive's mount, space or credentials. Until then, this replica's disk fills."),
+        None if *lacking_files > 0 => Check::Archive.wrong(
+            format!("{name} has lost {lacking_files} of its files"),
+            "See that the other archives work, which mends it if they have the files. Otherwise restore them from a backup.",
+        ),
+        None => Check::Archive.ok(format!("{name} has the blocks up to {height}")),
+    }
+}
+
 fn judge_clock(clock: ClockOffsets) -> Finding {
     let agrees = |offset_ms: Option<i64>| offset_ms.is_some_and(|ms| ms.unsigned_abs() <= CLOCK_TOLERANCE_MS);
     match (clock.warning(), clock.ledger_ms) {
@@ -184,7 +209,18 @@ fn judge_clock(clock: ClockOffsets) -> Finding {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::Verdict, *};
+
+    #[test]
+    fn an_archive_that_fails_or_has_lost_files_is_a_fault() {
+        let verdict = |lacking_files, fault| {
+            judge_archive(&ArchiveStatus { name: "a".into(), height: 9, lacking_files, fault }).verdict
+        };
+        assert_eq!(
+            [verdict(0, None), verdict(1, None), verdict(0, Some("unmounted".into()))],
+            [Verdict::Ok, Verdict::Wrong, Verdict::Wrong]
+        );
+    }
 
     #[test]
     fn a_clock_is_to_be_set_only_if_it_agrees_with_nobody() {
