@@ -17,6 +17,7 @@ mod sign_off;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+pub use owner::OwnerKey;
 use tidewater_node::{Config, Environment, Role};
 
 use crate::block_on;

@@ -6,8 +6,10 @@ use serde::Deserialize;
 use serde_json::Value;
 use tidewater_client::{Rpc, unix_ms, wire::PeerStatus};
 use tidewater_inbox::Program;
+use tidewater_rules::PublicKey;
 
 use super::Output;
+use crate::operator::OwnerKey;
 
 /// The fields that are shown first. The others follow by name.
 const FIRST: [&str; 13] = [
@@ -42,6 +44,7 @@ impl Status {
         let status: serde_json::Map<String, Value> = Rpc::new(&self.node)?.call("tw_status", [(); 0]).await?;
         self.output.print(&status, || {
             let mut status = status.clone();
+            spell_owners(&mut status);
             let programs = take_programs(&mut status).unwrap_or_default();
             let mut fields: Vec<_> =
                 status.iter().filter(|(name, _)| !["events", "peers"].contains(&name.as_str())).collect();
@@ -54,6 +57,18 @@ impl Status {
             let lines = rows.map(|(name, text)| format!("{name:<15} {text}").replace(char::is_control, " "));
             lines.collect::<Vec<_>>().join("\n")
         })
+    }
+}
+
+/// Writes owners as the other commands take and print them.
+fn spell_owners(status: &mut serde_json::Map<String, Value>) {
+    let Some(registration) = status.get_mut("registration") else { return };
+    for path in ["/owner", "/next_owner/key"] {
+        if let Some(owner) = registration.pointer_mut(path)
+            && let Ok(key) = PublicKey::deserialize(&*owner)
+        {
+            *owner = OwnerKey(key).to_string().into();
+        }
     }
 }
 

@@ -32,6 +32,8 @@ async fn an_owner_signs_an_order_in_a_file_and_the_node_shows_it() {
     fails(dir, &format!("gateway name-owner --config {config} --owner {new}"), "tidewater owner new");
     succeeds(dir, &format!("gateway name-owner --config {config} --owner {}", owner.trim()));
     eventually("the owner is in force", async || registration().await?.owner).await;
+    let status = succeeds(dir, &format!("status --node {}", node.api));
+    assert!(status.contains(&format!(" owner={}", owner.trim())), "{status}");
     fails(dir, &format!("gateway leave --config {config}"), "only the gateway's owner");
 
     let sign = |key: &str| format!("owner sign --genesis {genesis} --key {key}.key order.json");
