@@ -3,19 +3,19 @@
 use std::sync::LazyLock;
 
 use tidewater_protocol::Message;
-use tidewater_rules::Segment;
+use tidewater_rules::{LATEST_RULES, Segment};
 use tidewater_sim::{Action, Lie, Plan, Tape, Target};
 
 /// One gateway's view of an equivocation and the takeover after it.
 pub static TAPE: LazyLock<Tape> = LazyLock::new(|| {
-    let plan = Plan { bursts_per_s: 50, heal_ms: 900, ..Plan::calm(1, 8) };
+    let plan = Plan { version: LATEST_RULES, bursts_per_s: 50, heal_ms: 900, ..Plan::calm(1, 8) };
     Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
 });
 
-/// Views in which copies are lost, and leaders deal.
+/// Views in which copies are lost, and leaders deal. The first is of a chain with older rules.
 static LOSSY_TAPES: LazyLock<[Tape; 3]> = LazyLock::new(|| {
-    [2, 3, 7].map(|seed| {
-        let plan = Plan { bursts_per_s: 50, heal_ms: 900, ..Plan::calm(seed, 8) };
+    [(2, 3), (3, LATEST_RULES), (7, LATEST_RULES)].map(|(seed, version)| {
+        let plan = Plan { version, bursts_per_s: 50, successors_percent: 30, heal_ms: 900, ..Plan::calm(seed, 8) };
         let plan = Plan { loss: 0.05, thin_lines: 0.5, is_nearby: seed == 7, payload_bytes: 1_000, ..plan };
         Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
     })

@@ -1,7 +1,15 @@
 //! The Borsh formats, as raw bytes and as damaged messages. Whatever decodes has one encoding, and can be judged.
 #![no_main]
 
+#[allow(dead_code)]
+#[path = "../../../crates/node/src/wire.rs"]
+mod channels;
+#[allow(dead_code)]
+#[path = "../../../crates/node/src/promises/recent.rs"]
+mod recent;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_client::wire::{FeedPage, Messages};
 use tidewater_fuzz::{TAPE, edits};
 use tidewater_ledger_client::wire;
 use tidewater_protocol::Message;
@@ -19,7 +27,7 @@ fn verify<T: BorshSerialize + BorshDeserialize + Verify>(bytes: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((format, bytes)) = input.split_first() else { return };
-    match format % 14 {
+    match format % 20 {
         0 => verify::<Message>(bytes),
         1 => verify::<Segment>(bytes),
         2 => verify::<Promise>(bytes),
@@ -41,6 +49,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             Transaction::check_each(TAPE.schedule.chain(), &transactions);
         }
         12 => drop(tidewater_claimant::Book::new(1 << 20).restore(Slot(1), bytes)),
+        13 => verify::<FeedPage>(bytes),
+        14 => {
+            let queued = decode(bytes).map(|(block, before, messages)| Messages { block, before, messages });
+            _ = queued.map(|queued| queued.verify(&TAPE.schedule));
+        }
+        15 => _ = channels::decode(bytes).inspect(|message| assert_eq!(channels::encode(message), bytes)),
+        16 => recent::records(bytes).for_each(drop),
+        17 => _ = decode::<tidewater_inbox::Command>(bytes),
+        18 => _ = decode::<tidewater_inbox::Outcome>(bytes),
         _ => {
             let mut edits = edits(bytes, TAPE.messages.len()).peekable();
             let Some(mut message) = edits.peek().map(|(number, _)| TAPE.messages[*number].2.clone()) else { return };
