@@ -20,10 +20,10 @@ The last column names the later entry that has superseded all or part of one. En
 | [sign-off](sign-off.md) | How do operators revive a chain whose witnesses are gone? | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
 | [connection-order](connection-order.md) | How is a connection's order kept when a saved fragment loses? | Against liars: [predecessors](predecessors.md) |
 | [safety-core](safety-core.md) | How are the rules on signing kept out of the reach of speed work? | |
-| [sign-off-on-the-ledger](sign-off-on-the-ledger.md) | How does a sign-off keep all that anyone in reach still holds? | |
+| [sign-off-on-the-ledger](sign-off-on-the-ledger.md) | How does a sign-off keep all that anyone in reach still holds? | In part: [sign-off-holes](sign-off-holes.md) |
 | [moves](moves.md) | How is a moved folder told from a backup? | |
 | [extra-seal](extra-seal.md) | Should a takeover ask for one seal more after a restart? | |
-| [predecessors](predecessors.md) | How is an order kept against liars? | |
+| [predecessors](predecessors.md) | How is an order kept against liars? | The ordered sender's calls: [shared-streams](shared-streams.md) |
 | [sign-off-holes](sign-off-holes.md) | How does a sign-off survive restarts, dying holders and slow lines? | |
 | [forced-inclusion](forced-inclusion.md) | What keeps leaders from holding the ledger's messages back? | |
 | [benched-witnesses](benched-witnesses.md) | Can a takeover do without witnesses that are known to be dead? | |
@@ -35,19 +35,19 @@ The last column names the later entry that has superseded all or part of one. En
 | [receipts](receipts.md) | How do receipts reach the user? | |
 | [bodies](bodies.md) | Do transactions reach the witnesses through the leader, or around it? | The choice: [outlines-and-batching](outlines-and-batching.md) |
 | [links](links.md) | What overloads the leader's link? | The bypass: [outlines-and-batching](outlines-and-batching.md) |
-| [outlines-and-batching](outlines-and-batching.md) | How many messages can a leader or witness afford? | |
+| [outlines-and-batching](outlines-and-batching.md) | How many messages can a leader or witness afford? | Its periods: [one-loop](one-loop.md) |
 | [standing-in](standing-in.md) | How is a lost copy made up for, under every kind of loss? | [one-loop](one-loop.md) |
 | [mirroring](mirroring.md) | What helps where losses take whole sends, and what may a copy cost? | [one-loop](one-loop.md) |
-| [carrying](carrying.md) | When does the leader carry a piece, and how long does a batch wait? | The receiving thread: [threads](threads.md) |
-| [gathering](gathering.md) | How often must a transaction wake a thread? | |
+| [carrying](carrying.md) | When does the leader carry a piece, and how long does a batch wait? | Its threads and periods: [one-loop](one-loop.md) |
+| [gathering](gathering.md) | How often must a transaction wake a thread? | Streams: [one-loop](one-loop.md) |
 | [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
 | [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md), [credit](credit.md) |
 | [credit](credit.md) | How are lines, the leader and a gateway shared, and a censor replaced? | The leader's window, in part: [relay-pace](relay-pace.md) |
 | [relay-pace](relay-pace.md) | What keeps a leader from outrunning its relay, and a narrow line from filling? | |
 | [flooded-handoff](flooded-handoff.md) | What holds up a handoff when every line is full? | |
-| [runtime](runtime.md) | Which threads does a message pass through? | |
-| [threads](threads.md) | What may the receiving thread check itself? | |
-| [signatures](signatures.md) | Who checks which signatures, and with what code? | |
+| [runtime](runtime.md) | Which threads does a message pass through? | [one-loop](one-loop.md) |
+| [threads](threads.md) | What may the receiving thread check itself? | [one-loop](one-loop.md) |
+| [signatures](signatures.md) | Who checks which signatures, and with what code? | Without IFMA: [signatures-without-ifma](signatures-without-ifma.md) |
 | [one-loop](one-loop.md) | What should the one loop do itself? | |
 | [repeats-and-retries](repeats-and-retries.md) | What do retries cost a gateway, and do limits on them end an overload sooner? | |
 | [hiccups](hiccups.md) | Which controls outlasted a stall or a moment of drops? | |
@@ -57,8 +57,8 @@ The last column names the later entry that has superseded all or part of one. En
 
 | Entry | Question | Superseded |
 | --- | --- | --- |
-| [transport](transport.md) | Plain UDP under Noise, or QUIC? | |
-| [redundancy](redundancy.md) | How much redundancy does a lossy link need? | In part: [one-budget](one-budget.md) |
+| [transport](transport.md) | Plain UDP under Noise, or QUIC? | Between gateways: [streams](streams.md) |
+| [redundancy](redundancy.md) | How much redundancy does a lossy link need? | In part: [one-budget](one-budget.md), [streams](streams.md) |
 | [one-budget](one-budget.md) | How is redundancy kept from filling the line? | |
 | [jitter](jitter.md) | How is jitter told from a queue? | In part: [one-budget](one-budget.md) |
 | [strangers](strangers.md) | What can a stranger take from the transport? | |
@@ -79,7 +79,7 @@ The last column names the later entry that has superseded all or part of one. En
 | Entry | Question | Superseded |
 | --- | --- | --- |
 | [storage](storage.md) | Which layout of the journal syncs fastest? | The end of a sync: [garbled-blocks](garbled-blocks.md) |
-| [garbled-blocks](garbled-blocks.md) | What if a power cut garbles a block? | |
+| [garbled-blocks](garbled-blocks.md) | What if a power cut garbles a block? | The last sync: [one-sync](one-sync.md) |
 | [own-disk](own-disk.md) | How does a node know that its disk is its own, and still there? | |
 | [shared-disk](shared-disk.md) | Why are syncs slow when many nodes share a disk? | Its blame for the slowest waits: [tails](tails.md) |
 | [surroundings](surroundings.md) | What outside a node can block it? | |
@@ -92,13 +92,13 @@ The last column names the later entry that has superseded all or part of one. En
 
 | Entry | Question | Superseded |
 | --- | --- | --- |
-| [ledger](ledger.md) | How do replicas store batches and survive lost disks? | Time: [ledger-time](ledger-time.md) |
+| [ledger](ledger.md) | How do replicas store batches and survive lost disks? | Time: [ledger-time](ledger-time.md). Links: [ledger-transport](ledger-transport.md) |
 | [ledger-time](ledger-time.md) | Whose clock decides when to post and settle? | |
 | [membership](membership.md) | Who is in the next set of gateways? | |
 | [slashing](slashing.md) | How does the ledger judge lies and claims without the log? | The single window: [compensation](compensation.md) |
-| [compensation](compensation.md) | How are victims paid who do nothing, and absent witnesses spared? | |
+| [compensation](compensation.md) | How are victims paid who do nothing, and absent witnesses spared? | Who claims: [holders-claim](holders-claim.md) |
 | [rules-by-epoch](rules-by-epoch.md) | How does a running chain change its rules? | |
-| [formats-of-rules-5](formats-of-rules-5.md) | What do the formats of version 5 hold, and what is planned? | |
+| [formats-of-rules-5](formats-of-rules-5.md) | What do the formats of version 5 hold? | |
 | [ledger-transport](ledger-transport.md) | Which transport settles the peak under loss? | |
 | [early-uploads](early-uploads.md) | How does a batch reach the ledger without racing its turn? | |
 | [holders-claim](holders-claim.md) | Who claims when the user's gateway is gone? | |
@@ -116,7 +116,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [client-api](client-api.md) | What must an answer hold, and where is it checked? | Expired transactions: [outcomes](outcomes.md) |
 | [outcomes](outcomes.md) | How does a sender learn for certain whether it has paid? | |
 | [client-limits](client-limits.md) | What can one client hold and submit? | |
-| [typescript-verification](typescript-verification.md) | How does JavaScript verify answers? | |
+| [typescript-verification](typescript-verification.md) | How does JavaScript verify answers? | Its figures: [shared-streams](shared-streams.md) |
 | [typescript-subscriptions](typescript-subscriptions.md) | How does a reader notice that the saved log was rewound? | |
 | [live-page](live-page.md) | What can a node's own page show? | |
 | [who-is-missing](who-is-missing.md) | Whom does a stopped chain name, and when does a sign-off ask? | |
@@ -154,7 +154,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [floor-and-blame](floor-and-blame.md) | How much of a wait is the machines', and which node is at fault? | |
 | [against-the-release](against-the-release.md) | Did rebuilding the saving path make it faster on real machines? | |
 | [baseline](baseline.md) | How fast was the first version? | |
-| [figures-of-0.2.0](figures-of-0.2.0.md) | How fast is this release, run by run? | |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | How fast was 0.2.0, run by run? | |
 | [tails](tails.md) | What are the slowest waits made of, on one machine? | |
 | [many-machines](many-machines.md) | What did runs on up to 997 machines show? | Figures for 64 gateways: [floor-and-blame](floor-and-blame.md) |
 | [interfaces](interfaces.md) | How do the ways to submit and read compare? | |
@@ -163,294 +163,309 @@ The last column names the later entry that has superseded all or part of one. En
 | [shapes](shapes.md) | Is the 50 ms missed for the path's shape, or for the node's code? | |
 | [profile](profile.md) | Where do a node's processor time, bytes and waits go? | |
 | [peers](peers.md) | What would a user pick instead, and how fast is it? | |
-| [new-path-on-64-machines](new-path-on-64-machines.md) | What do the loop, the links and one sync do on 64 machines? | |
+| [new-path-on-64-machines](new-path-on-64-machines.md) | What do the loop, the links and one sync do on 64 machines? | Its figures: [lighter-leader-on-64-machines](lighter-leader-on-64-machines.md) |
 | [where-the-wait-goes](where-the-wait-goes.md) | Where does the wait go on 64 machines, and what does each setting gain? | |
 | [lighter-leader-on-64-machines](lighter-leader-on-64-machines.md) | What do the chosen settings give there, and with 200 followers? | |
 
 ## Bugs
 
-Each file says who found the bug, how it showed, its cause, the fix, what the fix cost, and which test shows it. [The README](../README.md#known-issues) lists those still open.
+Each file says who found the bug, how it showed, its cause, the fix, what the fix cost, and which test shows it. The state here is today's, whatever the file says.
+
+- **Open**: the [known issues](../README.md#known-issues) list it, or a part of it.
+- Fixed: the fault as it showed is gone. The file says what the fix leaves.
+- Bound: what is left follows from the fault model or the design, and the file has the argument.
+- Not seen again: no run shows it now, though nothing was fixed for it.
+
+The last column names later entries that have changed or replaced the fix.
 
 ### Shown on 0.2.0 by independent tests
 
-- 1: [A replica that lacked its batches was ready](bugs/01-ready-without-its-batches.md)
-- 2: [Nodes followed a second ledger](bugs/02-nodes-follow-a-second-ledger.md)
-- 2: [Replicas on empty folders founded a second ledger](bugs/02-second-ledger-on-empty-folders.md)
-- 3: [A backlog never settled on a slow or lossy line](bugs/03-backlog-never-settles.md)
-- 4: [Seals outgrow their limit, and the chain stops for good](bugs/04-seals-outgrow-their-limit.md)
-- 5: [A gateway that registers again keeps its old id](bugs/05-old-id-after-registering-again.md)
-- 6: [A minority without the ledger stops the chain](bugs/06-minority-without-the-ledger.md)
-- 7: [Members of small zones witnessed nearly every slot](bugs/07-small-zones-witness-every-slot.md)
-- 8: [A node never got past a batch of over 32,768 fragments](bugs/08-large-batch-never-read.md)
-- 9: [A Raft leader that could call out and not be called stopped settlement](bugs/09-leader-that-takes-no-calls.md)
-- 10: [A connected majority of four or five replicas elected no leader](bugs/10-no-leader-beside-a-majority.md)
-- 11: [Clients circled between two replicas that were cut off](bugs/11-clients-circle-between-two-replicas.md)
-- 12: [A stale replica stayed ready, and stranded the gateways that asked it](bugs/12-stale-replica-stays-ready.md)
-- 13: [Equal transfers at once all printed "Paid", and only some were made](bugs/13-equal-transfers-paid-once.md)
-- 14: [A transfer that failed had paid, and its retry paid again](bugs/14-retry-pays-again.md)
-- 15: [A transfer was called refused though it paid](bugs/15-paid-transfer-refused.md)
-- 16: [`send` said "refused" for a payment in the final log](bugs/16-refused-but-ordered.md)
-- 17: [`send` failed with no warning for a payment that was then ordered again](bugs/17-broken-promise-called-failed.md)
-- 18: [One node made the Rust subscription join two histories](bugs/18-two-histories-joined.md)
-- 19: [The Rust subscription kept lost entries after a reconnect](bugs/19-lost-entries-kept.md)
-- 20: [One node made the TypeScript subscription rewind below `final`](bugs/20-rewind-below-final.md)
-- 21: [The live page showed a forged sender and payload as settled](bugs/21-live-page-forged-payment.md)
-- 22: [A slashed gateway went on leading](bugs/22-slashed-gateway-leads.md)
-- 23: [A liar cut its victim's pay to a hundredth by claiming first](bugs/23-saved-promise-paid-as-signed.md)
-- 24: [A proof was lost if all nodes restarted while the ledger was down](bugs/24-proof-lost-in-restarts.md)
-- 25: [One cut-off node made `lookup` call a settled payment pending, and `log` leave it out](bugs/25-lookup-stops-at-first-node.md)
-- 26: [TypeScript's `claim` said `lost` on one node's word](bugs/26-lost-on-one-nodes-word.md)
-- 27: [A recent bad index is not rebuilt](bugs/27-recent-bad-index.md)
-- 28: [After a sign-off, a sender was told that its honest leader lied](bugs/28-honest-leader-blamed.md)
-- 29: [A node that skipped ahead announced a rewind though nothing was replaced](bugs/29-needless-rewind.md)
-- 30: [`verify` accepted unlisted fields that were null](bugs/30-unlisted-null-fields.md)
-- 31: [A stranger's burst of requests froze a gateway](bugs/31-fetch-burst-freezes-gateways.md)
-- 32: [Eight stalled requests kept all proofs out of the ledger](bugs/32-stalled-requests-block-proofs.md)
-- 33: [A batch of reads held pages that no limit counted](bugs/33-batch-of-reads-fills-memory.md)
-- 34: [Waiting calls closed a gateway's JSON-RPC to all](bugs/34-waiting-calls-shut-out-everyone.md)
-- 35: [Kept answers left no room for promises](bugs/35-held-answers-leave-everyone-unknown.md)
-- 36: [Silent connections cut a replica off](bugs/36-silent-connections-cut-off-replicas.md)
-- 37: [Refused and invalid calls were free](bugs/37-refused-calls-delay-others.md)
-- 38: [Nothing is saved for 31 s after a pause ends](bugs/38-stale-presences-after-a-pause.md)
-- 39: [A start time in the past takes memory in proportion](bugs/39-memory-after-a-leap.md)
-- 40: [With a minority down, every node is unready and then refuses](bugs/40-unready-under-a-sound-leader.md)
-- 41: [A gateway with a full disk is ready](bugs/41-ready-with-a-full-disk.md)
-- 42: [On a hung disk a node drops records, and is ready over a frozen log](bugs/42-frozen-log-on-a-hung-disk.md)
-- 43: [A node stopped following the ledger when its disk hung](bugs/43-following-stops-on-a-hung-disk.md)
-- 44: [Catching up outruns a healthy disk](bugs/44-catching-up-outruns-the-disk.md)
-- 45: [A full disk is never pruned once the node skips ahead](bugs/45-full-disk-never-pruned.md)
-- 46: [One unreadable sector fails every start](bugs/46-unreadable-sector.md)
-- 47: [Memory and disk grow while the chain waits](bugs/47-growth-while-the-chain-waits.md)
-- 48: [Restarts before the genesis time stop saving](bugs/48-restarts-before-the-start-time.md)
-- 49: [Without the ledger, an outage near the schedule's end is not recovered from](bugs/49-outage-near-the-schedules-end.md)
-- 50: [A follower's search for parents ran out for good](bugs/50-search-runs-out.md)
-- 51: [Followers never dialled their seed again](bugs/51-seed-never-dialled-again.md)
-- 52: [The TypeScript subscription hung when a node stalled in mid-answer](bugs/52-stall-in-mid-answer.md)
-- 53: [On a slow line a subscription never advanced](bugs/53-slow-line.md)
-- 54: [A settled subscription stayed on a node that had lost the ledger](bugs/54-subscription-stays-on-stale-node.md)
-- 55: [`claim` never returned for a promise that was lost without a lie](bugs/55-claim-never-returns.md)
-- 56: [`log` died at the default read limit](bugs/56-log-dies-at-read-limit.md)
-- 57: [A user's slow clock stopped `send`](bugs/57-slow-clock-stops-send.md)
-- 58: [After a suspension, `send` was refused for 31 s](bugs/58-send-refused-after-suspension.md)
-- 59: [A gateway and a replica ran on each other's folder](bugs/59-each-others-folder.md)
-- 60: [`cluster run --init` skipped the guard of `init`](bugs/60-cluster-run-init.md)
-- 61: [`genesis` accepted founders that cannot run](bugs/61-founders-that-cannot-run.md)
-- 62: [SIGTERM to `cluster run` cost a takeover](bugs/62-sigterm-to-cluster-run.md)
-- 63: [A new `cluster run` started the old program](bugs/63-the-earlier-program.md)
-- 64: [After a power cut at peak load, gateways took 13 s to start](bugs/64-start-after-a-power-cut.md)
+| Bug | State | Later |
+| --- | --- | --- |
+| [A replica that lacked its batches was ready](bugs/01-ready-without-its-batches.md) | Fixed | |
+| [Nodes followed a second ledger](bugs/02-nodes-follow-a-second-ledger.md) | Fixed | |
+| [Replicas on empty folders founded a second ledger](bugs/02-second-ledger-on-empty-folders.md) | Fixed | |
+| [A backlog never settled on a slow or lossy line](bugs/03-backlog-never-settles.md) | Fixed | [ledger-transport](ledger-transport.md), [early-uploads](early-uploads.md) |
+| [Seals outgrow their limit, and the chain stops for good](bugs/04-seals-outgrow-their-limit.md) | Fixed | |
+| [A gateway that registers again keeps its old id](bugs/05-old-id-after-registering-again.md) | Fixed | |
+| [A minority without the ledger stops the chain](bugs/06-minority-without-the-ledger.md) | Fixed | |
+| [Members of small zones witnessed nearly every slot](bugs/07-small-zones-witness-every-slot.md) | **Open in part** | [rules-by-epoch](rules-by-epoch.md) |
+| [A node never got past a batch of over 32,768 fragments](bugs/08-large-batch-never-read.md) | Fixed | |
+| [A Raft leader that could call out and not be called stopped settlement](bugs/09-leader-that-takes-no-calls.md) | Fixed | |
+| [A connected majority of four or five replicas elected no leader](bugs/10-no-leader-beside-a-majority.md) | Fixed | |
+| [Clients circled between two replicas that were cut off](bugs/11-clients-circle-between-two-replicas.md) | Fixed | |
+| [A stale replica stayed ready, and stranded the gateways that asked it](bugs/12-stale-replica-stays-ready.md) | Fixed | |
+| [Equal transfers at once all printed "Paid", and only some were made](bugs/13-equal-transfers-paid-once.md) | Fixed | |
+| [A transfer that failed had paid, and its retry paid again](bugs/14-retry-pays-again.md) | Fixed | |
+| [A transfer was called refused though it paid](bugs/15-paid-transfer-refused.md) | Fixed | |
+| [`send` said "refused" for a payment in the final log](bugs/16-refused-but-ordered.md) | Fixed | |
+| [`send` failed with no warning for a payment that was then ordered again](bugs/17-broken-promise-called-failed.md) | Fixed | |
+| [One node made the Rust subscription join two histories](bugs/18-two-histories-joined.md) | Fixed | |
+| [The Rust subscription kept lost entries after a reconnect](bugs/19-lost-entries-kept.md) | Fixed | |
+| [One node made the TypeScript subscription rewind below `final`](bugs/20-rewind-below-final.md) | Fixed | |
+| [The live page showed a forged sender and payload as settled](bugs/21-live-page-forged-payment.md) | Fixed | |
+| [A slashed gateway went on leading](bugs/22-slashed-gateway-leads.md) | Fixed | |
+| [A liar cut its victim's pay to a hundredth by claiming first](bugs/23-saved-promise-paid-as-signed.md) | Fixed | |
+| [A proof was lost if all nodes restarted while the ledger was down](bugs/24-proof-lost-in-restarts.md) | Fixed | |
+| [One cut-off node made `lookup` call a settled payment pending, and `log` leave it out](bugs/25-lookup-stops-at-first-node.md) | Fixed | |
+| [TypeScript's `claim` said `lost` on one node's word](bugs/26-lost-on-one-nodes-word.md) | Fixed | |
+| [A recent bad index is not rebuilt](bugs/27-recent-bad-index.md) | Fixed | |
+| [After a sign-off, a sender was told that its honest leader lied](bugs/28-honest-leader-blamed.md) | Fixed | |
+| [A node that skipped ahead announced a rewind though nothing was replaced](bugs/29-needless-rewind.md) | Fixed | |
+| [`verify` accepted unlisted fields that were null](bugs/30-unlisted-null-fields.md) | Fixed | |
+| [A stranger's burst of requests froze a gateway](bugs/31-fetch-burst-freezes-gateways.md) | Fixed | |
+| [Eight stalled requests kept all proofs out of the ledger](bugs/32-stalled-requests-block-proofs.md) | Fixed | |
+| [A batch of reads held pages that no limit counted](bugs/33-batch-of-reads-fills-memory.md) | Fixed | |
+| [Waiting calls closed a gateway's JSON-RPC to all](bugs/34-waiting-calls-shut-out-everyone.md) | Fixed | |
+| [Kept answers left no room for promises](bugs/35-held-answers-leave-everyone-unknown.md) | Fixed | |
+| [Silent connections cut a replica off](bugs/36-silent-connections-cut-off-replicas.md) | Fixed | [ledger-transport](ledger-transport.md) |
+| [Refused and invalid calls were free](bugs/37-refused-calls-delay-others.md) | Fixed | |
+| [Nothing is saved for 31 s after a pause ends](bugs/38-stale-presences-after-a-pause.md) | Fixed | |
+| [A start time in the past takes memory in proportion](bugs/39-memory-after-a-leap.md) | Fixed | |
+| [With a minority down, every node is unready and then refuses](bugs/40-unready-under-a-sound-leader.md) | Fixed | |
+| [A gateway with a full disk is ready](bugs/41-ready-with-a-full-disk.md) | Fixed | |
+| [On a hung disk a node drops records, and is ready over a frozen log](bugs/42-frozen-log-on-a-hung-disk.md) | Fixed | |
+| [A node stopped following the ledger when its disk hung](bugs/43-following-stops-on-a-hung-disk.md) | Fixed | |
+| [Catching up outruns a healthy disk](bugs/44-catching-up-outruns-the-disk.md) | Fixed | |
+| [A full disk is never pruned once the node skips ahead](bugs/45-full-disk-never-pruned.md) | Fixed | |
+| [One unreadable sector fails every start](bugs/46-unreadable-sector.md) | Fixed | |
+| [Memory and disk grow while the chain waits](bugs/47-growth-while-the-chain-waits.md) | Fixed | |
+| [Restarts before the genesis time stop saving](bugs/48-restarts-before-the-start-time.md) | Fixed | |
+| [Without the ledger, an outage near the schedule's end is not recovered from](bugs/49-outage-near-the-schedules-end.md) | Fixed | |
+| [A follower's search for parents ran out for good](bugs/50-search-runs-out.md) | Fixed | |
+| [Followers never dialled their seed again](bugs/51-seed-never-dialled-again.md) | Fixed | |
+| [The TypeScript subscription hung when a node stalled in mid-answer](bugs/52-stall-in-mid-answer.md) | Fixed | |
+| [On a slow line a subscription never advanced](bugs/53-slow-line.md) | Fixed | |
+| [A settled subscription stayed on a node that had lost the ledger](bugs/54-subscription-stays-on-stale-node.md) | Fixed | |
+| [`claim` never returned for a promise that was lost without a lie](bugs/55-claim-never-returns.md) | Fixed | |
+| [`log` died at the default read limit](bugs/56-log-dies-at-read-limit.md) | Fixed | |
+| [A user's slow clock stopped `send`](bugs/57-slow-clock-stops-send.md) | Fixed | |
+| [After a suspension, `send` was refused for 31 s](bugs/58-send-refused-after-suspension.md) | Fixed | |
+| [A gateway and a replica ran on each other's folder](bugs/59-each-others-folder.md) | Fixed | |
+| [`cluster run --init` skipped the guard of `init`](bugs/60-cluster-run-init.md) | Fixed | |
+| [`genesis` accepted founders that cannot run](bugs/61-founders-that-cannot-run.md) | Fixed | |
+| [SIGTERM to `cluster run` cost a takeover](bugs/62-sigterm-to-cluster-run.md) | Fixed | |
+| [A new `cluster run` started the old program](bugs/63-the-earlier-program.md) | Fixed | |
+| [After a power cut at peak load, gateways took 13 s to start](bugs/64-start-after-a-power-cut.md) | **Open** | |
 
 ### Suspected by a design review
 
-- R1: [Replay could overwrite a signed block](bugs/r1-replay-overwrites-signed-blocks.md)
-- R2: [Repeats were known by 96 bits of an id](bugs/r2-truncated-ids.md)
-- R3: [Three stakes could sit among every slot's witnesses](bugs/r3-three-liars-in-every-slot.md)
-- R4: [Six lying leaders in a row fill the seals](bugs/r4-lying-leaders-fill-the-seals.md)
-- R5: [After anyone's claim for a signed promise, no client sent the saved one](bugs/r5-saved-claim-never-sent.md)
-- R6: [Two lost journals and a lagging third made the ledger sign heights again](bugs/r6-heights-signed-again.md)
-- R7: [A piece was counted on a replica that had been wiped since](bugs/r7-piece-counted-on-a-wiped-replica.md)
-- R8: [Skipping ahead forgets a drain, a sign-off and the peer sample](bugs/r8-a-skip-forgets-orders.md)
-- R8: [Following the ledger could pass over a block](bugs/r8-blocks-left-unrecorded.md)
-- R9: [A restarted gateway with a slow clock rejects its horizon](bugs/r9-slow-clock-rejects-its-horizon.md)
-- R10: [Finality pauses in an early slot](bugs/r10-finality-pauses-in-an-early-slot.md)
-- R11: [A disk full of backlog never prunes, and a start needs room](bugs/r11-no-room-to-make-room.md)
-- R12: [Pages and promises against the size limits](bugs/r12-sizes-against-limits.md)
-- R13: [Held entries need the ledger, and the disk holds more than `retain_bytes`](bugs/r13-retention.md)
-- R14: [An interrupted `send` left no id](bugs/r14-interrupted-send.md)
-- R14: [`log` without `--follow` could mix branches, and the stream's handshake had no timeout](bugs/r14-log-mixes-branches.md)
-- R15: [TypeScript called a transaction invalid on a gateway's word](bugs/r15-invalid-after-false-refusal.md)
-- R16: [Strangers shared the relay's queue, a replica's places and Raft's log](bugs/r16-strangers-share-the-relay-and-the-ledger.md)
-- R17: [`stages` showed `final` before `saved`](bugs/r17-final-before-saved.md)
-- R17: [Small faults of the API, each seen once](bugs/r17-stalled-heads-and-lost-refusals.md)
+| Bug | State | Later |
+| --- | --- | --- |
+| [Replay could overwrite a signed block](bugs/r1-replay-overwrites-signed-blocks.md) | Fixed | |
+| [Repeats were known by 96 bits of an id](bugs/r2-truncated-ids.md) | Fixed | |
+| [Three stakes could sit among every slot's witnesses](bugs/r3-three-liars-in-every-slot.md) | Fixed | |
+| [Six lying leaders in a row fill the seals](bugs/r4-lying-leaders-fill-the-seals.md) | Fixed | |
+| [After anyone's claim for a signed promise, no client sent the saved one](bugs/r5-saved-claim-never-sent.md) | Fixed | |
+| [Two lost journals and a lagging third made the ledger sign heights again](bugs/r6-heights-signed-again.md) | Fixed | |
+| [A piece was counted on a replica that had been wiped since](bugs/r7-piece-counted-on-a-wiped-replica.md) | Fixed | |
+| [Skipping ahead forgets a drain, a sign-off and the peer sample](bugs/r8-a-skip-forgets-orders.md) | Fixed | |
+| [Following the ledger could pass over a block](bugs/r8-blocks-left-unrecorded.md) | Fixed | |
+| [A restarted gateway with a slow clock rejects its horizon](bugs/r9-slow-clock-rejects-its-horizon.md) | Fixed | |
+| [Finality pauses in an early slot](bugs/r10-finality-pauses-in-an-early-slot.md) | Fixed | |
+| [A disk full of backlog never prunes, and a start needs room](bugs/r11-no-room-to-make-room.md) | Fixed | |
+| [Pages and promises against the size limits](bugs/r12-sizes-against-limits.md) | Fixed | |
+| [Held entries need the ledger, and the disk holds more than `retain_bytes`](bugs/r13-retention.md) | Fixed | |
+| [An interrupted `send` left no id](bugs/r14-interrupted-send.md) | Fixed | |
+| [`log` without `--follow` could mix branches, and the stream's handshake had no timeout](bugs/r14-log-mixes-branches.md) | Fixed | [linked-pages](linked-pages.md) |
+| [TypeScript called a transaction invalid on a gateway's word](bugs/r15-invalid-after-false-refusal.md) | Fixed | |
+| [Strangers shared the relay's queue, a replica's places and Raft's log](bugs/r16-strangers-share-the-relay-and-the-ledger.md) | Fixed | |
+| [`stages` showed `final` before `saved`](bugs/r17-final-before-saved.md) | Fixed | |
+| [Small faults of the API, each seen once](bugs/r17-stalled-heads-and-lost-refusals.md) | Fixed | |
 
 ### Known as limits of 0.2.0
 
-- E1: [A saved fragment loses to its signer's unsaved rival](bugs/e1-saved-fragment-loses-to-its-rival.md)
-- E2: [A node without the schedule gets no proofs](bugs/e2-no-schedule-no-proofs.md)
-- E3: [A starved follower gets a proof late](bugs/e3-starved-followers-get-a-proof-late.md)
-- E4: [Forwarded transactions wait for a third turn](bugs/e4-forwarded-and-ordered-a-turn-late.md)
-- E5: [On slow lines, takeover follows takeover and saves nothing](bugs/e5-takeovers-fail-on-slow-lines.md)
-- E6: [Starved gateways depose one leader after another (open)](bugs/e6-starved-gateways.md)
-- E7: [A sign-off loses promises that witnesses still hold](bugs/e7-sign-off-loses-held-promises.md)
-- E8: [A gateway on a backup counts as a liar](bugs/e8-backups-count-as-liars.md)
-- E9: [A sign-off makes gateways contradict their forgotten votes](bugs/e9-sign-off-and-forgotten-votes.md)
-- E10: [The chain waits when five of a slot's ten witnesses die](bugs/e10-five-witnesses-die.md)
-- E11: [A replica that restarts beside a dead one stops settlement](bugs/e11-a-restart-beside-a-dead-replica.md)
-- E12: [A majority that registers, shows life and stops halts the chain](bugs/e12-a-majority-that-stops.md)
-- E13: [A fragment on five or six nodes of a large set may be lost](bugs/e13-five-copies-on-any-nodes.md)
-- E14: [A promise that was lost without a lie was never paid on an idle chain](bugs/e14-no-pay-on-an-idle-chain.md)
-- E15: [A gateway did not claim for promises that it gave out just before it died](bugs/e15-promise-leaves-before-its-record.md)
-- E16: [A liar can shut the holders of signed promises out, and pay itself](bugs/e16-a-liar-dilutes-signed-claims.md)
-- E17: [Losses that leave no trace on the disk](bugs/e17-losses-without-a-trace.md)
-- E18: [Two gateways can adopt each other's journal of format 1](bugs/e18-journals-that-name-no-key.md)
-- E19: [A file whose folder could not be synced counted as held](bugs/e19-unsynced-file-counted.md)
-- E20: [Clocks that are minutes wrong stop saving, or freeze the schedule](bugs/e20-wrong-clocks.md)
-- E21: [Leaders that lie in a row each cost an attempt](bugs/e21-liars-in-a-row.md)
-- E22: [A slot that was opened in vain costs seconds](bugs/e22-a-slot-opened-in-vain.md)
-- E23: [A sound leader is deposed in one run of `narrow-lines` in ten (open)](bugs/e23-a-sound-leader-deposed-on-narrow-lines.md)
-- E24: [Loss in bursts at peak can overload the leader (open)](bugs/e24-overload-under-bursts-of-loss.md)
-- E25: [Four slow spells that were never explained (open)](bugs/e25-four-unexplained-slow-spells.md)
-- E26: [Entries that a failed disk never took do not delay an election](bugs/e26-entries-only-in-memory.md)
-- E26: [A liar can raise the slot to sign off by 17](bugs/e26-slot-named-too-high.md)
-- E27: [Many addresses can fill the ledger's disks](bugs/e27-free-transactions-fill-the-disks.md)
-- E28: [A replica took a reader's word for its key](bugs/e28-unpaced-readers-and-waiting-health-checks.md)
-- E29: [The calls of a client that had gone ran on](bugs/e29-departed-clients-and-held-buffers.md)
-- E30: [A lying witness draws the log twice, and lent pieces cost long searches](bugs/e30-a-witness-draws-the-log-twice.md)
-- E31: [One address could keep new followers from a node](bugs/e31-one-address-takes-all-handshakes.md)
-- E32: [A censor that gives way on every appeal keeps its turn](bugs/e32-censor-that-gives-way.md)
-- E33: [A balance, a fate or an expiry came from one stale or lying node](bugs/e33-old-evidence.md)
-- E34: [Honest gateways refused repeats of saved transactions](bugs/e34-repeat-refused.md)
-- E35: [A slot can start 32 s early](bugs/e35-slots-that-start-early.md)
-- E35: [The inbox takes batches from the leaders of four slots](bugs/e35-who-may-post.md)
-- E36: [A gateway's process vanished after a pause](bugs/e36-a-gateway-that-vanished.md)
-- E37: [E37, E38: two tests on real processes that had been loosened](bugs/e37-a-moved-gateways-first-turn.md)
-- E39: [A handoff between distant gateways is late, and its test was moved](bugs/e39-late-handoff-between-distant-gateways.md)
-- E40: [E40, W12: the simulator excused too much](bugs/e40-the-simulators-excuses.md)
-- E41: [E41, W11: faults that neither the audit nor the simulator drew](bugs/e41-what-the-checks-never-tried.md)
+| Bug | State | Later |
+| --- | --- | --- |
+| [A saved fragment loses to its signer's unsaved rival](bugs/e1-saved-fragment-loses-to-its-rival.md) | Bound | |
+| [A node without the schedule gets no proofs](bugs/e2-no-schedule-no-proofs.md) | **Open in part** | |
+| [A starved follower gets a proof late](bugs/e3-starved-followers-get-a-proof-late.md) | **Open** | |
+| [Forwarded transactions wait for a third turn](bugs/e4-forwarded-and-ordered-a-turn-late.md) | **Open** | |
+| [On slow lines, takeover follows takeover and saves nothing](bugs/e5-takeovers-fail-on-slow-lines.md) | **Open in part** | |
+| [Starved gateways depose one leader after another](bugs/e6-starved-gateways.md) | **Open** | |
+| [A sign-off loses promises that witnesses still hold](bugs/e7-sign-off-loses-held-promises.md) | **Open in part** | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [A gateway on a backup counts as a liar](bugs/e8-backups-count-as-liars.md) | Bound | [moves](moves.md) |
+| [A sign-off makes gateways contradict their forgotten votes](bugs/e9-sign-off-and-forgotten-votes.md) | Fixed | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [The chain waits when five of a slot's ten witnesses die](bugs/e10-five-witnesses-die.md) | **Open in part** | [benched-witnesses](benched-witnesses.md) |
+| [A replica that restarts beside a dead one stops settlement](bugs/e11-a-restart-beside-a-dead-replica.md) | **Open in part** | [voting-a-replica-out](voting-a-replica-out.md) |
+| [A majority that registers, shows life and stops halts the chain](bugs/e12-a-majority-that-stops.md) | **Open** | |
+| [A fragment on five or six nodes of a large set may be lost](bugs/e13-five-copies-on-any-nodes.md) | Bound | |
+| [A promise that was lost without a lie was never paid on an idle chain](bugs/e14-no-pay-on-an-idle-chain.md) | Fixed | [every-lost-promise-is-paid](every-lost-promise-is-paid.md) |
+| [A gateway did not claim for promises that it gave out just before it died](bugs/e15-promise-leaves-before-its-record.md) | Fixed | [holders-claim](holders-claim.md), [answer-before-the-sync](answer-before-the-sync.md) |
+| [A liar can shut the holders of signed promises out, and pay itself](bugs/e16-a-liar-dilutes-signed-claims.md) | Bound | [every-lost-promise-is-paid](every-lost-promise-is-paid.md) |
+| [Losses that leave no trace on the disk](bugs/e17-losses-without-a-trace.md) | Fixed | [one-sync](one-sync.md) |
+| [Two gateways can adopt each other's journal of format 1](bugs/e18-journals-that-name-no-key.md) | Fixed | |
+| [A file whose folder could not be synced counted as held](bugs/e19-unsynced-file-counted.md) | Fixed | |
+| [Clocks that are minutes wrong stop saving, or freeze the schedule](bugs/e20-wrong-clocks.md) | **Open in part** | |
+| [Leaders that lie in a row each cost an attempt](bugs/e21-liars-in-a-row.md) | **Open** | |
+| [A slot that was opened in vain costs seconds](bugs/e22-a-slot-opened-in-vain.md) | Not seen again | |
+| [A sound leader is deposed in one run of `narrow-lines` in ten](bugs/e23-a-sound-leader-deposed-on-narrow-lines.md) | Not seen again | |
+| [Loss in bursts at peak can overload the leader](bugs/e24-overload-under-bursts-of-loss.md) | Not seen again | |
+| [Four slow spells that were never explained](bugs/e25-four-unexplained-slow-spells.md) | Not seen again | |
+| [Entries that a failed disk never took do not delay an election](bugs/e26-entries-only-in-memory.md) | Refuted | |
+| [A liar can raise the slot to sign off by 17](bugs/e26-slot-named-too-high.md) | Bound | |
+| [Many addresses can fill the ledger's disks](bugs/e27-free-transactions-fill-the-disks.md) | **Open** | [archives](archives.md) |
+| [A replica took a reader's word for its key](bugs/e28-unpaced-readers-and-waiting-health-checks.md) | Fixed | |
+| [The calls of a client that had gone ran on](bugs/e29-departed-clients-and-held-buffers.md) | Fixed | |
+| [A lying witness draws the log twice, and lent pieces cost long searches](bugs/e30-a-witness-draws-the-log-twice.md) | Fixed | [one-loop](one-loop.md) |
+| [One address could keep new followers from a node](bugs/e31-one-address-takes-all-handshakes.md) | **Open in part** | |
+| [A censor that gives way on every appeal keeps its turn](bugs/e32-censor-that-gives-way.md) | **Open in part** | |
+| [A balance, a fate or an expiry came from one stale or lying node](bugs/e33-old-evidence.md) | Fixed | |
+| [Honest gateways refused repeats of saved transactions](bugs/e34-repeat-refused.md) | Fixed | |
+| [A slot can start 32 s early](bugs/e35-slots-that-start-early.md) | Bound | |
+| [The inbox takes batches from the leaders of four slots](bugs/e35-who-may-post.md) | Bound | |
+| [A gateway's process vanished after a pause](bugs/e36-a-gateway-that-vanished.md) | Not seen again | |
+| [Two tests on real processes that had been loosened](bugs/e37-a-moved-gateways-first-turn.md) | Fixed | |
+| [A handoff between distant gateways is late, and its test was moved](bugs/e39-late-handoff-between-distant-gateways.md) | Fixed | |
+| [The simulator excused too much](bugs/e40-the-simulators-excuses.md) | Fixed | |
+| [Faults that neither the audit nor the simulator drew](bugs/e41-what-the-checks-never-tried.md) | Fixed | |
 
 ### Found later, some of them in the fixes
 
-- [A third gateway can change a connection's order (open for those on duty)](bugs/a-third-gateway-changes-a-connections-order.md)
-- [An absent gateway never rejoined a healthy chain](bugs/absent-gateway-never-rejoins-a-healthy-chain.md)
-- [A TypeScript client with a fast clock got no balance from a follower](bugs/balance-from-one-follower.md)
-- [Calls of both clients outlasted their timeouts](bugs/calls-outlast-their-timeouts.md)
-- [`cluster run` stopped a whole host when one node died](bugs/cluster-run-stops-a-whole-host-when-one-node-dies.md)
-- [A proof that missed a node for 10 s never reached it without the ledger](bugs/convicted-leader-leads-on-after-a-cut-in-a-ledger-outage.md)
-- [Thousands of addresses used up the room for submissions that wait to settle](bugs/crowd-leaves-no-room-to-wait.md)
-- [Two ways in which a client misjudged its nodes](bugs/failed-fetch-rests-a-fast-rival.md)
-- [A final promise can be too long to claim](bugs/final-promise-too-long-to-claim.md)
-- [A gateway outside the set was ready for a moment, and then blamed the network](bugs/gateway-outside-the-set-is-ready-for-a-moment.md)
-- [Moving gateways in turn stopped the chain](bugs/gateways-that-move-in-turn.md)
-- [`init` refused a new key that had taken an old one's place](bugs/init-refuses-a-new-key-beside-an-old-note.md)
-- [Key files open to their group, and limits of zero](bugs/key-files-and-zero-limits.md)
-- [A liar went free if the holder of its other fragment restarted](bugs/liar-never-slashed-if-the-holder-of-its-rival-restarts.md)
-- [With many nodes listed, a subscription on a slow line took minutes to start](bugs/many-nodes-on-a-slow-line.md)
-- [The 66th copy of a waiting transaction got no answer](bugs/66th-copy-unanswered.md)
-- [An absent gateway rejoins while its disk takes nothing](bugs/absent-gateway-rejoins-on-a-stalled-disk.md)
-- [One address had 12 MB/s saved, where its share is 3 to 5](bugs/address-over-its-share.md)
-- [Submissions that were admitted and ordered got no answer](bugs/admitted-submissions-cut-off.md)
-- [TypeScript's `balance` always threw with a fast clock and one node](bugs/balance-with-a-fast-clock.md)
-- [A node that was behind on a slow line never caught up](bugs/behind-on-a-slow-line.md)
-- [`tidewater claim` gave up if its only node restarted](bugs/claim-ends-at-a-restart.md)
-- [A promise is called claimable after its evidence has expired](bugs/claimable-after-the-evidence-has-expired.md)
-- [Cold backups go unnoticed until the next block](bugs/cold-backups-between-blocks.md)
-- [A node whose final log is contradicted does not stop](bugs/contradicted-final-log.md)
-- [A backup that skips ahead is taken for the gateway's own disk](bugs/copy-believed-after-a-skip.md)
-- [The count of runs costs sound folders their votes](bugs/count-of-runs-costs-sound-folders-their-votes.md)
-- [A damaged `ledger.state` reads as "nobody is slashed"](bugs/damaged-file-forgets-slashings.md)
-- [A gateway that heard nobody asked to rejoin](bugs/deaf-gateway-rejoins.md)
-- [A defragmented folder is taken for a copy](bugs/defragmented-folders.md)
-- [Disks that are lost before the genesis time stop saving until a minute after it](bugs/disks-lost-before-the-start-time.md)
-- [A distant gateway without users declines every turn](bugs/distant-gateway-declines.md)
-- [Distant users wait for seconds after two attempts at a takeover](bugs/distant-users-wait-after-two-attempts.md)
-- [Five places where the documents on the API contradicted each other](bugs/documents-contradict-the-api.md)
-- [Emptied disks that have run once bear backups out](bugs/emptied-disks-that-ran-once.md)
-- [Empty disks and sign-offs bear backups out](bugs/empty-disks-bear-backups-out.md)
-- [An empty gateway with a fast clock names a slot that the others refuse](bugs/fast-clock-names-a-slot-that-others-refuse.md)
-- [Final entries are lost with the disks of all who hold them (open)](bugs/final-entries-go-with-all-disks.md)
-- [A gateway whose disk slowed first stayed unready after all were as slow](bugs/first-slow-disk-stays-unready.md)
-- [The folder that a move leaves behind is never noticed](bugs/folders-left-behind.md)
-- [`log --follow` exited on one node's bad signature](bugs/follow-exits-on-a-bad-signature.md)
-- [Followers stay on a branch that has lost](bugs/followers-stay-on-a-lost-branch.md)
-- [A replica forwarded along a way that lost the answers](bugs/forwarded-answers-lost.md)
-- [Four backups of eight pass for moves](bugs/four-backups-pass-for-moves.md)
-- [A gateway did not get through its claims in the first window](bugs/gateway-claims-too-slowly.md)
-- [On a hung disk, reads of old entries blocked the reads that memory could serve](bugs/hung-disk-blocks-memory.md)
-- [`cluster run --init` marks half a host](bugs/init-marks-half-a-host.md)
-- [While gateways join, the quorum alert is silent](bugs/joiners-hide-a-bare-quorum.md)
-- [Large transactions deposed sound leaders on slow lines](bugs/large-transactions-depose-leaders.md)
-- [A victim's own claim did not convict the leader that had lied to it](bugs/late-claim-convicts-nobody.md)
-- [The ledger stays without a leader after slow disks have recovered (open)](bugs/leaderless-after-slow-disks.md)
-- [Live leaders stopped their own signs of life, and distant successors were not waited for](bugs/live-leaders-stop-their-signs-of-life.md)
-- [One stale node made `log --level saved` print a lost branch, or fail](bugs/log-prints-a-lost-branch.md)
-- [Links that got longer were taken for a full line](bugs/longer-links-taken-for-a-full-line.md)
-- [`lookup` gave the lost promise of a node that was cut off](bugs/lookup-gives-a-lost-promise.md)
-- [A move of all gateways stops the chain if one was stopped earlier](bugs/move-of-all-in-turn.md)
-- [A gateway that is moved off a full disk loses its votes](bugs/moved-from-a-full-disk.md)
-- [Gateways that are moved while the chain goes on give up their votes](bugs/moved-gateways-go-blank.md)
-- [Moved replicas were ready on files that were never synced](bugs/moved-replicas-never-sync.md)
-- [A sign-off loses what moved witnesses in reach hold](bugs/moved-witnesses-wait-for-the-ledger.md)
-- [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bugs/newcomers-seal-spoils-takeovers.md)
-- [Replicas with slow disks never elected a leader](bugs/no-leader-on-slow-disks.md)
-- [In a ledger outage, a client could not verify entries that the node still held](bugs/old-entries-unverifiable-in-an-outage.md)
-- [The TypeScript client signed by a reading of the slot that was up to 30 s old](bugs/old-reading-of-the-slot.md)
-- [Older backups bear newer ones out (open)](bugs/older-backups-bear-newer-ones-out.md)
-- [On a slow line TypeScript's `outcome` never ended](bugs/outcome-on-a-slow-line.md)
-- [The live page never offered to claim a loss that nobody had reported](bugs/page-never-offers-a-claim.md)
-- [A passing read error in every Raft journal stopped the ledger for good](bugs/passing-read-error-stops-the-ledger.md)
-- [After a long wait, nobody answered for a lost promise](bugs/proofs-after-a-long-wait.md)
-- [Proofs left `tw_offences` and the status while the node ran](bugs/proofs-vanish-from-the-list.md)
-- [Readers that caught up were cut off, with their payments](bugs/readers-cut-off.md)
-- [An order that was refused for want of an account could run later](bugs/refused-order-runs-later.md)
-- [The retry of a registration was called refused, though the stake was taken](bugs/registration-refused-by-its-retry.md)
-- [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bugs/repeat-not-ordered-again.md)
-- [A leader on a narrow line repeats its fragment ever more seldom](bugs/resends-grow-without-limit.md)
-- [A restarted gateway did not have its lost transactions ordered again](bugs/restart-forgets-lost-transactions.md)
-- [Restarted gateways with sound disks are listed as missing](bugs/restarted-gateways-listed-as-missing.md)
-- [`send` said "cannot reach" for a payment that was saved](bugs/saved-payment-called-unreachable.md)
-- [A second step of the clocks makes one slot last minutes (open)](bugs/second-clock-step.md)
-- [In a ledger outage `send` waited behind balance calls](bugs/send-waits-behind-balance-calls.md)
-- [One leaver could make a waiting chain unrecoverable](bugs/set-changes-while-the-chain-waits.md)
-- [Settlement fell behind under 20% loss](bugs/settlement-under-heavy-loss.md)
-- [A sign-off counts a log that nobody can fetch](bugs/sign-off-counts-a-log-out-of-reach.md)
-- [A sign-off counts gateways on empty disks as disks](bugs/sign-off-counts-empty-voters-as-disks.md)
-- [A sign-off on backups goes on from below the settled log](bugs/sign-off-on-backups-skips-the-ledger.md)
-- [A sign-off of lost disks refuses the slot that the statuses name](bugs/sign-off-refuses-the-named-slot.md)
-- [A sign-off took an old block for a new one](bugs/sign-off-takes-an-old-block-for-a-new-one.md)
-- [A sign-off of lost disks is refused when only the ledger's clock is off](bugs/sign-off-waits-for-the-ledgers-clock.md)
-- [A disk that is slower than the log freezes the API](bugs/slow-disk-freezes-the-api.md)
-- [Sound leaders are deposed in a row after two attempts at a takeover](bugs/sound-leaders-deposed-after-two-attempts.md)
-- [After the upgrade from 0.2.0, a stale replica hides a slashing](bugs/stale-replica-hides-a-slashing.md)
-- [A subscription stayed with two slow nodes, though it knew six fast ones](bugs/subscription-stays-with-two-slow-nodes.md)
-- [Syncs piled up on a disk that serves one at a time, and promises left without a record](bugs/syncs-pile-up.md)
-- [Ten liars drive the chain far ahead of the clock (open)](bugs/ten-liars-drive-the-chain-ahead.md)
-- [A gateway on a thin line leads, since its transport never gets sure of the line](bugs/thin-gateway-leads-after-one-cut.md)
-- [One trickling node held a TypeScript subscription for minutes](bugs/trickling-node-holds-a-subscription.md)
-- [TypeScript took a block from before the genesis time for overdue](bugs/typescript-takes-an-early-block-for-overdue.md)
-- [`gateway update` said "A block has it." too early if only the API changed](bugs/update-announces-its-block-early.md)
-- [A user deposes sound leaders with repeats](bugs/user-deposes-leaders-with-repeats.md)
-- [Users of a gateway on a shared line wait too long (open)](bugs/users-wait-on-a-shared-line.md)
-- [`verify` took a forged sender from a leader's promise](bugs/verify-takes-a-forged-sender.md)
-- [`vouch` fails after a second move](bugs/vouch-after-a-second-move.md)
-- [`vouch` run as root leaves a gateway unable to vote](bugs/vouch-as-root.md)
-- [A wait never noticed a promise that lost on a quiet chain](bugs/wait-misses-a-vacant-index.md)
-- [A node that withheld a final entry could have a kept promise called lost](bugs/withheld-entry-makes-a-promise-lost.md)
-- [A lying witness gets a sound leader taken for a censor](bugs/witness-gets-a-leader-taken-for-a-censor.md)
-- [Both clients took their own upload for a gateway's silence](bugs/own-upload-taken-for-silence.md)
-- [With 64 nodes listed, a reader on a slow line never caught up](bugs/races-fill-a-slow-line.md)
-- [`TidewaterDiskStalled` could not fire for a replica](bugs/replica-has-no-disk-stalled-metric.md)
-- [A replica never started with one unreadable sector in its Raft journal](bugs/replica-never-starts-with-an-unreadable-raft-journal.md)
-- [Three faults in claiming](bugs/review-claims.md)
-- [The Rust client gave up on `expiry_too_far`](bugs/rust-ignores-a-retry-time.md)
-- [The Rust subscription threw every second page away on a slow line](bugs/second-opinion-throws-a-page-away.md)
-- [A TypeScript call with a short timeout never left a silent node](bugs/short-timeout-never-leaves-a-silent-node.md)
-- [A gateway that was slashed under 0.2.0 led after the upgrade](bugs/slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md)
-- [A gateway with a slow disk delayed every promise, and stayed ready](bugs/slow-disk-delays-a-ready-gateway.md)
-- [W13: tests of the transport that were loosened](bugs/w13-loosened-transport-tests.md)
-- [W6: a connection's order is promised only through an honest gateway](bugs/w6-order-through-a-lying-gateway.md)
-- [W8: simulated nodes never read the settled log from the ledger](bugs/w8-simulated-nodes-never-read-the-ledger.md)
-- [`cluster run` ended its host's nodes when its output had closed](bugs/cluster-run-stops-its-host-once-ready-if-its-terminal-closed.md)
-- [The Rust client took a distant link for silent nodes](bugs/distant-link-taken-for-silence.md)
-- [Syncs of 0.8 s on all gateways leave none ready (open)](bugs/all-disks-called-stuck.md)
-- [A moved or upgraded node never starts under a read-only root](bugs/copy-under-a-read-only-root.md)
-- [A flipped bit in an earlier release's last sync passes for a torn write](bugs/flipped-bit-in-an-earlier-journal.md)
-- [Gateways on a forked log give promises for good](bugs/forked-gateways-give-promises.md)
-- [A chain that started on fast clocks got beyond its limit](bugs/head-start-counts-takeovers.md)
-- [A replica whose disk hung did not say so](bugs/hung-replica-never-says-so.md)
-- [The ledger notes too small a lead if it is down at the genesis time (open)](bugs/lead-noted-too-small.md)
-- [A move of all gateways waits if one folder was vouched for (open)](bugs/move-waits-beside-a-vouched-folder.md)
-- [Moved folders lose their votes after an idle start on empty ones](bugs/moved-folders-after-an-idle-start.md)
-- [A power cut soon after a move wipes a gateway's journal](bugs/moved-gateways-never-sync.md)
-- [A liar's padded proof held back the real one, and filled every line](bugs/padded-proof.md)
-- [After a restart, a client could not verify held entries in a ledger outage](bugs/past-epochs-lost-in-a-restart.md)
-- [Refused proofs of 8 MB each went into Raft's log](bugs/refused-proofs-fill-the-log.md)
-- [A starting replica blamed one that had answered](bugs/replica-blames-one-that-has-answered.md)
-- [Runs that leave no note beside the key](bugs/runs-that-leave-no-note.md)
-- [A sign-off misses a batch that was posted after the start](bugs/sign-off-misses-a-late-batch.md)
-- [Gateways that waited to start were called silent](bugs/starting-gateways-called-silent.md)
-- [Reads that shut out other reads](bugs/read-turns.md)
-- [The outcome of a recent transaction needed the ledger](bugs/recent-outcome-needs-the-ledger.md)
-- [The TypeScript client signed what a reused buffer held later](bugs/reused-buffer-is-signed.md)
-- [Short calls of both clients stayed with silent nodes](bugs/short-calls-stay-with-silent-nodes.md)
-- [On a slow clock a Rust signing outlived its timeout, and signed for a slot that had passed](bugs/signing-outlives-its-timeout-on-a-slow-clock.md)
-- [A stream gave up on a repeat that was ordered again](bugs/stream-gives-up-on-a-repeat.md)
-- [A test of full buffers failed now and then](bugs/test-takes-a-read-limit-for-full-buffers.md)
+| Bug | State | Later |
+| --- | --- | --- |
+| [The 66th copy of a waiting transaction got no answer](bugs/66th-copy-unanswered.md) | Fixed | |
+| [A third gateway can change a connection's order](bugs/a-third-gateway-changes-a-connections-order.md) | Fixed in version 5 | [predecessors](predecessors.md) |
+| [An absent gateway never rejoined a healthy chain](bugs/absent-gateway-never-rejoins-a-healthy-chain.md) | Fixed | |
+| [An absent gateway rejoins while its disk takes nothing](bugs/absent-gateway-rejoins-on-a-stalled-disk.md) | Fixed | |
+| [One address had 12 MB/s saved, where its share is 3 to 5](bugs/address-over-its-share.md) | Fixed | |
+| [Submissions that were admitted and ordered got no answer](bugs/admitted-submissions-cut-off.md) | Fixed | |
+| [Syncs of 0.8 s on all gateways leave none ready](bugs/all-disks-called-stuck.md) | **Open** | |
+| [A TypeScript client with a fast clock got no balance from a follower](bugs/balance-from-one-follower.md) | Fixed | |
+| [TypeScript's `balance` always threw with a fast clock and one node](bugs/balance-with-a-fast-clock.md) | Fixed | |
+| [A node that was behind on a slow line never caught up](bugs/behind-on-a-slow-line.md) | Fixed | |
+| [Calls of both clients outlasted their timeouts](bugs/calls-outlast-their-timeouts.md) | Fixed | |
+| [`tidewater claim` gave up if its only node restarted](bugs/claim-ends-at-a-restart.md) | Fixed | |
+| [A promise is called claimable after its evidence has expired](bugs/claimable-after-the-evidence-has-expired.md) | Fixed | |
+| [`cluster run` stopped a whole host when one node died](bugs/cluster-run-stops-a-whole-host-when-one-node-dies.md) | Fixed | |
+| [`cluster run` ended its host's nodes when its output had closed](bugs/cluster-run-stops-its-host-once-ready-if-its-terminal-closed.md) | Fixed | |
+| [Cold backups go unnoticed until the next block](bugs/cold-backups-between-blocks.md) | Fixed | [moves](moves.md) |
+| [A node whose final log is contradicted does not stop](bugs/contradicted-final-log.md) | Fixed | |
+| [A proof that missed a node for 10 s never reached it without the ledger](bugs/convicted-leader-leads-on-after-a-cut-in-a-ledger-outage.md) | Fixed | |
+| [A backup that skips ahead is taken for the gateway's own disk](bugs/copy-believed-after-a-skip.md) | Fixed | [moves](moves.md) |
+| [A moved or upgraded node never starts under a read-only root](bugs/copy-under-a-read-only-root.md) | Fixed | |
+| [The count of runs costs sound folders their votes](bugs/count-of-runs-costs-sound-folders-their-votes.md) | Fixed | [moves](moves.md) |
+| [Thousands of addresses used up the room for submissions that wait to settle](bugs/crowd-leaves-no-room-to-wait.md) | Fixed | |
+| [A damaged `ledger.state` reads as "nobody is slashed"](bugs/damaged-file-forgets-slashings.md) | Fixed | |
+| [A gateway that heard nobody asked to rejoin](bugs/deaf-gateway-rejoins.md) | Fixed | |
+| [A defragmented folder is taken for a copy](bugs/defragmented-folders.md) | **Open in part** | [moves](moves.md) |
+| [Disks that are lost before the genesis time stop saving until a minute after it](bugs/disks-lost-before-the-start-time.md) | Fixed | |
+| [A distant gateway without users declines every turn](bugs/distant-gateway-declines.md) | Fixed | |
+| [The Rust client took a distant link for silent nodes](bugs/distant-link-taken-for-silence.md) | Fixed | |
+| [Distant users wait for seconds after two attempts at a takeover](bugs/distant-users-wait-after-two-attempts.md) | Fixed | |
+| [Five places where the documents on the API contradicted each other](bugs/documents-contradict-the-api.md) | Fixed | |
+| [Emptied disks that have run once bear backups out](bugs/emptied-disks-that-ran-once.md) | Fixed | [moves](moves.md) |
+| [Empty disks and sign-offs bear backups out](bugs/empty-disks-bear-backups-out.md) | Fixed | [moves](moves.md) |
+| [Two ways in which a client misjudged its nodes](bugs/failed-fetch-rests-a-fast-rival.md) | Fixed | |
+| [An empty gateway with a fast clock names a slot that the others refuse](bugs/fast-clock-names-a-slot-that-others-refuse.md) | Fixed | |
+| [Final entries are lost with the disks of all who hold them](bugs/final-entries-go-with-all-disks.md) | Bound | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [A final promise can be too long to claim](bugs/final-promise-too-long-to-claim.md) | Fixed | |
+| [A gateway whose disk slowed first stayed unready after all were as slow](bugs/first-slow-disk-stays-unready.md) | Fixed | [answer-before-the-sync](answer-before-the-sync.md) |
+| [A flipped bit in an earlier release's last sync passes for a torn write](bugs/flipped-bit-in-an-earlier-journal.md) | Fixed | |
+| [The folder that a move leaves behind is never noticed](bugs/folders-left-behind.md) | Fixed | [moves](moves.md) |
+| [`log --follow` exited on one node's bad signature](bugs/follow-exits-on-a-bad-signature.md) | Fixed | |
+| [Followers stay on a branch that has lost](bugs/followers-stay-on-a-lost-branch.md) | Fixed | |
+| [Gateways on a forked log give promises for good](bugs/forked-gateways-give-promises.md) | Fixed | |
+| [A replica forwarded along a way that lost the answers](bugs/forwarded-answers-lost.md) | Fixed | |
+| [Four backups of eight pass for moves](bugs/four-backups-pass-for-moves.md) | Fixed | [moves](moves.md) |
+| [A gateway did not get through its claims in the first window](bugs/gateway-claims-too-slowly.md) | Fixed | |
+| [A gateway outside the set was ready for a moment, and then blamed the network](bugs/gateway-outside-the-set-is-ready-for-a-moment.md) | Fixed | |
+| [Moving gateways in turn stopped the chain](bugs/gateways-that-move-in-turn.md) | Fixed | |
+| [A chain that started on fast clocks got beyond its limit](bugs/head-start-counts-takeovers.md) | **Open in part** | |
+| [On a hung disk, reads of old entries blocked the reads that memory could serve](bugs/hung-disk-blocks-memory.md) | Fixed | |
+| [A replica whose disk hung did not say so](bugs/hung-replica-never-says-so.md) | Fixed | |
+| [`cluster run --init` marks half a host](bugs/init-marks-half-a-host.md) | Fixed | |
+| [`init` refused a new key that had taken an old one's place](bugs/init-refuses-a-new-key-beside-an-old-note.md) | Fixed | |
+| [While gateways join, the quorum alert is silent](bugs/joiners-hide-a-bare-quorum.md) | Fixed | |
+| [Key files open to their group, and limits of zero](bugs/key-files-and-zero-limits.md) | Fixed | |
+| [Large transactions deposed sound leaders on slow lines](bugs/large-transactions-depose-leaders.md) | **Open in part** | |
+| [A victim's own claim did not convict the leader that had lied to it](bugs/late-claim-convicts-nobody.md) | Fixed | |
+| [The ledger notes too small a lead if it is down at the genesis time](bugs/lead-noted-too-small.md) | **Open** | |
+| [The ledger stays without a leader after slow disks have recovered](bugs/leaderless-after-slow-disks.md) | Fixed | |
+| [A liar went free if the holder of its other fragment restarted](bugs/liar-never-slashed-if-the-holder-of-its-rival-restarts.md) | Fixed | |
+| [Live leaders stopped their own signs of life, and distant successors were not waited for](bugs/live-leaders-stop-their-signs-of-life.md) | Fixed | |
+| [One stale node made `log --level saved` print a lost branch, or fail](bugs/log-prints-a-lost-branch.md) | Fixed | |
+| [Links that got longer were taken for a full line](bugs/longer-links-taken-for-a-full-line.md) | **Open in part** | |
+| [`lookup` gave the lost promise of a node that was cut off](bugs/lookup-gives-a-lost-promise.md) | Fixed | |
+| [With many nodes listed, a subscription on a slow line took minutes to start](bugs/many-nodes-on-a-slow-line.md) | Fixed | |
+| [A move of all gateways stops the chain if one was stopped earlier](bugs/move-of-all-in-turn.md) | Fixed | [moves](moves.md) |
+| [A move of all gateways waits if one folder was vouched for](bugs/move-waits-beside-a-vouched-folder.md) | Fixed | [moves](moves.md) |
+| [Moved folders lose their votes after an idle start on empty ones](bugs/moved-folders-after-an-idle-start.md) | Fixed | [moves](moves.md) |
+| [A gateway that is moved off a full disk loses its votes](bugs/moved-from-a-full-disk.md) | Fixed | [moves](moves.md) |
+| [Gateways that are moved while the chain goes on give up their votes](bugs/moved-gateways-go-blank.md) | Fixed | [moves](moves.md) |
+| [A power cut soon after a move wipes a gateway's journal](bugs/moved-gateways-never-sync.md) | Fixed | |
+| [Moved replicas were ready on files that were never synced](bugs/moved-replicas-never-sync.md) | Fixed | |
+| [A sign-off loses what moved witnesses in reach hold](bugs/moved-witnesses-wait-for-the-ledger.md) | Fixed | [moves](moves.md) |
+| [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bugs/newcomers-seal-spoils-takeovers.md) | Fixed | |
+| [Replicas with slow disks never elected a leader](bugs/no-leader-on-slow-disks.md) | **Open in part** | |
+| [In a ledger outage, a client could not verify entries that the node still held](bugs/old-entries-unverifiable-in-an-outage.md) | Fixed | |
+| [The TypeScript client signed by a reading of the slot that was up to 30 s old](bugs/old-reading-of-the-slot.md) | Fixed | |
+| [Older backups bear newer ones out](bugs/older-backups-bear-newer-ones-out.md) | Fixed | [moves](moves.md) |
+| [On a slow line TypeScript's `outcome` never ended](bugs/outcome-on-a-slow-line.md) | Fixed | |
+| [Both clients took their own upload for a gateway's silence](bugs/own-upload-taken-for-silence.md) | Fixed | |
+| [A liar's padded proof held back the real one, and filled every line](bugs/padded-proof.md) | Fixed | |
+| [The live page never offered to claim a loss that nobody had reported](bugs/page-never-offers-a-claim.md) | Fixed | |
+| [A passing read error in every Raft journal stopped the ledger for good](bugs/passing-read-error-stops-the-ledger.md) | Fixed | |
+| [After a restart, a client could not verify held entries in a ledger outage](bugs/past-epochs-lost-in-a-restart.md) | Fixed | |
+| [After a long wait, nobody answered for a lost promise](bugs/proofs-after-a-long-wait.md) | Fixed | |
+| [Proofs left `tw_offences` and the status while the node ran](bugs/proofs-vanish-from-the-list.md) | Fixed | |
+| [With 64 nodes listed, a reader on a slow line never caught up](bugs/races-fill-a-slow-line.md) | Fixed | |
+| [Reads that shut out other reads](bugs/read-turns.md) | Fixed | |
+| [Readers that caught up were cut off, with their payments](bugs/readers-cut-off.md) | Fixed | |
+| [The outcome of a recent transaction needed the ledger](bugs/recent-outcome-needs-the-ledger.md) | Fixed | |
+| [An order that was refused for want of an account could run later](bugs/refused-order-runs-later.md) | Fixed | |
+| [Refused proofs of 8 MB each went into Raft's log](bugs/refused-proofs-fill-the-log.md) | Fixed | |
+| [The retry of a registration was called refused, though the stake was taken](bugs/registration-refused-by-its-retry.md) | Fixed | |
+| [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bugs/repeat-not-ordered-again.md) | Fixed | |
+| [A starting replica blamed one that had answered](bugs/replica-blames-one-that-has-answered.md) | Fixed | |
+| [`TidewaterDiskStalled` could not fire for a replica](bugs/replica-has-no-disk-stalled-metric.md) | Fixed | |
+| [A replica never started with one unreadable sector in its Raft journal](bugs/replica-never-starts-with-an-unreadable-raft-journal.md) | Fixed | |
+| [A leader on a narrow line repeats its fragment ever more seldom](bugs/resends-grow-without-limit.md) | Fixed | |
+| [A restarted gateway did not have its lost transactions ordered again](bugs/restart-forgets-lost-transactions.md) | Fixed | |
+| [Restarted gateways with sound disks are listed as missing](bugs/restarted-gateways-listed-as-missing.md) | Fixed | |
+| [The TypeScript client signed what a reused buffer held later](bugs/reused-buffer-is-signed.md) | Fixed | |
+| [Three faults in claiming](bugs/review-claims.md) | Fixed | |
+| [Runs that leave no note beside the key](bugs/runs-that-leave-no-note.md) | Fixed | [moves](moves.md) |
+| [The Rust client gave up on `expiry_too_far`](bugs/rust-ignores-a-retry-time.md) | Fixed | |
+| [`send` said "cannot reach" for a payment that was saved](bugs/saved-payment-called-unreachable.md) | Fixed | |
+| [A second step of the clocks makes one slot last minutes](bugs/second-clock-step.md) | Fixed | |
+| [The Rust subscription threw every second page away on a slow line](bugs/second-opinion-throws-a-page-away.md) | Fixed | |
+| [In a ledger outage `send` waited behind balance calls](bugs/send-waits-behind-balance-calls.md) | Fixed | |
+| [One leaver could make a waiting chain unrecoverable](bugs/set-changes-while-the-chain-waits.md) | Fixed | |
+| [Settlement fell behind under 20% loss](bugs/settlement-under-heavy-loss.md) | Fixed | [ledger-transport](ledger-transport.md), [early-uploads](early-uploads.md) |
+| [Short calls of both clients stayed with silent nodes](bugs/short-calls-stay-with-silent-nodes.md) | Fixed | |
+| [A TypeScript call with a short timeout never left a silent node](bugs/short-timeout-never-leaves-a-silent-node.md) | Fixed | |
+| [A sign-off counts a log that nobody can fetch](bugs/sign-off-counts-a-log-out-of-reach.md) | Fixed | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [A sign-off counts gateways on empty disks as disks](bugs/sign-off-counts-empty-voters-as-disks.md) | Fixed | |
+| [A sign-off misses a batch that was posted after the start](bugs/sign-off-misses-a-late-batch.md) | Fixed | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [A sign-off on backups goes on from below the settled log](bugs/sign-off-on-backups-skips-the-ledger.md) | Fixed | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [A sign-off of lost disks refuses the slot that the statuses name](bugs/sign-off-refuses-the-named-slot.md) | Fixed | |
+| [A sign-off took an old block for a new one](bugs/sign-off-takes-an-old-block-for-a-new-one.md) | Fixed | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
+| [A sign-off of lost disks is refused when only the ledger's clock is off](bugs/sign-off-waits-for-the-ledgers-clock.md) | Fixed | |
+| [On a slow clock a Rust signing outlived its timeout, and signed for a slot that had passed](bugs/signing-outlives-its-timeout-on-a-slow-clock.md) | Fixed | |
+| [A gateway that was slashed under 0.2.0 led after the upgrade](bugs/slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md) | Fixed | |
+| [A gateway with a slow disk delayed every promise, and stayed ready](bugs/slow-disk-delays-a-ready-gateway.md) | Fixed | [answer-before-the-sync](answer-before-the-sync.md) |
+| [A disk that is slower than the log freezes the API](bugs/slow-disk-freezes-the-api.md) | Fixed | |
+| [Sound leaders are deposed in a row after two attempts at a takeover](bugs/sound-leaders-deposed-after-two-attempts.md) | Fixed | |
+| [After the upgrade from 0.2.0, a stale replica hides a slashing](bugs/stale-replica-hides-a-slashing.md) | Fixed | |
+| [Gateways that waited to start were called silent](bugs/starting-gateways-called-silent.md) | Fixed | |
+| [A stream gave up on a repeat that was ordered again](bugs/stream-gives-up-on-a-repeat.md) | Fixed | |
+| [A subscription stayed with two slow nodes, though it knew six fast ones](bugs/subscription-stays-with-two-slow-nodes.md) | Fixed | |
+| [Syncs piled up on a disk that serves one at a time, and promises left without a record](bugs/syncs-pile-up.md) | Fixed | [answer-before-the-sync](answer-before-the-sync.md) |
+| [Ten liars drive the chain far ahead of the clock](bugs/ten-liars-drive-the-chain-ahead.md) | **Open** | |
+| [A test of full buffers failed now and then](bugs/test-takes-a-read-limit-for-full-buffers.md) | Fixed | |
+| [A gateway on a thin line leads, since its transport never gets sure of the line](bugs/thin-gateway-leads-after-one-cut.md) | Fixed | |
+| [One trickling node held a TypeScript subscription for minutes](bugs/trickling-node-holds-a-subscription.md) | Fixed | |
+| [TypeScript took a block from before the genesis time for overdue](bugs/typescript-takes-an-early-block-for-overdue.md) | Fixed | |
+| [`gateway update` said "A block has it." too early if only the API changed](bugs/update-announces-its-block-early.md) | Fixed | |
+| [A user deposes sound leaders with repeats](bugs/user-deposes-leaders-with-repeats.md) | Fixed | |
+| [Users of a gateway on a shared line wait too long](bugs/users-wait-on-a-shared-line.md) | **Open** | |
+| [`verify` took a forged sender from a leader's promise](bugs/verify-takes-a-forged-sender.md) | Fixed | |
+| [`vouch` fails after a second move](bugs/vouch-after-a-second-move.md) | Fixed | [moves](moves.md) |
+| [`vouch` run as root leaves a gateway unable to vote](bugs/vouch-as-root.md) | Fixed | [moves](moves.md) |
+| [Tests of the transport that were loosened](bugs/w13-loosened-transport-tests.md) | **Open in part** | |
+| [A connection's order is promised only through an honest gateway](bugs/w6-order-through-a-lying-gateway.md) | Fixed in version 5 | [predecessors](predecessors.md) |
+| [Simulated nodes never read the settled log from the ledger](bugs/w8-simulated-nodes-never-read-the-ledger.md) | Fixed | |
+| [A wait never noticed a promise that lost on a quiet chain](bugs/wait-misses-a-vacant-index.md) | Fixed | |
+| [A node that withheld a final entry could have a kept promise called lost](bugs/withheld-entry-makes-a-promise-lost.md) | Fixed | |
+| [A lying witness gets a sound leader taken for a censor](bugs/witness-gets-a-leader-taken-for-a-censor.md) | Fixed | |

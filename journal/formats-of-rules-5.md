@@ -2,7 +2,7 @@
 
 Up to 0.3.0 a chain kept the formats of its genesis for ever. Version 5 is the first that a running chain can adopt
 ([how](rules-by-epoch.md)), and every change of signed data on the way to 0.4.0 shares it, so that operators and the authors of
-clients act once. This page has the plan for all of them: what is built, what is only planned, and the rule that each must keep.
+clients act once. This page has the plan for all of them: what was built, what was only planned, and the rule that each must keep.
 They may change until 0.4.0 is released.
 
 ## Three kinds of format
@@ -84,7 +84,7 @@ The fee is the least balance, a ten-thousandth of the stake, and is burnt. Filli
 Deposits go to the account of the key of 32 zero bytes, which has small order and so can give no order. A sixth total would have changed
 the layout of an item that every state answer can have as a neighbour.
 
-## Planned
+## What became of the plans
 
 **The feed.** It needs no further format. A slot's messages are those of the blocks above the last slot's height and up to its own.
 

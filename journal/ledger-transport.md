@@ -2,7 +2,7 @@
 
 ## The problem
 
-With 20% loss on the ledger's links, 26 of 480 MB settled (`testing/cases/ledger/peak-does-not-settle-under-the-briefs-loss`). The links were TCP, tuned with
+With 20% loss on the ledger's links, 26 of 480 MB settled (`testing/cases/ledger/peak-does-not-settle-under-20-percent-loss`). The links were TCP, tuned with
 an option that needs Linux 6.15. The lab hid this, since its loss spared those links. Replicas also proved their keys by a home-made exchange.
 
 ## Options

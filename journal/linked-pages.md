@@ -3,7 +3,7 @@
 ## The problem
 
 Pages left out the empty fragments between them, so two pages joined by index alone. A reader asked the node whether it held the last fragment itself, and a
-lying node said yes. It could so show the start of one saved branch and the rest of another ([R14](bugs/r14-log-mixes-branches.md)). A subscription
+lying node said yes. It could so show the start of one saved branch and the rest of another ([the bug](bugs/r14-log-mixes-branches.md)). A subscription
 took that back once the final log showed it, and `log` printed it for good.
 
 ## Options

@@ -26,7 +26,7 @@ The first socket is bound alone and only then marked as shared, so a second proc
 
 ## What each step gave
 
-These are single runs of 10 or 12 s with blocks of 2 s, as p50 / p99 in ms. The last column is processor seconds for a million. Rows with one number ran in one sandbox, in turn.
+These are single runs of 10 or 12 s with blocks of 2 s, as p50 / p99 in ms. The last column is processor seconds for a million. Rows with one number ran on one machine, in turn.
 The machine had 32 threads and no IFMA, and `peak` overloads it with every build.
 
 | | Build | Scenario | Wait | Processor |

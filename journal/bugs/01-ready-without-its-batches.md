@@ -1,7 +1,7 @@
 # A replica that lacked its batches was ready
 
-**Found by** three independent tests, which models ran: that of the ledger (find 10), that of the public interfaces (find 1) and that of the
-operators' tools (find 8). A design review by reading, which a model did, named the latch.
+**Found by** three independent tests, which models ran: that of the ledger, that of the public interfaces and that of the
+operators' tools. A design review by reading, which a model did, named the latch.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Nodes followed a second ledger
 
-**Found by** the independent test of the operator's tools, its find 2, which a model ran. This is the nodes' half. Replicas have a guard of their own.
+**Found by** the independent test of the operator's tools, which a model ran. This is the nodes' half. Replicas have a guard of their own.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 This is the replicas' side of the bug. Nodes also refuse blocks and epochs that contradict their own.
 
-**Found by** the independent test of the operators' tools, its find 2, which a model ran.
+**Found by** the independent test of the operators' tools, which a model ran.
 
 ## How it showed
 

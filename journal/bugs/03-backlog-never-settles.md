@@ -1,7 +1,7 @@
 # A backlog never settled on a slow or lossy line
 
-**Found by** three independent tests, which models ran: the recorded run (its find 8), the test of the ledger (find 1) and the test of the
-public interfaces (find 5).
+**Found by** three independent tests, which models ran: the recorded run, the test of the ledger and the test of the
+public interfaces.
 
 ## How it showed
 
@@ -81,5 +81,5 @@ On real processes, at a load average of over 100 on 32 threads:
 | `settlement-keeps-moving-under-heavy-loss`, 20% loss and 300 tx/s for three minutes | 269 a second had settled at the end, the rest being about a block and a half |
 | the same at 932 tx/s | 395 a second |
 
-Each ran once, and the controls of the first two are right. The released programs settled 16 of those 300 a second. So at 20% loss on all of the ledger's links, settlement carries about 400 small transactions a second, far short of the brief's peak.
+Each ran once, and the controls of the first two are right. The released programs settled 16 of those 300 a second. So at 20% loss on all of the ledger's links, settlement carries about 400 small transactions a second, far short of the peak of 40,000.
 One TCP connection stalls too often for more, and these links had no delay.

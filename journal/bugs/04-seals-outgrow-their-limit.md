@@ -1,6 +1,6 @@
 # Bug 4: seals outgrow their limit, and the chain stops for good
 
-**Found by** the independent test of the core, its find 1, which a model ran.
+**Found by** the independent test of the core, which a model ran.
 
 **How it showed.** Three of eight gateways got no large datagrams for three minutes. Each takeover opened, got four receipts of five and saved nothing.
 Afterwards nothing was ever saved, whatever was restarted or signed off, and no status said why.

@@ -1,6 +1,6 @@
 # Bug 5: a gateway that registers again keeps its old id
 
-**Found by** four independent tests, which models ran: of the core (find 2), the ledger (8), the operator's tools (1) and the public interface (7).
+**Found by** four independent tests, which models ran: of the core, the ledger (8), the operator's tools (1) and the public interface (7).
 
 **How it showed.** After `leave`, `withdraw` and `register` with the same key, the node led no turn and none of its votes counted. It said that it was ready, and its peers took it
 for fit, so they armed slots that needed it. Two such gateways and one crash stopped a chain of ten.

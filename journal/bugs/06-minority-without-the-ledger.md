@@ -1,6 +1,6 @@
 # Bug 6: a minority without the ledger stops the chain
 
-**Found by** the independent test that checked a record of clients' requests, its find 2, which a model ran.
+**Found by** the independent test that checked a record of clients' requests, which a model ran.
 
 **How it showed.** Three of ten gateways lost only their way to the ledger. From the end of their schedule on, nothing was saved through any gateway. Every peer showed as `up`.
 

@@ -1,6 +1,6 @@
 # Members of small zones witnessed nearly every slot
 
-**Found by** the independent test with a record of clients, its find 4, and the independent test of the ledger, its find 9. Models ran both.
+**Found by** the independent test with a record of clients, and the independent test of the ledger. Models ran both.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node never got past a batch of over 32,768 fragments
 
-**Found by** the independent test of storage, its find 1, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 ## How it showed
 

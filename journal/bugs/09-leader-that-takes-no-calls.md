@@ -1,6 +1,6 @@
 # A Raft leader that could call out and not be called stopped settlement
 
-**Found by** the independent tests of the ledger (find 2) and of the public interfaces (find 4), which models ran.
+**Found by** the independent tests of the ledger and of the public interfaces, which models ran.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A connected majority of four or five replicas elected no leader
 
-**Found by** the independent tests of the ledger (find 3) and of the public interfaces (find 6), which models ran.
+**Found by** the independent tests of the ledger and of the public interfaces, which models ran.
 
 ## How it showed
 

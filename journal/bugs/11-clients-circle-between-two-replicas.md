@@ -1,6 +1,6 @@
 # Clients circled between two replicas that were cut off
 
-**Found by** the independent test of the ledger, its find 13, which a model ran.
+**Found by** the independent test of the ledger, which a model ran.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stale replica stayed ready, and stranded the gateways that asked it
 
-**Found by** the independent test of the ledger, its find 4, which a model ran.
+**Found by** the independent test of the ledger, which a model ran.
 
 ## How it showed
 

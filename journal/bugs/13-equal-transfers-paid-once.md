@@ -1,6 +1,6 @@
 # Bug 13: equal transfers at once all printed "Paid", and only some were made
 
-**Found by** three independent tests, which models ran: of the clients (find 1), of the ledger (find 7) and of the public interface (find 2).
+**Found by** three independent tests, which models ran: of the clients, of the ledger and of the public interface.
 
 **How it showed.** Four `tidewater transfer` commands of one amount to one key started together, with no fault. Of 20 that printed "Paid",
 7 had paid.

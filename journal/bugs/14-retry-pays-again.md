@@ -1,6 +1,6 @@
 # Bug 14: a transfer that failed had paid, and its retry paid again
 
-**Found by** the independent tests of the clients (find 2) and of the public interface (find 3), which models ran.
+**Found by** the independent tests of the clients and of the public interface, which models ran.
 
 **How it showed.** The user's line dropped just after the order left. The command said only "the ledger is unavailable". Run again, it
 took the next nonce and paid again.

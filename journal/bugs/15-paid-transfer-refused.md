@@ -1,6 +1,6 @@
 # Bug 15: a transfer was called refused though it paid
 
-**Found by** three independent tests, which models ran: of the clients (find 15), of the ledger (find 6) and of the public interface (find 3).
+**Found by** three independent tests, which models ran: of the clients, of the ledger and of the public interface.
 
 **How it showed.** An answer was lost, and the client sent the order again. If the order had emptied the account and a block had passed,
 the ledger said "the key has no account". If another order had followed, it named the next nonce. The command printed either as a refusal.

@@ -1,6 +1,6 @@
 # Bug 16: `send` said "refused" for a payment in the final log
 
-**Found by** the independent test of the clients, its find 7, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** One gateway had a transaction ordered, and answered `overloaded`. The command printed "refused" and no id, though an
 honest follower in its list held the promise. The user sent again, and paid twice.

@@ -1,6 +1,6 @@
 # Bug 17: `send` failed with no warning for a payment that was then ordered again
 
-**Found by** the independent test of the clients, its find 12, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A sign-off gave a saved promise's index to another entry, while the user could reach only a follower. `send --wait final`
 ended with "the promise was broken". The gateway had the transaction ordered again unaided, and the user's second `send` paid twice.

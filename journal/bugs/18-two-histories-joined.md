@@ -1,6 +1,6 @@
 # Bug 18: one node made the Rust subscription join two histories
 
-**Found by** the independent test of the clients, its find 5, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A node showed the old page of an entry that had lost, and then true final pages. The reader kept the lost entry for good,
 with no rewind, also after it had moved to an honest node.

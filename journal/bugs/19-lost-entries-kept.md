@@ -1,6 +1,6 @@
 # Bug 19: the Rust subscription kept lost entries after a reconnect
 
-**Found by** the independent test of the clients, its find 3, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A reader got three entries inside a partition, and reconnected to its honest node. After a sign-off it took back only the
 last, and never showed the two that settled in the others' places.

@@ -1,6 +1,6 @@
 # Bug 20: one node made the TypeScript subscription rewind below `final`
 
-**Found by** the independent test of the clients, its find 4, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A node answered one read with the old page of a lost fragment, which began below the index asked for. The client delivered
 its tail, and later rewound to its start, below what it had called final. The example exchange executed a payment twice.

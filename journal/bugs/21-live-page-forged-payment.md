@@ -1,6 +1,6 @@
 # Bug 21: the live page showed a forged sender and payload as settled
 
-**Found by** the independent test of the clients, its find 6, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A preconfirmation with an edited `transaction` was pasted into an honest node's page. It said "Settled" above the edited
 sender and payload.

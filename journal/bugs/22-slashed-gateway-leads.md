@@ -1,6 +1,6 @@
 # A slashed gateway went on leading
 
-**Found by** the independent test of the ledger, its find 5, which a model ran. A design review by reading, which a model did, added the full queue.
+**Found by** the independent test of the ledger, which a model ran. A design review by reading, which a model did, added the full queue.
 
 ## How it showed
 

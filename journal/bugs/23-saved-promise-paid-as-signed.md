@@ -1,6 +1,6 @@
 # A liar cut its victim's pay to a hundredth by claiming first
 
-**Found by** the independent test of the ledger, its find 11, which a model ran.
+**Found by** the independent test of the ledger, which a model ran.
 
 ## How it showed
 

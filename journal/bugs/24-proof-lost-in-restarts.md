@@ -1,6 +1,6 @@
 # A proof was lost if all nodes restarted while the ledger was down
 
-**Found by** the independent test of the ledger, its find 14, which a model ran.
+**Found by** the independent test of the ledger, which a model ran.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 25: one cut-off node made `lookup` call a settled payment pending, and `log` leave it out
 
-**Found by** the independent test of the clients, its find 18, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** With the two nodes through which `send` had got a payment settled, `lookup` said "pending", and `log --level settled` ended
 with success without it.

@@ -1,6 +1,6 @@
 # Bug 26: TypeScript's `claim` said `lost` on one node's word
 
-**Found by** the independent test of the clients, its find 13, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** One node swallowed the claim and said that the window had closed, while the other was down. `claim` returned `lost`. Through an
 honest node the same claim was paid.

@@ -1,6 +1,6 @@
 # Bug 27: a recent bad index is not rebuilt
 
-**Found by** the independent test of storage, its find 11, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 **How it showed.** After one flipped bit near the end of an index of the last 33 slots, a gateway started without a word. `tw_lookup` was null for
 settled transactions that `tw_promise` served from the same disk, and no later start mended it.

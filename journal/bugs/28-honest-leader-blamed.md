@@ -1,6 +1,6 @@
 # Bug 28: after a sign-off, a sender was told that its honest leader lied
 
-**Found by** the independent check of clients' records, its find 6, which a model ran.
+**Found by** the independent check of clients' records, which a model ran.
 
 **How it showed.** A `tw_submit` that waited for `final` lost its index in a sign-off. Its `unknown` said "its leader signed a conflicting
 fragment, which has won".

@@ -1,6 +1,6 @@
 # Bug 29: a node that skipped ahead announced a rewind though nothing was replaced
 
-**Found by** three independent tests, which models ran: of clients' records (find 7), of storage (find 12) and of the public interface (find 11).
+**Found by** three independent tests, which models ran: of clients' records, of storage and of the public interface.
 
 **How it showed.** A follower was paused until it had to skip ahead. Its subscribers were told to take back entries that had settled where they
 were promised, and got them again.

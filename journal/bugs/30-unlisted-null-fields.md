@@ -1,6 +1,6 @@
 # Bug 30: `verify` accepted unlisted fields that were null
 
-**Found by** the independent test of the clients, its find 11, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A preconfirmation with an extra field of any name and the value null was "valid".
 

@@ -1,6 +1,6 @@
 # A stranger's burst of requests froze a gateway
 
-**Found by** the independent test of the guards, its find 6, which a model ran.
+**Found by** the independent test of the guards, which a model ran.
 
 ## How it showed
 

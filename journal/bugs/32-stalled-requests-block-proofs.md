@@ -1,6 +1,6 @@
 # Eight stalled requests kept all proofs out of the ledger
 
-**Found by** two independent tests, which models ran: that of the guards, its find 2, and that of the ledger, its find 12.
+**Found by** two independent tests, which models ran: that of the guards, and that of the ledger.
 
 ## How it showed
 

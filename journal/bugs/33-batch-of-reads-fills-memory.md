@@ -1,6 +1,6 @@
 # A batch of reads held pages that no limit counted
 
-**Found by** the independent test of the guards, its find 1, which a model ran.
+**Found by** the independent test of the guards, which a model ran.
 
 ## How it showed
 

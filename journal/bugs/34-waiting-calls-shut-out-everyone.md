@@ -1,6 +1,6 @@
 # Waiting calls closed a gateway's JSON-RPC to all
 
-**Found by** the independent test of the guards, its find 4, which a model ran.
+**Found by** the independent test of the guards, which a model ran.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Kept answers left no room for promises
 
-**Found by** the independent test of the guards, its find 7, which a model ran.
+**Found by** the independent test of the guards, which a model ran.
 
 ## How it showed
 

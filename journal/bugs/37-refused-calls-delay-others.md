@@ -1,6 +1,6 @@
 # Refused and invalid calls were free
 
-**Found by** the independent test of the guards, its find 3, which a model ran.
+**Found by** the independent test of the guards, which a model ran.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 38: nothing is saved for 31 s after a pause ends
 
-**Found by** the independent test that checked a record of clients' requests, its find 1, which a model ran.
+**Found by** the independent test that checked a record of clients' requests, which a model ran.
 
 **How it showed.** Three of eight gateways were paused for 35 s. Afterwards the chain ran 17 slots behind the clock for 30 s, and refused what clients sign.
 

@@ -1,6 +1,6 @@
 # Bug 39: a start time in the past takes memory in proportion
 
-**Found by** three independent tests, which models ran: of the core (find 3), the operator's tools (3) and the public interface (8).
+**Found by** three independent tests, which models ran: of the core, the operator's tools (3) and the public interface (8).
 
 **How it showed.** With a genesis a year back, or after as long a stop, each gateway took 1.3 GB, stood still for seconds and logged two million lost turns. Under a memory limit all aborted.
 

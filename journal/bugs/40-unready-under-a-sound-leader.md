@@ -1,6 +1,6 @@
 # Bug 40: with a minority down, every node is unready and then refuses
 
-**Found by** the independent test that checked a record of clients' requests, its find 3, which a model ran.
+**Found by** the independent test that checked a record of clients' requests, which a model ran.
 
 **How it showed.** Six of sixteen gateways were stopped, so that about 25 slots in a row could not run. The last sound leader kept the log and saved in milliseconds.
 Yet every node answered 503 for 40 s, and for 16 s every gateway refused what the clients sign.

@@ -1,6 +1,6 @@
 # Bug 41: a gateway with a full disk is ready
 
-**Found by** the independent tests of the storage (find 8) and of the operator's tools (find 5), which models ran.
+**Found by** the independent tests of the storage and of the operator's tools, which models ran.
 
 **How it showed.** `/readyz` was 200 in every look, while no certificate had the gateway's signature and its peers called it unfit. The manual tells operators to go on to the next disk then.
 

@@ -1,6 +1,6 @@
 # Bug 42: on a hung disk a node drops records, and is ready over a frozen log
 
-**Found by** the independent test of storage, its find 4, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 **How it showed.** With syncs that never return, a gateway and a follower passed `max_unsynced_bytes` and did not stop. Both answered `/readyz` with 200, served a log
 that had stopped growing, had `disk_stalled` at 0, and logged nothing about the journal.

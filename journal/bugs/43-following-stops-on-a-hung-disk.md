@@ -1,6 +1,6 @@
 # A node stopped following the ledger when its disk hung
 
-**Found by** the independent test of storage, its find 7, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 ## How it showed
 

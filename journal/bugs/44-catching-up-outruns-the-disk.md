@@ -1,6 +1,6 @@
 # Bug 44: catching up outruns a healthy disk
 
-**Found by** the independent test of storage, its find 5, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 **How it showed.** With `max_unsynced_bytes` at 32 MiB and 200 MB to fetch, a gateway exited three to five times before it was ready.
 

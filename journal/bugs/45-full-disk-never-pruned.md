@@ -1,6 +1,6 @@
 # Bug 45: a full disk is never pruned once the node skips ahead
 
-**Found by** the independent test of storage, its find 3, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 **How it showed.** The operator lowered `retain_bytes` and restarted, as the manual says. If the node was by then far enough behind to skip, nothing was pruned, start after start.
 

@@ -1,6 +1,6 @@
 # Bug 46: one unreadable sector fails every start
 
-**Found by** the independent test of storage, its find 10, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 **How it showed.** The first sector of a follower's oldest index gave EIO. Every start ended with "the store's disk failed", and no file was named.
 The same sector read as zeros cost only that index's range.

@@ -1,6 +1,6 @@
 # Bug 47: memory and disk grow while the chain waits
 
-**Found by** the independent test of the storage, its find 9, which a model ran.
+**Found by** the independent test of the storage, which a model ran.
 
 **How it showed.** With three of nine gateways down and no traffic, a witness took 0.1 MB of memory and 0.2 MB of disk a second, without end.
 

@@ -1,6 +1,6 @@
 # Bug 48: restarts before the genesis time stop saving
 
-**Found by** the independent test of the operator's tools, its find 4, which a model ran.
+**Found by** the independent test of the operator's tools, which a model ran.
 
 **How it showed.** On a chain whose start time was an hour ahead, saving stopped after 10 to 15 restarts, with all gateways up and no reason given. It resumed at the start time.
 

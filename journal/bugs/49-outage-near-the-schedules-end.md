@@ -1,6 +1,6 @@
 # Bug 49: without the ledger, an outage near the schedule's end is not recovered from
 
-**Found by** the independent test that checked a record of clients' requests, its find 5, which a model ran.
+**Found by** the independent test that checked a record of clients' requests, which a model ran.
 
 **How it showed.** The ledger was down, and three of eight gateways were down for 42 s. They came back 28 s before the schedule's end, and nothing was saved.
 

@@ -1,6 +1,6 @@
 # A follower's search for parents ran out for good
 
-**Found by** the independent test of storage, its find 2, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 ## How it showed
 

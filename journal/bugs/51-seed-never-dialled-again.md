@@ -1,6 +1,6 @@
 # Followers never dialled their seed again
 
-**Found by** the independent test of storage, its find 6, which a model ran.
+**Found by** the independent test of storage, which a model ran.
 
 ## How it showed
 

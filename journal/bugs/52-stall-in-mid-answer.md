@@ -1,6 +1,6 @@
 # Bug 52: the TypeScript subscription hung when a node stalled in mid-answer
 
-**Found by** the independent test of the clients, its find 16, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** The line to a node died after the answer's head. No entry, no error and no failover came, and the `signal` did not end it.
 

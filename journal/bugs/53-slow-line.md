@@ -1,6 +1,6 @@
 # Bug 53: on a slow line a subscription never advanced
 
-**Found by** the independent test of the clients, its find 17, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** At 1 Mbit/s, `log --follow` gave no entry in 45 s, and called its node silent.
 

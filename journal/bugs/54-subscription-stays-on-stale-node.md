@@ -1,6 +1,6 @@
 # Bug 54: a settled subscription stayed on a node that had lost the ledger
 
-**Found by** the independent tests of the clients (find 8) and of the public interface (find 9), which models ran.
+**Found by** the independent tests of the clients and of the public interface, which models ran.
 
 **How it showed.** One node kept saying `idle` and `ready`, while the other in the list had the entries. The Rust client printed nothing.
 

@@ -1,6 +1,6 @@
 # Bug 55: `claim` never returned for a promise that was lost without a lie
 
-**Found by** the independent test of the clients, its find 10, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A signed promise lost when its leader was cut off. TypeScript's `claim` ran for its 10 minutes and threw a bare
 `TimeoutError`. The manual said that such a transaction had left the log, though it is ordered again.

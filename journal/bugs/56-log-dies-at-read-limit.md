@@ -1,6 +1,6 @@
 # Bug 56: `log` died at the default read limit
 
-**Found by** the independent test of the clients, its find 14, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** A user who was not trusted printed a log of 130 MB. After 2 s the command ended with `rate_limited`.
 

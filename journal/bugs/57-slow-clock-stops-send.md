@@ -1,6 +1,6 @@
 # Bug 57: a user's slow clock stopped `send`
 
-**Found by** the independent test of the clients, its find 9, which a model ran.
+**Found by** the independent test of the clients, which a model ran.
 
 **How it showed.** With a clock 10 minutes slow and one `--node`, every transaction had expired when it was signed.
 

@@ -1,6 +1,6 @@
 # Bug 58: after a suspension, `send` was refused for 31 s
 
-**Found by** the independent test of the public interface, its find 10, which a model ran.
+**Found by** the independent test of the public interface, which a model ran.
 
 **How it showed.** Every wall clock leapt 20 minutes ahead. The chain ran on by its old time, as it should, and refused each transaction as
 too far ahead.

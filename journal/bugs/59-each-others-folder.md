@@ -1,6 +1,6 @@
 # A gateway and a replica ran on each other's folder
 
-**Found by** the independent test of the operator's tools, its find 7, which a model ran.
+**Found by** the independent test of the operator's tools, which a model ran.
 
 ## How it showed
 

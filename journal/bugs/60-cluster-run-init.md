@@ -1,6 +1,6 @@
 # `cluster run --init` skipped the guard of `init`
 
-**Found by** the independent test of the operator's tools, its find 6, which a model ran.
+**Found by** the independent test of the operator's tools, which a model ran.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `genesis` accepted founders that cannot run
 
-**Found by** the independent test of the operator's tools, its find 9, which a model ran.
+**Found by** the independent test of the operator's tools, which a model ran.
 
 ## How it showed
 

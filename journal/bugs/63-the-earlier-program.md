@@ -1,6 +1,6 @@
 # A new `cluster run` started the old program
 
-**Found by** the independent test of the operator's tools, its find 9, which a model ran.
+**Found by** the independent test of the operator's tools, which a model ran.
 
 ## How it showed
 

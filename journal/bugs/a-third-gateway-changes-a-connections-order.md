@@ -1,4 +1,4 @@
-# A third gateway can change a connection's order (open for those on duty)
+# A third gateway can change a connection's order
 
 **Found by** the simulator's first campaign with long faults, `sim --mix liars --seed 100001131`, which a model ran. It has not been shown on real processes.
 
@@ -30,7 +30,7 @@ The leader gets the same messages in both, and must order B in the first.
 | The leader prefers the stream that has A before B | A liar can send B and then A, and the honest stream may not have arrived. |
 | No copies, or copies that only the leader's outline unlocks | Witnesses must still see A and B to save them. If the leader dies first, a lying one gives B to the next. |
 | The gateway refuses A once B is ordered | The liar has A too, and can have it ordered afterwards. |
-| One unsaved transaction for each connection | It would do. It leaves about 100 a second on a local network and 20 at the brief's 50 ms, and so ends streams, batches and the brief's load from few connections. |
+| One unsaved transaction for each connection | It would do. It leaves about 100 a second on a local network and 20 at a wait of 50 ms, and so ends streams, batches and the peak load from few connections. |
 | The transaction names its predecessor | It would do, with a new format that every client signs. Programs that exist would gain nothing. |
 
 None was built. An application that needs its order against liars has the nonce, which the sender signs.

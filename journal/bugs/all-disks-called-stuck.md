@@ -1,4 +1,4 @@
-# Syncs of 0.8 s on all gateways leave none ready (open)
+# Syncs of 0.8 s on all gateways leave none ready
 
 **Found by** an independent test of the fix for slow disks, which a model ran. It was there before that fix.
 

@@ -1,6 +1,6 @@
 # TypeScript's `balance` always threw with a fast clock and one node
 
-**Found by** an independent test of the clients' fixes, which a model ran (its find 4).
+**Found by** an independent test of the clients' fixes, which a model ran.
 
 **How it showed.** With the user's clock 20 s fast and one sound node, every call threw `NoAnswerError`, though one wrong clock must stop no client.
 The fix of E33 brought this in, and had listed it as a cost; the release does not have it.

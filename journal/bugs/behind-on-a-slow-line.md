@@ -1,6 +1,6 @@
 # A node that was behind on a slow line never caught up
 
-**Found by** an independent test in this round, which a model ran.
+**Found by** an independent test, which a model ran.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Cold backups go unnoticed until the next block
 
-**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), its find 4, which a model ran.
+**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), which a model ran.
 
 **How it showed.** All gateways were stopped and backed up, ran for 4 s, and were put back. None noticed. They gave promised indexes out again, and all exited at the next block.
 

@@ -1,6 +1,6 @@
 # A node whose final log is contradicted does not stop
 
-**Found by** an independent test of the operator's tools during the last round, its find 2, which a model ran.
+**Found by** an independent test of the operator's tools, which a model ran.
 
 **How it showed.** Seven of eight gateways came back on backups and settled other entries at indexes that had been final. The eighth and a follower went on serving the dead branch as final.
 Once the ledger was far ahead they skipped to it, deleted their old segments, and served other entries as final. The manual promises an exit with status 3 that keeps the evidence.

@@ -1,6 +1,6 @@
 # A defragmented folder is taken for a copy
 
-**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), its find 3, which a model ran.
+**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), which a model ran.
 
 **How it showed.** `xfs_fsr` passed over the disks of running gateways. After a later crash of all, three of eight gave up their votes, and the chain waited.
 

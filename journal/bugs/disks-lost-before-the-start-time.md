@@ -1,6 +1,6 @@
 # Disks that are lost before the genesis time stop saving until a minute after it
 
-**Found by** an independent test of the last fixes, its find 2, which a model ran.
+**Found by** an independent test of the last fixes, which a model ran.
 
 **How it showed.** Six of eight gateways restarted on empty folders before the genesis time. The statuses named the schedule's last slot. After its sign-off, saving waited 56 s for the next epoch. 0.2.0 goes on at once.
 

@@ -1,6 +1,6 @@
 # A distant gateway without users declines every turn
 
-**Found by** an independent test of the core during the last round, its find 1, which a model ran.
+**Found by** an independent test of the core, which a model ran.
 
 **How it showed.** Two gateways that were 150 ms away and had had no user led none of their turns, and logged that their lines were too slow. No line was limited.
 

@@ -1,6 +1,6 @@
 # Distant users wait for seconds after two attempts at a takeover
 
-**Found by** an independent test of the takeover fixes, its find 2, which a model ran. [E5's fix](e5-takeovers-fail-on-slow-lines.md) caused it.
+**Found by** an independent test of the takeover fixes, which a model ran. [E5's fix](e5-takeovers-fail-on-slow-lines.md) caused it.
 
 **How it showed.** With round trips of 200 ms on unlimited lines, a leader was killed, and its successor 0.1 s later. The median wait was 3 to 6 s for some 5 s, and transactions were refused as overloaded.
 

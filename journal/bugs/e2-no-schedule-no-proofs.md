@@ -1,6 +1,6 @@
 # E2: a node without the schedule gets no proofs
 
-**Found by** the project's own last campaign before this round, `liars` seed 9108554, which a model ran.
+**Found by** the project's own last campaign on 0.2.0, `liars` seed 9108554, which a model ran.
 
 **How it showed.** The ledger went down with a schedule of two slots, and one gateway got a proof of lying after 2.5 s. A limit was written for it then, and no fix.
 

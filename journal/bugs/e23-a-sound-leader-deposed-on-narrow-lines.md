@@ -1,4 +1,4 @@
-# E23: a sound leader is deposed in one run of `narrow-lines` in ten (open)
+# E23: a sound leader is deposed in one run of `narrow-lines` in ten
 
 **Found by** the project's own runs of `simulate`, with seeds 21 to 31. It was never traced.
 

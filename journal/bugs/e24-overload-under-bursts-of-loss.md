@@ -1,4 +1,4 @@
-# E24: loss in bursts at peak can overload the leader (open)
+# E24: loss in bursts at peak can overload the leader
 
 **Found by** the project's own runs of `bursty` and `fleet` on real machines.
 

@@ -1,4 +1,4 @@
-# E25: four slow spells that were never explained (open)
+# E25: four slow spells that were never explained
 
 **Found by** the project's own runs: `backlog` refused for 7 s after its backlog fell, `crashes` with seed 2703 saved 89%, 226 transactions were not saved beside payloads of 128 KiB, and a line with a queue under 25 ms stayed congested.
 

@@ -1,4 +1,4 @@
-# E6: starved gateways depose one leader after another (open)
+# E6: starved gateways depose one leader after another
 
 **Found by** the lab's `peak` with seed 9112, on a machine so busy that each gateway got 0.09 cores.
 

@@ -1,4 +1,4 @@
-# Final entries are lost with the disks of all who hold them (open)
+# Final entries are lost with the disks of all who hold them
 
 **Found by** a model that compared [the limits](../../docs/reference/limits.md) with the promises.
 

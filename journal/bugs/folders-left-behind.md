@@ -1,6 +1,6 @@
 # The folder that a move leaves behind is never noticed
 
-**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), its find 5, which a model ran.
+**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), which a model ran.
 
 **How it showed.** All gateways were moved by copying, ran for 20 s, and were started on their old folders. They voted at once, lost a promise, and exited.
 

@@ -1,6 +1,6 @@
 # `log --follow` exited on one node's bad signature
 
-**Found by** an independent test of the clients' fixes, which a model ran (its find 5).
+**Found by** an independent test of the clients' fixes, which a model ran.
 
 **How it showed.** While the honest node restarted, the other served a page with a wrong signature, and the command exited. The release has it too.
 

@@ -1,6 +1,6 @@
 # A replica forwarded along a way that lost the answers
 
-**Found by** an independent test of the replicas' fixes, its find 1, which a model ran. [The fix for unreachable leaders](09-leader-that-takes-no-calls.md) was incomplete.
+**Found by** an independent test of the replicas' fixes, which a model ran. [The fix for unreachable leaders](09-leader-that-takes-no-calls.md) was incomplete.
 
 **How it showed.** Sixteen gateways reached only one replica, and large packets from the leader to that one were lost. A way through the third replica was sound. The gateways
 got no epoch, and refused everything once their schedule ended.

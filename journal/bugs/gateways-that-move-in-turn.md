@@ -1,6 +1,6 @@
 # Moving gateways in turn stopped the chain
 
-**Found by** a second independent test of the operator's tools, its find 3, which a model ran.
+**Found by** a second independent test of the operator's tools, which a model ran.
 
 ## How it showed
 

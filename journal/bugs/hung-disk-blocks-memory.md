@@ -1,6 +1,6 @@
 # On a hung disk, reads of old entries blocked the reads that memory could serve
 
-**Found by** an independent test of the store's fixes, its find 1, which a model ran.
+**Found by** an independent test of the store's fixes, which a model ran.
 
 **How it showed.** A few calls for old entries hung on the disk. After that the node answered no read at all, and its subscribers heard nothing.
 

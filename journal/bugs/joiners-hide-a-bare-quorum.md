@@ -1,6 +1,6 @@
 # While gateways join, the quorum alert is silent
 
-**Found by** an independent test of the operator's tools during the last round, its find 6, which a model ran. A review by reading had suspected half of it.
+**Found by** an independent test of the operator's tools, which a model ran. A review by reading had suspected half of it.
 
 **How it showed.** With two joiners and six of eight up, `gateways_alive` was two above `quorum`, so the alert did not hold. With five up the gateway still took transactions.
 

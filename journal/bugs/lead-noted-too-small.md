@@ -1,4 +1,4 @@
-# The ledger notes too small a lead if it is down at the genesis time (open)
+# The ledger notes too small a lead if it is down at the genesis time
 
 **Found by** a reading of [the fix for the chain's lead](48-restarts-before-the-start-time.md), which a model did. It is shown in the inbox's tests only.
 

@@ -1,6 +1,6 @@
 # One stale node made `log --level saved` print a lost branch, or fail
 
-**Found by** an independent test of the clients' fixes, which a model ran (its find 2).
+**Found by** an independent test of the clients' fixes, which a model ran.
 
 **How it showed.** After a sign-off, with a sound node and one that was still cut off, `log` printed four lost entries with success. Once the sound log had
 grown, it waited for a minute and failed. The fix of bug 25 brought this in; the release does not have it.

@@ -1,6 +1,6 @@
 # Links that got longer were taken for a full line
 
-**Found by** an independent test of the core in this round, its find 2, which a model ran.
+**Found by** an independent test of the core, which a model ran.
 
 ## How it showed
 

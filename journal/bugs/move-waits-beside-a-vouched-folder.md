@@ -1,4 +1,4 @@
-# A move of all gateways waits if one folder was vouched for (open)
+# A move of all gateways waits if one folder was vouched for
 
 This describes release 0.3.0. [Tickets on the ledger](../moves.md) have since replaced its rules for copies, and `vouch`.
 

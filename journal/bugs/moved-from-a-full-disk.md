@@ -1,6 +1,6 @@
 # A gateway that is moved off a full disk loses its votes
 
-**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), its find 1, which a model ran.
+**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), which a model ran.
 
 **How it showed.** Three gateways of eight filled their disks, were stopped, and were moved by the manual. Each took its folder for the backup of a running node, and the chain waited for a sign-off. `vouch` then changed nothing.
 

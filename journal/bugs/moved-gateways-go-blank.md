@@ -1,6 +1,6 @@
 # Gateways that are moved while the chain goes on give up their votes
 
-**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), its find 2, which a model ran.
+**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), which a model ran.
 
 **How it showed.** Two gateways of eight were moved, and a third died meanwhile. The two came back blank, and the chain waited for a sign-off with seven gateways up.
 

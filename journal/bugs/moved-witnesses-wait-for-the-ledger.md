@@ -1,6 +1,6 @@
 # A sign-off loses what moved witnesses in reach hold
 
-**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), its find 6, which a model ran.
+**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), which a model ran.
 
 **How it showed.** With the ledger down, a leader and seven witnesses saved a transaction in a cut, and were moved. They waited for the ledger and sealed nothing. The others signed off, and the promise was lost.
 

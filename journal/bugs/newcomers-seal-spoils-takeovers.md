@@ -1,6 +1,6 @@
 # A newcomer's seal makes takeovers fail while some gateways lack the ledger
 
-**Found by** the second independent test of the core, its find 3, which a model ran.
+**Found by** the second independent test of the core, which a model ran.
 
 **How it showed.** Four of twelve gateways could not reach the ledger, and a newcomer was put in an epoch five minutes ahead. After a leader's pause of 0.6 s, the four refused up to eight sound openings
 in a row with "gateway 12 is in no known epoch", and nothing was saved for up to 24 s.

@@ -1,6 +1,6 @@
 # Replicas with slow disks never elected a leader
 
-**Found by** an independent test of the replicas' fixes, which a model ran; its find 3.
+**Found by** an independent test of the replicas' fixes, which a model ran.
 
 **How it showed.** Syncs on the two followers took 1.2 s, and the ledger settled. After one pause of the leader for 1.5 s no block came, and the term rose from 2 to about 50
 in 75 s. The released programs get through that case, presumably because their leader does not fall silent when it has lost its majority. But they too stop if the leader

@@ -1,6 +1,6 @@
 # On a slow line TypeScript's `outcome` never ended
 
-**Found by** the second independent test of the clients, its find 3, which a model ran.
+**Found by** the second independent test of the clients, which a model ran.
 
 **How it showed.** At 500 kbit/s with 20 gateways listed, `outcome` threw after its two minutes. The command line took 11 s.
 

@@ -1,6 +1,6 @@
 # The live page never offered to claim a loss that nobody had reported
 
-**Found by** the second independent test of the clients, its find 1, which a model ran.
+**Found by** the second independent test of the clients, which a model ran.
 
 **How it showed.** After a sign-off whose gateway was gone, the page said that no stake was open, and hid its button. `tidewater claim` with the same file was paid at once.
 

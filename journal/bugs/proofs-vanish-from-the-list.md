@@ -1,6 +1,6 @@
 # Proofs left `tw_offences` and the status while the node ran
 
-**Found by** an independent check of clients' records, its find 2, which a model ran.
+**Found by** an independent check of clients' records, which a model ran.
 
 **How it showed.** Some minutes after a conviction, every node listed no offence.
 

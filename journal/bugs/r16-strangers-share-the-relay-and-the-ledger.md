@@ -10,7 +10,7 @@ Strangers' relay messages went into the queue of the leader's own fragments, and
 Three keys sent 720,000 relay hellos a second to a gateway and to a follower for 7 s. The peak memory of the gateway was 163 MiB in the release and 72 MiB after;
 that of the follower 119 and 64 MiB. The tester's lag of seconds was not reproduced: it was 0.1 s before and after. The pump has a test. The follower's choice of lane has none.
 
-A child's message wakes a thread at its parent. In `simulate scenarios/followers.toml` with 150 followers, this round's changes up to here took processor time from 2,134 to 2,158 s a million,
+A child's message wakes a thread at its parent. In `simulate scenarios/followers.toml` with 150 followers, the changes since 0.2.0 took processor time from 2,134 to 2,158 s a million,
 and the followers' p99 lag from 327 to 350 ms, on one seed.
 
 ## A replica's places

@@ -1,6 +1,6 @@
 # Small faults of the API, each seen once
 
-**Found by** the independent test of the guards, in the list at the end of its report, which a model ran.
+**Found by** the independent test of the guards, which a model ran.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The retry of a registration was called refused, though the stake was taken
 
-**Found by** an independent test of the clients' fixes, which a model ran (its find 3).
+**Found by** an independent test of the clients' fixes, which a model ran.
 
 **How it showed.** Two operators spelt a new zone `East` and `east` within one block, and the second lost its answer. The retry that its command printed
 said "the ledger refused it". The release has no such retry.

@@ -1,6 +1,6 @@
 # A transaction whose promise answered a repeat was not ordered again when its fragment lost
 
-**Found by** a second independent check of clients' records, its find 3, which a model ran.
+**Found by** a second independent check of clients' records, which a model ran.
 
 **How it showed.** Gateway A took a transaction and died. The same bytes went to B, which answered with a saved promise from its log. A sign-off
 lost that fragment. B had its other lost transaction ordered again, and this one expired.

@@ -1,6 +1,6 @@
 # `send` said "cannot reach" for a payment that was saved
 
-**Found by** an independent test of the clients' fixes, which a model ran (its find 1).
+**Found by** an independent test of the clients' fixes, which a model ran.
 
 **How it showed.** Past epoch 0, the user's only gateway answered a submission and then stopped. `send` printed "cannot reach", with no id and no
 warning, and a second `send` paid twice. The release has it too, and [bug 16's fix](16-refused-but-ordered.md) missed it.

@@ -1,6 +1,6 @@
 # One leaver could make a waiting chain unrecoverable
 
-**Found by** the second independent test of the operator's tools, its find 1. The second test of the core met it with a joiner, its find 3. Models ran both.
+**Found by** the second independent test of the operator's tools. The second test of the core met it with a joiner. Models ran both.
 
 ## How it showed
 

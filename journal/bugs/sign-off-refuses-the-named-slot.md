@@ -1,6 +1,6 @@
 # A sign-off of lost disks refuses the slot that the statuses name
 
-**Found by** an independent test of the fixes, its find 5, which a model ran.
+**Found by** an independent test of the fixes, which a model ran.
 
 **How it showed.** Restarts of leaders had put the settled log some slots ahead of the clock. Six of eight gateways lost their disks, and all statuses named slot 66.
 The first empty gateway took the sign-off. The other five refused it, and named slot 31 from then on. Saving waited 37 to 87 s for the clock.

@@ -1,6 +1,6 @@
 # A sign-off of lost disks is refused when only the ledger's clock is off
 
-**Found by** an independent test of the last fixes, its find 1, which a model ran.
+**Found by** an independent test of the last fixes, which a model ran.
 
 **How it showed.** Six of eight gateways lost their disks, and the replicas' clocks were 2 s ahead. Every gateway refused the sign-off until those clocks were mended. 0.2.0 goes on at once.
 

@@ -1,6 +1,6 @@
 # Sound leaders are deposed in a row after two attempts at a takeover
 
-**Found by** an independent test of the takeover fixes, its find 3, which a model ran. [E5's fix](e5-takeovers-fail-on-slow-lines.md) caused it.
+**Found by** an independent test of the takeover fixes, which a model ran. [E5's fix](e5-takeovers-fail-on-slow-lines.md) caused it.
 
 **How it showed.** With round trips of 200 ms and transactions of 100 KB, a leader and its successor were killed. The next one or two sound leaders ordered a few transactions each and were deposed. Users were refused or waited over 10 s.
 

@@ -1,6 +1,6 @@
 # After the upgrade from 0.2.0, a stale replica hides a slashing
 
-**Found by** an independent test of the fixes, its find 1, which a model ran.
+**Found by** an independent test of the fixes, which a model ran.
 
 **How it showed.** A replica was down when a gateway was slashed under 0.2.0. At the upgrade it started first, and served its old block. The slashed gateway led each of its slots until the other replicas came.
 

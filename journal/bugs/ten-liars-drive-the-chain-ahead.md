@@ -1,4 +1,4 @@
-# Ten liars drive the chain far ahead of the clock (open)
+# Ten liars drive the chain far ahead of the clock
 
 **Found by** a trial of the simulator beyond its limit of two liars, which a model ran. It has not been shown on real processes.
 

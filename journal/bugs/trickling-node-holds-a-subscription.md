@@ -1,6 +1,6 @@
 # One trickling node held a TypeScript subscription for minutes
 
-**Found by** an independent test of the clients' fixes, which a model ran (its find 6).
+**Found by** an independent test of the clients' fixes, which a model ran.
 
 **How it showed.** One of two nodes answered with a space every 2 s. After 115 quiet seconds, an entry that was final at the sound node came 114 s late.
 

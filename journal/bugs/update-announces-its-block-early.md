@@ -1,6 +1,6 @@
 # `gateway update` said "A block has it." too early if only the API changed
 
-**Found by** an independent test of the fixes to the store and the operators' tools, which a model ran (its find 3).
+**Found by** an independent test of the fixes to the store and the operators' tools, which a model ran.
 
 **How it showed.** The command said so at once, and `gateway show` still had the old URL. The release does not wait for the block, or say that.
 

@@ -1,6 +1,6 @@
 # A user deposes sound leaders with repeats
 
-**Found by** an independent test of the takeover fixes, its find 1, which a model ran.
+**Found by** an independent test of the takeover fixes, which a model ran.
 
 **How it showed.** Twelve sound gateways, four of them 80 ms away. A user sent B through a distant gateway, and just before B was saved sent A and B again to the near ones.
 They gave up with "a transaction is being left out", and 4 leaders of 45 slots lost their turns. It showed before [E32's fix](e32-censor-that-gives-way.md) too, but that fix made each false verdict stand for the slot.

@@ -1,4 +1,4 @@
-# Users of a gateway on a shared line wait too long (open)
+# Users of a gateway on a shared line wait too long
 
 **Found by** an independent test of the transport's fixes, which a model ran.
 

@@ -1,6 +1,6 @@
 # `vouch` run as root leaves a gateway unable to vote
 
-**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), its find 7, which a model ran.
+**Found by** an independent test of [the fix for backups](e8-backups-count-as-liars.md), which a model ran.
 
 **How it showed.** Root vouched for the folder of the service's user. The gateway then could not write `synced`, and never voted.
 

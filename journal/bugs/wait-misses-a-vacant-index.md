@@ -1,6 +1,6 @@
 # A wait never noticed a promise that lost on a quiet chain
 
-**Found by** the second independent test of the clients, its find 2 and one of its leads, which a model ran.
+**Found by** the second independent test of the clients, which a model ran.
 
 **How it showed.** `send --wait final` waited out its timeout beside a sound gateway, let the transaction expire, and printed no promise, which was the only evidence for a claim.
 TypeScript's `wait` threw `NoAnswerError` after two minutes, where `fate` proved the loss.
