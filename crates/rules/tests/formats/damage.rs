@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use fastrand::Rng;
 use tidewater_rules::{
-    ArmVote, Backing, Basis, Certificate, Entries, Fragment, Genesis, Header, Member, Offence, Opening, Promise,
-    Record, Replica, Report, Schedule, Seal, SecretKey, Segment, SignedHeader, Slot, Transaction, Verify, Vote,
-    VoteKind, Votes, encode,
+    ArmVote, Backing, Basis, Board, Certificate, Entries, Fragment, Genesis, Header, Member, Offence, Opening, Promise,
+    PublicKey, Record, Replica, Report, Schedule, Seal, SecretKey, Segment, SignedHeader, Slot, Transaction, Verify,
+    Vote, VoteKind, Votes, encode,
 };
 
 const ROUNDS: u64 = 4_000;
@@ -210,4 +210,16 @@ fn only_a_verdict_that_more_of_the_schedule_could_not_change_is_the_senders_faul
     assert!(blames(1, 1, Slot(0)), "a vote that names no earlier slot");
     assert!(!blames(1, 1, schedule.end_slot()), "a slot of the next epoch");
     assert!(!blames(8, 8, Slot(1)), "a gateway that joins in the next epoch");
+}
+
+#[test]
+fn a_set_decodes_only_in_order_and_without_repeats() {
+    let board = Board { halted: [PublicKey([1; 32]), PublicKey([2; 32])].into(), ..Board::default() };
+    let with_first_key = |first: u8| {
+        let bytes = Vec::from_iter(encode(&board).into_iter().map(|byte| if byte == 1 { first } else { byte }));
+        borsh::from_slice::<Board>(&bytes).ok()
+    };
+    assert_eq!(with_first_key(1).as_ref(), Some(&board));
+    assert_eq!(with_first_key(2), None);
+    assert_eq!(with_first_key(3), None);
 }
