@@ -171,7 +171,7 @@ The last column names the later entry that has superseded all or part of one. En
 
 Each file says who found the bug, how it showed, its cause, the fix, what the fix cost, and which test shows it. The state here is today's, whatever the file says.
 
-- **Open**: the [known issues](../README.md#known-issues) list it, or a part of it.
+- **Open**: the [known issues](../docs/known-issues.md) list it, or a part of it.
 - Fixed: the fault as it showed is gone. The file says what the fix leaves.
 - Bound: what is left follows from the fault model or the design, and the file has the argument.
 - Not seen again: no run shows it now, though nothing was fixed for it.

@@ -1,6 +1,6 @@
 # Silent connections cut a replica off
 
-**Found by** the independent test of the guards, its find 5, which a model ran.
+**Found by** the independent test of the guards, which a model ran.
 
 ## How it showed
 

@@ -67,7 +67,7 @@ One run of `a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds` loses 
 - `with_too_few_disks_left_a_sign_off_waits_for_the_ledger` in the API's tests.
 - On real processes, by a script that is not kept: all eight folders were deleted in slot 10. A sign-off 2 s later was refused. Another 8 s later the statuses named slot 28,
   saving resumed 1.3 s after its sign-off, and the log settled on with no proof of lying. 400 seeds of `losses` passed.
-- An independent test of the operator's tools found the survivors that had been away on real processes meanwhile (its find 7): five honest witnesses lost their stakes.
+- An independent test of the operator's tools found the survivors that had been away on real processes meanwhile: five honest witnesses lost their stakes.
   Its case needed the statuses to name too low a slot, so it cannot set up. Its replacement, `testing/cases/sign-offs/empty-disks-slashed-after-a-sign-off-of-the-named-slot`, types that slot. It fails on the release and passes here.
 - **One test was wrong, and was changed.** `a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks` signed off the running slot and the next, whatever the statuses named.
   In one seed that is not enough once the horizon respects the survivors' wishes. It now signs off the slot that the statuses name, as the manual says. Its faults, seeds and limits are the same.
