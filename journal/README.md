@@ -166,6 +166,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [new-path-on-64-machines](new-path-on-64-machines.md) | What do the loop, the links and one sync do on 64 machines? | Its figures: [lighter-leader-on-64-machines](lighter-leader-on-64-machines.md) |
 | [where-the-wait-goes](where-the-wait-goes.md) | Where does the wait go on 64 machines, and what does each setting gain? | |
 | [lighter-leader-on-64-machines](lighter-leader-on-64-machines.md) | What do the chosen settings give there, and with 200 followers? | |
+| [busy-gateways](busy-gateways.md) | What holds up the busiest gateways? | |
 
 ## Bugs
 

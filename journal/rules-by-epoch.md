@@ -10,7 +10,7 @@ Changing one setting made another chain. The [formats of version 5](formats-of-r
 
 An epoch names its terms: the version, the stake, the lookahead and the claim window. `Schedule::rules(slot)` is the only way to ask for a version. The draw and the
 walk already took each slot's numbers from its own epoch, because a set can grow from ten gateways to eleven. So the change from seven witnesses to ten by a version
-needed no new code in the takeover. [The manual](../docs/operating/upgrades.md) has the steps. The decisions were all about when the ledger may publish.
+needed no new code in the takeover. [The manual](../docs/operating/upgrading.md#change-the-rules) has the steps. The decisions were all about when the ledger may publish.
 
 ### How the ledger learns who is ready
 
