@@ -7,9 +7,11 @@
 //! takeover by late seals, a sign-off for which five witnesses were slashed, a paid claim, and an entry that is not final.
 //! `0.2.0` is a whole cluster of genesis 3, with a takeover, a sign-off and its charge, a paid claim, a lost promise that
 //! is still in its gateway's `promises/`, and an entry that is not final.
+//! `scripts/keep-folders` made the later ones, which have the same events. Each node there has its own `log.jsonl`, and half
+//! of them were killed.
 //! `ledger-orders` has only replicas, and the ledger's own tests replay it.
 
-use std::{collections::BTreeMap, fs, path::Path, process::Command};
+use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path, process::Command};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -212,9 +214,49 @@ async fn a_chain_of_0_2_0_opens_whole_goes_on_and_claims_for_a_stored_promise() 
     let kept = ["settled", "before-takeover", "after-takeover", "final", "after-sign-off", "unfinal"];
     old_preconfirmations_hold(dir, &kept);
 
+    stored_promise_is_claimed(dir, AWAY).await;
+}
+
+async fn stored_promise_is_claimed(dir: &Path, holder: &str) {
     assert_eq!(fate(dir, "unclaimed")["fate"], "claimable");
-    let _back = start(dir, AWAY);
+    let _back = start(dir, holder);
     eventually("its gateway has claimed", async || (fate(dir, "unclaimed")["fate"] == "claimed").then_some(())).await;
+}
+
+/// An unpacked folder is a copy, which has no votes. Its file `synced` tells by its end: an inode, a time of birth, a flag and
+/// a checksum. This puts the file's own inode there, as an upgrade in place would find it.
+fn pass_for_the_original(data: &Path) {
+    let file = data.join("synced");
+    let (bytes, inode) = (fs::read(&file).unwrap(), fs::metadata(&file).unwrap().ino());
+    let (address, rest) = bytes.split_at(12);
+    let rest = [&rest[..rest.len() - 29], &inode.to_le_bytes(), &[0; 17]].concat();
+    fs::write(file, [address, &rest, &crc32fast::hash(&rest).to_le_bytes()].concat()).unwrap();
+}
+
+/// For an archive of `scripts/keep-folders`, which names the gateway that is `away`. Gives all other nodes, running.
+async fn opens_whole_and_goes_on(dir: &Path, away: &str) -> [Vec<Process>; 2] {
+    let (log, mut names) = (old_log(dir), node_names(dir));
+    for name in &names {
+        pass_for_the_original(&config(dir, name).data_dir);
+        node_serves_its_log(dir, name, &old_log(&dir.join("nodes").join(name))).await;
+    }
+    let replicas = start_ledger(dir);
+    let (_unsettled, settled) = log.split_last().unwrap();
+    ledger_serves_its_chain(dir, settled).await;
+
+    names.retain(|name| name != away);
+    let nodes = chain_goes_on(dir, &names, log.len()).await;
+    let kept = ["settled", "before-takeover", "after-takeover", "final", "after-sign-off", "unsettled"];
+    old_preconfirmations_hold(dir, &kept);
+    [nodes, replicas]
+}
+
+#[tokio::test]
+async fn a_chain_of_0_3_0_opens_whole_goes_on_and_claims_for_a_stored_promise() {
+    const AWAY: &str = "gateway-4";
+    let (folder, _ports) = unpack("0.3.0").await;
+    let _running = opens_whole_and_goes_on(folder.path(), AWAY).await;
+    stored_promise_is_claimed(folder.path(), AWAY).await;
 }
 
 /// These journals name no owner. In their last slot gateway-0 was a witness, and gateway-3 was not.
