@@ -191,9 +191,9 @@ def liars_slashed(h: History) -> Findings:
             yield f"a slashed gateway keeps stake: {gateway}"
     for s in slashings.values():
         reward, pool = payments.split(h, s)
-        left = pool - s["paid"] if h.has_late_window or not s["closed"] else 0
+        left = pool - s["paid"] if h.has_late_window(s["slot"]) or not s["closed"] else 0
         burnt = s["stake"] - reward - s["paid"] - left
-        overpaid = s["paid"] > payments.first_budget(h, pool)
+        overpaid = s["paid"] > payments.first_budget(h, s["slot"], pool)
         if (s["reward"], s["burnt"], s["pool"]) != (reward, burnt, left) or overpaid:
             yield f"a stake is not split as the ledger's rules say: {s}"
     convicted: dict[str, float] = {}

@@ -215,7 +215,7 @@ class History:
         signers = self.receipts(fate)
         faults = (fault.action for name in signers for fault in self.hits[name])
         intact = signers.isdisjoint(self.liars) and all(FORGETS_S.get(a) != inf for a in faults)
-        return bool(signers) and intact and self.has_late_window
+        return bool(signers) and intact and self.has_late_window(promised(fate).slot)
 
     def holder(self, place: int) -> Header | None:
         """The settled fragment that has this index."""
@@ -263,9 +263,8 @@ class History:
             start = max(start, fault.end or fault.start)
         yield start, self.ended
 
-    @property
-    def has_late_window(self) -> bool:
-        return bool(self.began.genesis["version"] >= 3)
+    def has_late_window(self, slot: int) -> bool:
+        return self.chain.rules(slot) >= 3
 
     def holdings(self, kind: str) -> list[Json]:
         return [i[kind] for state in self.record[r.Holdings] for i in state.items if kind in i]

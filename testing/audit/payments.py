@@ -23,8 +23,8 @@ def split(h: History, slashing: Json) -> tuple[int, int]:
     return whole // 20, slashing["stake"] - whole // 20 - (whole + 1) // 2
 
 
-def first_budget(h: History, pool: int) -> int:
-    return pool - pool // 5 if h.has_late_window else pool
+def first_budget(h: History, slot: int, pool: int) -> int:
+    return pool - pool // 5 if h.has_late_window(slot) else pool
 
 
 def slashing_share(h: History, slashing: Json, *, saved: bool) -> range:
@@ -36,7 +36,7 @@ def slashing_share(h: History, slashing: Json, *, saved: bool) -> range:
     late = [c["saved"] for c in _unpaid(h) if c["gateway"] == slashing["gateway"]]
     saved_claims = slashing["saved_claims"] - late.count(True)
     signed_claims = slashing["signed_claims"] - late.count(False)
-    stake, budget = slashing["stake"], first_budget(h, split(h, slashing)[1])
+    stake, budget = slashing["stake"], first_budget(h, slashing["slot"], split(h, slashing)[1])
     each = min(stake // 100, budget // max(1, saved_claims))
     left, full = budget - each * saved_claims, stake // 10_000
     if saved:
@@ -51,7 +51,7 @@ def charge_share(h: History, charge: Json) -> int:
     stake = h.began.genesis["stake"]
     slashed = {slashing["gateway"] for slashing in h.holdings("slashing")}
     late = sum(c["slot"] == charge["slot"] and c["gateway"] not in slashed for c in _unpaid(h))
-    budget = first_budget(h, stake * 45 // 100)
+    budget = first_budget(h, charge["slot"], stake * 45 // 100)
     return int(min(stake // 100, budget // max(1, charge["claims"] - late)))
 
 

@@ -116,7 +116,7 @@ class Story:
         totals = {"supply": STAKE * len(members), "stakes": STAKE * (len(members) - 1)}
         slashing = {"name": self.liar, "stake": STAKE, "saved_claims": 1, "signed_claims": 0}
         slashing |= {"reward": STAKE // 20, "paid": paid, "pool": left, "closed": True}
-        slashing["gateway"] = self.chain.duty(FORKED_SLOT).leader
+        slashing |= {"gateway": self.chain.duty(FORKED_SLOT).leader, "slot": FORKED_SLOT}
         slashing["burnt"] = STAKE - STAKE // 20 - paid - left
         self.holdings: list[Json] = [
             {"totals": totals | {"balances": paid, "pools": left, "burnt": STAKE - paid - left}},
