@@ -13,6 +13,7 @@ import signal
 import sys
 from pathlib import Path
 
+from . import mixtures as mixtures
 from . import operators as operators
 from . import returns as returns
 from .doctor import doctor

@@ -74,6 +74,8 @@ class Answers(Evidence):
                 self.placed(time, tag, promise["index"], level, binds)
                 if not level:
                     self.last[tag].append(("signed", time))
+            elif time < self.record.upgraded:
+                self.last[tag].append((reply["error"]["data"]["cause"], time))
             else:
                 self.last[tag].append((self.error(reply["error"], (node, self.when(time))), time))
                 if "conflicting fragment" in reply["error"]["message"]:
@@ -150,7 +152,8 @@ class Answers(Evidence):
                 self.find("~a repeat of a saved transaction refused", who, answer)
 
     def check_calls(self) -> None:
-        for call in sorted(self.record.calls, key=lambda call: call.end):
+        calls = (call for call in self.record.calls if call.start > self.record.upgraded)
+        for call in sorted(calls, key=lambda call: call.end):
             who, answer = (call.method, call.node, self.when(call.start)), call.answer
             if "transport" in answer:
                 faults = self.hurt(call.node, call.start, call.end)

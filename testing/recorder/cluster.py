@@ -41,6 +41,8 @@ class Settings:
     # Whether the gateways ask an application that refuses some transactions, and whether a user queues messages.
     admission: bool = False
     messages: bool = False
+    # How many folders the replicas have as archives.
+    archives: int = 0
     # The scenario's own.
     options: Json = field(default_factory=dict)
 
@@ -60,12 +62,19 @@ class Node:
     def __post_init__(self) -> None:
         self.api, self.config, self.data = f"http://{self.host}:7401", self.folder / "config.toml", self.folder / "data"
 
+    def forget_runs(self) -> None:
+        """Leaves it as on another machine, which has no note of later runs beside the key."""
+        for note in self.folder.glob("node.key.runs*"):
+            note.unlink()
+
 
 class Cluster:
     def __init__(self, programs: Path, out: Path, settings: Settings) -> None:
         self.out, self.settings, self.options, self.rng = out, settings, settings.options, random.Random(settings.seed)
         self.programs, self.program = programs, Path(settings.founder or programs) / "tidewater"
-        out.mkdir(parents=True)
+        self.archives = [out / f"archive{number}" for number in range(settings.archives)]
+        for folder in (out, *self.archives):
+            folder.mkdir(parents=True)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self.nodes: dict[str, Node] = {}
         self.peers: list[Json] = []
@@ -100,9 +109,10 @@ class Cluster:
         self.peers.append({"name": name, "role": role, "key": key, "address": f"{node.host}:7400", "zone": zone})
         asks = role == "gateway" and self.settings.admission
         admission = f'[admission]\nurl = "http://{node.host}:7500"\n' if asks else ""
+        archives = "".join(f'[[ledger.archives]]\nfolder = "{path}"\n' for path in self.archives if role == "ledger")
         node.config.write_text(
             f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n[network]\nlisten = "{node.host}:7400"\n'
-            f'[api]\nlisten = "{node.host}:7401"\n{self.settings.config}\n{admission}'
+            f'[api]\nlisten = "{node.host}:7401"\n{self.settings.config}\n{admission}{archives}'
         )
         if role != "follower":
             more = ["--zone", f"z{zone}", "--api", node.api] if role == "gateway" else []
@@ -182,17 +192,17 @@ class Cluster:
         for name in names:
             shutil.rmtree(self.nodes[name].data, ignore_errors=True)
 
-    async def term(self, name: str) -> None:
+    async def term(self, name: str, number: signal.Signals = signal.SIGTERM) -> None:
         process, self.nodes[name].process = self.nodes[name].process, None
         if not process:
             return
         self.down[name] = spell = self.spell("term", [name])
-        process.terminate()
+        process.send_signal(number)
         try:
             while process.poll() is None and now() - spell.start <= 13:
                 await asyncio.sleep(0.02)
             if process.returncode != 0:
-                self.fail(name, f"status {process.returncode} within 13 s of SIGTERM")
+                self.fail(name, f"status {process.returncode} within 13 s of {number.name}")
         finally:
             process.kill()
             process.wait()

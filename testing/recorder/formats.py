@@ -229,7 +229,8 @@ class Chain:
         epoch, (wanted, receipts) = self.epoch(slot), self.witness_rule(slot)
         members = epoch["members"]
         size = len(members)
-        turn, spacing = (slot - epoch["first_slot"]) % (16 * size), min(4, (size - wanted - 1) // 4)
+        rounds, spacing = (1, 0) if self.version(slot) == 1 else (16, min(4, (size - wanted - 1) // 4))
+        turn = (slot - epoch["first_slot"]) % (rounds * size)
 
         def drawn(tag: str, turn: int) -> list[Json]:
             return sorted(members, key=lambda m: tagged(tag, unhex(epoch["seed"]) + u32(turn) + u32(m["id"])))

@@ -71,7 +71,8 @@ class Judge(Answers):
                 if value < min(final, at):
                     self.find("rewind below what idle called final", who, value, final)
             elif kind == "idle":
-                final = value["final"]
+                # The first release did not give that length.
+                final = value["final"] if session.start > self.record.upgraded else value.get("final", 0)
                 has_more = self.length(node, session.life, time - 1.5, session.level) > at
                 if final > at and session.level != "settled" and has_more:
                     self.find("idle though the node has more", who, self.when(time), at, value)
@@ -137,6 +138,8 @@ class Judge(Answers):
     def check_readiness(self) -> None:
         """Each of these counts if it holds for over 2 s."""
         replicas = [replica["name"] for replica in self.record.genesis["ledger"]]
+        # A new key starts only once an epoch has it. Like any start, it sits out the slot that then runs or is wished for.
+        entered: dict[str, int] = {}
 
         def is_behind(poll: Poll, level: str, seconds: float) -> bool:
             is_ready = poll.readyz == 200 and poll.status
@@ -146,6 +149,7 @@ class Judge(Answers):
             needed = replicas if poll.node in replicas else [poll.node]
             return (
                 b"no running or coming epoch" not in poll.reason
+                and not (b"sits out" in poll.reason and poll.status.get("slot", NEVER) <= entered.get(poll.node, -1))
                 and self.when(poll.start) > 12
                 and not any(self.hurt(node, poll.start, poll.end, 12) for node in needed)
                 and not (poll.node not in replicas and self.is_cut_from_quorum(poll.node, poll.start - 12, poll.end))
@@ -154,6 +158,8 @@ class Judge(Answers):
 
         streaks: dict[tuple[str, str], list[list[Poll]]] = defaultdict(lambda: [[]])
         for poll in self.record.polls:
+            if b"no published epoch" in poll.reason and poll.status:
+                entered[poll.node] = poll.status["slot"] + 1
             for name, holds in {
                 "ready though over 5 s behind": is_behind(poll, "saved", 5) and poll.status["ready"],
                 "~ready though its settled log is over 30 s behind": is_behind(poll, "settled", 30),

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import shutil
+import signal
 import subprocess
 from asyncio import sleep
 from pathlib import Path
@@ -158,8 +159,7 @@ async def go_back(run: Run, name: str) -> None:
     if olds:
         run.wipe(name)
         run.rng.choice(olds).rename(node.data)
-        for note in node.folder.glob("node.key.runs*"):
-            note.unlink()
+        node.forget_runs()
         run.start(name)
 
 
@@ -186,13 +186,27 @@ async def moves(run: Run) -> None:
         await sleep(5 if returning else rng.choice([0, 2]))
 
 
-@scenario(Settings(gateways=12, rate=100, burst=300, asks=20, genesis=SHORT_SCHEDULE))
+async def stop_all(run: Run, how: str) -> None:
+    leader, _ = run.duty(await run.at(-run.rng.randrange(2000)))
+    if how == "takeover":
+        run.kill(leader)
+        await sleep(run.rng.uniform(0.05, 0.2))
+    if how == "interrupt":
+        await asyncio.gather(*(run.term(name, signal.SIGINT) for name in run.nodes))
+    run.kill(*run.nodes)
+    run.log("stopped at", run.lengths)
+
+
+@scenario(Settings(gateways=12, rate=200, burst=300, asks=20, uneven=False, genesis=SHORT_SCHEDULE))
 async def adopt(run: Run) -> None:
-    """The programs of `founder` make a chain. These take it over, and adopt version 5 amid rounds of faults."""
+    """The programs of `founder` make a chain. These take it over, and adopt version 5 amid rounds of faults.
+
+    The old ones see a takeover and a few epochs. They end with an unsettled tail, by `stop`: `kill`, `interrupt`, or
+    `takeover` for a kill just after their leader's. `terms` are further words of each vote."""
 
     async def vote(name: str, delay: float) -> None:
         await sleep(delay)
-        while (await run.command(name, "rules", "adopt", "--version", 5))[0]:
+        while (await run.command(name, "rules", "adopt", "--version", 5, *run.options.get("terms", [])))[0]:
             await sleep(2)
 
     def has_adopted() -> bool:
@@ -200,9 +214,14 @@ async def adopt(run: Run) -> None:
 
     if has_adopted():
         raise ValueError("`founder` must be the folder of an earlier release's programs")
-    await sleep(8)
-    run.program, deadline = run.programs / "tidewater", begin(run, 400)
-    await hurt(run, list(run.nodes), "kill", 0)
+    await hurt(run, [run.duty(await run.at(-1000))[0]], "kill", 1)
+    await sleep(run.options.get("age", 20))
+    await stop_all(run, run.options.get("stop", "kill"))
+    if not 0 < run.lengths["settled"] < run.lengths["saved"]:
+        run.fail("the old chain lacks a settled part or a tail", run.lengths)
+    run.program, run.record.upgraded, deadline = run.programs / "tidewater", now(), begin(run, 400)
+    run.start(*run.nodes)
+    run.spawn(run.keep_asking())
     await run.resumed("upgraded")
     await run.ready(*run.nodes)
     for name in run.gateways:
@@ -210,3 +229,6 @@ async def adopt(run: Run) -> None:
     await rounds(run, lambda: now() < deadline and not has_adopted(), list(run.nodes))
     if not has_adopted():
         run.fail("version 5 was not adopted")
+    # The run ends with a read of the whole log through these.
+    await hurt(run, [run.replicas[0], run.gateways[0], run.followers[0]], "wipe", 0)
+    await run.ready(*run.nodes)

@@ -108,6 +108,8 @@ class Record:
     # The machine's load at the end, and the longest that the recorder itself was kept from running.
     load: float = 0
     worst_lag: float = 0
+    # When an earlier release's programs were replaced.
+    upgraded: float = 0
     epochs: list[Json] = field(default_factory=list)
     transactions: dict[bytes, Transaction] = field(default_factory=dict)
     submissions: list[Submission] = field(default_factory=list)

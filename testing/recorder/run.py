@@ -45,11 +45,14 @@ class Run(Application):
         for name in self.gateways:
             for way in ("stream", "stream2", "ws"):
                 self.spawn(self.keep_link(name, way))
-        for work in (*map(self.poll, self.nodes), self.keep_sending(), self.keep_asking(), self.watch_ledger()):
+        for work in (*map(self.poll, self.nodes), self.keep_sending(), self.watch_ledger()):
             self.spawn(work)
         if self.settings.messages:
             for work in (self.keep_queueing(), self.read_feed("final"), self.read_feed("settled")):
                 self.spawn(work)
+        # The questions need today's API.
+        if not self.settings.founder:
+            self.spawn(self.keep_asking())
         for level in LEVELS[1:]:
             for pool in (self.followers or self.gateways, self.gateways):
                 self.spawn(self.subscribe(level, pool))
