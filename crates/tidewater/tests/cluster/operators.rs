@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use tidewater_client::{Rpc, keys};
 use tidewater_node::{Config, Role, cluster::Ports};
 
-use crate::harness::*;
+use crate::{doctor::diagnosed, harness::*};
 
 /// An operator's own folder, with a key and a configuration. Returns the flags that give its addresses.
 fn set_up(dir: &Path, name: &str, role: &str, ports: &[u16]) -> String {
@@ -95,6 +95,9 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     order("leave");
     let unlock =
         shows("its duties have settled", &|entry| entry["unlock_height"].is_u64()).await["unlock_height"].take();
+    diagnosed(&dir.join("new/config.toml"), &[], "registration", "you may stop it").await;
+    assert!(newcomer.take().unwrap().stop(Signal::TERM).await.success());
+    diagnosed(&dir.join("new/config.toml"), &[], "process", "not running").await;
     let balance = || {
         let line = format!("balance --node {} --genesis genesis.json --key new/node.key --json", api(0));
         serde_json::from_str::<Value>(&succeeds(dir, &line)).unwrap()

@@ -4,6 +4,7 @@ use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path};
 
 use serde_json::{Value, json};
 use tidewater_client::{Error, Rpc, wire::Status};
+use tidewater_inbox::Standing;
 use tidewater_node::{FirstBoot, Role, inspect_folder};
 use tidewater_store::Contents;
 
@@ -55,7 +56,10 @@ fn is_locked(dir: &Path) -> bool {
 
 pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> Vec<Finding> {
     let api = patient.config.api.listen;
+    let entry = ledger.entry(&patient.key).filter(|_| patient.is_gateway());
+    let has_left = entry.is_some_and(|entry| entry.standing == Standing::Leaving && entry.unlock_height.is_some());
     match process {
+        Process::Stopped if has_left => vec![Check::Process.note("it is not running, and has left the schedule")],
         Process::Stopped => examine_stopped(patient, ledger),
         Process::Silent => vec![Check::Process.wrong(
             format!("a process holds the data folder, but no node answers at {api}"),
@@ -67,6 +71,7 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
         ],
         Process::Running { status, release, readiness } => {
             let ready = match readiness {
+                Err(_) if has_left => Check::Ready.note("it takes no transactions, since it has left the schedule"),
                 Err(why) => Check::Ready.wrong(
                     why.to_string().trim_start_matches("not ready: "),
                     "If it has just started or joined, wait. Otherwise read its log.",
