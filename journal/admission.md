@@ -25,6 +25,7 @@ So the gateway asks the protocol whether it holds each refused transaction, and 
 ## Cost
 
 At 10,000 a second, with a Node.js application that only parses, the stage takes 0.09 ms at the median when transactions arrive singly, 0.38 ms in tens and 0.56 ms in forties (58bf3bca).
+The p99s are 0.72, 0.74 and 1.06 ms. The command is `ADMISSION_URL=http://127.0.0.1:7500 cargo bench -p tidewater-api --bench admission`.
 
 The whole wait is harder to judge, since the client, the application and 11 nodes shared four cores of a busy machine. These are medians in ms, from runs of 6 s in turn:
 
@@ -36,6 +37,7 @@ The whole wait is harder to judge, since the client, the application and 11 node
 | 10,000, a later build | 11.2, 10.5, 11.1, 11.2 | 14.0, 11.2, 10.9, 10.0 | 11.6, 15.3, 441, 10.8 |
 
 The ten differences at 10,000 have a median of 1.1 ms, and range from -1.2 to 3.8. So these runs do not show that the whole wait grows by under a millisecond.
+On an idle 32-thread AMD EPYC, with one gateway taking all 10,000 a second, the median rose from 3.7 to 4.5 ms.
 
 I guessed that the call made each batch miss its forwarding, and tried reading the streams without gathering (0c88d7ae). It gained nothing, and fell behind twice. The protocol already allows a quarter of a period for a late batch.
 

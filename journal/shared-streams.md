@@ -62,3 +62,18 @@ With 2,000 in flight at full rate, I paused and killed the gateway in use under 
 
 The Rust client first dropped a password or query in silence, and then refused such URLs. Hosted endpoints come in that form, so both clients now send them. A node still refuses
 query parameters that it does not know, since `levl=final` must not read the saved log.
+
+## On an idle machine
+
+Later, the client shared an idle 32-thread AMD EPYC (Zen 3) with a devnet of 8 gateways, and sent for 2 to 5 s. These are the figures that the manual gave at 21972fd2.
+
+| Verified sends of 110 bytes | In flight | A second | µs each |
+| --- | --: | --: | --: |
+| TypeScript `send` | 1 | 180 | 4,250 |
+| | 64 | 4,800 | 204 |
+| | 256 | 8,100 | 162 |
+| TypeScript `ordered` | 1,000 | 9,000 | 140 |
+| Rust `send` | 2,000 | 66,000 to 73,000 | 48 |
+| Rust `ordered` | 2,000 | 56,000 | 26 |
+
+TypeScript read and verified 200,000 entries a second from the feed, and 184,000 from a subscription. `scripts/time-clients` now times all of these.

@@ -88,3 +88,17 @@ The host took time from the second run of the old build. Ordinary links show no 
 - With a queue of 10 ms, gateways still send 4 bytes for each of payload.
 - In a slow spell, `overload` on `988ebb5` refused 5%, where earlier runs had refused nothing. In turn in that spell, a 6 s flood had 45,994 and 16,451 refused before these changes, and 114 and 757 after, so the
   machine is the likelier cause. `capacity` at 400,000 was not compared in turn, and its p99.9 of 3 s is the worst yet.
+
+## Later figures
+
+The manual's page on limits gave these figures at 21972fd2. They were not measured again.
+
+| Conditions | Seen |
+| --- | --- |
+| Lines of 4 to 10 Mbit/s under more load than they carry | A takeover can take 3 s |
+| The same at 2 Mbit/s | 9 s. At 1 Mbit/s, saving can stop. |
+| 24 gateways, lines of 8 Mbit/s, round trips of 200 ms | Some transactions wait for a third turn: in the first two or three slots of an overload, and behind transactions of 128 KiB |
+| Round trips of 200 ms and 20% loss | Some of the peak load can be refused |
+| 20% loss in bursts at peak load | The leader can be overloaded on crowded four-core machines |
+| A twentieth of a core for each gateway | They depose one leader after another. With less, new transactions can wait for over 10 s. |
+| `late-proof` on one machine of 32 threads | It fails: followers lag by many seconds, and a few get the proof after the promised slot |
