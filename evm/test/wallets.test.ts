@@ -8,7 +8,14 @@ import { test } from "node:test";
 
 import { Client, InvalidError, Key, verifyEthereumPreconfirmation } from "@tidewater/client";
 import { until } from "@tidewater/testing";
-import { ContractFactory, EventLog, HDNodeWallet, JsonRpcProvider, NonceManager } from "ethers";
+import {
+  ContractFactory,
+  EventLog,
+  HDNodeWallet,
+  type JsonRpcApiProviderOptions,
+  JsonRpcProvider,
+  NonceManager,
+} from "ethers";
 import {
   createWalletClient,
   type Hex,
@@ -19,6 +26,7 @@ import {
   nonceManager,
   parseEther,
   publicActions,
+  toHex,
 } from "viem";
 import { localhost } from "viem/chains";
 
@@ -39,8 +47,12 @@ function viem(account: LocalAccount) {
   return createWalletClient({ account, chain: localhost, transport, pollingInterval: 250 }).extend(publicActions);
 }
 
-function ethers(index: number): [JsonRpcProvider, HDNodeWallet] {
-  const provider = new JsonRpcProvider(devnet.url, undefined, { pollingInterval: 250, cacheTimeout: -1 });
+/** With its cache, ethers would use a nonce twice in sends that follow each other within 250 ms. */
+function ethers(
+  index: number,
+  options: JsonRpcApiProviderOptions = { cacheTimeout: -1 },
+): [JsonRpcProvider, HDNodeWallet] {
+  const provider = new JsonRpcProvider(devnet.url, undefined, { pollingInterval: 250, ...options });
   return [provider, HDNodeWallet.fromPhrase(MNEMONIC, "", `m/44'/60'/0'/0/${index}`).connect(provider)];
 }
 
@@ -85,10 +97,17 @@ const checks: Record<string, () => Promise<void>> = {
   async "ethers pays, also in bursts, and knows the refusals"() {
     const [[provider, wallet], to] = [ethers(3), unfunded().address];
     const sent = [await wallet.sendTransaction({ to, value: 1 }), await wallet.sendTransaction({ to, value: 1 })];
-    const counting = new NonceManager(wallet);
-    sent.push(...(await Promise.all(range(50).map(() => counting.sendTransaction({ to, value: 1 })))));
+    // The reads of each burst fit in one batch, so no timing can make them overtake each other.
+    for (const [signer, count] of [
+      [wallet, 30],
+      [ethers(3, {})[1], 90],
+    ] as const) {
+      const counting = new NonceManager(signer);
+      const pay = (n: number) => counting.sendTransaction({ to, value: 1, data: toHex(n, { size: 1 }) });
+      sent.push(...(await Promise.all(range(count).map(pay))));
+    }
     for (const each of sent) assert.equal((await each.wait())?.status, 1);
-    assert.equal(await provider.getBalance(to), 52n);
+    assert.equal(await provider.getBalance(to), 122n);
     await assert.rejects(wallet.sendTransaction({ to, nonce: 0 }), { code: "NONCE_EXPIRED" });
     const tooMuch = { to, value: parseEther("10000"), gasLimit: 21_000 };
     await assert.rejects(wallet.sendTransaction(tooMuch), { code: "INSUFFICIENT_FUNDS" });
@@ -120,16 +139,17 @@ const checks: Record<string, () => Promise<void>> = {
     assert.equal(await wallet.getTransactionCount({ address: wallet.account.address, blockTag: "pending" }), 200);
     await until("all payments", async () => (await wallet.getBalance({ address: to })) === 200n, PATIENCE_MS);
 
-    // Ethers can need the answer to such a batch before it signs the missing nonce.
+    // What cannot be saved gets no hash, even if it holds up a read.
     const early = await payment(wallet.account, to, 201);
     const mixed = [
       { id: 1, method: "eth_sendRawTransaction", params: [early] },
       { id: 2, method: "eth_gasPrice" },
     ];
-    const [parked] = await post<Answer[]>(devnet.url, JSON.stringify(mixed));
-    assert.equal(parked?.error ?? parked?.result, keccak256(early));
+    const [refused, read] = await post<Answer[]>(devnet.url, JSON.stringify(mixed));
+    assert.deepEqual([refused?.result, refused?.error?.code, typeof read?.result], [undefined, 6, "string"]);
     assert.equal(await call(devnet.url, "tw_getPreconfirmation", keccak256(early)), null);
     await send(await payment(wallet.account, to, 200));
+    assert.equal(await send(early), keccak256(early));
     await until("both payments", async () => (await wallet.getBalance({ address: to })) === 202n, PATIENCE_MS);
   },
 

@@ -31,7 +31,7 @@ use crate::{
     transaction::{Claim, check_limits, decode},
 };
 
-/// How long a transaction waits for the engine and for room. Viem gives up after 10 s.
+/// How long a transaction waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// All that the engine has not begun on must fit in one block, so that the adapter overfills no slot, and the engine cannot
 /// fall far behind. The room is counted in a block's bytes, and gas as the same share of them.
@@ -109,7 +109,7 @@ impl Pool {
     }
 
     /// Starts a transaction on its way, unless it already is. After an error, nothing was sent.
-    pub async fn submit(self: &Arc<Self>, raw: &[u8], gap_wait: Duration) -> Result<Arc<Pending>, RpcError> {
+    pub async fn submit(self: &Arc<Self>, raw: &[u8]) -> Result<Arc<Pending>, RpcError> {
         let refused = |why: anyhow::Error| RpcError::refused(format_args!("{why:#}"));
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
@@ -142,7 +142,7 @@ impl Pool {
                 }
                 (Verdict::Early { next, turn: mut earlier }, _) => {
                     drop(turn);
-                    let gap_deadline = *gap_deadline.get_or_insert(Instant::now() + gap_wait);
+                    let gap_deadline = *gap_deadline.get_or_insert(Instant::now() + PATIENCE);
                     tokio::select! {
                         biased;
                         _ = earlier.changed() => {}

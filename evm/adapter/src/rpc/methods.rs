@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{CALL_BYTES, Preconfirmations, Raw};
+use super::{Preconfirmations, Raw};
 use crate::{
     block::Block,
     engine::{Engine, NO_PARAMS},
@@ -57,12 +57,6 @@ const PUBLIC: [&str; 31] = [
 /// How many of those the engine works on at once.
 const MAX_PASSED: usize = 16;
 const RECEIPT_WAIT_MS: u64 = 30_000;
-/// How long a transaction waits for earlier nonces: in a call, in one that holds up reads, and once that is answered.
-const GAP_WAIT: Duration = Duration::from_secs(8);
-const SHORT_GAP_WAIT: Duration = Duration::from_secs(1);
-const PARKED_WAIT: Duration = Duration::from_secs(120);
-/// For those that wait after their answer. Each counts as a call of its size.
-const PARKED_BYTES: usize = 32 << 20;
 
 pub struct Methods {
     engine: Engine,
@@ -70,7 +64,6 @@ pub struct Methods {
     preconfirmations: Preconfirmations,
     pub(super) head: watch::Receiver<Option<Block>>,
     passed: Semaphore,
-    parked: Arc<Semaphore>,
 }
 
 impl Methods {
@@ -80,14 +73,12 @@ impl Methods {
         preconfirmations: Preconfirmations,
         head: watch::Receiver<Option<Block>>,
     ) -> Methods {
-        let parked = Arc::new(Semaphore::new(PARKED_BYTES));
-        Methods { engine, pool, preconfirmations, head, passed: Semaphore::new(MAX_PASSED), parked }
+        Methods { engine, pool, preconfirmations, head, passed: Semaphore::new(MAX_PASSED) }
     }
 
-    pub(super) async fn call(&self, method: &str, params: &[Raw], holds_up_reads: bool) -> Result<Raw, RpcError> {
+    pub(super) async fn call(&self, method: &str, params: &[Raw]) -> Result<Raw, RpcError> {
         match method {
-            "eth_sendRawTransaction" if holds_up_reads => reply(self.send_or_park(param(params, 0)?).await?),
-            "eth_sendRawTransaction" => reply(self.send(&param(params, 0)?, GAP_WAIT).await?),
+            "eth_sendRawTransaction" => reply(self.send(&param(params, 0)?).await?),
             "eth_sendRawTransactionSync" => self.send_for_receipt(param(params, 0)?, param(params, 1)?).await,
             "eth_getTransactionCount" if param(params, 1) == Ok("pending".to_string()) => {
                 reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
@@ -114,11 +105,11 @@ impl Methods {
 
     /// `None` if it has run already, so a wallet that repeats a call gets the same answer. The pool could not count such
     /// a transaction after a rewind, so this waits until its block is safe.
-    async fn submit(&self, raw: &Bytes, gap_wait: Duration) -> Result<Option<Arc<Pending>>, RpcError> {
+    async fn submit(&self, raw: &Bytes) -> Result<Option<Arc<Pending>>, RpcError> {
         let (mut heads, deadline) = (self.head.clone(), Instant::now() + Duration::from_millis(RECEIPT_WAIT_MS));
         loop {
             heads.mark_unchanged();
-            let refusal = match self.pool.submit(raw, gap_wait).await {
+            let refusal = match self.pool.submit(raw).await {
                 Err(refusal) if refusal.code == RpcError::REFUSED => refusal,
                 submitted => return submitted.map(Some),
             };
@@ -138,30 +129,17 @@ impl Methods {
         Ok(self.engine.block(BlockNumberOrTag::Safe).await.map_err(RpcError::unavailable)?.number)
     }
 
-    async fn send(&self, raw: &Bytes, gap_wait: Duration) -> Result<B256, RpcError> {
-        if let Some(pending) = self.submit(raw, gap_wait).await? {
+    async fn send(&self, raw: &Bytes) -> Result<B256, RpcError> {
+        if let Some(pending) = self.submit(raw).await? {
             pending.saved().await?;
         }
         Ok(keccak256(raw))
     }
 
-    /// Ethers batches whatever calls it has, and may need one of those reads before it can sign the missing nonce.
-    async fn send_or_park(&self, raw: Bytes) -> Result<B256, RpcError> {
-        match self.send(&raw, SHORT_GAP_WAIT).await {
-            Err(gap) if gap.code == RpcError::NONCE_GAP => {
-                let room = self.parked.clone().try_acquire_many_owned((raw.len() + CALL_BYTES) as u32).or(Err(gap))?;
-                let (pool, hash) = (self.pool.clone(), keccak256(&raw));
-                tokio::spawn(async move { (pool.submit(&raw, PARKED_WAIT).await, room) });
-                Ok(hash)
-            }
-            sent => sent,
-        }
-    }
-
     async fn send_for_receipt(&self, raw: Bytes, wait_ms: Option<U64>) -> Result<Raw, RpcError> {
         let wait_ms = wait_ms.map(|ms| ms.to()).filter(|ms| (1..RECEIPT_WAIT_MS).contains(ms));
         let deadline = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(RECEIPT_WAIT_MS));
-        let (hash, pending) = (keccak256(&raw), self.submit(&raw, GAP_WAIT).await?);
+        let (hash, pending) = (keccak256(&raw), self.submit(&raw).await?);
         timeout_at(deadline, self.receipt(hash, pending)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
     }
 
