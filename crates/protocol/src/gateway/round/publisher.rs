@@ -37,7 +37,6 @@ pub(super) enum Haste {
 pub(super) struct Publisher {
     slot: Slot,
     duty: Duty,
-    is_takeover: bool,
     /// Oldest first. They are kept here since a checkpoint takes them out of the chain, maybe before their turn.
     unpublished: VecDeque<Arc<Fragment>>,
     /// The last fragment that has been put there.
@@ -72,7 +71,6 @@ impl Publisher {
         Publisher {
             slot,
             duty,
-            is_takeover,
             unpublished,
             queued: parent.position(),
             published_checkpoint,
@@ -114,12 +112,7 @@ impl Publisher {
             return;
         }
         let kept_bytes = if haste == Haste::Last { 0 } else { self.backlog_bytes.saturating_sub(CATCH_UP_BYTES) };
-        let trial = |name| std::env::var(name).ok().and_then(|kib| kib.parse::<usize>().ok()).map(|kib| kib << 10);
-        let paced = trial("PACE_KIB").filter(|_| self.is_takeover && haste != Haste::Last);
-        let kept_bytes = kept_bytes.max(paced.map_or(0, |pace| unpublished_bytes.saturating_sub(pace) * 7 / 8));
-        let bundle_bytes = trial("BUNDLE_KIB").unwrap_or(usize::MAX);
         while unpublished_bytes > kept_bytes {
-            let kept_bytes = kept_bytes.max(unpublished_bytes.saturating_sub(bundle_bytes));
             let mut previous = None;
             let due = self.unpublished.iter().take_while(|fragment| {
                 // A segment is consecutive, and a later slot may have moved the log to another branch.
