@@ -9,6 +9,8 @@ pub use location::Location;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
 use tokio::{runtime::Runtime, sync::Semaphore, task::spawn_blocking, time::timeout};
 
+/// The file that makes a folder an archive. Only operators make it, so what lies beneath an unmounted volume never has one.
+const MARKER: &str = "tidewater-archive";
 /// The calls that run at once.
 const PLACES: usize = 32;
 /// For a call and its wait for a place.
@@ -18,7 +20,6 @@ const CALL_TIME: Duration = Duration::from_secs(60);
 pub struct Archive {
     name: String,
     store: Arc<dyn ObjectStore>,
-    /// It is never made, so that nothing is written beneath a volume that is not mounted.
     folder: Option<PathBuf>,
     places: Arc<Semaphore>,
     runtime: Option<Runtime>,
@@ -64,10 +65,10 @@ impl Archive {
     ) -> io::Result<T> {
         let folder = self.folder.clone();
         let work = async move {
-            if let Some(folder) = folder {
-                spawn_blocking(move || folder.metadata()).await??;
-            }
-            io::Result::Ok(work.await?)
+            require_marker(folder.clone()).await?;
+            let outcome = work.await?;
+            // The volume may have been unmounted meanwhile.
+            require_marker(folder).await.map(|()| outcome)
         };
         let call = async {
             let (place, runtime) = (self.places.clone().acquire_owned().await, self.runtime.as_ref());
@@ -77,6 +78,15 @@ impl Archive {
         let overdue = |_| Err(io::Error::new(io::ErrorKind::TimedOut, "it does not answer"));
         timeout(CALL_TIME, call).await.unwrap_or_else(overdue).map_err(|error| naming(&self.name, error))
     }
+}
+
+async fn require_marker(folder: Option<PathBuf>) -> io::Result<()> {
+    let Some(folder) = folder else { return Ok(()) };
+    if spawn_blocking(move || folder.join(MARKER).try_exists()).await?? {
+        return Ok(());
+    }
+    let why = format!("it has no file named {MARKER}: mount its volume, or make that file if the archive is new");
+    Err(io::Error::new(io::ErrorKind::NotFound, why))
 }
 
 fn naming(name: &str, error: io::Error) -> io::Error {
@@ -94,15 +104,20 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_folder_that_is_not_there_is_neither_empty_nor_made() {
+    async fn a_folder_that_is_missing_or_has_no_marker_is_neither_empty_nor_written_to() {
         let dir = tempfile::tempdir().unwrap();
         let folder = dir.path().join("history");
         let archive =
             Archive::open(&Location { folder: Some(folder.clone()), ..Location::default() }, "chain").unwrap();
         assert!(archive.put("a/b", ["one".into()]).await.is_err() && archive.get("a/b", 9).await.is_err());
-        std::fs::create_dir(folder).unwrap();
+        std::fs::create_dir(&folder).unwrap();
+        assert!(archive.put("a/b", ["one".into()]).await.is_err() && archive.get("a/b", 9).await.is_err());
+        assert_eq!(folder.read_dir().unwrap().count(), 0);
+        std::fs::write(folder.join(MARKER), "").unwrap();
         archive.put("a/b", ["one".into(), "two".into()]).await.unwrap();
         assert_eq!(archive.get("a/b", 6).await.unwrap().unwrap(), "onetwo");
         assert_eq!((archive.get("a/b", 5).await.unwrap(), archive.get("a/c", 6).await.unwrap()), (None, None));
+        let unmount = async move { object_store::Result::Ok(std::fs::remove_file(folder.join(MARKER))) };
+        assert!(archive.call(unmount).await.is_err());
     }
 }

@@ -53,7 +53,7 @@ async fn main() {
     let mut cluster = Cluster::plan(3, 1, |genesis| (genesis.block_ms, genesis.lookahead_slots) = (500, 3_000));
     let dir = cluster.dir.path().to_owned();
     cluster.nodes.iter_mut().for_each(|node| node.config.settings = settings(&dir));
-    fs::create_dir(dir.join("archive")).unwrap();
+    fs::create_dir(dir.join("archive")).and_then(|()| fs::write(dir.join("archive/tidewater-archive"), "")).unwrap();
     fs::write(dir.join("genesis"), tidewater_rules::encode(&cluster.genesis)).unwrap();
     let start = async |node: &mut Node| node.replica = Replica::start(node.config.clone(), Arc::new(OsDisk)).await.ok();
     for node in &mut cluster.nodes {

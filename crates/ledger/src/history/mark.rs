@@ -62,8 +62,8 @@ impl Shared {
 
     /// The highest of an archive's marks, and the first replica that has left it. Each writes one of its own.
     ///
-    /// They count only beside the one that follows theirs, which the first round leaves. A folder can be unmounted just as a mark
-    /// is written, and that one would vouch for what lies beneath it.
+    /// They count only beside the one that follows theirs, which the first round leaves. An archive can be emptied just as a mark
+    /// is written, and that one would vouch for files that are gone.
     pub(super) async fn highest_mark(&self, watched: &Watched) -> io::Result<(usize, Mark)> {
         let read = async |replica: usize| {
             let mark = self.read_object(watched, Key::Mark(replica)).await?;

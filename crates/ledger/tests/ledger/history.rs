@@ -23,6 +23,7 @@ use tidewater_rules::encode;
 use crate::common::*;
 
 fn folder(path: &Path) -> Location {
+    fs::write(path.join("tidewater-archive"), "").unwrap();
     Location { folder: Some(path.into()), ..Location::default() }
 }
 
@@ -127,7 +128,17 @@ async fn the_whole_log_outlives_a_folder_that_is_unmounted_and_every_replicas_di
     with_archives(3, &[folder(&point)], 0).await.outlive_an_outage_and_new_disks(mount).await;
 }
 
-/// That is what lies beneath a folder which was unmounted just before a mark was written.
+/// The replica has every file, so it could fill the empty folder as it would a new archive.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_folder_beneath_an_unmounted_archive_is_not_filled_as_a_new_one() {
+    let beneath = tempfile::tempdir().unwrap();
+    let unmounted = Location { folder: Some(beneath.path().into()), ..Location::default() };
+    let cluster = with_archives(1, &[unmounted], 0).await;
+    cluster.until_archives(|archive| archive.fault.is_some() || archive.height > 0).await;
+    assert_eq!((beneath.path().read_dir().unwrap().count(), pieces(&cluster.data(0)).len()), (0, 3));
+}
+
+/// That is what is left of an archive which was emptied just before a mark was written.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_with_a_mark_and_nothing_else_does_not_pass_for_the_archive() {
     let [volume, beneath] = [(); 2].map(|()| tempfile::tempdir().unwrap());
