@@ -87,9 +87,12 @@ impl Roster {
         self.starts.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
-        let age_ms = self.clock_ms(ctx).saturating_sub(presence.chain_ms);
+        let own_ms = self.clock_ms(ctx);
+        let age_ms = own_ms.saturating_sub(presence.chain_ms);
         let waited_ms = waited_ms(ctx, age_ms);
-        let [unix_ms, chain_ms] = [presence.unix_ms, presence.chain_ms].map(|ms| ms.saturating_add(waited_ms));
+        // The wait is a guess from its own time, so it must not raise that time.
+        let as_of_now = |said_ms: u64| said_ms + waited_ms.min(own_ms.saturating_sub(said_ms));
+        let [unix_ms, chain_ms] = [presence.unix_ms, presence.chain_ms].map(as_of_now);
         let (clocks, lag) = (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS);
         let heard_at = ctx.now.saturating_sub(waited_ms * MS);
         self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, restarted: false });

@@ -174,6 +174,19 @@ fn what_has_waited_through_a_pause_shows_neither_the_time_nor_a_live_peer() {
     }
 }
 
+/// Slow links have put its peers' chain times 400 ms behind their wall clocks.
+#[test]
+fn a_gateway_that_wakes_among_lagging_peers_does_not_get_ahead_of_every_clock() {
+    let mut rig = Rig::voting();
+    for unix_ms in (5_000..7_000).step_by(100) {
+        rig.base.ctx.set_time(Now { at: Moment::from_ms(unix_ms), unix_ms });
+        let said = Presence { serial: unix_ms, unix_ms, chain_ms: unix_ms - 400, ..Presence::default() };
+        (0..8).for_each(|peer| rig.hear(peer, Message::Presence(said)));
+        rig.gateway.roster.set_clock(&rig.base.ctx, Slot(1));
+        assert_eq!(rig.gateway.clock_ms(&rig.base.ctx), unix_ms);
+    }
+}
+
 #[test]
 fn a_leap_over_weeks_reports_only_the_last_turns_as_lost() {
     let (mut rig, landing) = (Rig::voting(), Slot(1_000_000));
