@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_liars::{Liar, Lie};
-use tidewater_protocol::{Config, Input, Keeper, LedgerWord, Loss, Machine, Moment, Node, Now, RecentIds};
+use tidewater_protocol::{Config, Input, Keeper, LedgerWord, Loss, Machine, Message, Moment, Node, Now, RecentIds};
 use tidewater_relay::Relay;
 use tidewater_rules::{Hash, PublicKey, Schedule, SecretKey, Slot};
 
@@ -52,6 +52,8 @@ pub struct Host {
     /// The first slot that nobody had wished for when it last came back, and when it last did so without its votes.
     pub restarted_below: Slot,
     pub forgot_below: Slot,
+    /// Its disk was rolled back, this run has told its peers that it has no record, and it has yet to rejoin.
+    has_found_old_disk: bool,
     /// What it has signed in all its lives.
     pub statements: Statements,
     /// The messages that it has got, if it is being taped.
@@ -85,6 +87,7 @@ impl Host {
             troubles,
             restarted_below: Slot(0),
             forgot_below: Slot(0),
+            has_found_old_disk: false,
             statements,
             tape,
             lied,
@@ -131,9 +134,20 @@ impl Host {
         self.process.as_ref().is_some_and(|process| process.machine.hides_seals())
     }
 
+    /// Only a gateway that has rejoined sends presences, and `forgot_below` then says what it has lost.
+    pub fn note_record(&mut self, sent: &Message) {
+        self.has_found_old_disk = match sent {
+            Message::Starting(start) => {
+                start.forgotten.is_some() && self.troubles.iter().any(|(did, _)| did.is_old_disk())
+            }
+            Message::Presence(_) => false,
+            _ => return,
+        };
+    }
+
     /// Whether a takeover can have its seal about `slot`.
     pub fn can_speak_for(&self, slot: Slot) -> bool {
-        self.process.is_some() && !self.hides_seals() && self.forgot_below <= slot
+        self.process.is_some() && !self.has_found_old_disk && !self.hides_seals() && self.forgot_below <= slot
     }
 
     /// Whether it has been moved, and has yet to hear from the ledger.
@@ -200,6 +214,7 @@ impl Host {
             word: LedgerWord::default(),
             keeper,
         }));
+        self.has_found_old_disk = false;
         self.switch_lies();
     }
 }

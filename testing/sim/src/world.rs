@@ -383,6 +383,7 @@ impl<'a> World<'a> {
         match output {
             Output::Send { to, delivery, message } => {
                 self.oracle.sent(&self.ledger.schedule, self.time, &message);
+                host.note_record(&message);
                 if let Some(offence) = (!host.lied).then(|| host.statements.add(&message)).flatten() {
                     self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
                 }

@@ -216,3 +216,15 @@ fn a_short_campaign_with_moves_and_copies_keeps_every_promise() {
         assert!(campaign.failures.is_empty() && campaign.to_string().contains("incarnation"), "{mix:?}: {campaign}");
     }
 }
+
+/// Two of eight are cut off as the others restart. Two of those find their disks out of date, which leaves four records.
+#[test]
+fn the_chain_waits_for_a_quorum_of_records_though_refuted_disks_have_yet_to_rejoin() {
+    let outcomes = each_seed(2, |seed| {
+        Plan { heal_ms: 24_000, bursts_per_s: 2, ..Plan::calm(seed, 8) }
+            .with(300, Hosts(&[0, 1]), Isolate, Some(23_000))
+            .with(9_000, Hosts(&[2, 3]), Restore(5_000), Some(300))
+            .with(9_000, Hosts(&[4, 5, 6, 7]), PowerLoss, Some(300))
+    });
+    assert!(records_lost(&outcomes) == 4 && outcomes.iter().all(|run| run.longest_gap_ms > 14_000), "{outcomes:?}");
+}
