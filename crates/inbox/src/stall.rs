@@ -38,10 +38,10 @@ const TICK_MS: u64 = 1_000;
 const GRACE_TICKS: u64 = GRACE_MS / TICK_MS + 1;
 /// The grace period while a tail is on its way. Its sender starts that anew by repeating its notice.
 const UPLOAD_TICKS: u64 = 60;
-/// Nothing shows that such a notice is true. So together they gain only the time that the slowest line which replicas serve needs
-/// for the certified fragments that have come, and for one more request of the largest size.
+/// Nothing shows that such a notice is true. So notices count only while certified fragments come as fast as on the slowest line
+/// that replicas serve, give or take one request of the largest size.
 const SLOWEST_BYTES_PER_TICK: u64 = 2_000;
-const FIRST_CREDIT_TICKS: u64 = (MAX_OPENING_BYTES + MAX_FRAGMENT_BYTES) as u64 / SLOWEST_BYTES_PER_TICK;
+const MAX_CREDIT_TICKS: u64 = (MAX_OPENING_BYTES + MAX_FRAGMENT_BYTES) as u64 / SLOWEST_BYTES_PER_TICK + UPLOAD_TICKS;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Order {
@@ -72,7 +72,7 @@ pub(crate) struct Stall {
     halted: BTreeSet<PublicKey>,
     /// Ticks since the order, or since more of the log came.
     quiet_ticks: u64,
-    /// How much longer repeated notices may put the sign-off off.
+    /// How much longer notices may put the sign-off off. Each tick of that spends one, and certified bytes earn them back.
     credit_ticks: u64,
     /// The most certified bytes since the last batch. Fragments that only displace others are not more of the log.
     most_bytes: u64,
@@ -181,7 +181,7 @@ impl Stall {
         valid(self.announced.is_some() || self.ordered.is_some(), "no takeover is announced and no sign-off ordered")?;
         if fragments.is_none() && anchor.tip().is_some_and(|end| self.tails.awaited(tip).any(|id| id == end)) {
             ensure(self.quiet_ticks > 0 && self.credit_ticks > 0, Rejection::NothingNew)?;
-            self.credit_ticks = self.credit_ticks.saturating_sub(std::mem::take(&mut self.quiet_ticks));
+            self.quiet_ticks = 0;
             return Ok(());
         }
         let mut tails = self.tails.clone();
@@ -209,7 +209,8 @@ impl Stall {
         if tails.certified_bytes > self.most_bytes || tails.floor(tip) > self.tails.floor(tip) {
             self.quiet_ticks = 0;
         }
-        self.credit_ticks += tails.certified_bytes.saturating_sub(self.most_bytes).div_ceil(SLOWEST_BYTES_PER_TICK);
+        let earned = tails.certified_bytes.saturating_sub(self.most_bytes).div_ceil(SLOWEST_BYTES_PER_TICK);
+        self.credit_ticks = MAX_CREDIT_TICKS.min(self.credit_ticks + earned);
         (self.most_bytes, self.tails) = (self.most_bytes.max(tails.certified_bytes), tails);
         Ok(())
     }
@@ -222,7 +223,7 @@ impl Stall {
         self.orders.insert(id, order);
         let ordered = reached_by_quorum(schedule, &self.orders.iter().map(|(id, order)| (*id, order.slot)).collect());
         if ordered > self.ordered {
-            (self.ordered, self.quiet_ticks, self.credit_ticks) = (ordered, 0, FIRST_CREDIT_TICKS);
+            (self.ordered, self.quiet_ticks, self.credit_ticks) = (ordered, 0, MAX_CREDIT_TICKS);
             self.halted.clear();
         }
         Ok(())
@@ -295,7 +296,9 @@ impl Stall {
         let count = |ticks: u64, anew: bool| if anew { 1 } else { ticks + 1 };
         self.quiet_ticks = count(self.quiet_ticks, after_outage || waits_for_room);
         self.announced_ticks = count(self.announced_ticks, after_outage);
-        let grace_ticks = if self.tails.awaited(tip).next().is_some() { UPLOAD_TICKS } else { GRACE_TICKS };
+        let awaits_tail = self.credit_ticks > 0 && self.tails.awaited(tip).next().is_some();
+        self.credit_ticks -= u64::from(awaits_tail && !waits_for_room && self.quiet_ticks < UPLOAD_TICKS);
+        let grace_ticks = if awaits_tail { UPLOAD_TICKS } else { GRACE_TICKS };
         let is_due = |slot: &Slot| self.quiet_ticks >= grace_ticks && self.has_halted(*slot, schedule, tip);
         if let Some(slot) = self.ordered.filter(is_due) {
             self.sign_off(slot + 1, schedule, tip);
@@ -319,6 +322,10 @@ impl Stall {
             .retain(|_, receipt| !sign_off.drops(receipt.fragment.position) || needs_seal(receipt.fragment));
         self.tails.noticed.clear();
         self.tails.prune(tip);
+        let above = self.tails.ids().into_iter().filter(|id| sign_off.drops(id.position) && needs_seal(*id));
+        let duties = above.filter_map(|id| schedule.duty(id.position.slot).ok());
+        let has_halted = |id: &GatewayId| schedule.key(*id).is_ok_and(|key| self.halted.contains(&key));
+        self.tails.reporters = duties.flat_map(|duty| duty.witnesses).filter(has_halted).collect();
         self.records.push(Record { sign_off, brought });
         self.orders.clear();
         self.ordered = None;
@@ -331,9 +338,10 @@ impl Stall {
         let has_sealed = |id| self.seals.get(&(id, announced)).is_some_and(|seal| seal.signed_off_below >= below);
         let holders = self.tails.receipts.keys().copied().filter(|id| self.held_by(*id).is_some());
         let silent = Vec::from_iter(holders.filter(|id| announced >= below && !has_sealed(*id)));
-        let seals = self.seals.len();
+        let before = (self.seals.len(), self.tails.reporters.len());
+        self.tails.reporters.retain(|id| announced < below || has_sealed(*id));
         self.seals.retain(|(_, slot), _| *slot >= announced);
-        if silent.is_empty() && self.seals.len() == seals {
+        if silent.is_empty() && (self.seals.len(), self.tails.reporters.len()) == before {
             return;
         }
         for id in silent {
@@ -387,6 +395,7 @@ impl Stall {
             seals: self.seals.values().cloned().collect(),
             receipts: self.tails.receipts.values().copied().collect(),
             kept: self.tails.kept.clone(),
+            reporters: self.tails.reporters.clone(),
             noticed: self.tails.noticed.clone(),
             certificates: self.tails.certificates.values().cloned().collect(),
             fragments: self.tails.ids(),

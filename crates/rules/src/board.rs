@@ -63,6 +63,9 @@ pub struct Board {
     pub receipts: Vec<Vote>,
     /// The ends of the witnesses' tails that sign-offs have found above their floors.
     pub kept: BTreeSet<FragmentId>,
+    /// The witnesses of those tails' slots that have halted and are still in reach, under rules that
+    /// [pass no tail on](crate::walk::passes_tails_on). Any of them may be able to report a tail in its holder's place.
+    pub reporters: BTreeSet<GatewayId>,
     /// The ends of the tails that it has had [notice](Post::Notice) of.
     pub noticed: BTreeSet<FragmentId>,
     /// In order of position.

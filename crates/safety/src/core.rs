@@ -75,6 +75,8 @@ pub struct Core {
     pub(crate) holders: Vec<Vote>,
     /// For each slot, the longest valid tail that the board has kept. `None` while it has yet to fetch those.
     pub(crate) tails: Option<Vec<Report>>,
+    /// Its reporters, each with the end of such a tail that it reports, or still may.
+    pub(crate) reporters: Vec<(GatewayId, Position)>,
     pub(crate) notes: Notes,
     pub(crate) disk: Disk,
     effects: Vec<Effect>,
@@ -86,7 +88,7 @@ pub struct Core {
 
 impl Core {
     pub fn new(key: SecretKey, schedule: Schedule, now: Moment) -> Core {
-        let (board, holders, tails, notes, disk, effects) = Default::default();
+        let (board, holders, tails, reporters, notes, disk, effects) = Default::default();
         Core {
             key,
             me: None,
@@ -95,6 +97,7 @@ impl Core {
             board,
             holders,
             tails,
+            reporters,
             notes,
             disk,
             effects,

@@ -2,12 +2,12 @@
 //!
 //! Every seal that names a sign-off carries its floor. The tails above it stay on the board: the next leader passes them on in
 //! its own seal, and nobody builds on an opening that would come out higher with them. Older rules hear only a slot's witnesses. There
-//! each of those reports the tail as its own, and no opening may leave out a holder for as long as the board lists that one.
+//! each of those reports the tail as its own, and no opening that drops it may leave out one that the board lists.
 
 use std::collections::BTreeSet;
 
 use tidewater_rules::{
-    Basis, Fragment, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal, Slot, Vote,
+    Basis, Fragment, GatewayId, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal, Slot, Vote,
     walk::{passes_tails_on, walk},
 };
 
@@ -30,16 +30,16 @@ impl Objection {
     pub fn awaited(self) -> &'static str {
         match self {
             Objection::Unread => "the ledger to show the sign-off that the seals name",
-            Objection::LeavesOutHolder => "the seal of a witness that has brought its tail to the ledger",
+            Objection::LeavesOutHolder => "the seal of a witness that can report a tail on the ledger's board",
             Objection::DropsTail => "the tails that witnesses have brought to the ledger",
         }
     }
 }
 
 impl Core {
-    /// The witnesses' last receipts that an opening must not leave out.
-    pub fn holders(&self) -> &[Vote] {
-        &self.holders
+    /// The witnesses whose seals an opening must have if it drops a tail.
+    pub fn holders(&self) -> impl Iterator<Item = GatewayId> {
+        self.holders.iter().map(|receipt| receipt.signer).chain(self.reporters.iter().map(|(witness, _)| *witness))
     }
 
     /// Takes them from the board. A liar can give a receipt for anything, so one whose tail is invalid does not count.
@@ -50,6 +50,41 @@ impl Core {
         };
         self.holders = self.board.holders().filter(may_be_valid).copied().collect();
         self.tails = self.kept_tails(chain, seen);
+        let pairs = self.tails.iter().flatten().flat_map(|tail| self.board.reporters.iter().map(move |id| (*id, tail)));
+        let able = pairs.filter(|(witness, tail)| self.may_report(chain, seen, *witness, tail));
+        self.reporters = able.map(|(witness, tail)| (witness, tail.tip.position())).collect();
+    }
+
+    /// Whether a seal that it signed now would lack a tail that it is listed to report.
+    pub fn awaits_tails(&self) -> bool {
+        self.tails.is_none() && self.me.is_some_and(|me| self.board.reporters.contains(&me))
+    }
+
+    /// Whether each seal that a witness has posted since the sign-off keeps `tail`, and is one that any leader can use.
+    fn may_report(&self, chain: &mut Chain, seen: &mut Seen, witness: GatewayId, tail: &Report) -> bool {
+        let (board, slot, end) = (&self.board, tail.tip.slot, tail.tip.id());
+        let is_posted = |hash| board.fragments.iter().any(|id| id.hash == hash);
+        let mut is_usable = |report: &Report| {
+            let tip = report.tip.id();
+            match chain.missing(&tip.hash) {
+                _ if tip.position <= end.position => chain.descends(&end.hash, &tip),
+                Some(missing) => is_posted(missing),
+                None => {
+                    is_posted(tip.hash)
+                        && chain.descends(&tip.hash, &end)
+                        && matches!(seen.validate(self, chain, &tip.hash), Validity::Valid)
+                }
+            }
+        };
+        let mut keeps = |seal: &Seal| {
+            seal.covers_from <= slot
+                && seal.report(slot).is_some_and(|report| report.tip.id() == end)
+                && !board.drops(seal.floor.position())
+                && seal.reports.iter().all(&mut is_usable)
+        };
+        let mut seals = board.seals.iter().filter(|seal| seal.signer == witness);
+        self.schedule.duty(slot).is_ok_and(|duty| duty.witnesses.contains(&witness))
+            && seals.all(|seal| seal.signed_off_below < board.signed_off_below() || keeps(seal))
     }
 
     fn kept_tails(&self, chain: &mut Chain, seen: &mut Seen) -> Option<Vec<Report>> {
@@ -120,7 +155,10 @@ impl Core {
         let outcome = walk(&self.schedule, slot, &floor.header, &seals).ok().filter(|outcome| outcome.signed_off)?;
         let mut tails = self.holders.iter().filter(|holder| seals.iter().all(|seal| seal.signer != holder.signer));
         let is_dropped = |tail: Position| tail.slot < below && tail > outcome.parent.position;
-        if tails.any(|holder| is_dropped(holder.fragment.position)) {
+        // A seal from before the sign-off has none of the board's tails.
+        let is_heard = |witness| seals.iter().any(|seal| seal.signer == witness && seal.signed_off_below >= below);
+        let lacks_reporter = self.reporters.iter().any(|(witness, tail)| is_dropped(*tail) && !is_heard(*witness));
+        if lacks_reporter || tails.any(|holder| is_dropped(holder.fragment.position)) {
             return Some(Objection::LeavesOutHolder);
         }
         self.board.kept.iter().find(|tail| is_dropped(tail.position))?;

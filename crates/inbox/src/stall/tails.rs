@@ -26,6 +26,8 @@ pub(super) struct Tails {
     all_receipts: BTreeMap<GatewayId, Vec<Vote>>,
     /// The witnesses' tails that sign-offs have found above their floors. They stay whatever becomes of those witnesses.
     pub kept: BTreeSet<FragmentId>,
+    /// See [`tidewater_rules::Board::reporters`].
+    pub reporters: BTreeSet<GatewayId>,
     /// Those of the certificates and receipts whose tails some node has said that it brings.
     pub noticed: BTreeSet<FragmentId>,
     pub fragments: BTreeMap<Hash, Arc<Fragment>>,

@@ -308,6 +308,32 @@ fn a_sign_off_waits_for_the_slowest_line_and_for_false_notices_only_as_long_as_f
     }
 }
 
+/// Others have brought 4 MB, or the pretender itself brings a tiny fragment every 50 s.
+#[test]
+fn a_false_notice_gains_no_time_from_earlier_uploads_and_little_from_a_trickle() {
+    for trickles in [false, true] {
+        let (mut world, mut tail) = World::stalled(crate::GENESIS_VERSION, 60);
+        let chain = world.chain;
+        let large = |nonce| Transaction::sign(&chain, &key(101), nonce, Slot(9), &[0; 120_000]).unwrap();
+        tail.extend((0..8).map(|n| world.extend(&Vec::from_iter((4 * n..4 * n + 4).map(large)))));
+        let withheld = world.extend(&[]);
+        let anchor = Anchor::Certificate(world.certificate(VoteKind::Receipt, &withheld));
+        let notice = StallRequest::Post(Post::Notice(anchor));
+        world.order_as_quorum(Slot(2));
+        world.send(notice.clone()).unwrap();
+        world.bring_certified(VoteKind::Receipt, if trickles { &tail[..1] } else { &tail }).unwrap();
+        for length in 2..32 {
+            assert!(length > 28 || world.board().sign_offs.is_empty());
+            world.tick(50);
+            _ = match trickles {
+                true => world.bring_certified(VoteKind::Receipt, &tail[..length]),
+                false => world.send(notice.clone()),
+            };
+        }
+        assert_eq!(world.board().sign_offs.len(), 1, "after 25 minutes; trickles: {trickles}");
+    }
+}
+
 #[test]
 fn only_what_is_vouched_for_takes_room_and_a_witness_has_a_limit() {
     let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 2);

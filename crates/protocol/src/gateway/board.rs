@@ -29,6 +29,10 @@ impl Gateway {
             return;
         }
         let Base { ctx, chain, .. } = base;
+        // After a failed attempt its seal reports that one's opening too, and counts only if the board has it.
+        if board.is_open() && ctx.me.is_some_and(|me| board.reporters.contains(&me)) {
+            self.receipts.witness.posted_receipts(ctx, chain).into_iter().for_each(|posts| ctx.when_synced(posts));
+        }
         for slot in board.announced.filter(|slot| (running + 1..sealed).contains(slot)).into_iter().chain([sealed]) {
             let posted = ctx.me.and_then(|me| board.seal(me, slot));
             let now = (voter.votes().signed_off_below, chain.best().position());
@@ -54,7 +58,9 @@ impl Gateway {
             }
         }
         // Each seal that names a sign-off then has that sign-off's floor or a higher one, and so has any opening that uses it.
-        if let Some(sign_off) = board.sign_offs.last().filter(|last| chain.held().position() >= last.floor.position) {
+        if let Some(sign_off) = board.sign_offs.last().filter(|last| chain.held().position() >= last.floor.position)
+            && !ctx.awaits_tails()
+        {
             self.sign_off(ctx, chain.running(), sign_off.below);
         }
         self.stirred |= board.is_in_use();

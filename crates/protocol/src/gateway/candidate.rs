@@ -203,11 +203,11 @@ impl Candidate {
         is_undecided || (hopes_for_more && self.patient_since.is_some_and(|(_, since)| ctx.since(since) < wait))
     }
 
-    /// Those that it was sent and those on the board, in order of signer. The ledger has checked that a holder's seal shows its
+    /// Those that it was sent and those on the board, in order of signer. A holder's seal on the board shows its
     /// tail, so that one stands whatever else its signer has sent.
     fn seals_for<'a>(&'a self, ctx: &'a Context, slot: Slot) -> impl Iterator<Item = &'a Arc<SignedSeal>> {
         let sent = self.seals.values().map(|seal| (seal, true));
-        let is_holder = |seal: &Seal| ctx.holders().iter().any(|holder| holder.signer == seal.signer);
+        let is_holder = |seal: &Seal| ctx.holders().any(|holder| holder == seal.signer);
         let posted = ctx.board.seals.iter().map(|seal| (seal, false));
         let mut all = Vec::from_iter(sent.chain(posted).filter(|(seal, _)| seal.slot == slot));
         let below = ctx.board.signed_off_below();

@@ -41,7 +41,7 @@ pub(super) fn awaits_board(base: &Base, roster: &Roster, voter: &Voter) -> bool 
     let has_sealed = |id| ctx.board.seal(id, sealed).is_some_and(|seal| seal.signed_off_below >= signed_off_below);
     let awaits_holder = || {
         (base.chain.running() + 1..=sealed).contains(&signed_off_below)
-            && ctx.holders().iter().any(|holder| !has_sealed(holder.signer))
+            && ctx.holders().any(|holder| !has_sealed(holder))
     };
     ctx.board.is_in_use()
         && sealed > base.chain.running()

@@ -212,6 +212,17 @@ fn a_sign_off_keeps_the_tail_of_a_holder_that_posts_it_and_dies() {
     assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, LATEST_RULES).with(8_000, Witnesses(10), Wipe, None)));
 }
 
+/// Its holder has died, or is on a copied folder. The next leader leaves out the seals of the witnesses that report it instead.
+#[test]
+fn a_lying_leader_cannot_drop_a_tail_that_a_sign_off_has_kept_under_older_rules() {
+    for (at_ms, fault, for_ms) in [(8_000, Wipe, None), (2_000, Copy, Some(100))] {
+        assert_keeps_tails(&each_seed(2, |seed| {
+            let plan = Plan { heal_ms: 17_000, ..last_holder(seed, 4) }.with(at_ms, Holders(1), fault, for_ms);
+            plan.with(9_000, Bystanders(28), Lie(L::Fork), Some(8_000))
+        }));
+    }
+}
+
 #[test]
 fn a_sign_off_keeps_the_tail_on_a_copied_folder_under_older_rules_too() {
     assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, 4).with(2_000, Holders(1), Copy, Some(100))));
