@@ -25,7 +25,7 @@ use crate::{
     Gate,
     held::Held,
     link::{Link, MAX_RESPONSE, invalid},
-    quic::{Dial, Dialer},
+    quic::{Dial, Dialer, Line},
     wire::{Hello, LONG_POLL, Request, Response},
 };
 
@@ -76,6 +76,7 @@ pub(crate) struct Shared {
     pub schedule: Mutex<Schedule>,
     pub held: Mutex<Held>,
     dialers: Vec<Dialer>,
+    line: Line,
     idle: Mutex<BTreeMap<Path, Vec<Link>>>,
     /// Until when each replica is avoided for a failed call, unless it has served one since. By [`Route`], since a path
     /// that carries a reader's requests may not carry a batch.
@@ -150,6 +151,7 @@ impl Client {
             base,
             held: Mutex::default(),
             dialers: (0..replicas).map(|_| Dialer::default()).collect(),
+            line: Line::measured(),
             idle: Mutex::default(),
             lost_until,
             first,
@@ -216,6 +218,7 @@ impl Client {
             return Ok(link);
         }
         let dial = Dial::new(&self.genesis().ledger[path.replica], self.names.clone(), self.gate.clone());
+        let dial = Dial { line: self.shared.line.clone(), ..dial };
         let mut link = self.shared.dialers[path.replica].link(&dial, patience).await?;
         link.send(&encode(&Hello::new(self.shared.base.chain(), self.key)), &[]).await?;
         let Some(leader) = path.forward_to else { return Ok(link) };

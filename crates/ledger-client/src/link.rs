@@ -111,9 +111,9 @@ async fn while_moving<T>(connection: &Connection, patience: Duration, work: impl
     let mut work = pin!(work);
     loop {
         let before = connection.carried().load(Relaxed);
-        match timeout(patience, work.as_mut()).await {
+        match connection.line().timeout(patience, work.as_mut()).await {
             Err(_) if connection.carried().load(Relaxed) > before => {}
-            outcome => return Ok(outcome?),
+            outcome => return outcome,
         }
     }
 }
@@ -222,7 +222,7 @@ impl Link {
                 loop {
                     let acks = connection.acks();
                     let is_sending = || has_sent_much && connection.acks() > acks && started.elapsed() < max_busy;
-                    match timeout(wait, read.as_mut()).await {
+                    match connection.line().timeout(wait, read.as_mut()).await {
                         Err(_) if is_sending() => {}
                         outcome => break outcome??,
                     }
@@ -369,7 +369,8 @@ impl Drop for Link {
     fn drop(&mut self) {
         if self.connection.is_dialled() {
             _ = self.output.reset(VarInt::from_u32(0));
-            if self.waiting_since.is_some_and(|since| since.elapsed() >= SUSPECT_SILENCE) {
+            let suspect = SUSPECT_SILENCE.max(self.connection.line().least_wait());
+            if self.waiting_since.is_some_and(|since| since.elapsed() >= suspect) {
                 self.connection.retire();
             }
         }

@@ -82,7 +82,7 @@ async fn each_end_learns_only_a_key_that_the_other_holds() {
 #[tokio::test]
 async fn a_name_is_reached_though_its_other_addresses_are_silent_or_closed() {
     let (listener, dial) = replica();
-    let [silent, closed] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let [silent, closed] = [(); 2].map(|()| UdpSocket::bind("127.253.0.1:0").unwrap());
     let addresses: Vec<SocketAddr> =
         [silent.local_addr(), { closed }.local_addr(), listener.address()].map(Result::unwrap).into();
     let names = Names::with_lookup(move |_| Ok(addresses.clone()));

@@ -15,6 +15,8 @@ use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 use tokio::sync::Notify;
 
+use super::Line;
+
 /// The least that QUIC allows. It fits any path, and loss would mislead a search for more.
 pub const PACKET_BYTES: u64 = 1_200;
 const LEAST_WINDOW: u64 = 12 * PACKET_BYTES;
@@ -47,13 +49,15 @@ pub struct Flow {
     pub drained: Notify,
     /// What may be sent beyond the window, until the next acknowledgement.
     pub slack: AtomicU64,
+    pub line: Line,
 }
 
-pub struct Factory;
+pub struct Factory(pub Line);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(Window::new(now))
+        let flow = Arc::new(Flow { line: self.0.clone(), ..Flow::default() });
+        Box::new(Window { flow, ..Window::new(now) })
     }
 }
 
@@ -115,6 +119,7 @@ impl Window {
         }
         let trip = now.saturating_duration_since(sent);
         self.bases[0] = self.bases[0].min(trip);
+        self.flow.line.note_answer(trip);
         if sent < self.cut_at {
             return;
         }

@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use quinn::{AsyncUdpSocket, ClientConfig, Endpoint, EndpointConfig, TokioRuntime, VarInt};
 use tidewater_names::Names;
 use tidewater_rules::{Replica, SecretKey};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Connection, WIDE_WINDOW, socket::Socket, tls, transport};
+use super::{Connection, Line, WIDE_WINDOW, socket::Socket, tls, transport};
 use crate::{Gate, link::Link};
 
 /// Each further address of a name is tried this much later, beside those before it.
@@ -37,11 +37,13 @@ pub struct Dial {
     pub source: Option<IpAddr>,
     /// How many bytes may wait here to be read.
     pub window: u32,
+    pub line: Line,
 }
 
 impl Dial {
     pub fn new(replica: &Replica, names: Names, gate: Option<Arc<dyn Gate>>) -> Dial {
-        Dial { replica: replica.clone(), names, key: None, gate, source: None, window: WIDE_WINDOW }
+        let line = Line::default();
+        Dial { replica: replica.clone(), names, key: None, gate, source: None, window: WIDE_WINDOW, line }
     }
 
     /// A link on a connection of its own.
@@ -68,7 +70,7 @@ impl Dial {
                 self.connect_to(address).await
             })
         };
-        let first = timeout(patience, select_ok(addresses.into_iter().zip(0..).map(attempt))).await;
+        let first = self.line.timeout(patience, select_ok(addresses.into_iter().zip(0..).map(attempt))).await;
         Ok(first.map_err(|_| self.overdue())??.0)
     }
 
@@ -84,17 +86,21 @@ impl Dial {
     /// Each connection has a port of its own, so that it meets no stale state in a firewall, and hears of a refusal.
     async fn connect_to(&self, address: SocketAddr) -> io::Result<Connection> {
         let any = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        let socket = Socket::bind((self.source.unwrap_or(any), 0).into(), Some(address))?;
+        let socket = Socket::bind((self.source.unwrap_or(any), 0).into(), Some(address), self.line.clone())?;
         let plain: Arc<dyn AsyncUdpSocket> = socket.clone();
         let wrapped = self.gate.iter().fold(plain, |socket, gate| gate.wrap(self.replica.key, socket));
         let endpoint =
             Endpoint::new_with_abstract_socket(EndpointConfig::default(), None, wrapped, Arc::new(TokioRuntime))?;
         let mut config = ClientConfig::new(tls::client(self.replica.key, self.key.as_ref()));
-        config.transport_config(transport(self.window, 0));
+        config.transport_config(transport(self.window, 0, self.line.clone()));
+        let started = Instant::now();
         let connecting = endpoint.connect_with(config, address, "ledger").map_err(io::Error::other)?;
         let quic = tokio::select! {
             quic = connecting => quic?,
-            refusal = socket.refusal() => return Err(refusal),
+            refusal = socket.refusal() => {
+                self.line.note_answer(started.elapsed());
+                return Err(refusal);
+            }
         };
         let watched = quic.clone();
         tokio::spawn(async move {
@@ -130,7 +136,7 @@ impl Dialer {
             let live = current.as_ref().filter(is_live).cloned();
             current.insert(live.unwrap_or_else(|| begin(dial.clone(), patience.max(HANDSHAKE_TIME)))).clone()
         };
-        let connection = timeout(patience, attempt).await.map_err(|_| dial.overdue())?;
+        let connection = dial.line.timeout(patience, attempt).await.map_err(|_| dial.overdue())?;
         dial.open(&connection.map_err(|error| io::Error::new(error.kind(), error))?, patience).await
     }
 }

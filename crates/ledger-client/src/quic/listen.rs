@@ -13,7 +13,7 @@ use quinn_proto::HashedConnectionIdGenerator;
 use tidewater_rules::SecretKey;
 use tokio::time::timeout;
 
-use super::{Connection, STRANGER_STREAMS, STRANGER_WINDOW, socket::Socket, tls, transport};
+use super::{Connection, Line, STRANGER_STREAMS, STRANGER_WINDOW, socket::Socket, tls, transport};
 
 /// The first packets that may wait to be looked at.
 const BACKLOG: usize = 4_096;
@@ -38,9 +38,9 @@ impl Listener {
         config.min_reset_interval(Duration::from_micros(200));
         let mut server = ServerConfig::with_crypto(tls::server(key));
         // Shares go by address, so a connection keeps its own.
-        server.transport_config(transport(STRANGER_WINDOW, STRANGER_STREAMS)).migration(false);
+        server.transport_config(transport(STRANGER_WINDOW, STRANGER_STREAMS, Line::default())).migration(false);
         server.max_incoming(BACKLOG).incoming_buffer_size(8 << 10);
-        let socket = Socket::bind(address, None)?;
+        let socket = Socket::bind(address, None, Line::default())?;
         let endpoint =
             Endpoint::new_with_abstract_socket(config, Some(server), socket.clone(), Arc::new(TokioRuntime))?;
         Ok(Listener { endpoint, socket })

@@ -2,6 +2,7 @@
 
 mod congestion;
 mod dial;
+mod line;
 mod listen;
 mod socket;
 mod tls;
@@ -18,6 +19,7 @@ use std::{
 
 use bytes::Bytes;
 pub use dial::{Dial, Dialer};
+pub use line::Line;
 pub use listen::{Incoming, Listener};
 pub use quinn::AsyncUdpSocket;
 use quinn::{AckFrequencyConfig, TransportConfig, VarInt};
@@ -32,8 +34,9 @@ use crate::link::Link;
 
 /// A connection ends after this long without a packet, which is how a caller that has died is noticed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Sets the first timeouts of a handshake.
-const FIRST_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// The latest round trip sets the first timeouts of a handshake, within these limits.
+const LEAST_FIRST_TRIP: Duration = Duration::from_millis(40);
+const MOST_FIRST_TRIP: Duration = Duration::from_secs(1);
 const ACK_DELAY: Duration = Duration::from_millis(2);
 /// quinn ends a connection at 1,024 gaps in a stream, which so few packets do not reach at any loss.
 const STREAM_WINDOW: u32 = 3 << 20;
@@ -47,13 +50,13 @@ const WIDE_STREAMS: u32 = 1_024;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 const MAX_PROBES: u32 = 40;
 
-fn transport(receive_window: u32, streams: u32) -> Arc<TransportConfig> {
+fn transport(receive_window: u32, streams: u32, line: Line) -> Arc<TransportConfig> {
     let (mut config, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
     acks.max_ack_delay(Some(ACK_DELAY));
     config
-        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .initial_rtt(line.round_trip().clamp(LEAST_FIRST_TRIP, MOST_FIRST_TRIP))
+        .congestion_controller_factory(Arc::new(congestion::Factory(line)))
         .ack_frequency_config(Some(acks))
-        .initial_rtt(FIRST_ROUND_TRIP)
         .mtu_discovery_config(None)
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .max_concurrent_bidi_streams(streams.into())
@@ -190,6 +193,10 @@ impl Connection {
         self.0.flow.acks.load(Relaxed)
     }
 
+    pub(crate) fn line(&self) -> &Line {
+        &self.0.flow.line
+    }
+
     pub(crate) fn carried(&self) -> &AtomicU64 {
         &self.0.carried
     }
@@ -202,11 +209,11 @@ async fn probe(quic: quinn::Connection, flow: Arc<Flow>, written: Arc<Notify>) {
         written.notified().await;
         let mut probes = 0;
         while flow.is_unacknowledged.load(Relaxed) && probes < MAX_PROBES {
-            let (acks, trip) = (flow.acks.load(Relaxed), quic.rtt());
+            let (acks, trip) = (flow.acks.load(Relaxed), quic.rtt().max(flow.line.round_trip()));
             let wait = if probes == 0 { trip + trip / 4 + PROBE_EVERY } else { PROBE_EVERY.max(trip / 4) };
             _ = timeout(wait, flow.drained.notified()).await;
             probes = if flow.acks.load(Relaxed) == acks { probes + 1 } else { 0 };
-            if probes > 0 {
+            if probes > 0 && flow.line.admits_probe() {
                 flow.slack.fetch_add(PACKET_BYTES, Relaxed);
                 _ = quic.send_datagram(Bytes::from_static(&[0]));
             }

@@ -17,8 +17,12 @@ use quinn::{
 use tokio::{io::Interest, net::UdpSocket};
 use tokio_util::sync::CancellationToken;
 
+use super::{Line, PACKET_BYTES};
+
 /// The system may grant less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// The bit of a packet's first byte that only a handshake sets.
+const LONG_HEADER: u8 = 0x80;
 
 #[derive(Debug)]
 pub struct Socket {
@@ -26,17 +30,18 @@ pub struct Socket {
     state: UdpSocketState,
     local: SocketAddr,
     refused: CancellationToken,
+    line: Line,
 }
 
 impl Socket {
-    pub fn bind(local: SocketAddr, remote: Option<SocketAddr>) -> io::Result<Arc<Socket>> {
+    pub fn bind(local: SocketAddr, remote: Option<SocketAddr>, line: Line) -> io::Result<Arc<Socket>> {
         let socket = std::net::UdpSocket::bind(local)?;
         remote.map_or(Ok(()), |remote| socket.connect(remote))?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
         state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
         let (local, io) = (socket.local_addr()?, Arc::new(UdpSocket::from_std(socket)?));
-        Ok(Arc::new(Socket { io: RwLock::new(Some(io)), state, local, refused: CancellationToken::new() }))
+        Ok(Arc::new(Socket { io: RwLock::new(Some(io)), state, local, refused: CancellationToken::new(), line }))
     }
 
     /// Returns once the other host has said that nothing listens there.
@@ -82,11 +87,18 @@ impl AsyncUdpSocket for Socket {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        let (mut contents, size) = (transmit.contents, transmit.segment_size.unwrap_or(transmit.contents.len()));
+        if size >= PACKET_BYTES as usize && contents[0] & LONG_HEADER != 0 {
+            match self.line.admit(contents.len().div_ceil(size)) {
+                0 => return Ok(()),
+                packets => contents = &contents[..contents.len().min(packets * size)],
+            }
+        }
         // The library takes the kernel's refusal of port 0 for one of segmentation offload, and gives that up for good.
         if let Some(io) = self.io.read().as_deref().filter(|_| transmit.destination.port() != 0) {
             _ = self
                 .state
-                .try_send(io.into(), &Transmit { ecn: None, ..*transmit })
+                .try_send(io.into(), &Transmit { ecn: None, contents, ..*transmit })
                 .inspect_err(|error| self.note(error));
         }
         Ok(())
