@@ -73,8 +73,10 @@ class Cluster:
         self.out, self.settings, self.options, self.rng = out, settings, settings.options, random.Random(settings.seed)
         self.programs, self.program = programs, Path(settings.founder or programs) / "tidewater"
         self.archives = [out / f"archive{number}" for number in range(settings.archives)]
-        for folder in (out, *self.archives):
-            folder.mkdir(parents=True)
+        out.mkdir(parents=True)
+        for folder in self.archives:
+            folder.mkdir()
+            (folder / "tidewater-archive").touch()
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self.nodes: dict[str, Node] = {}
         self.peers: list[Json] = []

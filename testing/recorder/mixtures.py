@@ -133,7 +133,7 @@ async def copies(run: Run) -> None:
 async def spoil(run: Run, archive: Path) -> None:
     how = run.dice.choice(["away", "emptied", "damaged", "swapped"])
     spell = run.spell(f"archive {how}", [])
-    files = [path for path in archive.rglob("*") if path.is_file()]
+    files = [path for path in archive.glob("*/**/*") if path.is_file()]
     some = run.dice.sample(files, len(files) // 4)
     # The replicas write meanwhile.
     with suppress(FileNotFoundError, IndexError):
