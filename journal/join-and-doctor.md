@@ -49,3 +49,46 @@ The tests of `4d65d3bc` passed. I then followed the manual on a loaded chain, wi
 
 The node trusts loopback, so an nginx file without `X-Forwarded-For` works perfectly and lifts every user's limits. `scripts/test-deploy` fails without that line, the upgrade header,
 the body size or the limit on connections, and on a misspelt metric or label in the dashboard. Each was tried. Grafana itself has not been run on the file: only its queries have, in Prometheus.
+
+## Trials from the manual alone
+
+The trial above was by the commands' author. A second model then followed the old manual, and found two wrong answers of `doctor` (mended in `a9710cac`). It passed a replica whose archive had failed, since such
+a replica is still ready. And it told a node that was set up to replace a key to `join`, which would pay a second stake. That trial's record was never checked.
+
+The manual was then written afresh, and a third model, which wrote none of it, followed it. Each of 12 gateways, 3 replicas and a follower had a network namespace of its own, with the default ports.
+All shared four cores with builds and tests, in the dev profile. Four TypeScript clients sent about 100 transactions a second and noted each answer. At the end, each promise's index, id and payload were held against the settled log
+of several nodes. A log with one changed id failed that check.
+
+| Step | Seen | Longest wait for a promise |
+| --- | --- | --: |
+| Independent operators found a chain, and another joins with an owner | The newcomer was ready a minute after it registered | 98 ms |
+| `replace-key`, signed with no network, and a vote on the stake | Both applied from the next epoch, and the old key had left the registry at a later look | 133 ms |
+| A move to another address | `doctor` passed 2 s after the start | 45 ms |
+| 17 nodes upgraded in turn, and one taken back and forth | The builds differed in little but their version | 48 ms |
+| A killed replica replaced at another address | Ready in about a second | 112 ms |
+| A founder's named owner votes on the lookahead and the claim window, leaves and withdraws | The node's key was refused, and the stake came after 16 minutes | 131 ms |
+| nginx, admission, a deposit and every example for users | All worked | 131 ms |
+| 16 nodes upgraded again | Every wait over 150 ms began in the restarted load's first 1.3 s, as the first gateway stopped. The two causes were not told apart. | 928 ms |
+| One gateway's disk lost | Ready in a second | 25 ms |
+| Five disks lost at once, and a sign-off | The chain went on 5 s after the eighth order | The chain stood for 49 s |
+| A second chain (`2665d8d2`), from `cluster new`: each node restarted in turn | | 54 ms |
+| One of two archives unmounted, and later emptied | `doctor` named both. Nothing went into the mount point, and all 358 files came back. | 130 ms |
+| Five disks lost, and a sign-off | The chain went on after 7 s | The chain stood for 24 s |
+
+All 213,172 promises of the first chain and all 33,308 of the second settled at their index, and no stake fell. Sends failed only while the chain waited for a sign-off. Those 2,124 were all reported as unconfirmed,
+and 266 of them were ordered later, so that answer has to be taken at its word.
+
+The first chain ended at a third upgrade. `22703ace` had added a field to the unreleased snapshot, and the first replica could not read its own. That is allowed before a release, and is just what
+[the contract](rolling-upgrades.md#when-releases-may-differ) forbids after one. The manual's order of steps caught it: `doctor` failed, so no second replica was touched, and users noticed nothing.
+
+What the trial had to mend was mostly the author's own knowledge, left out:
+
+- A move needs the genesis file too, and the Ethereum adapter needs a key made first.
+- Thirteen alerts had no steps.
+- Pages that each worked alone clashed over one devnet folder. Admission stayed switched on, and refused the first page's `hello`.
+- `doctor` told a gateway that had left that it could stop, and in the same report to wait until it was ready (`0bafbbfa`).
+
+Two things mislead and remain. `rules show` lists a replaced key under its old release until its lock ends. And on a folder that a move has left behind, `doctor` says to make sure that the node runs nowhere else and then
+to start it, though peers could tell it that the node is up.
+
+The systemd steps, a bucket, a full disk and a wrong clock were not tried, and Grafana still has not drawn the dashboard.
