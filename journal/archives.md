@@ -6,7 +6,7 @@ A replica kept every byte: 860 GB for a day at peak. Each start read the header 
 
 ## The design
 
-`9c64c43e` has [replicas copy each block to archives](../docs/operating/archive.md), and drop their oldest files. The options below were argued, and only the chosen ones were built.
+`9c64c43e` has [replicas copy each block to archives](../docs/operating/ledger.md#archive), and drop their oldest files. The options below were argued, and only the chosen ones were built.
 
 | Question | Chosen | Against |
 | --- | --- | --- |
