@@ -87,3 +87,19 @@ fn a_tail_is_kept_only_if_the_takeover_leaves_room_for_it_to_have_been_saved() {
     };
     assert_eq!(kept(held), 1, "a branch that has lost to a rival");
 }
+
+/// A claim needs them if a takeover hides that whole slot.
+#[test]
+fn the_arming_votes_of_an_opening_are_handed_over_as_soon_as_it_is_saved() {
+    let mut rig = Rig::voting();
+    let Base { ctx, chain, .. } = &mut rig.base;
+    let (genesis, id) = (chain.held().header.header, *ctx.schedule.chain());
+    let votes = vec![tidewater_rules::ArmVote::sign(&id, &key(0), 0, Slot(1), Slot(0))];
+    let opening = Some((Slot(1), Opening::new(votes.clone(), Basis::Closing(genesis))));
+    let fragment = Fragment::sign(&id, &key(rig.leader), &genesis, opening, Default::default(), false);
+    let receipts = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures: Vec::new() };
+    chain.insert(ctx, Arc::new(fragment), false);
+    chain.certify(ctx, Arc::new(receipts));
+    rig.gateway.follow_chain(&mut rig.base);
+    assert!(rig.base.ctx.outputs().iter().any(|output| matches!(output, Output::Arms(kept) if *kept == votes)));
+}
