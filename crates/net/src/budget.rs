@@ -352,6 +352,8 @@ impl Budget {
     }
 
     fn cut(&mut self, now: Micros, queueing: Micros, carried_bytes_per_s: f64, falls_behind: bool) {
+        crate::trial::say(format!("CUT q={} carried={} usual={} behind={falls_behind}", queueing / MS, carried_bytes_per_s as u64 >> 20, self.usual_bytes_per_s as u64 >> 20));
+        if crate::trial::on('n') { return; }
         let uncut = (self.measured, self.easing_to.take().unwrap_or(self.bytes_per_s));
         self.tighten(now, queueing, carried_bytes_per_s, falls_behind);
         self.distance.on_cut(now, uncut, (self.measured, self.bytes_per_s));

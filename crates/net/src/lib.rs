@@ -70,3 +70,4 @@ const NEVER: Micros = Micros::MAX;
 fn on_tick(time: Micros) -> Micros {
     time.checked_next_multiple_of(10 * MS).unwrap_or(NEVER)
 }
+mod trial;

@@ -215,6 +215,7 @@ impl State {
     }
 
     fn cut_from(&mut self, per_second: f32, grows_from: Micros) {
+        crate::trial::say(format!("THROTTLE {per_second}"));
         self.cut = Some(((CUT_TO * per_second).max(RATES.0), grows_from));
     }
 

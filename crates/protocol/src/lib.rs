@@ -35,3 +35,4 @@ pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, Testimony};
 pub use time::{Moment, Span};
+mod trial;

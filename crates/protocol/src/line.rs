@@ -135,7 +135,7 @@ impl Line {
     }
 
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
-        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
+        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S * if crate::trial::on('w') { 2 } else { 1 }, |rate| rate / COPY_PARTS);
         self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
     }
 }

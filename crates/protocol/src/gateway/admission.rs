@@ -321,6 +321,7 @@ impl Gateway {
             _ => return Verdict::Take,
         };
         if refusal == Refusal::Overloaded {
+            crate::trial::count(3, 1);
             self.outbox.clients.note_overflow(client);
             self.refused.insert(base.ctx.now, &transaction.id());
         }

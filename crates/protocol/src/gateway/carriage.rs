@@ -89,7 +89,7 @@ fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
 /// `None` if the leader cannot carry this gateway along with all the quieter ones.
 fn allowance(ctx: &Context, roster: &Roster, slot: Slot) -> Option<u64> {
     let (me, duty) = (ctx.me?, ctx.duty(slot)?);
-    let percent = if ctx.distance.is_short() { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
+    let percent = if ctx.distance.is_short() { LINE_PERCENTS.1 } else if crate::trial::on('c') { 0 } else { LINE_PERCENTS.0 };
     let share = line_of(ctx, roster, duty.leader) / 100 * percent;
     // Loss at most doubles what the leader sends, and the relay takes half as much again as the log.
     let payload = (share as f32 / (1.0 + (50.0 * ctx.loss.datagrams).min(1.0))) as u64;

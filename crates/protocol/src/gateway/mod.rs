@@ -374,6 +374,15 @@ impl Gateway {
         if is_due {
             self.stirred = false;
             let ctx = &base.ctx;
+            if crate::trial::is_due() {
+                let slot = base.chain.running();
+                let role = if ctx.leads(slot) { "L" } else if ctx.witnesses(slot) { "W" } else { "-" };
+                crate::trial::say(format!("G {} {role} lim={} sure={} cred={} fly={} trip={} save={} late={} dec={} loss={:.2} per={} {:?}",
+                    slot.0, ctx.line.limit_bytes_per_s.unwrap_or(0) >> 20, ctx.line.bytes_per_s.unwrap_or(0) >> 20,
+                    self.outbox.credit.bytes_after(self.outbox.starved_for(ctx), &ctx.line) >> 10, self.outbox.clients.in_flight_bytes() >> 10,
+                    self.outbox.credit.trip() / MS, self.outbox.save_time / MS, self.strain.lateness().micros(), u8::from(self.strain.reason().is_some()),
+                    ctx.loss.datagrams, ctx.distance.piece_period() / MS, crate::trial::take()));
+            }
             let health = Health {
                 starved_for: self.outbox.neglected_for(ctx),
                 passed_over,

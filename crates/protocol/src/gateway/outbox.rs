@@ -406,6 +406,7 @@ impl Outbox {
                 return;
             }
             let answered = self.save(ctx, fragment.id(), 0, fragment.entries().ids());
+            crate::trial::count(4, answered.tickets.len());
             if !answered.tickets.is_empty() {
                 let between = fragments[..fragments.len() - 1].iter().skip(n + 1);
                 let links = between.map(|link| link.header().header).collect();

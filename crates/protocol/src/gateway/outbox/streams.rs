@@ -203,6 +203,7 @@ impl Outbox {
             && !has_adopted
             && !self.carriage.is_carried(ctx.now, slot, bytes)
             && ctx.duty(slot).is_some_and(|duty| ctx.line.affords_piece_copies(ctx.now, bytes * duty.witnesses.len()));
+        crate::trial::count(if copied { 0 } else if matches!(copying, Copying::Uncarried) { 1 } else { 2 }, bytes / 100);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);

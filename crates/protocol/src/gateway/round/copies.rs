@@ -90,6 +90,7 @@ impl Copies {
             if waiting.lacking.is_empty() {
                 waiting.fail(ctx.now);
             }
+            crate::trial::count(6, 1);
             waiting.ask_at = None;
             let shares = waiting.lacking.iter().map(|place| *place as u8).collect();
             ctx.send([duty.leader], Delivery::Urgent, Message::Lacking { position, shares });

@@ -58,6 +58,7 @@ impl Outliner {
     pub fn lacking(&mut self, ctx: &mut Context, duty: &Duty, witness: GatewayId, position: Position, places: &[u8]) {
         let Some(sent) = self.recent.iter_mut().rfind(|sent| sent.fragment.id().position == position) else { return };
         let (replies, supplied) = sent.replies.entry(witness).or_default();
+        crate::trial::count(5, 1);
         *replies += 1;
         if *replies > MAX_REPLIES {
             return;
