@@ -46,6 +46,8 @@ impl Gateway {
         let Some(round) = self.rounds.get_mut(slot) else { return };
         let from_leader = from == round.duty.leader;
         let is_open = slot >= chain.running();
+        // The relay passes a witness by, so it needs its slot's last fragments even once the next slot runs.
+        let is_filling = slot >= chain.held().header.slot && ctx.witnesses(slot);
         let is_sign_of_life = matches!(
             message,
             Message::Propose { .. } | Message::Outline(_) | Message::Certified { .. } | Message::Working { .. }
@@ -66,12 +68,10 @@ impl Gateway {
                     }
                 }
             }
-            Message::Forward { from: start, to, entries, copied: true, .. } if is_open && ctx.witnesses(slot) => {
+            Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
                 round.copies.add(from, start..to, entries);
             }
-            Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
-                round.copies.expect(ctx, outline)
-            }
+            Message::Outline(outline) if is_filling && from_leader => round.copies.expect(ctx, outline),
             Message::Lacking { position, shares } if round.duty.involves(from) => {
                 if let Some(leader) = &mut round.leader {
                     leader.outliner.lacking(ctx, &round.duty, from, position, &shares);
@@ -80,12 +80,10 @@ impl Gateway {
             Message::Supply { position, shares, entries } if from_leader => {
                 round.copies.supply(position.sequence, &shares, &entries);
             }
-            Message::Deal { list, shard, .. } if is_open && from_leader && ctx.witnesses(slot) => {
+            Message::Deal { list, shard, .. } if is_filling && from_leader => {
                 round.gathering.dealt(ctx, &round.duty, slot, list, shard)
             }
-            Message::Pass { shard, .. } if is_open && ctx.witnesses(slot) => {
-                round.gathering.passed(ctx, &round.duty, from, shard)
-            }
+            Message::Pass { shard, .. } if is_filling => round.gathering.passed(ctx, &round.duty, from, shard),
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
             Message::Query { stream, .. } => {
                 if let Some(leader) = &round.leader {

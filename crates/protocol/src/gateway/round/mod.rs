@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | coming | when an honest gateway wants the slot to run, or its opening shows it armed | when it runs or is passed |
 //! | running | with the slot's first saved fragment | with a later slot's |
-//! | previous | then, for the last receipts and checkpoint votes | with the next handoff |
+//! | previous | then, for the last fragments, receipts and checkpoint votes | with the next handoff |
 
 pub(super) mod collector;
 pub(super) mod copies;
@@ -93,8 +93,8 @@ impl Rounds {
             let previous = self.live.remove_entry(&self.running);
             self.live = self.live.split_off(&running);
             if let Some((slot, round)) = previous {
-                let (intake, copies, gathering, proposals) = Default::default();
-                self.live.insert(slot, Round { intake, copies, gathering, proposals, ..round });
+                let (intake, proposals) = Default::default();
+                self.live.insert(slot, Round { intake, proposals, ..round });
             }
             self.running = running;
         }

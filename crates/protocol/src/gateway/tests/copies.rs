@@ -89,3 +89,21 @@ fn a_collector_s_neighbour_answers_too_unless_its_line_is_narrow() {
         assert_eq!(rig.sent().filter(|message| matches!(message, Message::Placed { .. })).count(), answers);
     }
 }
+
+#[test]
+fn a_witness_that_is_behind_at_a_handoff_still_fills_its_slot_s_last_outlines() {
+    for heard_before in 0..2 {
+        let mut rig = Rig::voting();
+        let (all, (_, opened)) = (rig.transactions(1, 10), rig.saved(&rig.base.chain.held().header, &[]));
+        let (fragment, outline) = outlined(&rig, &all);
+        let mut next = Certificate::clone(&opened);
+        next.header.header.slot = Slot(2);
+        let mut late = vec![(SOURCE, copy(0, &all[0])), (rig.leader, Message::Outline(outline))];
+        let (from, early) = late.remove(heard_before);
+        rig.base.chain.certify(&mut rig.base.ctx, opened);
+        rig.hear(from, early);
+        rig.base.chain.certify(&mut rig.base.ctx, Arc::new(next));
+        late.into_iter().for_each(|(from, message)| rig.hear(from, message));
+        assert_eq!(filled(&mut rig), [fragment.id()]);
+    }
+}
