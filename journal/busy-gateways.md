@@ -8,5 +8,6 @@ Neither shows in virtual time, and one machine has no processor time for such ru
 1. What holds those gateways up: their machines, their windows, or a limit that the transport wrongly finds on their lines?
 2. Does a leader that carries nothing have a shorter tail when calm?
 3. What do the release's defaults give, in turn with the bare program and with 0.3.0, and in `fifth-gone`?
+4. Do the users of a witness that is behind gain if another witness answers them?
 
 The smallest cluster that answers has all 64 gateways, since what reaches those on duty grows with their number.

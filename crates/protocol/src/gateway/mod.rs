@@ -436,6 +436,7 @@ impl Gateway {
 
         for (slot, round) in self.rounds.iter_mut() {
             let Some(leader) = &mut round.leader else { continue };
+            leader.routes.slot = slot.0;
             leader.routes.weak = round.duty.witnesses.into_iter().filter(|id| self.roster.declines(*id)).collect();
             let over = running > slot || !voter.may_sign_in(slot);
             leader.show(&mut base.ctx, &base.chain, &self.roster.audience, over);

@@ -356,8 +356,10 @@ impl Outbox {
             if !std::mem::replace(&mut measured, true) {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 let trip = ctx.since(forwarded_at.max(submitted_at)).min(MAX_TRIP);
+                if offset >= self.saved_end || !(crate::trial::on('s') && self.running.0 / 2 % 2 == 1) {
                 self.save_time = (7 * self.save_time + trip) / 8;
                 ctx.distance.wait = self.save_time.min(trip);
+                }
                 ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);

@@ -23,6 +23,7 @@ const MAX_PENDING: usize = 256;
 /// The leader's choice of collectors.
 pub(in crate::gateway) struct Routes {
     leader: GatewayId,
+    pub slot: u64,
     receipts_needed: usize,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, Moment)>,
@@ -36,7 +37,7 @@ impl Routes {
     pub fn new(ctx: &Context, duty: Duty) -> Routes {
         let witnesses = duty.witnesses.into_iter().map(|id| (id, ctx.now)).collect();
         let answers = duty.witnesses.into_iter().map(|id| (id, (0, None))).collect();
-        Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses, answers, weak: Vec::new() }
+        Routes { slot: 0, leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses, answers, weak: Vec::new() }
     }
 
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
@@ -74,10 +75,18 @@ impl Routes {
         if ctx.distance.is_short() || gateway == self.leader {
             return self.leader;
         }
-        let sound = || working().filter(|id| !self.weak.contains(id));
+        let is_new = crate::trial::on('r') && self.slot % 2 == 1;
+        let keeps_up = |id: &GatewayId| {
+            let own = self.answers[id].0.saturating_add(6);
+            self.answers.values().filter(|(answered, _)| *answered > own).count() < self.receipts_needed
+        };
+        let sound = || working().filter(|id| !self.weak.contains(id) && (!is_new || keeps_up(id)));
         let near = || sound().filter(|id| ctx.share_a_zone(*id, gateway));
         // The answers are much of a collector's packets, so the witnesses share them.
         let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, sound()));
+        if is_new {
+            return sound().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader);
+        }
         working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
     }
 }
