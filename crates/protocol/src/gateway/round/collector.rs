@@ -16,6 +16,8 @@ use crate::{Delivery, Message, Moment, Origin, Span, context::Context, message::
 
 /// A witness whose receipts trail the others' by this long is not made a collector.
 const TRAILING: Span = Span::from_ms(40);
+/// Nor is one without which more than this many fragments have been saved.
+const BEHIND_FRAGMENTS: u32 = 6;
 /// One that has sent none for this long, since another answered a fragment that it has not, is taken for lost.
 const LOST: Span = Span::from_ms(250);
 const MAX_PENDING: usize = 256;
@@ -28,7 +30,7 @@ pub(in crate::gateway) struct Routes {
     witnesses: Vec<(GatewayId, Moment)>,
     /// For each, how many of the slot's fragments it has answered, and since when it has been silent though behind another.
     answers: BTreeMap<GatewayId, (u32, Option<Moment>)>,
-    /// Those that have said that they cannot keep up. They collect only for their own users.
+    /// Those that have said that they cannot keep up.
     pub weak: Vec<GatewayId>,
 }
 
@@ -68,17 +70,23 @@ impl Routes {
         self.answers.values().filter(is_sound).count() < self.receipts_needed
     }
 
+    fn is_behind(&self, witness: &GatewayId) -> bool {
+        let most = self.answers[witness].0.saturating_add(BEHIND_FRAGMENTS);
+        self.answers.values().filter(|(answered, _)| *answered > most).count() >= self.receipts_needed
+    }
+
+    /// A witness that cannot keep up is given a collector like any gateway, so that its users do not wait behind its duty.
     pub fn collector(&self, ctx: &Context, gateway: GatewayId) -> GatewayId {
         let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
         if ctx.distance.is_short() || gateway == self.leader {
             return self.leader;
         }
-        let sound = || working().filter(|id| !self.weak.contains(id));
+        let sound = || working().filter(|id| !self.weak.contains(id) && !self.is_behind(id));
         let near = || sound().filter(|id| ctx.share_a_zone(*id, gateway));
         // The answers are much of a collector's packets, so the witnesses share them.
         let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, sound()));
-        working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
+        sound().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
     }
 }
 

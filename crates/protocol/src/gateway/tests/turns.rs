@@ -1,5 +1,7 @@
 //! Who is taken for dead, and who is passed over.
 
+use tidewater_rules::{Position, Vote};
+
 use super::*;
 
 /// The time at which slot 1 starts.
@@ -153,12 +155,27 @@ fn no_load_makes_an_ample_line_thin() {
 }
 
 #[test]
-fn a_weak_witness_collects_only_for_its_own_users() {
+fn a_weak_witness_collects_for_nobody() {
     let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
     let mut routes = round::collector::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
     routes.weak = (0..8).collect();
     let leader = ctx.leader(Slot(1)).unwrap();
-    assert_eq!([me, 99].map(|gateway| routes.collector(&ctx, gateway)), [me, leader]);
+    assert_eq!([me, 99].map(|gateway| routes.collector(&ctx, gateway)), [leader, leader]);
+}
+
+#[test]
+fn others_answer_a_witness_s_users_while_fragments_are_saved_well_ahead_of_it() {
+    let Rig { base: Base { ctx, chain, .. }, me, .. } = Rig::voting();
+    let duty = ctx.duty(Slot(1)).unwrap();
+    let mut routes = round::collector::Routes::new(&ctx, duty);
+    let mut collects_after = |signer, sequence| {
+        let fragment = FragmentId { position: Position { slot: Slot(1), sequence }, ..chain.held_id() };
+        routes.hear(&ctx, &Vote { kind: VoteKind::Receipt, fragment, signer, signature: Signature([0; 64]) });
+        routes.collector(&ctx, me) == me
+    };
+    let others = duty.witnesses.into_iter().filter(|id| *id != me).take(duty.rule.receipts);
+    assert_eq!(Vec::from_iter(others.map(|id| collects_after(id, 20))), [true, true, true, true, false]);
+    assert_eq!([10, 15].map(|sequence| collects_after(me, sequence)), [false, true]);
 }
 
 #[test]
