@@ -37,10 +37,20 @@ With nodes that take no processor time this is a loss, so it is made for real ma
 
 A leader that is silent for 70 ms is deposed. So its stall of 100 ms costs users 240, and 50 ms in which all its datagrams are lost can cost 290. More patience would lengthen every real takeover.
 
-## An outlier that is not traced
+## An outlier at the handoff
 
 `b1f2613b` had followers choose their sources by the running slot, which cut one stall of theirs from 9.9 s to 0.9. It also changed the simulator's draws.
-`users_wait_for_a_hiccup_and_no_longer` then failed: after a leader's pause of 40 ms, the longest wait was 203 ms, against a limit of 115. Seeds 2 to 10 gave 74 to 86.
+`users_wait_for_a_hiccup_and_no_longer` then failed: in a run with a leader's pause of 40 ms, the longest wait was 203 ms, against a limit of 115. Seeds 2 to 10 gave 74 to 86.
+We reverted the commit, and guessed that a piece had been lost on its way to the paused leader. The report's slowest 1% pointed there.
 
-That commit is reverted. This only restores the earlier draws, and fixes nothing. The slow transactions waited on their way to the leader, perhaps for a lost piece's repair.
-Once that is traced and mended, the commit should come back.
+That was wrong. A trace showed one transaction, 1.5 s after the pause, in the last but one fragment of its slot:
+
+| ms | At its gateway, which was a witness |
+| --: | --- |
+| 0 | The transaction is forwarded. The leader's last send to this witness is then lost. |
+| 49 | It hears that the next slot runs, and throws the old slot's outlines and copies away. |
+| 86 | An outline arrives, and is dropped as belonging to a past slot. |
+| 203 | The relay passes witnesses by, so the fragment comes only by a fetch. |
+
+The same befell any witness that was a moment behind at a handoff. It now fills outlines until its own log has passed their slot (`53fdd8b0`). With that the test passes, and the followers' commit is back (`cecdf353`).
+A link's last send is still repaired only after some 65 ms, since its acknowledgement may take 40.
