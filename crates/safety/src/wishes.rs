@@ -54,28 +54,14 @@ impl Agreed {
 
 /// The last slot in which a gateway that has just started may have signed, by the highest wish that each peer has answered with.
 /// With it comes the rank among the answers of the one that gave it.
-pub fn horizon(core: &Core, running: Slot, answers: &BTreeMap<GatewayId, Slot>, blank: bool) -> Option<(Slot, usize)> {
-    let trial = std::env::var("HORIZON").ok().filter(|_| blank).unwrap_or_default();
+pub fn horizon(core: &Core, running: Slot, answers: &BTreeMap<GatewayId, Slot>) -> Option<(Slot, usize)> {
     let mut lowest = running;
     loop {
         let epoch = core.schedule.epoch(lowest).ok()?;
         let wishes = ranked(epoch, answers.iter().map(|(id, wish)| (*id, *wish)));
         // At least this many of the answers come from honest members of any quorum that has wished.
         let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + MAX_LIARS)?;
-        let mut horizon = wishes[rank.checked_sub(1)?];
-        let others = ranked(epoch, answers.iter().filter(|(id, _)| Some(**id) != core.me).map(|(id, w)| (*id, *w)));
-        let sure = others.iter().rev().nth(epoch.members.len() - epoch.quorum() + MAX_LIARS + 1).copied();
-        match &trial[..] {
-            "wait" => horizon = sure?,
-            "spare" => horizon = sure.filter(|sure| *sure <= horizon + 17).unwrap_or(horizon),
-            "leaders" => {
-                let denies =
-                    |slot: &Slot| core.leader(*slot).and_then(|id| answers.get(&id)).is_some_and(|w| *w <= horizon);
-                let led = (horizon + 1).through(horizon + 3).take_while(denies).last().unwrap_or(horizon);
-                horizon = led.min(sure.unwrap_or(Slot::MAX));
-            }
-            _ => {}
-        }
+        let horizon = wishes[rank.checked_sub(1)?];
         if horizon < epoch.end_slot {
             // Its own answer does not count here, since its disk may be out of date.
             let own = core.me.filter(|me| answers.contains_key(me) && epoch.member(*me).is_some());

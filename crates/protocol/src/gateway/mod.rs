@@ -324,7 +324,6 @@ impl Gateway {
         };
         rejoin.weigh_disks(ctx, votes.as_ref().map(|votes| votes.wished));
         rejoin.speak(ctx, &self.roster, votes.as_ref());
-        rejoin.is_blank = rejoin.believed(ctx, votes.as_ref()).is_none() && *signed_off_below <= chain.running();
         let Some(horizon) = rejoin.poll(ctx, &self.roster, chain.running()) else { return };
         let stale = votes.as_ref().is_some_and(|votes| rejoin.exposes(ctx, votes.wished));
         if stale {

@@ -71,7 +71,6 @@ pub(super) struct Rejoin {
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     /// Some peer has heard this gateway's last run, and has not restarted since.
     pub has_any_stayed_up: bool,
-    pub is_blank: bool,
     /// Lower answers come from disks that are out of date.
     least_answer: Slot,
     enough_since: Option<Moment>,
@@ -90,7 +89,6 @@ impl Rejoin {
             at_sign_off: None,
             answers: BTreeMap::new(),
             has_any_stayed_up: false,
-            is_blank: false,
             least_answer: Slot(0),
             enough_since: None,
             idle: None,
@@ -228,8 +226,7 @@ impl Rejoin {
         // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
         let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
         let wishes = self.answers.iter().map(|(id, (wished, _))| (*id, *wished)).collect();
-        let horizon =
-            horizon(ctx, running, &wishes, self.is_blank).filter(|(horizon, _)| *horizon <= credible.max(running));
+        let horizon = horizon(ctx, running, &wishes).filter(|(horizon, _)| *horizon <= credible.max(running));
         if self.ask.due(ctx.now, 100 * MS) {
             // An answer may be out of date, so all are asked again now and then. That also shows them that it is up.
             let again = self.ask_all.due(ctx.now, 500 * MS);
