@@ -26,6 +26,11 @@ impl Votes {
     pub fn is_record(&self) -> bool {
         self.covers_from != Slot::MAX
     }
+
+    /// The highest slot that it has armed or sealed.
+    pub fn bound(&self) -> Slot {
+        self.armed.last().copied().unwrap_or(Slot(0)).max(self.sealed)
+    }
 }
 
 /// One entry of a node's append-only journal.

@@ -104,7 +104,7 @@ impl Voter {
 
     /// The highest slot that it has armed or sealed.
     pub fn bound(&self) -> Slot {
-        self.votes.armed.last().copied().unwrap_or(Slot(0)).max(self.votes.sealed)
+        self.votes.bound()
     }
 
     /// Whether it may still give receipts and checkpoint votes in `slot`, or lead it.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Board, Epoch, GatewayId, MAX_LIARS, Schedule, Slot};
+use tidewater_rules::{Board, Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, Schedule, Slot};
 
 use crate::Core;
 
@@ -69,4 +69,18 @@ pub fn horizon(core: &Core, running: Slot, answers: &BTreeMap<GatewayId, Slot>) 
         }
         lowest = epoch.end_slot;
     }
+}
+
+/// The horizon of a gateway without a record, from the `least` that [`horizon`] gives.
+///
+/// A slot's leader may deny that slot beside two liars, and only this gateway's record would stand against them. So the answers
+/// must rule the next slot out without its leader's. Where there is no answer to spare, that raises the horizon by a slot or so.
+pub fn horizon_past_leaders(core: &Core, least: Slot, answers: &BTreeMap<GatewayId, Slot>) -> Option<Slot> {
+    least.through(least + MAX_EARLY_SLOTS).find(|&slot| {
+        let Ok(epoch) = core.schedule.epoch(slot) else { return false };
+        let others = epoch.members.iter().map(|member| member.id).filter(|id| Some(*id) != core.me);
+        let deniers = Vec::from_iter(others.filter(|id| answers.get(id).is_some_and(|wish| *wish <= slot)));
+        let has_leader = core.leader(slot + 1).is_none_or(|leader| deniers.contains(&leader));
+        deniers.len() + epoch.quorum() > epoch.members.len() + MAX_LIARS + usize::from(has_leader)
+    })
 }

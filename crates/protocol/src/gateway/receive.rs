@@ -214,7 +214,7 @@ impl Gateway {
 
     fn tell_horizon(&self, ctx: &mut Context, chain: &Chain, to: GatewayId, nonce: u64) {
         let wished = match &self.standing {
-            Standing::Voting(voter) => Some(voter.announced),
+            Standing::Voting(voter) => Some(voter.announced.max(voter.bound())),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 let believed = rejoin.believed(ctx, votes.as_ref());
                 let signed_off = signed_off_below.checked_sub(1);

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
-use tidewater_safety::{Chain, horizon};
+use tidewater_safety::{Chain, horizon, horizon_past_leaders};
 
 use super::{
     generations::Announcement,
@@ -112,9 +112,10 @@ impl Rejoin {
             || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
-    /// The highest wish in `votes`, if others may rely on that.
+    /// The highest wish in `votes`, if others may rely on that. A vote counts as one, since those who wished for it may forget.
     pub fn believed(&self, ctx: &Context, votes: Option<&Votes>) -> Option<Slot> {
-        votes.map(|votes| votes.wished).filter(|wished| !ctx.disk().awaits_ledger() && !self.exposes(ctx, *wished))
+        let votes = votes.filter(|votes| !ctx.disk().awaits_ledger() && !self.exposes(ctx, votes.wished))?;
+        Some(votes.wished.max(votes.bound()))
     }
 
     /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
@@ -220,13 +221,22 @@ impl Rejoin {
             || (ctx.ledger.0.is_asking && !self.has_any_stayed_up && ctx.since(self.started_at) < WAIT_FOR_LEDGER)
     }
 
+    fn own_wishes(&self) -> BTreeMap<GatewayId, Slot> {
+        self.answers.iter().map(|(id, (wished, _))| (*id, *wished)).collect()
+    }
+
+    /// What a gateway without a record takes in place of `horizon`.
+    pub fn past_leaders(&self, ctx: &Context, horizon: Slot) -> Option<Slot> {
+        horizon_past_leaders(ctx, horizon, &self.own_wishes())
+    }
+
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, running: Slot) -> Option<Slot> {
         let audience = &roster.audience;
         // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
         let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
-        let wishes = self.answers.iter().map(|(id, (wished, _))| (*id, *wished)).collect();
-        let horizon = horizon(ctx, running, &wishes).filter(|(horizon, _)| *horizon <= credible.max(running));
+        let horizon =
+            horizon(ctx, running, &self.own_wishes()).filter(|(horizon, _)| *horizon <= credible.max(running));
         if self.ask.due(ctx.now, 100 * MS) {
             // An answer may be out of date, so all are asked again now and then. That also shows them that it is up.
             let again = self.ask_all.due(ctx.now, 500 * MS);

@@ -20,6 +20,7 @@ mod dealing;
 mod dropping;
 mod epochs;
 mod fitness;
+mod horizons;
 mod links;
 mod moves;
 mod probes;

@@ -1,0 +1,140 @@
+//! False answers to a gateway that gave a receipt in slot 1, and has lost its record.
+//!
+//! Six of eight gateways armed that slot: this one, the leader, two liars and two holders. The other two heard nothing of it.
+
+use std::collections::BTreeMap;
+
+use tidewater_rules::{Generation, Invalid, Seal, walk};
+use tidewater_safety::{horizon, horizon_past_leaders};
+
+use super::*;
+
+const NONCE: u64 = 9;
+
+struct Cast {
+    unaware: [GatewayId; 2],
+    liars: [GatewayId; 2],
+    holders: [GatewayId; 2],
+}
+
+fn restarted(votes: Option<Votes>) -> (Rig, Cast) {
+    let mut rig = Rig::rejoining();
+    let rejoin = Rejoin::new(&rig.base.ctx, NONCE);
+    rig.gateway.standing = Standing::Rejoining { rejoin, votes, signed_off_below: Slot(0) };
+    let mut rest = (0..8).filter(|id| ![rig.me, rig.leader].contains(id));
+    let mut two = || [(); 2].map(|()| rest.next().unwrap());
+    let cast = Cast { unaware: two(), liars: two(), holders: two() };
+    (rig, cast)
+}
+
+impl Rig {
+    fn hear_answer(&mut self, from: GatewayId, wished: Slot, generation: Option<Generation>) {
+        let (seen, noted, floor) = (Slot(0), Slot(0), self.base.chain.best().clone());
+        self.hear(from, Message::Horizon { nonce: NONCE, wished, seen, noted, generation, floor });
+    }
+
+    /// The `deniers` say that they never wished for slot 1, and then seal for slot 2 with this gateway. Whether that passes slot 1 as empty.
+    fn hides_the_slot_with(&mut self, deniers: &[GatewayId]) -> bool {
+        for serial in 1..6 {
+            for &id in deniers {
+                self.hear_answer(id, Slot(0), None);
+                self.hear(id, Message::Presence(Presence { serial, ..Presence::default() }));
+            }
+            self.gateway.rejoin(&mut self.base);
+            (0..8).for_each(|id| (1..=2).for_each(|number| self.hear(id, Message::Noted { number })));
+            self.base.ctx.now += 1_000 * MS;
+        }
+        let (voter, Base { ctx, chain, .. }) = self.voter();
+        let agreed = agreed(ctx, Slot(2));
+        voter.seal(ctx, agreed);
+        let own = voter.seal_for(ctx, chain, &Witness::default(), Slot(2));
+        ctx.synced(u64::MAX);
+        let Ok(tidewater_safety::Statement::Seal(own)) = ctx.release(own) else { panic!("it has no seal") };
+        let others = Vec::from_iter(deniers.iter().map(|id| Seal::blank(Slot(2), *id, chain.best().clone())));
+        let seals = Vec::from_iter(others.iter().chain([&own.seal]));
+        match walk::walk(&ctx.schedule, Slot(2), &chain.best().header, &seals) {
+            Ok(outcome) => outcome.parent.position.slot == Slot(0),
+            Err(error) => {
+                assert_eq!(error, Invalid::from(walk::Unresolved::Quorum(Slot(1))));
+                false
+            }
+        }
+    }
+}
+
+#[test]
+fn a_leader_and_two_liars_cannot_make_an_emptied_gateway_deny_their_slot() {
+    for holders_heard in 0..=2 {
+        let (mut rig, cast) = restarted(None);
+        cast.holders[..holders_heard].iter().for_each(|id| rig.hear_answer(*id, Slot(1), None));
+        let deniers = [&cast.unaware[..], &cast.liars, &[rig.leader]].concat();
+        assert!(!rig.hides_the_slot_with(&deniers), "{holders_heard}");
+    }
+}
+
+/// These are the answers of a run in which the slot was never armed, and its leader and one more gateway are dead.
+#[test]
+fn three_false_answers_beside_the_leader_are_too_many() {
+    let (mut rig, cast) = restarted(None);
+    assert!(rig.hides_the_slot_with(&[&cast.unaware[..], &cast.liars, &cast.holders[..1]].concat()));
+}
+
+#[test]
+fn a_gateway_on_an_old_folder_does_not_count_the_answer_that_it_gave_itself() {
+    let (mut rig, cast) = restarted(Some(Votes::default()));
+    let newer = Generation::sign(rig.base.ctx.schedule.chain(), &key(rig.me), 1);
+    rig.hear_answer(rig.me, Slot(0), None);
+    rig.hear_answer(cast.holders[0], Slot(1), Some(newer));
+    rig.hear(cast.holders[0], Message::Presence(Presence::default()));
+    for id in [cast.unaware, cast.liars].concat() {
+        rig.hear_answer(id, Slot(0), None);
+    }
+    for _ in 0..2 {
+        rig.gateway.rejoin(&mut rig.base);
+        rig.base.ctx.now += 1_000 * MS;
+    }
+    let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { panic!("no quorum has its generation") };
+    assert_eq!(rejoin.idle_horizon().map(|horizon| horizon >= Slot(1)), Some(true));
+}
+
+/// One of the quorum may have lost its disk, and its wish with it. It must learn of the slot before it answers others.
+#[test]
+fn an_answer_covers_a_vote_that_was_given_on_the_wishes_of_others() {
+    let answer = |rig: &mut Rig| {
+        rig.hear(rig.leader, Message::Restarted { nonce: 1 });
+        rig.sent().find_map(|sent| if let Message::Horizon { wished, .. } = sent { Some(wished) } else { None })
+    };
+    for seals in [false, true] {
+        let mut rig = Rig::voting();
+        let (voter, Base { ctx, .. }) = rig.voter();
+        let agreed = agreed(ctx, Slot(1));
+        if seals {
+            voter.seal(ctx, agreed)
+        } else {
+            voter.arm(ctx, agreed, None)
+        }
+        let (mut after_a_crash, _) = restarted(Some(voter.votes().clone()));
+        assert_eq!([&mut rig, &mut after_a_crash].map(answer), [Some(Slot(1)); 2], "{seals}");
+    }
+}
+
+/// Each of seven peers is silent or names one of three slots. Any six gateways may be the quorum that has wished.
+#[test]
+fn whatever_the_answers_only_three_liars_beside_its_leader_can_hide_the_slot_after_the_horizon() {
+    let (rig, _) = restarted(None);
+    let ctx = &rig.base.ctx;
+    for case in 0..4_u64.pow(7) {
+        let said = |(id, place): (GatewayId, u64)| Some((id, Slot(((case >> (2 * place)) % 4).checked_sub(1)?)));
+        let answers = BTreeMap::from_iter((0..8).filter(|id| *id != rig.me).zip(0..).filter_map(said));
+        let least = horizon(ctx, Slot(0), &answers).map(|(least, _)| least);
+        let taken = least.and_then(|least| horizon_past_leaders(ctx, least, &answers));
+        assert_eq!(taken.is_some(), answers.len() >= 5, "{answers:?}");
+        let Some((least, taken)) = least.zip(taken) else { continue };
+        for quorum in (0..=u8::MAX).filter(|quorum| quorum.count_ones() == 6) {
+            let deniers = answers.iter().filter(|(id, wish)| quorum & (1 << **id) != 0 && **wish <= taken);
+            assert!(deniers.filter(|(id, _)| ctx.leader(taken + 1) != Some(**id)).count() > 2, "{answers:?}");
+        }
+        let has_one_to_spare = answers.values().filter(|wish| **wish <= least).count() > 5;
+        assert!(taken == least || !has_one_to_spare, "{answers:?}");
+    }
+}
