@@ -11,7 +11,7 @@
 //! | [`Proposer`] | A leader signs one branch, of entries that a [`Draft`] has taken |
 //! | [`Witness`] | Receipts go to one valid branch in each slot, and to none that is sealed |
 //! | [`Unsynced`] | No vote can be read before its record is on disk |
-//! | [`horizon`], [`horizon_past_leaders`], [`Disk`] | A restarted gateway signs nothing that it may have contradicted |
+//! | [`horizon`], [`horizon_without_record`], [`Disk`] | A restarted gateway signs nothing that it may have contradicted |
 //! | [`Watch`] | Two statements that contradict each other become a proof |
 
 mod chain;
@@ -44,6 +44,6 @@ pub use self::{
     void::Testimony,
     voter::{MAX_ARMED, MAX_REPORTS, Voter},
     watch::Watch,
-    wishes::{Agreed, horizon, horizon_past_leaders, ranked},
+    wishes::{Agreed, horizon, horizon_without_record, ranked},
     witness::{Verdict, Witness},
 };

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Board, Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, Schedule, Slot};
+use tidewater_rules::{Board, Epoch, GatewayId, MAX_LIARS, Schedule, Slot};
 
 use crate::Core;
 
@@ -55,12 +55,36 @@ impl Agreed {
 /// The last slot in which a gateway that has just started may have signed, by the highest wish that each peer has answered with.
 /// With it comes the rank among the answers of the one that gave it.
 pub fn horizon(core: &Core, running: Slot, answers: &BTreeMap<GatewayId, Slot>) -> Option<(Slot, usize)> {
+    horizon_despite(MAX_LIARS, core, running, answers)
+}
+
+/// The same for a gateway that has no record to stand against false answers. Its own may have come from the folder that it gave up.
+///
+/// A slot's leader may deny that slot beside two liars, so this allows for three, unless that gives no `credible` slot. To wait
+/// for another answer would stop a chain that needs this gateway for its quorum. See `journal/third-false-answer.md`.
+pub fn horizon_without_record(
+    core: &Core,
+    running: Slot,
+    mut answers: BTreeMap<GatewayId, Slot>,
+    credible: Slot,
+) -> Option<Slot> {
+    answers.retain(|id, _| Some(*id) != core.me);
+    let horizons = [MAX_LIARS + 1, MAX_LIARS].map(|liars| horizon_despite(liars, core, running, &answers));
+    horizons.into_iter().flatten().map(|(horizon, _)| horizon).find(|horizon| *horizon <= credible)
+}
+
+fn horizon_despite(
+    liars: usize,
+    core: &Core,
+    running: Slot,
+    answers: &BTreeMap<GatewayId, Slot>,
+) -> Option<(Slot, usize)> {
     let mut lowest = running;
     loop {
         let epoch = core.schedule.epoch(lowest).ok()?;
         let wishes = ranked(epoch, answers.iter().map(|(id, wish)| (*id, *wish)));
         // At least this many of the answers come from honest members of any quorum that has wished.
-        let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + MAX_LIARS)?;
+        let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + liars)?;
         let horizon = wishes[rank.checked_sub(1)?];
         if horizon < epoch.end_slot {
             // Its own answer does not count here, since its disk may be out of date.
@@ -69,18 +93,4 @@ pub fn horizon(core: &Core, running: Slot, answers: &BTreeMap<GatewayId, Slot>) 
         }
         lowest = epoch.end_slot;
     }
-}
-
-/// The horizon of a gateway without a record, from the `least` that [`horizon`] gives.
-///
-/// A slot's leader may deny that slot beside two liars, and only this gateway's record would stand against them. So the answers
-/// must rule the next slot out without its leader's. Where there is no answer to spare, that raises the horizon by a slot or so.
-pub fn horizon_past_leaders(core: &Core, least: Slot, answers: &BTreeMap<GatewayId, Slot>) -> Option<Slot> {
-    least.through(least + MAX_EARLY_SLOTS).find(|&slot| {
-        let Ok(epoch) = core.schedule.epoch(slot) else { return false };
-        let others = epoch.members.iter().map(|member| member.id).filter(|id| Some(*id) != core.me);
-        let deniers = Vec::from_iter(others.filter(|id| answers.get(id).is_some_and(|wish| *wish <= slot)));
-        let has_leader = core.leader(slot + 1).is_none_or(|leader| deniers.contains(&leader));
-        deniers.len() + epoch.quorum() > epoch.members.len() + MAX_LIARS + usize::from(has_leader)
-    })
 }

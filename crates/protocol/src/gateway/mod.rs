@@ -331,8 +331,12 @@ impl Gateway {
         }
         let is_signed_off = *signed_off_below > chain.running();
         let blank = stale || votes.is_none();
-        // A sign-off is the order to go on with a bare quorum, which needs this gateway for every later slot.
-        let horizon = if blank && !is_signed_off { rejoin.past_leaders(ctx, horizon) } else { Some(horizon) };
+        // After a sign-off, a bare quorum may need this gateway's seal for every later slot.
+        let horizon = if blank && !is_signed_off {
+            rejoin.horizon_without_record(ctx, &self.roster, chain.running())
+        } else {
+            Some(horizon)
+        };
         let Some(horizon) = horizon else { return };
         let is_idle = blank && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon);
         if is_idle || (blank && !rejoin.announcement.poll(ctx, &self.roster, horizon)) {

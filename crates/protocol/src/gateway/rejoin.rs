@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
-use tidewater_safety::{Chain, horizon, horizon_past_leaders};
+use tidewater_safety::{Chain, horizon, horizon_without_record};
 
 use super::{
     generations::Announcement,
@@ -225,18 +225,21 @@ impl Rejoin {
         self.answers.iter().map(|(id, (wished, _))| (*id, *wished)).collect()
     }
 
-    /// What a gateway without a record takes in place of `horizon`.
-    pub fn past_leaders(&self, ctx: &Context, horizon: Slot) -> Option<Slot> {
-        horizon_past_leaders(ctx, horizon, &self.own_wishes())
+    /// A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
+    fn highest_horizon(&self, ctx: &Context, roster: &Roster, running: Slot) -> Slot {
+        credible(ctx, roster, self.own_wishes().into_values().collect()).max(running)
+    }
+
+    /// What a gateway without a record takes in place of the horizon that [`Self::poll`] gives.
+    pub fn horizon_without_record(&self, ctx: &Context, roster: &Roster, running: Slot) -> Option<Slot> {
+        horizon_without_record(ctx, running, self.own_wishes(), self.highest_horizon(ctx, roster, running))
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, running: Slot) -> Option<Slot> {
         let audience = &roster.audience;
-        // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
-        let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
-        let horizon =
-            horizon(ctx, running, &self.own_wishes()).filter(|(horizon, _)| *horizon <= credible.max(running));
+        let highest = self.highest_horizon(ctx, roster, running);
+        let horizon = horizon(ctx, running, &self.own_wishes()).filter(|(horizon, _)| *horizon <= highest);
         if self.ask.due(ctx.now, 100 * MS) {
             // An answer may be out of date, so all are asked again now and then. That also shows them that it is up.
             let again = self.ask_all.due(ctx.now, 500 * MS);

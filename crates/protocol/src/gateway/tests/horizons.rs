@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_rules::{Generation, Invalid, Seal, walk};
-use tidewater_safety::{horizon, horizon_past_leaders};
+use tidewater_safety::{horizon, horizon_without_record};
 
 use super::*;
 
@@ -34,10 +34,10 @@ impl Rig {
     }
 
     /// The `deniers` say that they never wished for slot 1, and then seal for slot 2 with this gateway. Whether that passes slot 1 as empty.
-    fn hides_the_slot_with(&mut self, deniers: &[GatewayId]) -> bool {
+    fn hides_the_slot_with(&mut self, deniers: &[GatewayId], holders: &[GatewayId]) -> bool {
         for serial in 1..6 {
-            for &id in deniers {
-                self.hear_answer(id, Slot(0), None);
+            for &id in deniers.iter().chain(holders) {
+                self.hear_answer(id, Slot(holders.contains(&id).into()), None);
                 self.hear(id, Message::Presence(Presence { serial, ..Presence::default() }));
             }
             self.gateway.rejoin(&mut self.base);
@@ -62,21 +62,15 @@ impl Rig {
     }
 }
 
+/// With no holder heard, these are the answers of a run in which all are honest and two are cut off, and it must go on.
 #[test]
-fn a_leader_and_two_liars_cannot_make_an_emptied_gateway_deny_their_slot() {
+fn a_leader_and_two_liars_hide_no_slot_from_an_emptied_gateway_that_hears_more_than_a_bare_quorum() {
     for holders_heard in 0..=2 {
         let (mut rig, cast) = restarted(None);
-        cast.holders[..holders_heard].iter().for_each(|id| rig.hear_answer(*id, Slot(1), None));
         let deniers = [&cast.unaware[..], &cast.liars, &[rig.leader]].concat();
-        assert!(!rig.hides_the_slot_with(&deniers), "{holders_heard}");
+        let is_hidden = rig.hides_the_slot_with(&deniers, &cast.holders[..holders_heard]);
+        assert_eq!(is_hidden, holders_heard == 0, "{holders_heard}");
     }
-}
-
-/// These are the answers of a run in which the slot was never armed, and its leader and one more gateway are dead.
-#[test]
-fn three_false_answers_beside_the_leader_are_too_many() {
-    let (mut rig, cast) = restarted(None);
-    assert!(rig.hides_the_slot_with(&[&cast.unaware[..], &cast.liars, &cast.holders[..1]].concat()));
 }
 
 #[test]
@@ -118,23 +112,24 @@ fn an_answer_covers_a_vote_that_was_given_on_the_wishes_of_others() {
     }
 }
 
-/// Each of seven peers is silent or names one of three slots. Any six gateways may be the quorum that has wished.
+/// Each of seven peers is silent or names one of three slots. Any six gateways may be a quorum that has wished for more than the horizon.
 #[test]
-fn whatever_the_answers_only_three_liars_beside_its_leader_can_hide_the_slot_after_the_horizon() {
+fn a_horizon_without_a_record_is_too_low_only_on_four_false_answers_or_on_three_of_five() {
     let (rig, _) = restarted(None);
     let ctx = &rig.base.ctx;
     for case in 0..4_u64.pow(7) {
         let said = |(id, place): (GatewayId, u64)| Some((id, Slot(((case >> (2 * place)) % 4).checked_sub(1)?)));
         let answers = BTreeMap::from_iter((0..8).filter(|id| *id != rig.me).zip(0..).filter_map(said));
-        let least = horizon(ctx, Slot(0), &answers).map(|(least, _)| least);
-        let taken = least.and_then(|least| horizon_past_leaders(ctx, least, &answers));
-        assert_eq!(taken.is_some(), answers.len() >= 5, "{answers:?}");
-        let Some((least, taken)) = least.zip(taken) else { continue };
+        let Some((least, _)) = horizon(ctx, Slot(0), &answers) else {
+            assert!(answers.len() < 5, "{answers:?}");
+            continue;
+        };
+        let taken = |credible| horizon_without_record(ctx, Slot(0), answers.clone(), credible).unwrap();
+        assert_eq!(taken(least), least, "answers beyond belief keep it out: {answers:?}");
+        let taken = taken(Slot::MAX);
         for quorum in (0..=u8::MAX).filter(|quorum| quorum.count_ones() == 6) {
             let deniers = answers.iter().filter(|(id, wish)| quorum & (1 << **id) != 0 && **wish <= taken);
-            assert!(deniers.filter(|(id, _)| ctx.leader(taken + 1) != Some(**id)).count() > 2, "{answers:?}");
+            assert!(deniers.count() >= if answers.len() == 5 { 3 } else { 4 }, "{answers:?}");
         }
-        let has_one_to_spare = answers.values().filter(|wish| **wish <= least).count() > 5;
-        assert!(taken == least || !has_one_to_spare, "{answers:?}");
     }
 }
