@@ -41,8 +41,29 @@ would fail them all. Each account has its own ordered sender for the same reason
 ## A nonce that comes early
 
 The first plan held such a call until its turn, so that a hash always meant saved. In one of four runs under heavy load, a burst of 50 from ethers failed: nonce 36 waited 8 s for nonce 2.
-Ethers batches all its calls, so the gas estimate for nonce 2 can be in the very batch that is held. An answer cannot come in parts, and an error fails the burst. So a send that
-holds up reads gets its hash after a second, as from any Ethereum node, and waits on in memory. Every other hash still means saved.
+Ethers batches all its calls, so the gas estimate for nonce 2 can be in the very batch that is held. An answer cannot come in parts, and an error fails the burst.
+
+So for a while such a send got its hash after a second, as from any Ethereum node, and waited on in memory. That was a wrong answer: a wallet could not tell that hash from a saved one.
+Since e452d984 it fails like any other. The deadlock needs one transaction's reads to overtake another's, so cee40005 tried answering a wallet's reads in the order of their ids.
+
+Both builds ran side by side on four cores, beside two simulations. Half the bursts went through a proxy that delays each request and answer by up to 20 ms.
+
+| Bursts from ethers that failed, of 10 | In any order (e452d984), kept | In order (cee40005) |
+| --- | --: | --: |
+| Default settings, 500 at once | 0 | 0 |
+| Default settings, 200 sends 3 ms apart | 1 | 1 |
+| No cache, 50 at once | 0 | 0 |
+| No cache, 200 at once | 3 | 1 |
+| No cache, 200 sends 3 ms apart | 7 | 6 |
+| `batchMaxCount: 1`, 200 at once | 0 | 0 |
+
+With nothing else of ours on those cores and no proxy, none of 30 failed in any order. The ordering was removed. Presumably requests and answers also pass each other on their connections, where a server has no say.
+
+| Not built | Why |
+| --- | --- |
+| Fail the call, but send the transaction later | The rest of the burst would pass, but a wallet that then signs anew pays twice |
+| Put it in the log out of turn, and again in turn | The hash would be saved, at a position where it is sure to be skipped |
+| The same, with a rule that carries it into later blocks | The only cure for every wallet. It changes what a block is, and a resuming adapter must read earlier slots again. |
 
 ## Ethrex
 

@@ -58,4 +58,36 @@ They had gigabit lines, blocks of 2 s, and the relay of `6b2f5c8c`. No earlier b
 | The slowest proof | **997** | 20 | 500 |
 | The largest lag, which is about the time to catch up | 5,383 | 3,650 | 10,000 |
 
-The late proof was not traced. `late-proof`, simulated whole, had its slowest after 65.
+`late-proof`, simulated whole, had its slowest after 65.
+
+## A proof for a follower that has just restarted
+
+The run with 997 was not replayed, but restarts can make a proof that late. These runs have 16 gateways, 300 followers, 100 transactions a second, the fleet's network and seed 1. Sixty followers come back just before a leader lies.
+
+| They restart before the lie by | The slowest proof (`21972fd2`) | With [the patch](proof-after-restart.patch) on `ffde3399` |
+| --- | --: | --: |
+| 1,000 | 27 | |
+| 200 | 788 | 124 |
+| 10 | 665 | 284 |
+
+A new follower is in nobody's sample, so the flood misses it. It then waits up to 400 ms to compare headers, and as long again for its peer to repeat the proof. The patch makes the first ten comparisons 100 ms apart, and answers a caller at once.
+Its two halves were not measured apart, and its test was not run. It is not applied, since it takes one seed of `hogs_are_served_and_delay_nobody` from a p99 of 49.7 to 50.4, over that test's 50. The mean of the sixteen seeds stays 45.7.
+
+## The lag after a fork
+
+With 200 followers on 40 real machines, 132 of the 218 samples over 250 ms, among followers that had not restarted, were in the second after a fork. The first guess was a gap that all had to fetch.
+The samples point to a burst. Nothing was saved for 236 ms, and then 14,000 entries in 140 ms, of which 5,000 at once. Most followers stood at the old end of the log for 350 ms more. Their interfaces dropped packets in that run, but when is not known.
+
+Simulated machines with no limit on their lines have the pause but not the lag. With 20 gateways, 100 followers, tunnelled costs and 3 s around the fork, the lag's p99 is 166. On lines of 700 Mbit/s it is 255, and on 450, which also overloads saving, 423. The real second had 500.
+
+`19b03d1b` takes two variants from the environment. These runs have lines of 700 Mbit/s with queues of 27 ms, and seeds 1 to 3. Their pauses were shorter, 91 to 164.
+
+| | Followers | Lag p99 | Users' p99 |
+| --- | --: | --- | --- |
+| Bundles of up to 1 MiB, kept | 60 | 167, 181, 204 | 231, 201, 373 |
+| Smaller bundles (`BUNDLE_KIB=192`) | 60 | 156, 163, 164 | 221, 289, 182 |
+| And paced (`PACE_KIB=256`) | 60 | 156, 176, 203 | 238, 303, 187 |
+| Bundles of up to 1 MiB, kept | 200 | 199, 197, 248 | 220, 206, 191 |
+| Smaller bundles | 200 | 237, 202, 239 | 240, 202, 220 |
+
+What smaller bundles gain with 60 followers is gone with 200. The backlog's bytes must pass the lines however they are cut, so a shorter takeover is the next thing to try.
