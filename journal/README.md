@@ -16,7 +16,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [stepping-aside](stepping-aside.md) | How does a distant leader keep its turn, and a weak one give it up? | |
 | [runnable-slots](runnable-slots.md) | How does the schedule avoid slots that cannot run? | The grace period: [takeover-by-counting](takeover-by-counting.md) |
 | [rounds](rounds.md) | Who owns a slot's state, and which clock does the chain follow? | |
-| [restarts](restarts.md) | How does a restarted gateway learn what it may have forgotten? | Copies: [moves](moves.md) |
+| [restarts](restarts.md) | How does a restarted gateway learn what it may have forgotten? | Copies: [moves](moves.md). The horizon: [third-false-answer](third-false-answer.md) |
 | [sign-off](sign-off.md) | How do operators revive a chain whose witnesses are gone? | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
 | [connection-order](connection-order.md) | How is a connection's order kept when a saved fragment loses? | Against liars: [predecessors](predecessors.md) |
 | [safety-core](safety-core.md) | How are the rules on signing kept out of the reach of speed work? | |
@@ -27,6 +27,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [sign-off-holes](sign-off-holes.md) | How does a sign-off survive restarts, dying holders and slow lines? | |
 | [forced-inclusion](forced-inclusion.md) | What keeps leaders from holding the ledger's messages back? | |
 | [benched-witnesses](benched-witnesses.md) | Can a takeover do without witnesses that are known to be dead? | |
+| [third-false-answer](third-false-answer.md) | What does an emptied gateway do about a third false answer? | |
 
 ## Saving and overload
 
@@ -332,7 +333,7 @@ The last column names later entries that have changed or replaced the fix.
 | [One address had 12 MB/s saved, where its share is 3 to 5](bugs/address-over-its-share.md) | Fixed | |
 | [Submissions that were admitted and ordered got no answer](bugs/admitted-submissions-cut-off.md) | Fixed | |
 | [Syncs of 0.8 s on all gateways leave none ready](bugs/all-disks-called-stuck.md) | **Open** | |
-| [A TypeScript client with a fast clock got no balance from a follower](bugs/balance-from-one-follower.md) | Fixed | |
+| [A TypeScript client with a fast clock got no balance from a follower](bugs/balance-from-one-follower.md) | **Open in part** | |
 | [TypeScript's `balance` always threw with a fast clock and one node](bugs/balance-with-a-fast-clock.md) | Fixed | |
 | [A node that was behind on a slow line never caught up](bugs/behind-on-a-slow-line.md) | Fixed | |
 | [Calls of both clients outlasted their timeouts](bugs/calls-outlast-their-timeouts.md) | Fixed | |
@@ -432,7 +433,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A second step of the clocks makes one slot last minutes](bugs/second-clock-step.md) | Fixed | |
 | [The Rust subscription threw every second page away on a slow line](bugs/second-opinion-throws-a-page-away.md) | Fixed | |
 | [In a ledger outage `send` waited behind balance calls](bugs/send-waits-behind-balance-calls.md) | Fixed | |
-| [One leaver could make a waiting chain unrecoverable](bugs/set-changes-while-the-chain-waits.md) | Fixed | |
+| [One leaver could make a waiting chain unrecoverable](bugs/set-changes-while-the-chain-waits.md) | **Open in part** | |
 | [Settlement fell behind under 20% loss](bugs/settlement-under-heavy-loss.md) | Fixed | [ledger-transport](ledger-transport.md), [early-uploads](early-uploads.md) |
 | [Short calls of both clients stayed with silent nodes](bugs/short-calls-stay-with-silent-nodes.md) | Fixed | |
 | [A TypeScript call with a short timeout never left a silent node](bugs/short-timeout-never-leaves-a-silent-node.md) | Fixed | |

@@ -235,7 +235,7 @@ In the test 200 followers share one gateway and lack 6 MiB. They had not finishe
 followers serving while behind they took 19.7 s, and with the uncertified part passed on too, 9.2 s (f41b343). **That fix has not run on real machines.**
 Relaying the whole tail would spare the fetching, at a cost to the new leader's link when it is busiest. It was not built.
 
-### Not shown in this round
+### Not shown by these runs
 
 - A p99 of 50 or a lag of 250 on these machines, with any number of followers.
 - Two followers to a core since their requests for shards were limited.
