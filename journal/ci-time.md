@@ -21,3 +21,18 @@ A fresh clone of `d9ecee88`, with the Ethereum adapter, passed in 1,333 s on 32 
 A client's test stopped its gateway, and expected that nobody could prove the promise. In CI the promise was proved, and it had a fragment of three entries, where the test had saved one.
 Another test's node had been given the freed port, and all tests share a genesis and make the same transactions. With 300 ephemeral ports the old test failed in 1 of 14 runs.
 Since `20a9de34` each server that stops has a loopback address of its own.
+
+## Races that load and pauses showed
+
+We ran the suites on an overloaded machine, and with pauses of up to 600 ms.
+
+| Test | What it took for granted | Now |
+| --- | --- | --- |
+| An election on slow disks | That the new leader is ready at some moment. With syncs of 1.2 s a block took about 5 s, and it is overdue at 5.3 s. The leader was ready in 1 or 2 of 45 samples. | It waits for a block of that leader (`75537b65`). |
+| A piece on hung disks | That the leader outlasts the disks' return. Only it has the posting. A forced election gave the state that the failure had shown. | It posts again to another leader, as gateways do. It never uploads again (`75537b65`). |
+| Four tests of operators' commands | That the ledger answers within 10 s. Two logs had late blocks and one a stalled disk. The fourth was not kept. | They wait for a block first, and at most twelve cluster tests run at once (`7d89059c`). A later stall of 10 s would still fail them. |
+| Witnesses that die or pause | That a slot which has just begun outlasts the signals. This is the likely cause; it was not reproduced. | They check that it did, or else take another slot (`7d89059c`, `7cc0aca9`). |
+| A send to six gateways | That each offer arrives before the last is answered | It waits for the count (`7cc0aca9`). |
+
+Tests in real time used to run beside the builds, which had a low priority. But a priority does nothing for syncs, and the Ethereum adapter's tests had the low priority too.
+Since `fdaefbbb` all builds end first. To pay for that, three files of web tests run at once, which took them from 216 to 83 s.
