@@ -68,3 +68,15 @@ Pages ahead are not charged, since only a reader that takes, and so pays for, wh
 - **A mark could vouch for an empty folder.** The copier looked whether the folder was still mounted, and then wrote its mark. With an unmount between the two, the mark landed beneath the volume, and all replicas went on
   archiving and pruning there. The test of an unmounted folder showed that in 6 of 28 runs on an overloaded machine. No look beforehand can close that gap, so marks now count only beside one that the first copy leaves.
 - **A new disk stayed unready while the archive was down**, since it knew no mark to go on from. Since `b6b90d24` it also asks the others what has left their disks.
+
+## An empty folder passed for a new archive
+
+The marks were not enough. While any replica or a second archive still had block 1, the folder beneath an unmounted volume was filled as a new archive, and replicas pruned into it.
+
+| Option | Verdict |
+| --- | --- |
+| A replica remembers that it has seen marks there | No step for the operator. But a new machine remembers nothing, and is the likeliest to lack the mount. |
+| Ask the others what they have pruned | That does not tell an unmounted archive from one that has just been added. |
+| **The operator makes a file `tidewater-archive`** (`c175a524`) | One command, in place of making the folder. If it is forgotten, nothing leaves the disks and the status names the file. |
+
+Only the last was built. Each call looks for the file before and after its work. Test: `the_folder_beneath_an_unmounted_archive_…`.

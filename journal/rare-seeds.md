@@ -14,9 +14,12 @@ word on slot 5, which no quorum had wished for. Peers now answer with the highes
 
 **A sign-off took a minute** (`losses`, 734000015 at `8d070905`). One fragment was on no disk, and honest nodes gave notice of the seven above it. The ledger waited for the gap. A node now gives notice only of what it holds whole.
 
-**Still open** (1013000645 at `e59664cd`). Of eight gateways, two are cut off and six restart, two of them on old disks. Four answers give nobody a horizon, so the chain waits. By the trace that is right, and the checker is
-wrong: it takes an old disk for a record until its gateway has rejoined. The checker is unchanged.
-In `liars`, seed 1013000742 at the same commit has an honest leader's header 1.1 s ahead of the true time. That is not traced.
+**The checker demanded progress of four records in eight** (1013000645 at `e59664cd`). Two gateways are cut off and the rest restart, two of them on old disks. Four answers give nobody a horizon, so the chain rightly waits.
+The checker took an old disk for a record until its gateway had rejoined. It now stops once that gateway says that it has none, if the plan did roll its disk back (`bc6012a6`). The seed then passed.
+
+**A header was 1.1 s ahead of every clock** (`liars`, 1013000742 at `e59664cd`). A gateway that wakes from a pause guesses how long each presence has waited from its chain time, and added that to the peer's wall clock too.
+Where chain times lag, each round raised its own time: by 782 ms, and then 1,173. The guess now lifts no reading above its own time (`32e58b6a`). The seed no longer failed by then, so
+`a_gateway_that_wakes_among_lagging_peers_…` pins it.
 
 ## The simulator's speed
 

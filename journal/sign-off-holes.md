@@ -88,7 +88,7 @@ That passed its unit test, with an upload of 32 minutes, and changed nothing on 
 | That grows only by what is acknowledged, and its connection is not given up meanwhile | kept in four of four | kept at 64; lost at 48 | not run |
 
 Other cells are one run each. The first slow start counted what it had merely written, and so ran away on one quick acknowledgement. At 32 kbit/s the node's own handshakes and probes fill its line: 56 KB were queued before the order was even given. That is a fault of the ledger's transport, and
-`sign-off-drops-a-fragment-that-takes-over-a-minute` still shows it. No real run is known to have needed a repeated notice.
+`sign-off-drops-a-fragment-that-takes-over-a-minute` showed it. No real run is known to have needed a repeated notice.
 
 ## Older rules, again
 
@@ -100,7 +100,7 @@ These ways to keep a tail with no certificate before version 5 were argued, and 
 | A witness without a record seals as if it had one | It can then be slashed for a receipt that it has forgotten. |
 | The next leader orders the same entries at the same indexes | They expire within a minute. |
 | Witnesses refuse every opening that drops it | With no witness left, none can keep it, and the chain stops for good. |
-| They refuse one that leaves out a witness in reach with a record | It would stop a lying leader. But the ledger must then strike off such a witness if it does not seal, as it does a holder. This one could be built. |
+| They refuse one that leaves out a witness in reach with a record | It would stop a lying leader. But the ledger must then strike off such a witness if it does not seal, as it does a holder. It was built later, as told below. |
 
 ## A test that pinned nothing
 
@@ -110,3 +110,36 @@ until 2 s after the orders. The same plan with emptied witnesses that stay away,
 ## A full pool
 
 The state already shows each pool's count, so all three verifiers now derive `lost` when it is full (`61fe898d`). That holds only for slots of version 5: the Rust client of 0.3.0 refuses an answer whose fate is not the one that it derives.
+
+## A lying leader under older rules
+
+Since `22703ace` the board lists as *reporters* the witnesses of a kept tail's slot that have halted. Witnesses refuse an opening that drops the tail and lacks a reporter's seal. The trap is again an objection that no
+leader can meet. So the ledger strikes off a reporter that does not seal within 4 s, and gateways pass over one whose posted seal denies the tail or cannot be used.
+
+`a_lying_leader_cannot_drop_a_tail_…` fails without the objection. Random plans seldom get there, so 120 directed runs also had witnesses lie, pause or lose power around the sign-off. None had a violation, and nor
+had 300 plans of `losses` on older rules. With no witness left that has a record, the tail is still lost until the chain adopts version 5.
+
+## The 22 minutes were no limit
+
+Others' uploads earned credit that a pretender could spend, up to 37 hours for a full board. And each tiny certified fragment started the minute anew at no charge.
+The credit is now a token bucket (`22703ace`). It holds 23 minutes, each second of waiting costs one, and each 2,000 certified bytes earn one. Once it is empty, only more of the log delays the sign-off, by about 5 s for a tiny fragment.
+
+Some such delay is a bound. A liar with a true certificate can send all that a slow holder would, but for the last byte. So whoever waits for that holder waits as long for the liar.
+The figure is a choice: the largest request at 16 kbit/s. At 32 it would be 12 minutes, and certificates that named their fragments' sizes would cut it further.
+
+## A line that its own handshakes filled
+
+At 32 kbit/s one packet takes 0.3 s. A handshake assumed a round trip of 40 ms, and sent nine packets in 2 s to each of three replicas. Calls gave up after 0.8 s behind those, and each dropped its connection for a new handshake.
+
+| Step, each on top of the last | Notice in time | The same after 8 s of silent replicas |
+| --- | --- | --- |
+| Before | never | 0 of 1 |
+| Timeouts and handshakes go by the latest round trip on any of the client's connections | 1 of 2 | not run |
+| So does the pace of probes | 3 of 3 | 0 of 4, with up to 150 KB queued |
+| After 14 KB with no answer, no probes and two handshake packets a second (`2665d8d2`) | 10 of 10 | 41 of 43 |
+
+The middle steps have no commits of their own. A longer timeout for each handshake was rejected by arithmetic: three of them still fill the line, and every partition would end later.
+The price is that a client stays with a replica whose round trip has slowly grown long, where it once moved on. That was not measured.
+
+The 19 runs of that last row that gave notice and went on to the end all kept every entry. One of the two late runs was traced. The follower needed two new handshakes to find the ledger's leader, and those with its own polling outlasted the 4 s.
+Learning the leader before the order might mend that, and was not built. At 64 kbit/s, 30 runs of 30 gave notice in time after a silence, so that is the promise.
