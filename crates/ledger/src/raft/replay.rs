@@ -134,7 +134,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_journals_of_every_release_replay_to_the_blocks_that_were_signed() {
-        for release in ["0.1.0", "genesis-2", "0.2.0", "0.3.0", ORDERS] {
+        for release in ["0.1.0", "genesis-2", "0.2.0", "0.3.0", "0.4.0", ORDERS] {
             let (dir, genesis) = unpack(release);
             let folders = fs::read_dir(dir.path().join("nodes")).unwrap().map(|node| node.unwrap().path().join("data"));
             let replicas: Vec<_> = folders.filter(|data| data.join("raft").exists()).collect();

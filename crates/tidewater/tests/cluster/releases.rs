@@ -11,7 +11,7 @@
 //! of them were killed.
 //! `ledger-orders` has only replicas, and the ledger's own tests replay it.
 
-use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path, process::Command};
+use std::{collections::BTreeMap, fs, net::TcpStream, os::unix::fs::MetadataExt, path::Path, process::Command};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -43,6 +43,10 @@ async fn unpack(release: &str) -> (Folder, Ports) {
     let port = config(folder.path(), "ledger-0").network.listen.port();
     // Other tests can hold them in turn, each for its whole length.
     let ports = within(10 * PATIENCE, "the chain's ports are free", async || Ports::reclaim(vec![port]).ok()).await;
+    // A cluster's nodes can outlive its claim.
+    let has_listener = |port| TcpStream::connect(("127.0.0.1", port)).is_ok();
+    let is_vacant = async || (!(port..port.next_multiple_of(64)).any(has_listener)).then_some(());
+    within(10 * PATIENCE, "the last cluster's nodes are gone", is_vacant).await;
     (folder, ports)
 }
 
@@ -257,6 +261,20 @@ async fn a_chain_of_0_3_0_opens_whole_goes_on_and_claims_for_a_stored_promise() 
     let (folder, _ports) = unpack("0.3.0").await;
     let _running = opens_whole_and_goes_on(folder.path(), AWAY).await;
     stored_promise_is_claimed(folder.path(), AWAY).await;
+}
+
+/// Its ledger also has a queued message, a named owner and a change of the lookahead.
+#[tokio::test]
+async fn a_chain_of_0_4_0_opens_whole_and_goes_on() {
+    let (folder, _ports) = unpack("0.4.0").await;
+    let dir = folder.path();
+    let _running = opens_whole_and_goes_on(dir, "gateway-0").await;
+    assert_eq!(fate(dir, "successor")["fate"], "settled");
+    // The fragment's other holders had claimed for it.
+    assert_eq!(fate(dir, "unclaimed")["fate"], "paid");
+    let feed = lines(&succeeds(dir, &format!("feed --node {} --genesis genesis.json --json", api(dir, "follower-0"))));
+    let messages = Vec::from_iter(feed.iter().filter(|line| line["event"] == "message"));
+    assert!(messages.len() == 1 && messages[0]["payload"] == hex::encode("deposit"), "{messages:?}");
 }
 
 /// These journals name no owner. In their last slot gateway-0 was a witness, and gateway-3 was not.
