@@ -144,6 +144,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [no-chance-to-be-ordered-again](no-chance-to-be-ordered-again.md) | When must a lost transaction have been ordered again? | |
 | [rare-seeds](rare-seeds.md) | Which faults does one simulated run in thousands find? | |
 | [ci-time](ci-time.md) | How does CI stay quick and steady? | |
+| [mutants-and-fuzzing](mutants-and-fuzzing.md) | Do the tests still catch every wrong variant, and what does fuzzing find? | |
 
 ## Measuring
 
