@@ -60,9 +60,32 @@ They had gigabit lines, blocks of 2 s, and the relay of `6b2f5c8c`. No earlier b
 
 `late-proof`, simulated whole, had its slowest after 65.
 
+## The fleet on `8cab1771`
+
+```sh
+tidewater-lab simulate scenarios/fleet.toml --out fleet --seed 9401 --set duration=16 --set warmup_s=4 \
+  --set network.line_mbit_s=1000 --set genesis.block_ms=1000 --set genesis.claim_blocks=1 --set 'fault=[
+    { at_s = 0, target = "followers", action = "kill", count = 400, for_s = 10 },
+    { at_s = 2, offset_ms = 1900, target = "leader", action = "kill", for_s = 10 },
+    { at_s = 6, offset_ms = 1000, target = "leader", action = "equivocate", for_s = 2 }]'
+```
+
+That takes 14 minutes on four shared cores. The run in bursts has seed 9402, `followers=300`, 60 of them killed, and `network.loss_burst=4`. Neither had a violation.
+
+| | 2,000 followers | 300, in bursts | Aim |
+| --- | --: | --: | --- |
+| Lag p99 of those not killed | **224** | **278** | 150; 200 |
+| Of all | **1,733** | **1,855** | |
+| Wire ratio | 1.54 | **1.68** | 1.6 |
+| The slowest proof | **996** | 20 | 500 |
+| The largest lag | 5,043 | 3,220 | 10,000 |
+| Users' p50 / p99 | 34 / 84 | 39 / 162 | |
+
+The late proof is not traced. It comes just when the ledger's next block does, so perhaps some follower had it only from the ledger.
+
 ## A proof for a follower that has just restarted
 
-The run with 997 was not replayed, but restarts can make a proof that late. These runs have 16 gateways, 300 followers, 100 transactions a second, the fleet's network and seed 1. Sixty followers come back just before a leader lies.
+The first guess for that late proof was a restart. It is wrong, since no follower restarts near the lie in the run above, but it led to another fault. These runs have 16 gateways, 300 followers, 100 transactions a second, the fleet's network and seed 1. Sixty followers come back just before a leader lies.
 
 | They restart before the lie by | The slowest proof (`21972fd2`) | With [the patch](proof-after-restart.patch) on `ffde3399` |
 | --- | --: | --: |
