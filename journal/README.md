@@ -446,6 +446,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A sign-off took an old block for a new one](bugs/sign-off-takes-an-old-block-for-a-new-one.md) | Fixed | [sign-off-on-the-ledger](sign-off-on-the-ledger.md) |
 | [A sign-off of lost disks is refused when only the ledger's clock is off](bugs/sign-off-waits-for-the-ledgers-clock.md) | Fixed | |
 | [On a slow clock a Rust signing outlived its timeout, and signed for a slot that had passed](bugs/signing-outlives-its-timeout-on-a-slow-clock.md) | Fixed | |
+| [Six seeds fail in the last campaign before 0.4.0](bugs/six-seeds-of-the-last-campaign.md) | Open | |
 | [A gateway that was slashed under 0.2.0 led after the upgrade](bugs/slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md) | Fixed | |
 | [A gateway with a slow disk delayed every promise, and stayed ready](bugs/slow-disk-delays-a-ready-gateway.md) | Fixed | [answer-before-the-sync](answer-before-the-sync.md) |
 | [A disk that is slower than the log freezes the API](bugs/slow-disk-freezes-the-api.md) | Fixed | |
