@@ -157,6 +157,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [against-the-release](against-the-release.md) | Did rebuilding the saving path make it faster on real machines? | |
 | [baseline](baseline.md) | How fast was the first version? | |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | How fast was 0.2.0, run by run? | |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | How fast was 0.4.0, run by run? | |
 | [tails](tails.md) | What are the slowest waits made of, on one machine? | |
 | [many-machines](many-machines.md) | What did runs on up to 997 machines show? | Figures for 64 gateways: [floor-and-blame](floor-and-blame.md) |
 | [interfaces](interfaces.md) | How do the ways to submit and read compare? | |
