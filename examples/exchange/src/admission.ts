@@ -6,13 +6,11 @@ import { json } from "node:stream/consumers";
 import { parseCommand } from "./command.js";
 import type { Exchange } from "./exchange.js";
 
-/** A copy that is further behind would turn funded users away. It fails, and they move to another gateway. */
-const MAX_LAG_MS = 10_000;
-
-export function admissionServer(exchange: Exchange): Server {
+/** While the copy is not current it fails, and users move to another gateway. */
+export function admissionServer(exchange: Exchange, isCurrent: () => boolean): Server {
   const judge = async (request: IncomingMessage) => {
     const { transactions } = (await json(request)) as { transactions: { sender: string; payload: string }[] };
-    if (Date.now() - exchange.total("timeMs") > MAX_LAG_MS) throw new Error("the exchange is catching up");
+    if (!isCurrent()) throw new Error("the exchange is catching up");
     return transactions.map(
       ({ sender, payload }) => exchange.objection(sender, parseCommand(Buffer.from(payload, "hex"))) ?? true,
     );

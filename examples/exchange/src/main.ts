@@ -1,12 +1,14 @@
 /** Executes the feed, and prints a line of JSON for each block and each rewind. */
 
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
 import { Client } from "@tidewater/client";
 
 import { admissionServer } from "./admission.js";
-import { Replica, type Snapshot } from "./replica.js";
+import { Lag } from "./lag.js";
+import { isComplete, Replica, type Snapshot } from "./replica.js";
 
 const USAGE = "usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]... [--state FILE] [--admit PORT]";
 
@@ -21,19 +23,36 @@ const { genesis, issuer = "", node, state, admit } = parseArgs({ options }).valu
 if (!genesis || !/^[0-9a-f]{64}$/.test(issuer)) fail(USAGE);
 
 const client = new Client(readFileSync(genesis, "utf8"), node);
-const { chain } = client.verifier;
+const { verifier } = client;
+const { chain } = verifier;
 const saved =
   state && existsSync(state) ? (JSON.parse(readFileSync(state, "utf8")) as Snapshot & { chain: string }) : undefined;
 if (saved && (saved.chain !== chain || saved.issuer !== issuer))
   fail(`${state} is the state of another chain or issuer`);
-const replica = new Replica(issuer, saved);
-const { exchange } = replica;
-if (admit) admissionServer(exchange).listen(Number(admit), "127.0.0.1");
+const resumed = saved && isComplete(saved, verifier.genesis) ? saved : undefined;
+const replica = new Replica(issuer, (slot) => verifier.epoch(slot).terms?.rules ?? verifier.genesis.version, resumed);
+const [{ exchange }, lag] = [replica, new Lag()];
+const onError = (error: Error) => console.error(error.message);
+
+async function watchEnd() {
+  for (;;) {
+    const askedMs = performance.now();
+    await client.status().then((end) => lag.noteEnd(end, askedMs), onError);
+    await sleep(1000);
+  }
+}
+
+if (admit) {
+  admissionServer(exchange, () => lag.isCurrent(performance.now())).listen(Number(admit), "127.0.0.1");
+  void watchEnd();
+}
 
 let saveAt = 0;
-for await (const event of client.feed({ after: saved?.cursor, onError: (error) => console.error(error.message) })) {
+for await (const event of client.feed({ after: resumed?.cursor, onError })) {
   replica.apply(event);
-  if (event.event === "slot_closed") {
+  if (event.event === "fragment") {
+    lag.noteExecuted({ slot: event.slot, saved: replica.at.entries }, performance.now());
+  } else if (event.event === "slot_closed") {
     const [{ entries, hash }, time_ms, trades] = [replica.at, exchange.total("timeMs"), exchange.total("trades")];
     const [bid, ask] = [exchange.book.best("buy")?.price ?? null, exchange.book.best("sell")?.price ?? null];
     console.log(JSON.stringify({ slot: event.slot, time_ms, entries, hash, trades, bid, ask }));

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 
-import type { FeedEvent } from "@tidewater/client";
+import type { FeedEvent, Genesis } from "@tidewater/client";
 
 import { parseCommand } from "./command.js";
 import { Exchange } from "./exchange.js";
@@ -21,6 +21,15 @@ export interface Snapshot extends Point {
   tables: [string, unknown][][];
 }
 
+/** A state of release 0.4.0 has no table of what is owed, and that is empty for certain only if the chain's money is below 2^53. */
+export function isComplete(
+  { tables }: Snapshot,
+  { balances, gateways, stake }: Pick<Genesis, "balances" | "gateways" | "stake">,
+): boolean {
+  const money = balances.reduce((sum, [, amount]) => sum + amount, stake * BigInt(gateways.length));
+  return tables.length > 4 || money <= Number.MAX_SAFE_INTEGER;
+}
+
 /** Executes the feed as soon as it is saved, and can go back to any event since the last final block. */
 export class Replica {
   readonly exchange: Exchange;
@@ -28,7 +37,12 @@ export class Replica {
   /** Each with the length that the journal had. The first is the end of the last final block. */
   readonly #points: (Point & { changes: number; endsBlock: boolean })[];
 
-  constructor(issuer: string, { cursor, entries = 0, hash = issuer, tables = [] }: Partial<Snapshot> = {}) {
+  /** `rulesOf` gives the version of the chain's rules in a slot that the feed has given. */
+  constructor(
+    issuer: string,
+    private readonly rulesOf: (slot: number) => number,
+    { cursor, entries = 0, hash = issuer, tables = [] }: Partial<Snapshot> = {},
+  ) {
     this.exchange = new Exchange(issuer);
     for (const [place, table] of this.exchange.tables.entries())
       for (const row of tables[place] ?? []) table.put(...row);
@@ -40,11 +54,10 @@ export class Replica {
     const { exchange, at } = this;
     switch (event.event) {
       case "slot":
-        exchange.totals.set("timeMs", event.timeMs);
-        exchange.sweep();
+        exchange.beginBlock(event.timeMs, this.rulesOf(event.slot));
         break;
       case "message":
-        exchange.mint(event.sender, "TIDE", Number(event.amount));
+        exchange.deposit(event.sender, event.amount);
         exchange.execute(event.number.toString(16).padStart(64, "0"), event.sender, parseCommand(event.payload));
         break;
       case "fragment":
@@ -69,7 +82,7 @@ export class Replica {
   /** Hashes the last block's hash with every row that this block has changed, and so commits to the whole state. */
   #hashBlock(): string {
     const changes = this.exchange.journal.slice(this.#points.findLast(({ endsBlock }) => endsBlock)?.changes);
-    const changed = new Map(this.exchange.tables.map((table) => [table, new Set<string>()]));
+    const changed = new Map(this.exchange.hashed.map((table) => [table, new Set<string>()]));
     for (const { table, key } of changes) changed.get(table)?.add(key);
     const rows = Array.from(changed, ([table, keys]) => Array.from(keys, (key) => [key, table.get(key)]));
     return createHash("sha256").update(this.at.hash).update(JSON.stringify(rows)).digest("hex");

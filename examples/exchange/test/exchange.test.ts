@@ -5,18 +5,21 @@ import type { FeedEvent } from "@tidewater/client";
 import { seeded } from "@tidewater/testing";
 
 import { held } from "../src/exchange.js";
-import { Replica, type Snapshot } from "../src/replica.js";
+import { Lag } from "../src/lag.js";
+import { isComplete, Replica, type Snapshot } from "../src/replica.js";
 import { funding, traffic } from "./traffic.js";
 
 const hash = (number: number) => number.toString(16).padStart(64, "f");
 const [issuer, ann, bob] = [hash(0xa0), hash(0xa1), hash(0xa2)];
 type Step = [sender: string, command: object | string];
 const bytes = (command: Step[1]) => Buffer.from(typeof command === "string" ? command : JSON.stringify(command));
+const ADOPTED = 100;
+const rulesOf = (slot: number) => (slot >= ADOPTED ? 6 : 5);
 let cursors = 0;
 
 /** A replica in which Ann and Bob have money. The next entry's index is 4, and an entry's id is made from its index. */
 class Bench {
-  replica = new Replica(issuer);
+  replica = new Replica(issuer, rulesOf);
   readonly events: FeedEvent[] = [];
 
   constructor(...steps: Step[]) {
@@ -40,7 +43,7 @@ class Bench {
     return this.give({ event: "fragment", timeMs, entries: steps.map(entry) });
   }
 
-  funds(owner: string): number[] {
+  funds(owner: string) {
     return [this.replica.exchange.balance(owner, "TIDE"), this.replica.exchange.balance(owner, "USD")];
   }
 }
@@ -115,12 +118,12 @@ test("through rewinds and restarts, random traffic gives the state of a plain ru
       bench.events.length = final + 1;
     } else {
       const saved = JSON.parse(JSON.stringify(bench.replica.snapshot())) as Snapshot;
-      bench.replica = new Replica(issuer, saved);
+      bench.replica = new Replica(issuer, rulesOf, saved);
       for (const event of bench.events.slice(bench.events.findIndex((event) => event.cursor === saved.cursor) + 1))
         bench.replica.apply(event);
     }
   }
-  const plain = new Replica(issuer);
+  const plain = new Replica(issuer, rulesOf);
   for (const event of bench.events) plain.apply(event);
   assert.deepEqual([bench.replica.at, contents(bench.replica)], [plain.at, contents(plain)]);
   const { book, journal } = bench.replica.exchange;
@@ -129,7 +132,7 @@ test("through rewinds and restarts, random traffic gives the state of a plain ru
   const total = { TIDE: 0, USD: 0 };
   for (const [asset, amount] of Array.from(book.rows.values(), held)) total[asset] += amount;
   for (const asset of ["TIDE", "USD"] as const)
-    for (const owner of [ann, bob]) total[asset] += plain.exchange.balance(owner, asset);
+    for (const owner of [ann, bob]) total[asset] += Number(plain.exchange.balance(owner, asset));
   assert.deepEqual(total, { TIDE: 2000, USD: 200_000 });
   assert(plain.exchange.total("trades") > 100 && (book.best("buy")?.price ?? 0) < (book.best("sell")?.price ?? 1000));
 });
@@ -141,4 +144,66 @@ test("a block's hash shows a difference in any earlier block", () => {
     return bench.replica.at.hash;
   });
   assert.notEqual(hashes[0], hashes[1]);
+});
+
+const deposit = (sender: string, amount: bigint, command: Step[1] = "") => ({
+  event: "message",
+  number: 1,
+  sender,
+  amount,
+  payload: bytes(command),
+});
+
+test("deposits of any size are credited exactly, and outlast a restart", () => {
+  const bench = new Bench();
+  bench.give({ event: "slot", slot: ADOPTED, timeMs: 2 });
+  bench.give(deposit(ann, 2n ** 63n + 1n, { op: "pay", to: bob, asset: "TIDE", amount: 1000 }));
+  bench.give(deposit(bob, 50n));
+  const { cursor } = bench.give({ event: "slot_closed" });
+  bench.replica.apply({ event: "final", cursor, length: 4 });
+  bench.replica = new Replica(issuer, rulesOf, JSON.parse(JSON.stringify(bench.replica.snapshot())) as Snapshot);
+  assert.deepEqual([bench.funds(ann)[0], bench.funds(bob)[0]], ["9223372036854775809", 2050]);
+});
+
+test("under earlier rules a deposit past 2^53 leaves the hashes of 0.4.0, and is credited once the rules change", () => {
+  const bench = new Bench();
+  bench.give({ event: "slot", slot: ADOPTED - 1, timeMs: 2 });
+  for (const owner of [bob, ann]) bench.give(deposit(owner, 2n ** 53n));
+  const { cursor } = bench.give({ event: "slot_closed" });
+  assert.equal(bench.replica.at.hash, "0494c23f66dcbd4d1d236fd9d5091453c32c1acb1befd48310395264126498fe");
+  const adopt = () => {
+    for (const event of ["slot", "slot_closed"]) bench.give({ event, slot: ADOPTED, timeMs: 3 });
+    assert.deepEqual([bench.funds(ann)[0], bench.funds(bob)[0]], ["9007199254741992", "9007199254741992"]);
+    return bench.replica.at.hash;
+  };
+  const first = adopt();
+  bench.replica.apply({ event: "rewind", cursor, length: 4 });
+  assert.equal(adopt(), first);
+});
+
+test("a state of 0.4.0 is resumed unless it may have dropped a deposit", () => {
+  const now = new Bench().replica.snapshot();
+  const old = { ...now, tables: now.tables.slice(0, 4) };
+  const genesis = (money: bigint) => ({ balances: [[ann, money] as [string, bigint]], gateways: [], stake: 1n });
+  const [small, large] = [genesis(2n ** 53n - 1n), genesis(2n ** 53n)];
+  assert.deepEqual([isComplete(old, small), isComplete(old, large), isComplete(now, large)], [true, false, true]);
+});
+
+test("a copy is current while one slot runs on, and not while it is behind or its feed stands still", () => {
+  const lag = new Lag();
+  for (let second = 0; second <= 40; second++) {
+    lag.noteEnd({ slot: 7, saved: second }, 1000 * second);
+    lag.noteExecuted({ slot: 7, saved: Math.max(0, second - 3) }, 1000 * second);
+    assert(lag.isCurrent(1000 * second));
+  }
+  for (const behind of [
+    { slot: 7, saved: 29 },
+    { slot: 6, saved: 40 },
+  ]) {
+    lag.noteExecuted(behind, 40_000);
+    assert(!lag.isCurrent(40_000));
+  }
+  lag.noteExecuted({ slot: 7, saved: 40 }, 40_000);
+  lag.noteEnd({ slot: 7, saved: 40 }, 51_000);
+  assert(!lag.isCurrent(51_000));
 });

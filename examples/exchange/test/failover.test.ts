@@ -74,7 +74,11 @@ test("copies on different followers agree on every block, through killed leaders
   await Promise.all([kill().finally(() => (end = promises.length + 100)), ...traders.map(trade)]);
 
   // A reader of the final log, from its start, says what every copy must have printed. It has the senders' own promises.
-  const [replica, log, hashes] = [new Replica(issuer.public), [] as string[], [] as string[]];
+  const [replica, log, hashes] = [
+    new Replica(issuer.public, () => client.verifier.genesis.version),
+    [] as string[],
+    [] as string[],
+  ];
   const last = Math.max(...promises.map(({ slot }) => slot));
   for await (const event of client.feed({ level: "final" })) {
     replica.apply(event);
@@ -85,7 +89,7 @@ test("copies on different followers agree on every block, through killed leaders
     [...log.entries()],
     promises.sort((a, b) => a.index - b.index).map(({ index, id }) => [index, id]),
   );
-  assert(replica.exchange.total("trades") > 10 && replica.exchange.total("TIDE") === 3001);
+  assert(replica.exchange.total("trades") > 10 && replica.exchange.supply("TIDE") === 3001);
   for (const copy of copies)
     assert.deepEqual(
       (await copy.through(last)).map(({ hash }) => hash),

@@ -1,0 +1,35 @@
+/** Whether a copy keeps up with the chain. The feed's time cannot tell: it stands still while one slot runs on. */
+
+/** A copy that is further behind would turn funded users away. */
+const MAX_LAG_MS = 10_000;
+
+export interface Progress {
+  slot: number;
+  /** How many entries are saved. */
+  saved: number;
+}
+
+/** All times are readings of one steady clock. */
+export class Lag {
+  /** Where the nodes have lately said that the log ends. */
+  #ends: (Progress & { askedMs: number })[] = [];
+  #own = { slot: 0, saved: 0, atMs: -Infinity };
+
+  noteEnd({ slot, saved }: Progress, askedMs: number) {
+    this.#ends = [...this.#recentEnds(askedMs), { slot, saved, askedMs }];
+  }
+
+  noteExecuted({ slot, saved }: Progress, atMs: number) {
+    this.#own = { slot, saved, atMs };
+  }
+
+  /** Even an idle chain grows many times a second, so a feed that stands still is of a node that is cut off. */
+  isCurrent(nowMs: number): boolean {
+    const { slot, saved, atMs } = this.#own;
+    return nowMs - atMs <= MAX_LAG_MS && this.#recentEnds(nowMs).some((end) => slot >= end.slot && saved >= end.saved);
+  }
+
+  #recentEnds(nowMs: number) {
+    return this.#ends.filter(({ askedMs }) => nowMs - askedMs <= MAX_LAG_MS);
+  }
+}
