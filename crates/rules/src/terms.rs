@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Invalid, SLOT_MS, error::require};
 
 /// The highest version of the rules that this program knows. New chains start on it.
-pub const LATEST_RULES: u32 = 5;
+pub const LATEST_RULES: u32 = 6;
 /// The first version whose epochs name their terms, and so the lowest that a running chain can adopt.
 pub const FIRST_NAMED_RULES: u32 = 5;
 /// The first whose headers have a time and a ledger height.
@@ -27,7 +27,7 @@ pub struct Terms {
     pub lookahead_slots: u64,
     /// How many blocks victims have for their claims.
     pub claim_blocks: u64,
-    /// The settings that later versions add. Empty under version 5.
+    /// The settings that later versions add. Empty under versions 5 and 6.
     #[serde(with = "hex")]
     pub extension: Vec<u8>,
 }
@@ -40,6 +40,6 @@ impl Terms {
         require((1..=1_000_000).contains(&self.claim_blocks), "claim_blocks must be from 1 to 1000000")?;
         // Epochs are part of a printed preconfirmation, which must pass through programs whose numbers are doubles.
         require(self.rules < FIRST_NAMED_RULES || self.stake < 1 << 53, "stake must be below 2^53")?;
-        require(self.extension.is_empty() || self.rules > FIRST_NAMED_RULES, "those rules have no further settings")
+        require(self.extension.is_empty() || self.rules > LATEST_RULES, "those rules have no further settings")
     }
 }

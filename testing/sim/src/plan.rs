@@ -224,10 +224,15 @@ impl Plan {
         self.faults.push(Fault { at_ms, target, action, for_ms });
     }
 
-    /// The plan that a campaign plays. Three in four have the newest rules.
+    /// The plan that a campaign plays. Two in three have the newest rules.
     pub fn of(seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
-        let version = if rng.u32(..4) > 0 { LATEST_RULES } else { rng.u32(2..LATEST_RULES) };
+        // A new version takes its plans from the one before it, so that older seeds keep theirs.
+        let version = match rng.u32(..4) {
+            0 => rng.u32(2..5),
+            _ if rng.u32(..10) == 0 => 5,
+            _ => LATEST_RULES,
+        };
         let plan = spells::add_partition(
             crate::folders::add_moves(crate::successors::add(
                 crate::adoption::add(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix),

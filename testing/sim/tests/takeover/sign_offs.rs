@@ -82,7 +82,7 @@ fn one_witnesss_seal_keeps_its_tail_and_under_the_latest_rules_it_needs_no_recor
         let mut seals = Vec::from_iter(cluster.bystanders_first().take(cluster.quorum()).map(signed_off));
         let covers_from = Slot(if has_record { 0 } else { 2 });
         seals.push(cluster.checked(Seal { covers_from, reports: reports(&tail), ..signed_off(cluster.order[0]) }));
-        let is_kept = has_record || version == LATEST_RULES;
+        let is_kept = has_record || version >= 5;
         assert_eq!(cluster.walk_to(Slot(2), &seals) == Some(tail[2].id()), is_kept, "version {version}");
     }
 }
@@ -100,7 +100,7 @@ fn only_the_leader_passes_a_tail_on_and_only_on_top_of_a_sign_offs_floor() {
                     let passed_on = reports(if id == passer { chain } else { &[] });
                     Seal { floor: floor.clone(), signed_off_below, covers_from, passed_on, ..cluster.seal(id) }
                 };
-                let counts = version == LATEST_RULES && passer == leader && covers_from == Slot(2) && *chain == kept;
+                let counts = version >= 5 && passer == leader && covers_from == Slot(2) && *chain == kept;
                 let parent = cluster.walk_to(Slot(2), &Vec::from_iter(cluster.order.iter().map(seal)));
                 assert_eq!(parent, Some(kept[1 + usize::from(counts)].id()));
             }
