@@ -29,11 +29,14 @@ use crate::{
     rejection::{ensure, valid},
 };
 
-/// A node that reaches the ledger reads the board and answers within this time.
+/// A sign-off hears every node that reaches the ledger within this time of the order.
 pub const GRACE_MS: u64 = 4_000;
 
 /// Grace periods are counted in ticks and not by the clock, so they run only while the ledger does.
 const TICK_MS: u64 = 1_000;
+/// Before a sign-off the leader proposes them only this often. That leaves 2 s for a node that has come at the last moment
+/// to read the board and answer. It is no rule, so it serves chains of every version.
+const ORDERED_TICK_MS: u64 = 1_500;
 /// The first tick may come at once, so it does not count.
 const GRACE_TICKS: u64 = GRACE_MS / TICK_MS + 1;
 /// The grace period while a tail is on its way. Its sender starts that anew by repeating its notice.
@@ -102,7 +105,7 @@ impl Stall {
     ) -> Result<(), Rejection> {
         match request {
             StallRequest::Tick => {
-                ensure(self.is_tick_due(time_ms), Rejection::NotDue)?;
+                ensure(self.is_waiting() && time_ms.abs_diff(self.ticked_ms) >= TICK_MS, Rejection::NotDue)?;
                 self.tick(schedule, tip, time_ms);
                 return Ok(());
             }
@@ -283,9 +286,14 @@ impl Stall {
         self.most_bytes = self.tails.certified_bytes;
     }
 
+    fn is_waiting(&self) -> bool {
+        self.ordered.is_some() || (self.announced.is_some() && self.announced_ticks < GRACE_TICKS)
+    }
+
+    /// Whether the leader should propose one.
     pub fn is_tick_due(&self, time_ms: u64) -> bool {
-        let is_waiting = self.ordered.is_some() || (self.announced.is_some() && self.announced_ticks < GRACE_TICKS);
-        is_waiting && time_ms.abs_diff(self.ticked_ms) >= TICK_MS
+        let is_in_grace = self.ordered.is_some() && self.quiet_ticks < GRACE_TICKS;
+        self.is_waiting() && time_ms.abs_diff(self.ticked_ms) >= if is_in_grace { ORDERED_TICK_MS } else { TICK_MS }
     }
 
     fn tick(&mut self, schedule: &Schedule, tip: &Header, time_ms: u64) {

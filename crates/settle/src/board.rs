@@ -46,23 +46,25 @@ impl Settler {
 impl Tasks<'_> {
     pub async fn watch_board(&self) {
         let (mut board, mut last) = (Arc::new(Board::default()), (self.log.checkpoint().position(), Instant::now()));
+        // The log may have stood still since long before this start, and a sign-off may be under way.
+        let mut has_read = false;
         loop {
             if self.log.checkpoint().position() != last.0 {
                 last = (self.log.checkpoint().position(), Instant::now());
             }
             let mut has_worked = false;
             // A chain can have gone on just as the last operator gave the order, so gateways always look.
-            if self.shared.config.gateway || board.is_in_use() || last.1.elapsed() >= STALLED_AFTER {
+            if self.shared.config.gateway || !has_read || board.is_in_use() || last.1.elapsed() >= STALLED_AFTER {
                 match self.visit_board(&mut board).await {
-                    Ok(worked) => has_worked = worked,
+                    Ok(worked) => (has_read, has_worked) = (true, worked),
                     Err(error) => tracing::debug!(%error, "cannot use the ledger's board"),
                 }
             }
             match self.shared.config.gateway {
                 _ if has_worked => {}
                 true if board.is_in_use() => scatter(100..250).await,
-                true => scatter(400..600).await,
-                false => scatter(800..1_600).await,
+                false if board.ordered.is_none() => scatter(800..1_600).await,
+                _ => scatter(400..600).await,
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Nodes with real stores, tied to real replicas. The protocol's part is played by appending what arrives.
 
+#[path = "settle/board.rs"]
+mod board;
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
 #[path = "settle/memory.rs"]
@@ -26,6 +28,7 @@ struct Seen {
     starts: Vec<Slot>,
     offences: Vec<Arc<Offence>>,
     schedule: Option<Schedule>,
+    boards: usize,
 }
 
 struct Node {
@@ -92,7 +95,8 @@ fn node_on(cluster: &Cluster, n: u32, disk: Arc<dyn Disk>, settler: impl FnOnce(
                     notes.lock().starts.push(checkpoint.position().slot);
                     store.start_from(checkpoint).unwrap();
                 }
-                Update::Block(_) | Update::Board(_) | Update::Posted(_) => {}
+                Update::Board(_) => notes.lock().boards += 1,
+                Update::Block(_) | Update::Posted(_) => {}
                 Update::Offence(offence) => notes.lock().offences.push(offence),
                 Update::Diverged(position) => panic!("the ledger has another fragment at {position:?}"),
             }
@@ -357,7 +361,7 @@ async fn a_node_whose_final_log_the_ledger_contradicts_is_stopped_and_does_not_s
         let (sender, mut updates) = mpsc::channel(1);
         let running = tokio::spawn(settler(&cluster, n, &dir, settings).run(log, sender));
         let mut update = within(updates.recv()).await;
-        while matches!(update, Some(Update::Schedule(_))) {
+        while matches!(update, Some(Update::Schedule(_) | Update::Board(_))) {
             update = within(updates.recv()).await;
         }
         assert!(matches!(update, Some(Update::Diverged(at)) if at.slot == Slot(5)), "{update:?}");

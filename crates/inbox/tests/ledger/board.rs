@@ -186,6 +186,22 @@ fn a_sign_off_keeps_what_was_brought_and_what_it_dropped_never_settles() {
     }
 }
 
+/// A node that reaches the ledger at the end of the grace period has yet to read the board, and to answer.
+#[test]
+fn the_ledgers_leader_leaves_two_seconds_beyond_the_grace_period() {
+    let (mut world, _) = World::stalled(5, 1);
+    world.order_as_quorum(Slot(2));
+    let mut waited_ms = 0;
+    while world.board().sign_offs.is_empty() {
+        let time_ms = world.time_ms() + waited_ms;
+        if world.state.tick_due(time_ms) {
+            world.state.apply(Command::Stall(StallRequest::Tick), time_ms).unwrap();
+        }
+        waited_ms += 10;
+    }
+    assert!(waited_ms > tidewater_inbox::GRACE_MS + 2_000, "{waited_ms}");
+}
+
 #[test]
 fn a_final_fragment_beats_a_longer_saved_rival() {
     let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 3);
