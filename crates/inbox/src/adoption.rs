@@ -21,10 +21,16 @@ use crate::{
     payment::day_blocks,
     registry::{LOCKED_WINDOWS, Registry, absent_slots},
     rejection::{ensure, valid},
+    replacement::RETIRING_RULES,
 };
 
-/// A replica that is up answers a roll call within this time.
+/// A node that is up answers a roll call within this time.
 const ANSWER_MS: u64 = 4_000;
+
+/// How many blocks old the last word of a node that answers a roll call can be.
+fn answer_blocks(genesis: &Genesis) -> u64 {
+    1 + ANSWER_MS.div_ceil(genesis.block_ms)
+}
 
 /// A node's word for the highest version of the rules that its program runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -73,7 +79,7 @@ pub struct AdoptionStatus {
     pub votes: Vec<(Terms, Vec<String>)>,
     pub quorum: u32,
     pub ordered: Option<Ordered>,
-    /// The replicas, and then the registered gateways that are not slashed.
+    /// The replicas, and then the registered gateways that are not slashed. A replaced key is listed while it has duties.
     pub nodes: Vec<NodeReadiness>,
 }
 
@@ -85,7 +91,8 @@ pub struct NodeReadiness {
     pub rules: u32,
     /// Whether it has said what the order needs or, with no order, what the newest epoch does.
     pub ready: bool,
-    /// Whether it is to speak in every block, as replicas are while one of them is not ready for an order.
+    /// Whether it is to speak in every block: a replica while one of them is not ready for an order, and a gateway's new key
+    /// until the log shows whether it lives.
     pub roll_call: bool,
     /// What it last named, if it has ever reached the ledger.
     pub release: Option<Release>,
@@ -239,7 +246,7 @@ impl Adoption {
         let silence = |key: &PublicKey| height - self.words.get(key).map_or(since, |word| word.height.max(since));
         let keys = genesis.ledger.iter().map(|replica| replica.key);
         let (ready, unready): (Vec<_>, Vec<_>) = keys.partition(|key| self.is_ready(schedule, key));
-        let up = ready.iter().filter(|key| silence(key) <= 1 + ANSWER_MS.div_ceil(genesis.block_ms)).count();
+        let up = ready.iter().filter(|key| silence(key) <= answer_blocks(genesis)).count();
         unready.iter().all(|key| silence(key) > grace_blocks && 2 * up > genesis.ledger.len())
     }
 
@@ -272,6 +279,11 @@ impl Adoption {
                 || !if has_grace { self.runs_newest(schedule, key) } else { self.is_ready(schedule, key) }
         };
         registry.lagging = Lagging(registry.gateways.values().filter(lags).map(|gateway| gateway.member.id).collect());
+        let answers = |gateway: &&Gateway| {
+            let word = self.words.get(&gateway.member.key).filter(|_| registry.is_untried_successor(gateway));
+            word.is_some_and(|word| height <= word.height + answer_blocks(genesis))
+        };
+        registry.answering = registry.gateways.values().filter(answers).map(|gateway| gateway.member.id).collect();
         for gateway in registry.gateways.values_mut().filter(|gateway| registry.lagging.has(gateway)) {
             if gateway.standing == Standing::Active && gateway.end_slot == set.end_slot {
                 gateway.standing = Standing::Absent;
@@ -309,16 +321,21 @@ impl Adoption {
         let (genesis, set) = (schedule.genesis(), newest(schedule));
         let replicas = genesis.ledger.iter().map(|replica| (&replica.name, replica.key));
         let gateways = registry.gateways.values().filter(|gateway| gateway.standing != Standing::Slashed);
+        let gateways = gateways.filter(|gateway| !registry.is_retired(gateway));
         let nodes = replicas.chain(gateways.map(|gateway| (&gateway.member.name, gateway.member.key)));
         let is_replica = |key| genesis.ledger.iter().any(|replica| replica.key == key);
         let awaits_replica = self.raising(schedule).is_some()
             && genesis.ledger.iter().any(|replica| !self.is_ready(schedule, &replica.key));
+        let awaits_successor = |key| {
+            schedule.newest_terms().rules >= RETIRING_RULES
+                && registry.by_key(&key).is_some_and(|own| registry.is_untried_successor(own))
+        };
         let node = |(name, key): (&String, PublicKey)| NodeReadiness {
             name: name.clone(),
             key,
             rules: self.runs(genesis, &key, 0),
             ready: self.is_ready(schedule, &key) && !registry.by_key(&key).is_some_and(|own| registry.is_unproven(own)),
-            roll_call: awaits_replica && is_replica(key),
+            roll_call: awaits_replica && is_replica(key) || awaits_successor(key),
             release: self.words.get(&key).map(|word| word.release),
         };
         AdoptionStatus {

@@ -105,7 +105,12 @@ impl Doubt {
 
     /// Whether this gateway was alive after `slot`, and after the last wait.
     pub fn has_signed_after(&self, id: GatewayId, slot: Slot) -> bool {
-        !self.covers(id) && self.dates.as_ref().and_then(|dates| dates.signed.get(&id)).is_some_and(|at| *at > slot)
+        !self.covers(id) && self.last_signed(id) > Some(slot)
+    }
+
+    /// The latest slot in which a batch shows this gateway alive.
+    pub fn last_signed(&self, id: GatewayId) -> Option<Slot> {
+        self.dates.as_ref()?.signed.get(&id).copied()
     }
 }
 

@@ -49,7 +49,7 @@ impl Sealer {
             // Who is live is known only from batches. Any member may be one that the waiting chain's quorum needs.
             _ if !log_moves => ids_of(last),
             Sealer::Current => sets::next(rules, registry, last.end_slot),
-            _ => sets::by_quorum(registry, last.end_slot, &BTreeSet::new()).ids(),
+            _ => sets::by_quorum(rules, registry, last.end_slot, &BTreeSet::new()).ids(),
         }
     }
 

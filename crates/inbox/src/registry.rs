@@ -121,6 +121,9 @@ pub(crate) struct Registry {
     pub stakers: BTreeMap<GatewayId, GatewayId>,
     #[borsh(skip)]
     pub unproven: BTreeSet<GatewayId>,
+    /// The new keys whose nodes answer the roll call, as of the block that is being sealed. No snapshot has it.
+    #[borsh(skip)]
+    pub answering: BTreeSet<GatewayId>,
 }
 
 impl Registry {
@@ -139,6 +142,7 @@ impl Registry {
             owners: Owners::default(),
             stakers: BTreeMap::new(),
             unproven: BTreeSet::new(),
+            answering: BTreeSet::new(),
         }
     }
 

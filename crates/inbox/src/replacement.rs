@@ -9,6 +9,8 @@ use crate::{
     rejection::{ensure, valid},
 };
 
+/// The first version of the rules under which a replaced key leaves the set whenever the chain runs.
+pub(crate) const RETIRING_RULES: u32 = 6;
 /// One stake must not fill the registry.
 const MAX_FORMER_KEYS: usize = 3;
 
@@ -26,6 +28,17 @@ impl Registry {
     /// Whether its key has yet to sign anything for the ledger. An owner can mistype one, or name another's.
     pub fn is_unproven(&self, gateway: &Gateway) -> bool {
         self.unproven.contains(&gateway.member.id)
+    }
+
+    /// Whether this is a new key of which the log has shown neither a signature nor a missed turn.
+    pub fn is_untried_successor(&self, gateway: &Gateway) -> bool {
+        let is_untried = !gateway.seen && gateway.missed_turns == 0 && gateway.standing != Standing::Slashed;
+        is_untried && !self.backed_by(gateway.member.id).is_empty()
+    }
+
+    /// Whether this is a replaced key whose last duty has settled, so that nobody needs its node.
+    pub fn is_retired(&self, gateway: &Gateway) -> bool {
+        self.stakers.contains_key(&gateway.member.id) && gateway.unlock_height.is_some()
     }
 
     pub fn note_proven(&mut self, key: &PublicKey) {

@@ -1,10 +1,15 @@
 //! Who is in the next set of gateways.
 
+mod retiring;
+
 use std::collections::BTreeSet;
 
 use tidewater_rules::{GatewayId, MAX_GATEWAYS, MIN_GATEWAYS, Member, Slot, quorum};
 
-use crate::{Gateway, Standing, adoption::Lagging, doubt::Doubt, registry::Registry, trial::Trial, zones};
+use crate::{
+    Gateway, Standing, adoption::Lagging, doubt::Doubt, registry::Registry, replacement::RETIRING_RULES, trial::Trial,
+    zones,
+};
 
 /// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
 const RUNNABLE_SHARE: usize = 3;
@@ -26,7 +31,7 @@ pub(crate) struct Set<'a> {
 pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
     let mut waiting = BTreeSet::new();
     loop {
-        let set = by_quorum(registry, first_slot, &waiting);
+        let set = by_quorum(rules, registry, first_slot, &waiting);
         let (changes, standing) =
             if set.added.is_empty() { (&set.released, Standing::Leaving) } else { (&set.added, Standing::Active) };
         if changes.is_empty() {
@@ -50,11 +55,21 @@ pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot) -> Vec<Gat
 
 /// A set that cannot form a quorum would stop the chain for good, so gateways join and leave only as fast as those known
 /// to be live still make one, with one to spare. Those in `waiting` do not change its size.
-pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &BTreeSet<GatewayId>) -> Set<'a> {
-    let (members, outside) = registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
+pub(crate) fn by_quorum<'a>(
+    rules: u32,
+    registry: &'a Registry,
+    first_slot: Slot,
+    waiting: &BTreeSet<GatewayId>,
+) -> Set<'a> {
+    let (members, mut outside): (Vec<_>, _) =
+        registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
     let (added, released) = Default::default();
     let Registry { doubt, lagging, .. } = registry;
     let mut set = Set { members, added, released, first_slot, doubt, lagging, asked_at: None };
+    if rules >= RETIRING_RULES {
+        set.retire_replaced_keys(registry);
+        outside.retain(|gateway| set.seat_of(gateway.member.id).is_none());
+    }
     while let Some(at) = set.least_useful(None).filter(|_| set.members.len() > MIN_GATEWAYS) {
         set.change(Some(at), None);
     }
@@ -89,6 +104,10 @@ pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &
 impl<'a> Set<'a> {
     pub fn ids(&self) -> Vec<GatewayId> {
         self.members.iter().map(|gateway| gateway.member.id).collect()
+    }
+
+    fn seat_of(&self, id: GatewayId) -> Option<usize> {
+        self.members.iter().position(|gateway| gateway.member.id == id)
     }
 
     fn live(&self) -> impl Iterator<Item = GatewayId> {

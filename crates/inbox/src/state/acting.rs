@@ -44,7 +44,10 @@ impl State {
                 let member = &mut self.registry.operated_by(&key)?.member;
                 (member.address, member.api) = (address, api);
                 let id = member.id;
-                self.registry.owners.note(self.registry.staker(id), OrderKind::ChangeAddress, height);
+                // The thief of a replaced key must not hide what has been ordered about the stake.
+                if self.registry.staker(id) == id {
+                    self.registry.owners.note(id, OrderKind::ChangeAddress, height);
+                }
             }
             Action::Rejoin => match self.registry.operated_by(&key)? {
                 // A node does this by itself, and it undoes nobody's order.

@@ -15,6 +15,7 @@ mod owners;
 mod proofs;
 mod queries;
 mod queue;
+mod retiring;
 mod slashing;
 mod world;
 mod zones;

@@ -12,54 +12,54 @@ use crate::{
     world::{REPORTER, STAKE, TREASURY, World, key, promise, public, registration},
 };
 
-const OWNER: u32 = 6_000;
-const THIEF: u32 = 6_001;
+pub const OWNER: u32 = 6_000;
+pub const THIEF: u32 = 6_001;
 /// The lookahead and ten claim windows.
 const NOTICE_BLOCKS: u64 = 24;
 /// Long enough for the ledger to publish an epoch with any change that it can make.
-const TWO_EPOCHS: u64 = 36;
+pub const TWO_EPOCHS: u64 = 36;
 
 impl World {
     /// With [`OWNER`] as the owner of every gateway.
-    fn owned(version: u32, gateways: u32) -> World {
+    pub fn owned(version: u32, gateways: u32) -> World {
         let mut world = World::of_version(version, gateways);
         (0..gateways).for_each(|id| _ = world.order(id, Action::NameOwner(Some(public(OWNER)))).unwrap());
         world.run(2 * NOTICE_BLOCKS + 2);
         world
     }
 
-    fn entry(&self, id: GatewayId) -> Option<&Gateway> {
+    pub fn entry(&self, id: GatewayId) -> Option<&Gateway> {
         self.state.gateways().find(|gateway| gateway.member.id == id)
     }
 
-    fn draft(&self, gateway: GatewayId, action: OwnerAction) -> OwnerOrder {
+    pub fn draft(&self, gateway: GatewayId, action: OwnerAction) -> OwnerOrder {
         let (name, number) = (self.entry(gateway).unwrap().member.name.clone(), self.state.ownership(gateway).1.orders);
         OwnerOrder { owner: public(OWNER), gateway, name, number, until_ms: self.time_ms() + DAY_MS, action }
     }
 
-    fn submit(&mut self, signer: u32, order: &OwnerOrder) -> Result<GatewayId, Rejection> {
+    pub fn submit(&mut self, signer: u32, order: &OwnerOrder) -> Result<GatewayId, Rejection> {
         let signature = order.sign(&self.chain, &key(signer));
         let outcome = self.request(Request::OwnerOrder { order: order.clone(), signature })?;
         let Outcome::Done { gateway: Some(id) } = outcome else { panic!("{outcome:?}") };
         Ok(id)
     }
 
-    fn decide(&mut self, gateway: GatewayId, action: OwnerAction) -> Result<GatewayId, Rejection> {
+    pub fn decide(&mut self, gateway: GatewayId, action: OwnerAction) -> Result<GatewayId, Rejection> {
         self.submit(OWNER, &self.draft(gateway, action))
     }
 
     /// Replaces a key by that of the next id, whose node is running.
-    fn replace(&mut self, old: GatewayId, new: GatewayId) {
+    pub fn replace(&mut self, old: GatewayId, new: GatewayId) {
         assert_eq!(self.decide(old, replacement(new)), Ok(new));
         self.start(new);
     }
 
-    fn start(&mut self, node: u32) {
+    pub fn start(&mut self, node: u32) {
         assert!(self.state.adoption().awaits_word(&public(node), LATEST_RULES));
         self.request(Request::readiness(&self.chain, &key(node), LATEST_RULES, self.state.height())).unwrap();
     }
 
-    fn run_until(&mut self, is_done: impl Fn(&World) -> bool) {
+    pub fn run_until(&mut self, is_done: impl Fn(&World) -> bool) {
         let end = self.now + 400;
         while !is_done(self) {
             assert!(self.now < end, "it never happens");
@@ -67,13 +67,13 @@ impl World {
         }
     }
 
-    fn false_arms(&self, liar: GatewayId, slot: Slot) -> Offence {
+    pub fn false_arms(&self, liar: GatewayId, slot: Slot) -> Offence {
         let arm = |slot| ArmVote::sign(&self.chain, &key(liar), liar, slot, Slot(0));
         Offence::ConflictingArms { armed: arm(slot), denial: arm(slot + 1) }
     }
 }
 
-fn replacement(node: u32) -> OwnerAction {
+pub fn replacement(node: u32) -> OwnerAction {
     OwnerAction::ReplaceKey { key: public(node), address: "new.invalid:1".into(), api: "http://new.invalid".into() }
 }
 
@@ -81,7 +81,7 @@ fn withdrawal() -> OwnerAction {
     OwnerAction::Withdraw { to: public(OWNER) }
 }
 
-fn says<T: std::fmt::Debug>(verdict: Result<T, Rejection>, text: &str) -> bool {
+pub fn says<T: std::fmt::Debug>(verdict: Result<T, Rejection>, text: &str) -> bool {
     verdict.unwrap_err().to_string().contains(text)
 }
 

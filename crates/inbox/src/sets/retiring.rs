@@ -1,0 +1,45 @@
+//! Taking replaced keys out of the set.
+//!
+//! Such a key may be stolen, and its thief decides whether it looks live. So it goes before any other change is made, and
+//! without the spare member that those need.
+
+use tidewater_rules::{GatewayId, MAX_LIARS, MIN_GATEWAYS, quorum};
+
+use super::Set;
+use crate::{Gateway, Standing, registry::Registry};
+
+impl<'a> Set<'a> {
+    pub(super) fn retire_replaced_keys(&mut self, registry: &'a Registry) {
+        for old in self.ids().into_iter().filter(|id| registry.staker(*id) != *id) {
+            let successor = registry.gateways.get(&registry.staker(old));
+            let Some(successor) = successor.filter(|gateway| gateway.standing != Standing::Slashed) else { continue };
+            let at = self.seat_of(old).expect("only earlier keys have gone");
+            let wants_seat = self.lagging.treats_as(successor) == Standing::Active;
+            if !wants_seat && self.members.len() > MIN_GATEWAYS && self.bears(Some(at), None) {
+                self.change(Some(at), None);
+            } else if self.can_seat(registry, at, successor) {
+                // A leaver's new key gets here too, if the set cannot do without its seat.
+                self.change(Some(at), Some(successor));
+            }
+        }
+    }
+
+    /// As many new keys may be untried as there may be liars. Further ones enter at the pace of newcomers, so that a mistake
+    /// in all of their settings shows before the quorum depends on them.
+    fn can_seat(&self, registry: &Registry, at: usize, successor: &Gateway) -> bool {
+        let untried = self.members.iter().filter(|gateway| registry.is_untried_successor(gateway)).count();
+        untried < MAX_LIARS
+            && !self.lagging.has(successor)
+            && (self.bears(Some(at), Some(successor)) || self.bears_by_roll_call(registry, at, successor))
+    }
+
+    /// A key can sign nothing in the log before it has a seat. So where the quorum needs the seat, a new key counts while its
+    /// node answers the ledger's roll call. The set then loses no live member, so it does not matter who has died in a wait.
+    fn bears_by_roll_call(&self, registry: &Registry, at: usize, successor: &Gateway) -> bool {
+        let Some(since) = self.date_of(Some(at), Some(successor)) else { return false };
+        let is_up = |id: &GatewayId| registry.answering.contains(id) || self.doubt.last_signed(*id) > Some(since);
+        let staying = self.ids().into_iter().filter(|id| *id != self.members[at].member.id);
+        registry.answering.contains(&successor.member.id)
+            && staying.filter(is_up).count() + 1 >= quorum(self.members.len())
+    }
+}
