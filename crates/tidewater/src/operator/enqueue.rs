@@ -8,7 +8,7 @@ use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Outcome};
 use tidewater_ledger_client::Client;
 
-use super::membership::Retry;
+use super::membership::{Repeat, Retry};
 use crate::user::Payload;
 
 #[derive(clap::Args)]
@@ -31,9 +31,15 @@ pub struct Args {
 }
 
 pub async fn run(Args { genesis, key, amount, json, retry, payload }: Args) -> Result<()> {
+    let payload = payload.bytes()?;
+    // In hex, since a pipe can be read only once, a file can change, and not all bytes can be printed.
+    let (hex, paths) =
+        (hex::encode(&payload), [format!("--genesis={}", genesis.display()), format!("--key={}", key.display())]);
+    let mut words = vec!["enqueue", &paths[0], &paths[1], "--hex", &hex];
+    words.extend(json.then_some("--json"));
+    let (repeat, action) = (Repeat::of(&words).with("--amount", amount), Action::Enqueue { amount, payload });
     let (ledger, key) = (Client::new(read_genesis(&genesis)?), keys::load(&key)?);
-    let action = Action::Enqueue { amount, payload: payload.bytes()? };
-    let Outcome::Queued(number) = retry.place(&ledger, &key, action, &[]).await? else {
+    let Outcome::Queued(number) = retry.place(&ledger, &key, action, &[], repeat).await? else {
         bail!("the ledger has taken the order, and has not said the message's number");
     };
     if json {

@@ -88,10 +88,8 @@ pub async fn run(args: Args) -> Result<()> {
     let ledger = Client::new(genesis);
     let terms = ledger.adoption().await.context("cannot use the ledger that the genesis file names")?.terms;
     ensure!(terms.rules <= LATEST_RULES, "the chain has version {} of the rules; upgrade this program", terms.rules);
-    let stake = args.stake.unwrap_or(terms.stake);
-    ensure!(stake >= terms.stake, "the stake must be at least {}", terms.stake);
     let folder = Folder::open(&args.dir, ledger.genesis())?;
-    join(&args, &folder, &ledger, stake, payer.as_ref()).await.map_err(|error| match error.downcast_ref() {
+    join(&args, &folder, &ledger, terms.stake, payer.as_ref()).await.map_err(|error| match error.downcast_ref() {
         Some(LedgerError::Unavailable(_)) => {
             error.context("the join is not finished; the same command goes on with it")
         }
@@ -103,7 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn join(args: &Args, folder: &Folder, ledger: &Client, stake: u64, payer: Option<&SecretKey>) -> Result<()> {
+async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: Option<&SecretKey>) -> Result<()> {
     let (key, name, api) = (&folder.key, &args.name, args.api());
     let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
     if let Some(entry) = gateways.iter().rfind(|gateway| gateway.member.key == key.public()) {
@@ -112,6 +110,9 @@ async fn join(args: &Args, folder: &Folder, ledger: &Client, stake: u64, payer: 
         println!("{name} is registered already, as gateway {}.", entry.member.id);
         return Ok(());
     }
+    // Only now, since a stake that has been raised does not bind a gateway which is registered.
+    let stake = args.stake.unwrap_or(least);
+    ensure!(stake >= least, "the stake must be at least {least}");
     let members = gateways.iter().map(|gateway| &gateway.member);
     ensure!(members.clone().all(|member| member.name != *name), "another gateway has the name {name}");
 

@@ -1,15 +1,17 @@
 //! `tidewater gateway` and `tidewater transfer`: orders to the base ledger.
 
-use std::{env, path::PathBuf};
+mod retry;
 
-use anyhow::{Context, Result, bail};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+pub use retry::{Repeat, Retry};
 use tidewater_client::{keys, read_genesis};
-use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query, Rejection};
-use tidewater_ledger_client::{Client, Error};
-use tidewater_rules::{PublicKey, SecretKey, Slot, naming::zone_among};
+use tidewater_inbox::{Action, Gateway, Outcome, Query};
+use tidewater_ledger_client::Client;
+use tidewater_rules::{PublicKey, Slot, naming::zone_among};
 
 use super::{NodeArgs, moving, owner::OwnerKey};
-use crate::supervisor::until_interrupted;
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -17,52 +19,6 @@ pub struct GatewayArgs {
     command: Command,
     #[command(flatten)]
     retry: Retry,
-}
-
-#[derive(clap::Args)]
-pub struct Retry {
-    /// Finish the order of an earlier command that printed this id, in place of making a new one.
-    #[arg(long, value_name = "ID", global = true)]
-    order: Option<OrderId>,
-}
-
-impl Retry {
-    /// Places the order. If its outcome stays unknown, the error has the command that finishes it.
-    ///
-    /// `earlier` are the other actions that the same command may have signed under the id.
-    pub async fn place(&self, ledger: &Client, key: &SecretKey, action: Action, earlier: &[Action]) -> Result<Outcome> {
-        let id = match self.order {
-            Some(id) => id,
-            None => ledger.new_order_id(key.public()).await?,
-        };
-        let ordering = async {
-            // An id that is taken has its verdict, so the later tries only ask for that.
-            for action in [&action].into_iter().chain(earlier) {
-                match ledger.order_as(id, key, action.clone()).await {
-                    Err(Error::Rejected(Rejection::Invalid(why))) if why == OrderId::TAKEN => {}
-                    answer => return Ok(answer),
-                }
-            }
-            bail!(
-                "order {id} was given with other details, and may have been carried out with those. \
-                 To learn its outcome, repeat it with the arguments and the configuration that it had."
-            )
-        };
-        let why = match until_interrupted(ordering).await? {
-            Some(Ok(outcome)) => return Ok(outcome),
-            Some(Err(refused @ Error::Rejected(_))) => return Err(refused.into()),
-            Some(Err(unknown)) => unknown.to_string(),
-            None => "interrupted".into(),
-        };
-        let mut words = Vec::from_iter(env::args_os().map(|word| word.to_string_lossy().into_owned()));
-        if self.order.is_none() {
-            words.extend(["--order".into(), id.to_string()]);
-        }
-        bail!(
-            "{why}\nThe order may have been carried out, so a new one could act twice. This carries it out exactly once:\n{}",
-            shlex::try_join(words.iter().map(String::as_str))?
-        )
-    }
 }
 
 #[derive(clap::Subcommand)]
@@ -138,9 +94,8 @@ pub struct TransferArgs {
 }
 
 pub async fn transfer(TransferArgs { genesis, key, to, amount, retry }: TransferArgs) -> Result<()> {
-    retry
-        .place(&Client::new(read_genesis(&genesis)?), &keys::load(&key)?, Action::Transfer { to, amount }, &[])
-        .await?;
+    let (ledger, key) = (Client::new(read_genesis(&genesis)?), keys::load(&key)?);
+    retry.place(&ledger, &key, Action::Transfer { to, amount }, &[], Repeat::as_typed()).await?;
     println!("Paid {amount} to {to}. The next block shows it.");
     Ok(())
 }
@@ -171,11 +126,12 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     | Show(node)) = &command;
     let config = node.gateway()?;
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
-    let mut earlier = Vec::new();
+    let (mut earlier, mut repeat) = (Vec::new(), Repeat::as_typed());
     let (action, effect) = match command {
         Register { zone, addresses, stake, owner, .. } => {
             let terms = ledger.adoption().await?.terms;
             let stake = stake.unwrap_or(terms.stake);
+            repeat = repeat.with("--stake", stake);
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
             let register = |name: &str, zone: &str| registration(name, zone, &addresses, stake, owner);
@@ -195,7 +151,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
         }
         Update { addresses: Addresses { address, api }, .. } => {
             let action = Action::ChangeAddress { address: address.clone(), api: api.clone() };
-            retry.place(&ledger, &key, action, &[]).await?;
+            retry.place(&ledger, &key, action, &[], repeat).await?;
             println!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
             return moving::until_listed(&ledger, key.public(), &address, &api).await;
         }
@@ -213,7 +169,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             return Ok(());
         }
     };
-    match retry.place(&ledger, &key, action, &earlier).await? {
+    match retry.place(&ledger, &key, action, &earlier, repeat).await? {
         Outcome::Done { gateway: Some(id) } => println!("Accepted, as gateway {id}. {effect}"),
         _ => println!("Accepted. {effect}"),
     }

@@ -8,7 +8,10 @@ use tidewater_inbox::{Action, AdoptionStatus};
 use tidewater_ledger_client::Client;
 use tidewater_rules::Terms;
 
-use super::{NodeArgs, membership::Retry};
+use super::{
+    NodeArgs,
+    membership::{Repeat, Retry},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -87,7 +90,7 @@ async fn vote(node: &NodeArgs, changes: &Changes, retry: &Retry) -> Result<()> {
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
     let status = ledger.adoption().await?;
     let terms = changes.of(status.terms);
-    retry.place(&ledger, &key, Action::Adopt(terms.clone()), &[]).await?;
+    retry.place(&ledger, &key, Action::Adopt(terms.clone()), &[], Repeat::as_typed()).await?;
     println!("Voted for {}. It takes {} such votes; `tidewater rules show` counts them.", words(&terms), status.quorum);
     Ok(())
 }

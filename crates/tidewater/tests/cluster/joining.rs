@@ -112,3 +112,18 @@ async fn joins_that_are_killed_or_overlap_pay_one_stake() {
     says(&bench, &copies[0], "as gateway 9").await;
     assert_eq!(balance(&bench, SecretKey::from_seed(BANK).public()).await, 3 * STAKE);
 }
+
+#[tokio::test]
+async fn a_join_can_be_repeated_after_the_stake_has_been_raised() {
+    let (bench, ports) = (funded_chain().await, Ports::claim(2).unwrap());
+    let line = |name| format!("{} --key bank.key --stake {STAKE}", join_line(&ports, name, name));
+    says(&bench, &line("oslo"), "as gateway 8").await;
+    for node in bench.cluster.with_role(Role::Gateway) {
+        says(&bench, &format!("rules adopt --stake {} --config {}", 2 * STAKE, node.config.display()), "Voted").await;
+    }
+    let ledger = Client::new(read_genesis(&bench.cluster.genesis).unwrap());
+    eventually("the stake is raised", async || ledger.adoption().await.ok().filter(|now| now.terms.stake > STAKE))
+        .await;
+    says(&bench, &line("oslo"), "registered already").await;
+    says(&bench, &line("bergen"), "must be at least").await;
+}

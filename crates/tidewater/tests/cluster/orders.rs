@@ -1,10 +1,12 @@
 //! The commands that send orders, through a line that loses what the test chooses.
 
 use std::{
+    ffi::OsStr,
     fs,
     net::SocketAddr,
+    os::unix::ffi::OsStrExt,
     path::PathBuf,
-    process::Stdio,
+    process::{Command, Stdio},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -102,7 +104,9 @@ impl Bank {
         let cluster = plan.write(dir, dir, PROGRAM.as_ref()).unwrap();
         let node = cluster.with_role(Role::Ledger).next().unwrap();
         tidewater_node::init(&Config::load(&node.config).unwrap()).unwrap();
-        let (payee, line) = (keys::generate().public(), Arc::new(Mutex::new((Line::Sound, 0))));
+        // Its bytes must fit in an argument.
+        let payee = std::iter::repeat_with(|| keys::generate().public()).find(|key| !key.0.contains(&0)).unwrap();
+        let line = Arc::new(Mutex::new((Line::Sound, 0)));
         let shared = line.clone();
         let listener = Listener::bind(front, &keys::load(&Config::load(&node.config).unwrap().key).unwrap()).unwrap();
         let mut dial = Dial::new(&read_genesis(&cluster.genesis).unwrap().ledger[0], Default::default(), None);
@@ -131,10 +135,13 @@ impl Bank {
 
     /// Starts a transfer, and returns once the line has harmed its order.
     async fn start_on(&self, line: Line) -> Process {
+        self.start_command_on(line, &mut command(self.folder.path(), &self.transfer())).await
+    }
+
+    async fn start_command_on(&self, line: Line, command: &mut Command) -> Process {
         *self.line.lock().unwrap() = (line, 0);
-        let (dir, mut transfer) = (self.folder.path(), command(self.folder.path(), &self.transfer()));
-        let process =
-            Process::spawn(transfer.stdout(Stdio::null()).stderr(fs::File::create(dir.join("said")).unwrap()));
+        let said = fs::File::create(self.folder.path().join("said")).unwrap();
+        let process = Process::spawn(command.stdout(Stdio::null()).stderr(said));
         eventually("the order has left", async || (self.line.lock().unwrap().1 > 0).then_some(())).await;
         process
     }
@@ -252,5 +259,25 @@ async fn an_update_of_the_api_alone_waits_for_its_block() {
         assert!(order("update", api).contains("A block has it"));
         let shown = succeeds(dir, &format!("gateway show {config}"));
         assert!(shown.contains(api), "{shown}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_that_enqueue_prints_finishes_the_same_deposit() {
+    let bank = Bank::open(10).await;
+    let (dir, payee) = (bank.folder.path(), &bank.payee.0[..]);
+    // The line knows the order by the payee's bytes.
+    let (dashed, file) = ([b"-\xff", payee].concat(), dir.join("message"));
+    let ways = [[OsStr::new("--"), OsStr::from_bytes(&dashed)], [OsStr::new("--file"), file.as_os_str()]];
+    for (number, words) in ways.iter().enumerate() {
+        fs::write(&file, payee).unwrap();
+        let mut enqueue = command(dir, "enqueue --genesis genesis.json --key payer.key --amount 500");
+        let enqueue = bank.start_command_on(Line::LosesAnswer, enqueue.args(words)).await;
+        assert!(!enqueue.stop(Signal::INT).await.success());
+        bank.mend();
+        fs::write(&file, "the next message").unwrap();
+        let retry = shlex::split(bank.said().lines().last().unwrap()).unwrap();
+        let said = succeeds(dir, &retry[1..].join(" "));
+        assert!(said.starts_with(&format!("Queued as message {number}.")), "{said}");
     }
 }
