@@ -1,16 +1,11 @@
 //! Key files, for users and nodes alike: JSON with a version, the public key and the secret seed.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::Path,
-};
+use std::{fs, io, os::unix::fs::PermissionsExt, path::Path};
 
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Hash, PublicKey, SecretKey};
 
-use crate::files::{about, invalid};
+use crate::files::{about, create_private, invalid};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,13 +29,7 @@ pub fn create(path: &Path) -> io::Result<SecretKey> {
 pub fn create_from_seed(path: &Path, seed: [u8; 32]) -> io::Result<SecretKey> {
     let key = SecretKey::from_seed(seed);
     let text = serde_json::to_string_pretty(&KeyFile { version: 1, public: key.public(), seed: Hash(seed) })?;
-    let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(format!("{text}\n").as_bytes())?;
-        file.sync_all()?;
-        File::open(path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
-    };
-    write().map_err(|error| match error.kind() {
+    create_private(path, format!("{text}\n").as_bytes()).map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => {
             io::Error::new(error.kind(), format!("{} already exists, and a key is never overwritten", path.display()))
         }

@@ -115,10 +115,8 @@ pub trait Disk: Send + Sync {
     fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         let temporary = path.with_added_extension("tmp");
         let file = self.open(&temporary, Mode::Write)?;
-        file.set_size(0)?;
-        file.write_at(0, bytes)?;
-        file.sync()?;
-        self.rename(&temporary, path)?;
+        let written = file.set_size(0).and_then(|()| file.write_at(0, bytes)).and_then(|()| file.sync());
+        written.and_then(|()| self.rename(&temporary, path)).inspect_err(|_| _ = self.remove(&temporary))?;
         self.sync_dir(parent(path))
     }
 

@@ -138,3 +138,13 @@ fn a_reused_file_shrinks_to_its_segment() {
     assert!(model.matches(&recovered) && model.votes == recovered.votes);
     rig.check_reads(&model, &mut rng, false);
 }
+
+#[test]
+fn a_replacement_that_fails_keeps_the_old_file_and_takes_no_room() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+    let path = dir.path().join("file");
+    disk.replace(&path, b"old").unwrap();
+    disk.set_failing_syncs(true);
+    disk.replace(&path, b"new").unwrap_err();
+    assert_eq!((OsDisk.list(dir.path()).unwrap(), fs::read(&path).unwrap()), (vec!["file".into()], b"old".into()));
+}

@@ -117,3 +117,13 @@ fn a_genesis_refuses_founders_that_cannot_run() {
     replace_in(&dir.join("genesis.json"), "host-1.test", "host-2.test");
     read_genesis(&dir.join("genesis.json")).expect("a file that exists opens");
 }
+
+#[test]
+fn a_key_that_could_not_be_written_leaves_nothing_and_can_be_made_again() {
+    let folder = Folder::new();
+    let dir = folder.path();
+    let no_room = ["-c", "trap '' XFSZ; ulimit -f 0; exec \"$0\" key new user.key", PROGRAM];
+    assert!(!std::process::Command::new("sh").args(no_room).current_dir(dir).output().unwrap().status.success());
+    assert_eq!(fs::read_dir(dir).unwrap().count(), 0);
+    succeeds(dir, "key new user.key");
+}

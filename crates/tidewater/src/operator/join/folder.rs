@@ -1,7 +1,6 @@
 //! A joining gateway's files. Each appears whole or not at all, and nothing that a person has written is replaced.
 
 use std::{
-    fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
 };
@@ -41,10 +40,7 @@ impl Folder {
         let is_same_chain = read_genesis(&genesis_file)?.chain().hash == genesis.chain().hash;
         ensure!(is_same_chain, "{} is of another chain; join with a new folder", genesis_file.display());
         if !key_file.exists() {
-            let unfinished = key_file.with_added_extension("unfinished");
-            _ = fs::remove_file(&unfinished);
-            keys::create(&unfinished)?;
-            OsDisk.rename(&unfinished, &key_file)?;
+            keys::create(&key_file)?;
         }
         // Before anything is paid to the key.
         OsDisk.sync_dir(key_file.parent().unwrap_or(dir))?;
