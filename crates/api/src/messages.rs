@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater_client::wire::{Messages, MessagesFrom, RpcError};
+use tidewater_client::wire::{Cause, Messages, MessagesFrom, RpcError};
 use tidewater_rules::{Block, Hash, Queue};
 
 use crate::{Backend, Ledger, listener::Peer};
@@ -31,12 +31,17 @@ impl KeptMessages {
 
     /// Searches the blocks, from `height` back, for the one that has queued the message.
     async fn fetch(&self, ledger: &dyn Ledger, asked: MessagesFrom) -> Result<Option<Arc<Messages>>, RpcError> {
-        let block = ledger.block(Some(asked.height)).await?;
+        let block = match ledger.block(Some(asked.height)).await? {
+            None => ledger.block(None).await?.filter(|latest| latest.value.height <= asked.height),
+            block => block,
+        };
         let Some(mut block) = block.filter(|block| count(block.value.queue) > asked.number) else { return Ok(None) };
         let (mut below, mut before, mut stride) = (0, None, 1u64);
         while below + 1 < block.value.height {
             let height = block.value.height.saturating_sub(stride).max(block.value.height.midpoint(below));
-            let Some(tried) = ledger.block(Some(height)).await? else { return Ok(None) };
+            let lacked =
+                || RpcError::new(Cause::LedgerUnavailable, format!("the ledger does not give its block {height}"));
+            let tried = ledger.block(Some(height)).await?.ok_or_else(lacked)?;
             match count(tried.value.queue) > asked.number {
                 true => (block, stride) = (tried, stride.saturating_mul(2)),
                 false => (below, before) = (height, tried.value.queue),

@@ -82,7 +82,7 @@ impl Client {
     pub async fn ledger(&self, query: Query) -> Result<(Block, Page), Error> {
         self.newest(|node| async move {
             let state: LedgerState =
-                node.call_within("tw_ledger", LedgerQuery { query: Some(query) }, LEDGER_TIME).await?;
+                node.download("tw_ledger", LedgerQuery { query: Some(query) }, LEDGER_TIME).await?;
             self.verifier().check(&*state.block)?;
             Ok((state.block.value, state.answer.verify(&query, &state.block.value)?))
         })
@@ -107,7 +107,7 @@ impl Client {
         let backing = if is_long { Backing::None } else { promise.backing.clone() };
         let asked = &FateOf { promise: Promise { backing, path: promise.path.clone(), ..*promise } };
         self.newest(|node| async move {
-            let judgement: Judgement = node.call_within("tw_fate", asked, LEDGER_TIME).await?;
+            let judgement: Judgement = node.download("tw_fate", asked, LEDGER_TIME).await?;
             let fate = self.checked(|verifier| judgement.derive(promise, &verifier.schedule())).await?;
             require(is_long || fate == judgement.fate, "the evidence shows another fate")?;
             Ok((judgement.block.value, fate))

@@ -38,6 +38,8 @@ pub(crate) const SMALL_CALL_BYTES: usize = 8 << 10;
 /// On a slower line the largest transaction would outlast a node's own patience.
 const UPLOAD_BYTES_PER_MS: usize = 24;
 
+type HttpRequest = hyper::http::Result<Request<Full<Bytes>>>;
+
 #[derive(Serialize)]
 struct Call<'a, P> {
     jsonrpc: &'a str,
@@ -105,6 +107,17 @@ impl Rpc {
         self.call_at("", method, params, limit).await
     }
 
+    /// Calls a method whose answer can be as large as a page. Its first byte may take up to `limit`.
+    pub(crate) async fn download<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl Serialize,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        let (status, body) = self.transfer(self.posting("", encode_call(method, params)?), limit).await?;
+        self.result(status, &body)
+    }
+
     /// A large call of `bytes`, which may take `limit` once it has left. The time to send it is given only to a node that answers
     /// a small call meanwhile, since the kernel does not tell a slow line from a silent node.
     pub(crate) async fn upload<T: DeserializeOwned>(
@@ -159,10 +172,13 @@ impl Rpc {
         Ok(responses.into_iter().map(|response| self.unpack(status, Some(response))).collect())
     }
 
+    fn posting(&self, path: &str, body: String) -> HttpRequest {
+        Request::post(format!("{}/{path}", self.address)).header(CONTENT_TYPE, "application/json").body(body.into())
+    }
+
     async fn post(&self, path: &str, body: String, limit: Duration) -> Result<(StatusCode, Vec<u8>), Error> {
-        let request = Request::post(format!("{}/{path}", self.address)).header(CONTENT_TYPE, "application/json");
         let exchange = async {
-            let response = self.send(request.body(body.into())).await?;
+            let response = self.send(self.posting(path, body)).await?;
             Ok((response.status(), self.receive(response.into_body()).await?))
         };
         timeout(limit, exchange).await.map_err(|_| self.silent(limit))?
@@ -192,15 +208,20 @@ impl Rpc {
     /// Reads a value in binary. Its first byte may take up to `limit`.
     pub(crate) async fn get<T: borsh::BorshDeserialize>(&self, path: &str, limit: Duration) -> Result<T, Error> {
         let request = Request::get(format!("{}/{path}", self.address)).body(Full::default());
-        let response = timeout(limit, self.send(request)).await.map_err(|_| self.silent(limit))??;
-        let status = response.status();
-        let size = |body: &Result<Vec<u8>, Error>| body.as_ref().map_or(0, Vec::len);
-        let body =
-            self.allowance.spend(self.receive(response.into_body()), size).await.ok_or_else(|| self.too_slow())??;
+        let (status, body) = self.transfer(request, limit).await?;
         match status {
             StatusCode::OK => borsh::from_slice(&body).map_err(|error| self.no_answer(error)),
             _ => self.result::<()>(status, &body).and(Err(self.no_answer(format!("HTTP {status}")))),
         }
+    }
+
+    /// The answer must begin within `limit`, and then has as long as the line needs.
+    async fn transfer(&self, request: HttpRequest, limit: Duration) -> Result<(StatusCode, Vec<u8>), Error> {
+        let response = timeout(limit, self.send(request)).await.map_err(|_| self.silent(limit))??;
+        let status = response.status();
+        let size = |body: &Result<Vec<u8>, Error>| body.as_ref().map_or(0, Vec::len);
+        let body = self.allowance.spend(self.receive(response.into_body()), size).await;
+        Ok((status, body.ok_or_else(|| self.too_slow())??))
     }
 
     /// Hands evidence to the node, which answers with a proof if it sees a contradiction at once.
@@ -237,10 +258,7 @@ impl Rpc {
         self.no_answer("it sends too slowly")
     }
 
-    async fn send(
-        &self,
-        request: hyper::http::Result<Request<Full<Bytes>>>,
-    ) -> Result<hyper::Response<Incoming>, Error> {
+    async fn send(&self, request: HttpRequest) -> Result<hyper::Response<Incoming>, Error> {
         let mut request = request.map_err(io::Error::other)?;
         self.address.add_credentials(&mut request)?;
         self.http.request(request).await.map_err(|error| {

@@ -367,3 +367,51 @@ async fn readers_that_stay_and_readers_that_restart_agree_through_random_forks()
     }
     assert!(rewinds > 20, "{rewinds}");
 }
+
+#[tokio::test]
+async fn a_node_that_starts_late_finds_a_message_from_a_height_beyond_the_last_block() {
+    let chain = Chain::usual();
+    let late = Node::start(&chain.world);
+    let ask = async |number: u64| late.rpc().call::<Value>("tw_messages", json!([number, 1_000])).await.unwrap();
+    assert_eq!(ask(0).await["messages"][0]["number"], 0);
+    assert_eq!(ask(chain.queued).await, Value::Null);
+}
+
+/// A line to `node` that needs six seconds for a block's messages.
+async fn slow_line(node: &Node) -> String {
+    let (listener, address) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.address().to_owned());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let carry = async |near: TcpStream, far: TcpStream| {
+        let ((mut calls, mut to_client), (mut answers, mut to_node)) = (near.into_split(), far.into_split());
+        tokio::spawn(async move { tokio::io::copy(&mut calls, &mut to_node).await });
+        let mut buffer = vec![0; 1 << 16];
+        while let length @ 1.. = answers.read(&mut buffer).await? {
+            let is_slow = String::from_utf8_lossy(&buffer[..length]).contains("\"messages\"");
+            let (most, rest) = buffer[..length].split_at(if is_slow { length - 6 } else { length });
+            to_client.write_all(most).await?;
+            for byte in rest {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                to_client.write_u8(*byte).await?;
+            }
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(carry(near, TcpStream::connect(&address).await.unwrap()));
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn messages_that_keep_coming_are_waited_for() {
+    let mut chain = Chain::new();
+    chain.save(1, 1);
+    chain.settle(2);
+    chain.save(2, 1);
+    assert_eq!(
+        standing(&chain.read(&[&slow_line(&chain.node).await], None, Level::Saved).await),
+        chain.history().await
+    );
+}

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     Client, Error, Rpc,
+    rpc::CALL_TIME,
     wire::{FeedPage, FeedRead, Messages, MessagesFrom},
 };
 
@@ -139,7 +140,8 @@ impl Reader {
                 self.flush().await;
                 let asked = MessagesFrom { number, height: part.fragment.ledger_height };
                 let withheld = || node.no_answer(format!("it withholds the ledger's message {number}"));
-                let queued = node.call::<Option<Messages>>("tw_messages", asked).await?.ok_or_else(withheld)?;
+                let queued =
+                    node.download::<Option<Messages>>("tw_messages", asked, CALL_TIME).await?.ok_or_else(withheld)?;
                 self.client.verify(&queued).await?;
                 self.track.give_messages(queued.from(number).ok_or_else(withheld)?);
             }
