@@ -17,7 +17,7 @@ use tokio::{
     time::{Sleep, sleep, timeout},
 };
 
-/// How often a client whose call is waiting is looked at.
+/// How often a client whose call is waiting, or whose socket is full, is looked at.
 pub(crate) const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// How every response begins.
 const RESPONSE_START: &[u8] = b"HTTP/1.";
@@ -38,6 +38,8 @@ struct State {
     is_writing: bool,
     /// How much of the next response has been sent ahead of it.
     sent_ahead: usize,
+    /// Runs while a write waits for room.
+    room_timer: Option<Pin<Box<Sleep>>>,
 }
 
 /// The error of a read, if a head has begun and not ended in time.
@@ -47,7 +49,15 @@ pub(crate) struct SlowHead;
 
 impl HttpSocket {
     pub fn new(stream: TcpStream, stall: Duration) -> HttpSocket {
-        let state = State { stream, stall, awaits_head: true, head_timer: None, is_writing: false, sent_ahead: 0 };
+        let state = State {
+            stream,
+            stall,
+            awaits_head: true,
+            head_timer: None,
+            is_writing: false,
+            sent_ahead: 0,
+            room_timer: None,
+        };
         HttpSocket(Arc::new(Mutex::new(state)))
     }
 
@@ -130,7 +140,20 @@ impl AsyncWrite for HttpSocket {
             state.sent_ahead -= skipped;
             return Poll::Ready(Ok(skipped));
         }
-        Pin::new(&mut state.stream).poll_write_vectored(context, parts)
+        loop {
+            if let Poll::Ready(written) = Pin::new(&mut state.stream).poll_write_vectored(context, parts) {
+                state.room_timer = None;
+                return Poll::Ready(written);
+            }
+            // The kernel calls a socket writable only once a third of its buffer is free, which can take a slow reader minutes.
+            // It takes a write as soon as the reader has taken anything.
+            ready!(state.room_timer.get_or_insert_with(|| Box::pin(sleep(PROBE_EVERY))).as_mut().poll(context));
+            state.room_timer = None;
+            match SockRef::from(&state.stream).send_vectored(parts) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written),
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -2,7 +2,10 @@
 
 use std::collections::HashMap;
 
-use futures_util::FutureExt;
+use futures_util::{
+    FutureExt, StreamExt,
+    stream::{BoxStream, SelectAll, poll_fn},
+};
 use hyper::upgrade::Upgraded;
 use tidewater_client::wire::{Cause, RpcError};
 use tokio::{
@@ -50,14 +53,14 @@ struct Conversation {
     feeds: JoinSet<()>,
     subscriptions: HashMap<u64, AbortHandle>,
     last_subscription: u64,
-    notify: mpsc::Sender<(u64, Leased)>,
+    /// Each subscription has room for one, so that none waits for another.
+    notices: SelectAll<BoxStream<'static, (u64, Leased)>>,
 }
 
 impl Conversation {
     async fn run(peer: Peer, socket: &mut WebSocket) -> Result<(), End> {
-        let (notify, mut notices) = mpsc::channel(1);
-        let (calls, feeds, subscriptions) = Default::default();
-        let mut this = Conversation { peer, calls, feeds, subscriptions, last_subscription: 0, notify };
+        let (calls, feeds, subscriptions, notices) = Default::default();
+        let mut this = Conversation { peer, calls, feeds, subscriptions, last_subscription: 0, notices };
         let mut reading = true;
         // A client that has closed its sending half still gets the answers to its calls.
         while reading || !this.calls.is_empty() {
@@ -67,7 +70,7 @@ impl Conversation {
                     let more = std::iter::from_fn(|| this.calls.try_join_next()).take(MAX_GROUP);
                     responses.extend([first].into_iter().chain(more).flatten().flatten());
                 }
-                Some((number, notice)) = notices.recv() => {
+                Some((number, notice)) = this.notices.next() => {
                     responses.extend(this.subscriptions.contains_key(&number).then_some(notice));
                 }
                 () = async { sleep(PROBE_EVERY).await }, if !reading => socket.probe().await?,
@@ -134,7 +137,9 @@ impl Conversation {
                 }
                 self.last_subscription += 1;
                 let number = self.last_subscription;
-                let feed = subscription::feed(self.peer.clone(), number, *asked, self.notify.clone());
+                let (notify, mut notices) = mpsc::channel(1);
+                self.notices.push(poll_fn(move |context| notices.poll_recv(context)).boxed());
+                let feed = subscription::feed(self.peer.clone(), number, *asked, notify);
                 self.subscriptions.insert(number, self.feeds.spawn(feed));
                 to_json(&number)
             }

@@ -30,6 +30,7 @@ use tokio::{
 use crate::{
     answers::{Placement, Reply, Session, Sink},
     buffer::{Charge, FREE_BYTES},
+    http_socket::PROBE_EVERY,
     listener::Peer,
     quota::Lease,
     repeats::{Found, MAX_REPEATS, Repeat},
@@ -189,13 +190,15 @@ impl Stream {
         &self.socket
     }
 
-    /// Waits until a blocked socket takes more. The runtime knows the socket only meanwhile, so nothing else wakes it.
+    /// Waits until a blocked socket may take more. The runtime knows the socket only meanwhile, so nothing else wakes it.
     async fn room(&self, blocked_at: Option<Instant>) -> io::Result<()> {
         let Some(blocked_at) = blocked_at else { return std::future::pending().await };
         // SAFETY: the borrow keeps the descriptor open and unchanged until the registration is dropped.
         let socket = unsafe { AsyncFd::register_with_interest(self.socket.as_fd(), Interest::WRITABLE) }?;
         tokio::select! {
             ready = socket.writable() => ready.map(drop),
+            // It takes more long before the kernel calls it writable.
+            () = sleep(PROBE_EVERY) => Ok(()),
             () = sleep_until(blocked_at + self.peer.server.stall) => Err(ErrorKind::TimedOut.into()),
         }
     }

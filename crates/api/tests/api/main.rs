@@ -20,6 +20,7 @@ mod pipelines;
 mod proofs;
 mod raw;
 mod reading;
+mod slow_readers;
 mod streaming;
 mod upgrades;
 mod vectors;
