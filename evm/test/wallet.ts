@@ -40,3 +40,9 @@ export async function call<T = unknown>(url: string, method: string, ...params: 
 }
 
 export const range = (count: number, first = 0): number[] => Array.from({ length: count }, (_, n) => first + n);
+
+/** Signs the making of a contract that gets one wei, stores 7 at 0, logs once, and has the code `0x00`. */
+export function creation(from: LocalAccount, nonce: number): Promise<Hex> {
+  const data = "0x600760005560006000a060016000f3";
+  return payment(from, from.address, nonce, { to: null, data, gas: 200_000n, maxPriorityFeePerGas: 5n });
+}

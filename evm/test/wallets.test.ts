@@ -124,6 +124,9 @@ const checks: Record<string, () => Promise<void>> = {
     const heard: unknown[] = [];
     await token.on("Transfer", (_from, _to, value) => heard.push(value));
     await until("an event", async () => heard.includes(1n) || !(await transfer(1)), PATIENCE_MS);
+    for (const value of [2, 3, 4]) await transfer(value);
+    await until("the last event", () => heard.includes(4n), PATIENCE_MS);
+    assert.deepEqual(heard.slice(heard.indexOf(2n)), [2n, 3n, 4n]);
     await provider.removeAllListeners();
   },
 

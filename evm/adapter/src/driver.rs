@@ -8,14 +8,15 @@ use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::Bytes;
 use anyhow::{Context, Result, bail};
 use tidewater_client::{Client, Cursor, Error, Event, FeedOptions, Level};
-use tidewater_rules::{Hash, Slot};
-use tokio::{sync::watch, time::sleep};
+use tidewater_rules::{Hash, Position, Slot};
+use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
 use crate::{
-    block::{Block, Origin},
+    block::Origin,
     chain::{Chain, Draft, Offer},
     engine::Engine,
+    head::Head,
     pool::Pool,
     transaction::decode,
 };
@@ -30,18 +31,33 @@ pub struct Driver {
     pub chain_id: u64,
     pub pool: Arc<Pool>,
     /// The engine's head, once that has all that was saved before the driver started. Until then nonces would be stale.
-    pub head: watch::Sender<Option<Block>>,
+    pub head: Head,
 }
 
 impl Driver {
     /// Returns only if the engine's blocks are not of this log.
     pub async fn run(&self) -> anyhow::Error {
+        let end = || async { self.end().await.unwrap_or_default() };
+        tokio::select! {
+            error = self.drive() => error,
+            never = self.head.watch(end) => match never {},
+        }
+    }
+
+    async fn end(&self) -> Result<Position, Error> {
+        match tokio::join!(self.client.feed_end(Level::Saved), self.gateways.feed_end(Level::Saved)) {
+            (Ok(read), Ok(sent)) => Ok(read.max(sent)),
+            (read, sent) => read.or(sent),
+        }
+    }
+
+    async fn drive(&self) -> anyhow::Error {
         loop {
             let Err(error) = self.follow().await;
             if matches!(error.downcast_ref(), Some(Error::LostCursor)) {
                 return anyhow::anyhow!("the engine's blocks are not of this chain; give it an empty folder");
             }
-            self.head.send_replace(None);
+            self.head.set(None);
             warn!("cannot execute: {error:#}");
             sleep(RETRY_PAUSE).await;
         }
@@ -51,8 +67,7 @@ impl Driver {
         let finalized = self.engine.block(BlockNumberOrTag::Finalized).await?;
         let safe = self.engine.block(BlockNumberOrTag::Safe).await?;
         let stored = self.engine.block(BlockNumberOrTag::Latest).await?.number;
-        let ends = tokio::join!(self.client.feed_end(Level::Saved), self.gateways.feed_end(Level::Saved));
-        let awaited = Some(ends.0?.max(ends.1.unwrap_or_default()).slot);
+        let awaited = Some(self.end().await?.slot);
         let mut feed = self.client.feed(FeedOptions { after: safe.closed()?, ..FeedOptions::default() });
         info!("executing from block {}", safe.number + 1);
         let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe), stored, awaited };
@@ -102,9 +117,8 @@ impl Run<'_> {
         if made_final.last().map(|draft| draft.slot) >= self.awaited {
             self.awaited = None;
         }
-        if self.awaited.is_none() && self.driver.head.borrow().as_ref() != Some(head) {
-            self.driver.head.send_replace(Some(head.clone()));
-        }
+        self.driver.head.set(self.awaited.is_none().then_some(head));
+        self.driver.head.pass(cursor.position());
         made_final.iter().for_each(|draft| self.driver.pool.finalize(draft));
         Ok(())
     }

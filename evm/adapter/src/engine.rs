@@ -43,10 +43,17 @@ struct Answer {
     error: Option<RpcError>,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Executed {
-    block_number: U64,
+impl Answer {
+    fn result<T: DeserializeOwned>(self) -> Result<T, RpcError> {
+        match self.error {
+            Some(error) => Err(error),
+            None => serde_json::from_str(self.result.unwrap_or_default().get()).map_err(|why| no_answer(why.into())),
+        }
+    }
+}
+
+fn no_answer(why: anyhow::Error) -> RpcError {
+    RpcError::unavailable(format_args!("no answer from the engine: {why:#}"))
 }
 
 impl Engine {
@@ -60,16 +67,24 @@ impl Engine {
 
     /// The results in the order of the calls, or the first error.
     pub async fn batch<T: DeserializeOwned>(&self, calls: Vec<(&str, impl Serialize)>) -> Result<Vec<T>, RpcError> {
-        let failed = |why: anyhow::Error| RpcError::unavailable(format_args!("no answer from the engine: {why:#}"));
-        let mut answers = self.post(calls).await.map_err(failed)?;
-        answers.sort_by_key(|answer| answer.id);
-        let result = |Answer { result, error, .. }| match error {
-            Some(error) => Err(error),
-            None => serde_json::from_str(result.unwrap_or_default().get()).map_err(|why| failed(why.into())),
-        };
-        answers.into_iter().map(result).collect()
+        self.post(calls).await.map_err(no_answer)?.into_iter().map(Answer::result).collect()
     }
 
+    /// Calls `method` with each of `params`. Gives a number that the engine's head had reached before, and the results or
+    /// the first error. It is one request, so the engine cannot restart in between.
+    pub async fn numbered<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl IntoIterator<Item = impl Serialize>,
+    ) -> Result<(u64, Result<Vec<T>, RpcError>), RpcError> {
+        let mut calls = vec![("eth_blockNumber", None)];
+        calls.extend(params.into_iter().map(|params| (method, Some(params))));
+        let mut answers = self.post(calls).await.map_err(no_answer)?;
+        let number: U64 = answers.remove(0).result()?;
+        Ok((number.to(), answers.into_iter().map(Answer::result).collect()))
+    }
+
+    /// The answers, in the order of the calls.
     async fn post(&self, calls: Vec<(&str, impl Serialize)>) -> Result<Vec<Answer>> {
         let count = calls.len();
         let body =
@@ -87,20 +102,15 @@ impl Engine {
             "it has another JWT secret, or its clock is a minute off"
         );
         ensure!(response.status().is_success(), "it gave status {}", response.status());
-        let answers: Vec<Answer> = serde_json::from_slice(&response.bytes().await?)?;
+        let mut answers: Vec<Answer> = serde_json::from_slice(&response.bytes().await?)?;
         ensure!(answers.len() == count, "it answered {} of {count} calls", answers.len());
+        answers.sort_by_key(|answer| answer.id);
         Ok(answers)
     }
 
     pub async fn block(&self, which: BlockNumberOrTag) -> Result<Block> {
         let block: Option<Block> = self.call("eth_getBlockByNumber", (which, false)).await?;
         block.with_context(|| format!("the engine lacks block {which}"))
-    }
-
-    /// The number of the block in which a transaction ran.
-    pub async fn block_of(&self, transaction: B256) -> Result<Option<u64>, RpcError> {
-        let found: Option<Executed> = self.call("eth_getTransactionByHash", [transaction]).await?;
-        Ok(found.map(|found| found.block_number.to()))
     }
 
     /// Builds and stores the next block from the valid ones of `offered`. Returns it, and how many those were.

@@ -46,6 +46,10 @@ impl RpcError {
         RpcError::new(-32002, why)
     }
 
+    pub fn behind() -> RpcError {
+        RpcError::unavailable("the engine has not caught up with the log")
+    }
+
     pub fn overloaded(why: impl Display) -> RpcError {
         RpcError::new(-32005, why)
     }

@@ -6,7 +6,6 @@ mod states;
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use alloy_consensus::{Transaction as _, TxEnvelope, transaction::SignerRecoverable};
@@ -15,7 +14,7 @@ use parking_lot::Mutex;
 use tidewater_client::{Client, Error, OrderedSender, Promise, SecretKey, Sent, Transaction, unix_ms};
 use tidewater_rules::Refusal;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, SetOnce, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, SetOnce},
     time::{Instant, sleep_until, timeout_at},
 };
 
@@ -28,11 +27,11 @@ use crate::{
     chain::Draft,
     engine::Engine,
     error::RpcError,
+    head::Heads,
+    reader::PATIENCE,
     transaction::{Claim, check_limits, decode},
 };
 
-/// How long a transaction waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
-const PATIENCE: Duration = Duration::from_secs(8);
 /// All that the engine has not begun on must fit in one block, so that the adapter overfills no slot, and the engine cannot
 /// fall far behind. The room is counted in a block's bytes, and gas as the same share of them.
 const ROOM: u64 = 8_000_000;
@@ -41,7 +40,7 @@ pub struct Pool {
     client: Client,
     key: SecretKey,
     chain_id: u64,
-    head: watch::Receiver<Option<Block>>,
+    head: Heads,
     states: States,
     room: Arc<Semaphore>,
     /// An account lives as long as a call or a pending transaction holds it.
@@ -93,13 +92,7 @@ impl Drop for Held {
 }
 
 impl Pool {
-    pub fn new(
-        client: Client,
-        key: SecretKey,
-        chain_id: u64,
-        engine: Engine,
-        head: watch::Receiver<Option<Block>>,
-    ) -> Pool {
+    pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
         let (room, (accounts, pending)) = (Arc::new(Semaphore::new(ROOM as usize)), Default::default());
         Pool { client, key, chain_id, head, states: States::new(engine), room, accounts, pending }
     }
@@ -195,7 +188,7 @@ impl Pool {
     async fn at_head<T>(
         &self,
         address: Address,
-        heads: &mut watch::Receiver<Option<Block>>,
+        heads: &mut Heads,
         known: &mut Option<(B256, State)>,
         deadline: Instant,
         look: impl Fn(&Block, &State) -> T,
@@ -220,8 +213,7 @@ impl Pool {
                 heads.changed().await.map_err(RpcError::unavailable)?;
             }
         };
-        let late = |_| RpcError::unavailable("the engine has not caught up with the log");
-        timeout_at(deadline, looking).await.map_err(late)?
+        timeout_at(deadline, looking).await.map_err(|_| RpcError::behind())?
     }
 
     /// Each entry names the account's last as its predecessor, so no leader can change their order.

@@ -8,13 +8,15 @@ use anyhow::{Context, Result};
 use axum::serve::ListenerExt;
 use reqwest::Url;
 use tidewater_client::{Client, keys, read_genesis};
-use tokio::{net::TcpListener, sync::watch, time::sleep};
+use tokio::{net::TcpListener, time::sleep};
 use tracing::warn;
 
 use crate::{
     driver::{Driver, RETRY_PAUSE},
     engine::{Engine, NO_PARAMS},
+    head::Head,
     pool::Pool,
+    reader::Reader,
     rpc::{self, Methods, Preconfirmations},
 };
 
@@ -70,17 +72,19 @@ pub async fn run(args: Args) -> Result<()> {
 /// Runs until it fails.
 pub(crate) async fn serve(sources: Sources, listener: TcpListener, when_ready: impl FnOnce()) -> Result<()> {
     let (genesis, key) = (read_genesis(&sources.genesis)?, keys::load(&sources.key)?);
-    let (reader, gateways) = (Client::new(genesis.clone(), sources.nodes)?, Client::new(genesis, sources.gateways)?);
+    let (client, gateways) = (Client::new(genesis.clone(), sources.nodes)?, Client::new(genesis, sources.gateways)?);
     let secret = JwtSecret::from_file(&sources.jwt_secret);
     let secret = secret.with_context(|| format!("cannot use the secret {}", sources.jwt_secret.display()))?;
     let engine = Engine::new(sources.engine, secret)?;
     let chain_id = chain_id(&engine).await;
 
-    let (head, mut heads) = watch::channel(None);
+    let head = Head::default();
+    let mut heads = head.subscribe();
+    let reader = Arc::new(Reader::new(engine.clone(), heads.clone()));
     let pool = Arc::new(Pool::new(gateways.clone(), key, chain_id, engine.clone(), heads.clone()));
-    let preconfirmations = Preconfirmations::new(reader.clone(), engine.clone());
-    let router = rpc::router(Methods::new(engine.clone(), pool.clone(), preconfirmations, heads.clone()));
-    let driver = Driver { client: reader, gateways, engine, chain_id, pool, head };
+    let preconfirmations = Preconfirmations::new(client.clone(), reader.clone());
+    let router = rpc::router(Methods { reader, pool: pool.clone(), preconfirmations });
+    let driver = Driver { client, gateways, engine, chain_id, pool, head };
     let announce = async {
         drop(heads.wait_for(Option::is_some).await);
         when_ready();

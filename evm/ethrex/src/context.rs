@@ -15,10 +15,7 @@ use ethrex_p2p::{
     types::{NetworkConfig, Node, NodeRecord},
     utils::public_key_from_signing_key,
 };
-use ethrex_rpc::{
-    ActiveFilters, ClientVersion, DEFAULT_HTTP_API, NodeData, RpcApiContext, clean_outdated_filters,
-    rpc::FILTER_DURATION, start_block_executor,
-};
+use ethrex_rpc::{ClientVersion, DEFAULT_HTTP_API, NodeData, RpcApiContext, start_block_executor};
 use ethrex_storage::Store;
 use secp256k1::SecretKey;
 
@@ -59,23 +56,11 @@ pub async fn without_peers(store: Store, blockchain: Arc<Blockchain>, dir: PathB
         block_worker_channel: start_block_executor(blockchain.clone()),
         storage: store,
         blockchain,
-        active_filters: expiring_filters(),
+        active_filters: Default::default(),
         gas_tip_estimator: Default::default(),
         log_filter_handler: None,
         gas_ceil: 0,
         ws: None,
         allowed_namespaces: Arc::new(DEFAULT_HTTP_API.iter().copied().collect()),
     })
-}
-
-fn expiring_filters() -> ActiveFilters {
-    let filters = ActiveFilters::default();
-    let expiring = filters.clone();
-    tokio::spawn(async move {
-        loop {
-            tokio::time::sleep(FILTER_DURATION).await;
-            clean_outdated_filters(expiring.clone(), FILTER_DURATION);
-        }
-    });
-    filters
 }

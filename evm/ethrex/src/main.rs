@@ -3,8 +3,12 @@
 mod build;
 mod chain;
 mod context;
+mod fees;
+mod filters;
+mod reads;
 mod receipts;
 mod server;
+mod view;
 
 use std::{
     fs,

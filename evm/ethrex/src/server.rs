@@ -12,24 +12,25 @@ use axum::{
     middleware, routing,
 };
 use ethrex_rpc::{
-    RpcApiContext, RpcErr, RpcRequestWrapper, map_http_requests, rpc::map_authrpc_requests, rpc_response,
-    types::block_identifier::BlockIdentifier, utils::RpcRequest,
+    RpcApiContext, RpcErr, RpcRequestWrapper, rpc::map_authrpc_requests, rpc_response, utils::RpcRequest,
 };
-use ethrex_storage::Store;
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
-use crate::{build::build_block, receipts::Receipts};
+use crate::{build::build_block, filters::Filters, reads::read, receipts::Receipts, view::View};
 
 struct Server {
     context: RpcApiContext,
+    view: View,
     receipts: Receipts,
+    filters: Filters,
 }
 
 pub fn router(context: RpcApiContext, secret: JwtSecret) -> Router {
+    let (view, receipts, filters) = Default::default();
     Router::new()
         .route("/", routing::post(serve))
-        .with_state(Arc::new(Server { context, receipts: Receipts::default() }))
+        .with_state(Arc::new(Server { context, view, receipts, filters }))
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::map_request_with_state(secret, authenticate))
 }
@@ -62,28 +63,18 @@ async fn answer_all(calls: RpcRequestWrapper, server: &Server) -> Result<Value, 
     }
 }
 
-async fn answer(call: RpcRequest, Server { context, receipts }: &Server) -> Result<Value, RpcErr> {
+async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &Server) -> Result<Value, RpcErr> {
     let result = match call.method.as_str() {
         "testing_buildBlockV1" => build_block(call.params, context),
-        "eth_getAccount" => account(&call, &context.storage).await,
-        "eth_getTransactionReceipt" => receipts.get(&call, context.clone()).await,
-        method if method.starts_with("engine_") => map_authrpc_requests(&call, context.clone()).await,
-        _ => map_http_requests(&call, context.clone()).await,
+        "engine_newPayloadV4" => map_authrpc_requests(&call, context.clone()).await,
+        "engine_forkchoiceUpdatedV3" => {
+            view.change(&context.storage, map_authrpc_requests(&call, context.clone())).await
+        }
+        "eth_newFilter" => filters.install(&call, view, context).await,
+        "eth_getFilterChanges" => filters.poll(&call, view, context).await,
+        "eth_uninstallFilter" => filters.uninstall(&call).await,
+        "eth_getTransactionReceipt" => view.read(|| receipts.get(&call, context.clone())).await,
+        _ => view.read(|| read(call.clone(), context)).await,
     };
     rpc_response(call.id, result)
-}
-
-/// The nonce and the balance from one walk of the trie.
-async fn account(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
-    let (address, block) = serde_json::from_value(json!(call.params))?;
-    let Some(number) = BlockIdentifier::parse(block, 1)?.resolve_block_number(store).await? else {
-        return Ok(Value::Null);
-    };
-    let state = store.get_account_state(number, address).await?.unwrap_or_default();
-    Ok(json!({
-        "nonce": format!("{:#x}", state.nonce),
-        "balance": state.balance,
-        "codeHash": state.code_hash,
-        "storageRoot": state.storage_root,
-    }))
 }

@@ -1,14 +1,11 @@
 //! Accounts' nonces and balances at the engine's head. Reads that overlap share one request.
 
-use alloy_primitives::{Address, U64, U256};
+use alloy_primitives::{Address, U256};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{
-    engine::{Engine, NO_PARAMS},
-    error::RpcError,
-};
+use crate::{engine::Engine, error::RpcError};
 
 const MAX_BATCH: usize = 256;
 const MAX_REQUESTS: usize = 3;
@@ -47,12 +44,9 @@ async fn serve(engine: Engine, mut reads: mpsc::Receiver<Read>) {
 }
 
 async fn answer(engine: &Engine, batch: Vec<Read>) {
-    let read = async {
-        let block: U64 = engine.call("eth_blockNumber", NO_PARAMS).await?;
-        let calls = batch.iter().map(|(address, _)| ("eth_getAccount", (address, "latest")));
-        Ok::<_, RpcError>((block.to(), engine.batch::<State>(calls.collect()).await?))
-    };
-    let read = read.await;
+    let accounts = Vec::from_iter(batch.iter().map(|(address, _)| (*address, "latest")));
+    let read = engine.numbered::<State>("eth_getAccount", accounts).await;
+    let read = read.and_then(|(block, states)| Ok((block, states?)));
     for (place, (_, caller)) in batch.into_iter().enumerate() {
         let state = read.as_ref().map(|(block, states)| State { block: *block, ..states[place] });
         _ = caller.send(state.map_err(RpcError::clone));

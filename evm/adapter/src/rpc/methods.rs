@@ -3,29 +3,27 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::Transaction;
-use alloy_eips::BlockNumberOrTag;
+use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
-use tokio::{
-    sync::{Semaphore, watch},
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Preconfirmations, Raw};
 use crate::{
-    block::Block,
-    engine::{Engine, NO_PARAMS},
+    engine::NO_PARAMS,
     error::RpcError,
     pool::{Pending, Pool},
+    reader::Reader,
 };
 
 /// The engine takes any call from the adapter, so nothing is passed on that is not listed here.
-const PUBLIC: [&str; 31] = [
+const OF_NO_BLOCK: [&str; 5] =
+    ["eth_chainId", "eth_uninstallFilter", "net_peerCount", "net_version", "web3_clientVersion"];
+const OF_THE_CHAIN: [&str; 25] = [
     "eth_blobBaseFee",
     "eth_blockNumber",
     "eth_call",
-    "eth_chainId",
     "eth_config",
     "eth_createAccessList",
     "eth_estimateGas",
@@ -38,7 +36,6 @@ const PUBLIC: [&str; 31] = [
     "eth_getBlockTransactionCountByHash",
     "eth_getBlockTransactionCountByNumber",
     "eth_getCode",
-    "eth_getFilterChanges",
     "eth_getLogs",
     "eth_getProof",
     "eth_getStorageAt",
@@ -49,38 +46,21 @@ const PUBLIC: [&str; 31] = [
     "eth_getTransactionReceipt",
     "eth_maxPriorityFeePerGas",
     "eth_newFilter",
-    "eth_uninstallFilter",
-    "net_peerCount",
-    "net_version",
-    "web3_clientVersion",
 ];
-/// How many of those the engine works on at once.
-const MAX_PASSED: usize = 16;
 const RECEIPT_WAIT_MS: u64 = 30_000;
 
 pub struct Methods {
-    engine: Engine,
-    pool: Arc<Pool>,
-    preconfirmations: Preconfirmations,
-    pub(super) head: watch::Receiver<Option<Block>>,
-    passed: Semaphore,
+    pub reader: Arc<Reader>,
+    pub pool: Arc<Pool>,
+    pub preconfirmations: Preconfirmations,
 }
 
 impl Methods {
-    pub fn new(
-        engine: Engine,
-        pool: Arc<Pool>,
-        preconfirmations: Preconfirmations,
-        head: watch::Receiver<Option<Block>>,
-    ) -> Methods {
-        Methods { engine, pool, preconfirmations, head, passed: Semaphore::new(MAX_PASSED) }
-    }
-
     pub(super) async fn call(&self, method: &str, params: &[Raw]) -> Result<Raw, RpcError> {
         match method {
             "eth_sendRawTransaction" => reply(self.send(&param(params, 0)?).await?),
             "eth_sendRawTransactionSync" => self.send_for_receipt(param(params, 0)?, param(params, 1)?).await,
-            "eth_getTransactionCount" if param(params, 1) == Ok("pending".to_string()) => {
+            "eth_getTransactionCount" if param(params, 1) == Ok(BlockId::pending()) => {
                 reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
             }
             "eth_getTransactionByHash" => self.transaction(param(params, 0)?).await,
@@ -96,28 +76,29 @@ impl Methods {
     }
 
     async fn pass(&self, method: &str, params: impl Serialize) -> Result<Option<Raw>, RpcError> {
-        if !PUBLIC.contains(&method) {
-            return Err(RpcError::no_such_method(method));
+        match method {
+            "eth_getFilterChanges" => self.reader.poll(params).await,
+            _ if OF_NO_BLOCK.contains(&method) => self.reader.at_any_head(method, params).await,
+            _ if OF_THE_CHAIN.contains(&method) => self.reader.read(method, params).await,
+            _ => Err(RpcError::no_such_method(method)),
         }
-        let _turn = self.passed.acquire().await;
-        self.engine.call(method, params).await
     }
 
     /// `None` if it has run already, so a wallet that repeats a call gets the same answer. The pool could not count such
     /// a transaction after a rewind, so this waits until its block is safe.
     async fn submit(&self, raw: &Bytes) -> Result<Option<Arc<Pending>>, RpcError> {
-        let (mut heads, deadline) = (self.head.clone(), Instant::now() + Duration::from_millis(RECEIPT_WAIT_MS));
+        let (mut heads, deadline) =
+            (self.reader.heads.clone(), Instant::now() + Duration::from_millis(RECEIPT_WAIT_MS));
         loop {
             heads.mark_unchanged();
             let refusal = match self.pool.submit(raw).await {
                 Err(refusal) if refusal.code == RpcError::REFUSED => refusal,
                 submitted => return submitted.map(Some),
             };
-            let turn = self.passed.acquire().await;
-            match self.engine.block_of(keccak256(raw)).await? {
+            match self.reader.block_of(keccak256(raw)).await? {
                 None if !heads.has_changed().unwrap_or(false) => return Err(refusal),
                 Some(number) if number <= self.safe_number().await? => return Ok(None),
-                _ => drop(turn),
+                _ => {}
             }
             if !matches!(timeout_at(deadline, heads.changed()).await, Ok(Ok(()))) {
                 return Err(RpcError::unavailable("the transaction has run, but its block is not yet safe"));
@@ -126,7 +107,7 @@ impl Methods {
     }
 
     async fn safe_number(&self) -> Result<u64, RpcError> {
-        Ok(self.engine.block(BlockNumberOrTag::Safe).await.map_err(RpcError::unavailable)?.number)
+        Ok(self.reader.engine.block(BlockNumberOrTag::Safe).await.map_err(RpcError::unavailable)?.number)
     }
 
     async fn send(&self, raw: &Bytes) -> Result<B256, RpcError> {
@@ -147,14 +128,10 @@ impl Methods {
         let look = || self.pass("eth_getTransactionReceipt", [hash]);
         let Some(pending) = pending else { return look().await?.ok_or_else(|| RpcError::no_receipt_yet(hash)) };
         pending.saved().await?;
-        let mut heads = self.head.clone();
+        let mut heads = self.reader.heads.clone();
         loop {
             heads.mark_unchanged();
             let has_left = pending.has_left.initialized();
-            // An engine that is making up for a crash lacks the receipts of what has run.
-            if has_left && self.pool.next_nonce(pending.from).await.is_err() {
-                return Err(RpcError::no_receipt_yet(hash));
-            }
             match look().await {
                 Ok(Some(receipt)) => return Ok(receipt),
                 Ok(None) if has_left => return Err(RpcError::refused("the transaction was saved, but has not run")),
@@ -182,10 +159,10 @@ impl Methods {
 
     /// Nobody knows how many of the slots ahead are blocks, so the highest is only said to be beyond the current one.
     async fn syncing(&self) -> Result<Raw, RpcError> {
-        if self.head.borrow().is_some() {
+        if self.reader.heads.borrow().is_some() {
             return reply(false);
         }
-        let current: U64 = self.engine.call("eth_blockNumber", NO_PARAMS).await?;
+        let current: U64 = self.reader.at_any_head("eth_blockNumber", NO_PARAMS).await?;
         reply(json!({ "startingBlock": U64::ZERO, "currentBlock": current, "highestBlock": current + U64::ONE }))
     }
 }

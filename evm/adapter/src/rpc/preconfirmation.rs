@@ -5,24 +5,24 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, keccak256};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tidewater_client::{Client, Event, FeedOptions, Level, Preconfirmation, Transaction};
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{engine::Engine, pool::Pending};
+use crate::{pool::Pending, reader::Reader};
 
 const MAX_SEARCHES: usize = 4;
 const SEARCH_TIME: Duration = Duration::from_secs(30);
 
 pub struct Preconfirmations {
     client: Client,
-    engine: Engine,
+    reader: Arc<Reader>,
     searches: Semaphore,
 }
 
 impl Preconfirmations {
-    pub fn new(client: Client, engine: Engine) -> Preconfirmations {
-        Preconfirmations { client, engine, searches: Semaphore::new(MAX_SEARCHES) }
+    pub fn new(client: Client, reader: Arc<Reader>) -> Preconfirmations {
+        Preconfirmations { client, reader, searches: Semaphore::new(MAX_SEARCHES) }
     }
 
     pub async fn find(&self, hash: B256, pending: Option<Arc<Pending>>) -> Result<Option<Preconfirmation>> {
@@ -40,11 +40,11 @@ impl Preconfirmations {
 
     /// The first entry with that payload in the slot in which it ran, and its index.
     async fn search(&self, hash: B256) -> Result<Option<(u64, Transaction)>> {
-        let _turn = self.searches.acquire().await?;
-        let Some(number) = self.engine.block_of(hash).await? else {
+        let Some(number) = self.reader.block_of(hash).await? else {
             return Ok(None);
         };
-        let parent = self.engine.block(number.saturating_sub(1).into()).await?;
+        let _turn = self.searches.acquire().await?;
+        let parent = self.reader.engine.block(number.saturating_sub(1).into()).await?;
         let mut feed = self.client.feed(FeedOptions { after: parent.closed()?, ..FeedOptions::default() });
         while let Some((_, event)) = feed.next().await.transpose()? {
             match event {
@@ -58,6 +58,6 @@ impl Preconfirmations {
                 _ => {}
             }
         }
-        Ok(None)
+        bail!("its place has changed; ask again")
     }
 }

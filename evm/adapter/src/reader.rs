@@ -1,0 +1,78 @@
+//! Wallets' reads of the engine, which is asked only while it is at the log's end.
+//!
+//! One that is behind would call a balance zero and a transaction unknown, where it cannot tell.
+
+use std::time::Duration;
+
+use alloy_primitives::{B256, U64};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+
+use crate::{engine::Engine, error::RpcError, head::Heads};
+
+/// How long a call waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
+pub const PATIENCE: Duration = Duration::from_secs(8);
+/// How many reads the engine works on at once.
+const MAX_READS: usize = 16;
+
+pub struct Reader {
+    pub engine: Engine,
+    pub heads: Heads,
+    turns: Semaphore,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Executed {
+    block_number: U64,
+}
+
+impl Reader {
+    pub fn new(engine: Engine, heads: Heads) -> Reader {
+        Reader { engine, heads, turns: Semaphore::new(MAX_READS) }
+    }
+
+    pub async fn read<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
+        let (mut heads, deadline) = (self.heads.clone(), Instant::now() + PATIENCE);
+        loop {
+            let head = self.head(&mut heads, deadline).await?;
+            let turn = self.turns.acquire().await;
+            let (number, answer) = self.engine.numbered(method, [&params]).await?;
+            drop(turn);
+            // An engine that has crashed can be behind, until the driver notices.
+            if number >= head {
+                return Ok(answer?.remove(0));
+            }
+            timeout_at(deadline, heads.changed()).await.ok().and_then(Result::ok).ok_or_else(RpcError::behind)?;
+        }
+    }
+
+    /// A poll gives its logs only once, so no answer may be thrown away. An engine that has crashed has no filters.
+    pub async fn poll<T: DeserializeOwned>(&self, params: impl Serialize) -> Result<T, RpcError> {
+        self.head(&mut self.heads.clone(), Instant::now()).await?;
+        self.at_any_head("eth_getFilterChanges", params).await
+    }
+
+    /// For an answer that is right however far the engine is behind.
+    pub async fn at_any_head<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
+        let _turn = self.turns.acquire().await;
+        self.engine.call(method, params).await
+    }
+
+    /// The number of the block in which a transaction ran. Only "none" needs an engine that has caught up.
+    pub async fn block_of(&self, transaction: B256) -> Result<Option<u64>, RpcError> {
+        let mut found: Option<Executed> = self.at_any_head("eth_getTransactionByHash", [transaction]).await?;
+        if found.is_none() {
+            found = self.read("eth_getTransactionByHash", [transaction]).await?;
+        }
+        Ok(found.map(|found| found.block_number.to()))
+    }
+
+    async fn head(&self, heads: &mut Heads, deadline: Instant) -> Result<u64, RpcError> {
+        let head = timeout_at(deadline, heads.wait_for(Option::is_some)).await;
+        head.ok().and_then(|head| Some(head.ok()?.as_ref()?.number)).ok_or_else(RpcError::behind)
+    }
+}

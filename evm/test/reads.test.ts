@@ -1,0 +1,104 @@
+/** Each read gives the right answer for the very block that it names, or says that it cannot. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Devnet, until } from "@tidewater/testing";
+import { type Hex, keccak256 } from "viem";
+
+import { Copy } from "./copy.js";
+import { Engine } from "./engine.js";
+import { PATIENCE_MS } from "./programs.js";
+import { CONTRACT, FIRST, type Kind, misreads, SENDER, type Verdict } from "./reads.js";
+import { call, payment } from "./wallet.js";
+
+const GONE: Partial<Record<Kind, Verdict[]>> = { state: ["error"], block: ["null"], range: ["error"] };
+
+test("reads of a block that is unknown, replaced or old", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  const [parent, block] = [await engine.add(), await engine.add(FIRST)];
+  const check = (name: string, allowed: Parameters<typeof misreads>[2]) =>
+    t.test(name, async () => assert.deepEqual(await misreads(engine.url, block, allowed), []));
+  await check("at the head", () => ["right"]);
+
+  await engine.choose(parent.hash);
+  await check("beyond the head", (kind) => GONE[kind]);
+  await engine.add(await payment(SENDER, CONTRACT, 0, { value: 9n }));
+  await check("replaced by another", (kind, isByNumber) => (isByNumber ? undefined : GONE[kind]));
+
+  await engine.choose(block.hash);
+  for (let nonce = 1; nonce <= 128; nonce++) await engine.add(await payment(SENDER, CONTRACT, nonce));
+  await check("128 blocks back", () => ["right"]);
+  for (let nonce = 129; nonce <= 131; nonce++) {
+    await engine.add(await payment(SENDER, CONTRACT, nonce));
+    await check(`${nonce} blocks back`, (kind) => [kind === "state" ? "error" : "right"]);
+  }
+});
+
+test("prices and tips are those that were paid", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  const legacy = { chainId: 1337, to: CONTRACT, nonce: 1, gas: 21_000n, gasPrice: 875_000_009n };
+  const { hash } = await engine.add(FIRST, await SENDER.signTransaction(legacy));
+  const get = (method: string, ...params: unknown[]) => call<Record<string, unknown>>(engine.url, method, ...params);
+  const prices = [
+    (await get("eth_getTransactionReceipt", keccak256(FIRST))).effectiveGasPrice,
+    (await get("eth_getTransactionByHash", keccak256(FIRST))).gasPrice,
+    (await get("eth_getTransactionByBlockHashAndIndex", hash, "0x0")).gasPrice,
+    ((await get("eth_getBlockByHash", hash, true)).transactions as { gasPrice: Hex }[])[0]?.gasPrice,
+  ];
+  assert.deepEqual(prices.map(Number), Array(4).fill(875_000_005));
+  // The creation has used four fifths of the block's gas.
+  const { reward } = await get("eth_feeHistory", "0x1", "latest", [0, 70, 90, 100]);
+  assert.deepEqual(reward, [["0x5", "0x5", "0x9", "0x9"]]);
+});
+
+test("reads through an adapter that is not at the log's end", async (t) => {
+  const devnet = await Devnet.start();
+  const follower = devnet.node("follower");
+  const copy = await Copy.start(devnet, "copy", follower.api);
+  t.after(() => copy.stop().then(() => devnet.stop()));
+  await copy.ready();
+  const receipt = await call<{ blockHash: Hex; blockNumber: Hex }>(copy.url, "eth_sendRawTransactionSync", FIRST);
+  const block = { hash: receipt.blockHash, number: receipt.blockNumber };
+  const isPast = async () => Number(await call(copy.url, "eth_blockNumber")) > Number(block.number) + 1;
+  await until("two more blocks", isPast, PATIENCE_MS);
+
+  const isReady = async () => (await fetch(`${copy.url}/readyz`)).ok;
+  const preconfirmation = () => call(copy.url, "tw_getPreconfirmation", keccak256(FIRST)).catch(() => "error");
+  const check = async (...verdicts: Verdict[]) => {
+    const [wrong, promise] = await Promise.all([misreads(copy.url, block, () => verdicts), preconfirmation()]);
+    assert.deepEqual(wrong, []);
+    assert.notEqual(promise, null);
+  };
+  const checkUnready = async () => {
+    await until("the adapter to notice", async () => !(await isReady()), PATIENCE_MS);
+    assert.notEqual(await call(copy.url, "eth_syncing"), false);
+    assert.equal(await call(copy.url, "eth_chainId"), "0x539");
+    const sent = call(copy.url, "eth_sendRawTransaction", await payment(SENDER, CONTRACT, 1));
+    const [wrong] = await Promise.all([misreads(copy.url, block, () => ["error"]), assert.rejects(sent, /caught up/)]);
+    assert.deepEqual(wrong, []);
+  };
+
+  await t.test("its engine replays", async () => {
+    await copy.engine.stop();
+    copy.loseDisk();
+    await copy.startEngine();
+    do await check("right", "error");
+    while (!(await isReady()));
+    await check("right");
+  });
+
+  await t.test("its node is silent, and comes back", async () => {
+    process.kill(follower.pid, "SIGSTOP");
+    await checkUnready().finally(() => process.kill(follower.pid, "SIGCONT"));
+    await copy.ready();
+    await check("right");
+  });
+
+  await t.test("its node is dead", async () => {
+    process.kill(follower.pid, "SIGKILL");
+    await checkUnready();
+  });
+});
