@@ -16,7 +16,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Gateway, Rejection, Release, Standing,
+    Gateway, Rejection, Release, Standing, VOTE_RULES, Vote,
     history::TermsHistory,
     payment::day_blocks,
     registry::{LOCKED_WINDOWS, Registry, absent_slots},
@@ -192,6 +192,15 @@ impl Adoption {
         Ok(())
     }
 
+    pub fn require_open(&self, schedule: &Schedule, vote: &Vote) -> Result<(), Rejection> {
+        vote.require_open(&schedule.newest_terms(), self.ordered.as_ref())
+    }
+
+    /// The terms that the chain gets if nobody votes again.
+    pub fn coming_terms(&self, schedule: &Schedule) -> Terms {
+        self.ordered.as_ref().map_or_else(|| schedule.newest_terms(), |ordered| ordered.terms.clone())
+    }
+
     pub fn pass_on_vote(&mut self, from: GatewayId, to: GatewayId) {
         if let Some(terms) = self.votes.get(&from) {
             self.votes.insert(to, terms.clone());
@@ -255,8 +264,8 @@ impl Adoption {
         let (genesis, set, current) = (schedule.genesis(), newest(schedule), schedule.newest_terms());
         self.votes.retain(|id, _| registry.gateways.get(id).is_some_and(|g| g.standing != Standing::Slashed));
         self.words.retain(|key, _| registry.by_key(key).is_some() || genesis.ledger.iter().any(|r| r.key == *key));
-        // Votes against an order outlast it, and would be a quorum of a smaller set.
-        let coming = self.ordered.as_ref().map_or(&current, |ordered| &ordered.terms);
+        // Before version 6, votes against an order outlast it. In a smaller set they must not lower the version.
+        let coming = &self.coming_terms(schedule);
         self.votes.retain(|_, terms| terms.rules >= current.rules && terms != coming);
         let carried = self.tally(set).into_iter().find(|(_, voters)| voters.len() >= set.quorum());
         if let Some((terms, _)) = carried {
@@ -314,7 +323,13 @@ impl Adoption {
         let can_begin = self.raising(schedule).is_none()
             || self.replicas_are_ready
                 && members.iter().all(|(id, key)| is_slashed(id) || self.is_ready(schedule, key));
-        self.ordered.take_if(|_| can_begin).map_or_else(|| schedule.newest_terms(), |ordered| ordered.terms)
+        let current = schedule.newest_terms();
+        let Some(ordered) = self.ordered.take_if(|_| can_begin) else { return current };
+        if ordered.terms.rules >= VOTE_RULES {
+            // These were to call it off. They would be a quorum of a smaller set, and undo it.
+            self.votes.retain(|_, terms| *terms != current);
+        }
+        ordered.terms
     }
 
     pub fn status(&self, schedule: &Schedule, registry: &Registry, height: u64) -> AdoptionStatus {

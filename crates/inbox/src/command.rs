@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, Epoch, GatewayId, Hash, Incarnation, Offence, PublicKey, QueuedMessage, Slot};
 
 use crate::{
-    BatchSummary, IncarnationRequest, Loss, NamedOrder, Order, OwnerOrder, Readiness, Rejection, StallRequest,
+    BatchSummary, Consent, IncarnationRequest, Loss, NamedOrder, Order, OwnerOrder, Readiness, Rejection, StallRequest,
 };
 
 /// One entry of the replicated log. Its signatures have been checked.
@@ -64,6 +64,7 @@ pub enum Command {
     },
     Incarnation(IncarnationRequest),
     OwnerOrder(OwnerOrder),
+    Consent(Consent),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod batch;
 mod charge;
 mod claim;
 mod command;
+mod consent;
 mod doubt;
 mod epochs;
 mod history;
@@ -34,6 +35,7 @@ mod slashing;
 mod stall;
 mod state;
 mod trial;
+mod vote;
 mod zones;
 
 pub use accounts::Account;
@@ -42,6 +44,7 @@ pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, Posting, check_ba
 pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};
+pub use consent::Consent;
 pub use horizon::{horizon_height, short_evidence_blocks};
 pub use incarnations::IncarnationRequest;
 pub use orders::{MAX_VERDICTS, NamedOrder, OrderId};
@@ -59,3 +62,4 @@ pub use request::{Action, Order, Request, SignedOrder};
 pub use slashing::Slashing;
 pub use stall::{GRACE_MS, MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES, StallRequest};
 pub use state::State;
+pub use vote::{VOTE_RULES, Vote};

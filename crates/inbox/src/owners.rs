@@ -11,7 +11,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Action, Gateway, Rejection,
+    Action, Gateway, Rejection, Vote,
     penalties::KEPT_BLOCKS,
     registry::LOCKED_WINDOWS,
     rejection::ensure,
@@ -27,6 +27,7 @@ pub enum OwnerAction {
     Withdraw {
         to: PublicKey,
     },
+    /// [`OwnerAction::Vote`] on a chain below [`crate::VOTE_RULES`].
     Adopt(Terms),
     /// Gives the gateway's name, zone and stake to another node's key, under a new id.
     ReplaceKey {
@@ -37,6 +38,7 @@ pub enum OwnerAction {
     HandOver {
         owner: PublicKey,
     },
+    Vote(Vote),
 }
 
 impl OwnerAction {
@@ -45,7 +47,7 @@ impl OwnerAction {
             OwnerAction::Leave => OrderKind::Leave,
             OwnerAction::Rejoin => OrderKind::Rejoin,
             OwnerAction::Withdraw { .. } => OrderKind::Withdraw,
-            OwnerAction::Adopt(_) => OrderKind::Adopt,
+            OwnerAction::Adopt(_) | OwnerAction::Vote(_) => OrderKind::Adopt,
             OwnerAction::ReplaceKey { .. } => OrderKind::ReplaceKey,
             OwnerAction::HandOver { .. } => OrderKind::HandOver,
         }
@@ -56,7 +58,9 @@ impl OwnerAction {
         match self {
             OwnerAction::Leave | OwnerAction::Rejoin => Ok(()),
             OwnerAction::Withdraw { to } => check_key("receiving", to),
-            OwnerAction::Adopt(terms) => Action::Adopt(terms.clone()).check(),
+            OwnerAction::Adopt(terms) | OwnerAction::Vote(Vote { to: terms, .. }) => {
+                Action::Adopt(terms.clone()).check()
+            }
             OwnerAction::ReplaceKey { key, address, api } => check_key("new", key).and(check_addresses(address, api)),
             OwnerAction::HandOver { owner } => check_key("owner's", owner),
         }
@@ -156,6 +160,10 @@ pub(crate) struct Owners(BTreeMap<GatewayId, (Ownership, Option<Hash>)>);
 impl Owners {
     pub fn of(&self, gateway: GatewayId) -> Ownership {
         self.0.get(&gateway).map(|(ownership, _)| *ownership).unwrap_or_default()
+    }
+
+    pub fn has(&self, gateway: GatewayId) -> bool {
+        self.0.contains_key(&gateway)
     }
 
     fn edit(&mut self, gateway: GatewayId) -> &mut Ownership {

@@ -1,10 +1,11 @@
-//! Replacing a node's key. The new key gets a new id, so an id never changes its key and all that was signed verifies as
+//! Replacing a node's key. The new key gets a new id, so no id of an epoch changes its key and all that was signed verifies as
 //! before. The old id goes as a leaver does, and until it has gone one stake answers for both.
 
-use tidewater_rules::{GatewayId, Genesis, Member, PublicKey};
+use tidewater_rules::{GatewayId, Member, PublicKey, Schedule};
 
 use crate::{
     Gateway, Rejection, Standing,
+    consent::{CONSENT_RULES, placeholder},
     registry::Registry,
     rejection::{ensure, valid},
 };
@@ -47,21 +48,23 @@ impl Registry {
         }
     }
 
-    /// Registers `key` in the place of the staker `old`, and gives its id. [`Registry::move_stake`] must follow.
+    /// Registers `key`, or its placeholder, in the place of the staker `old`, and gives its id. [`Registry::move_stake`] must follow.
     pub fn add_successor(
         &mut self,
-        genesis: &Genesis,
+        schedule: &Schedule,
         old: GatewayId,
         key: PublicKey,
         address: String,
         api: String,
     ) -> Result<GatewayId, Rejection> {
         valid(self.owners.of(old).owner != Some(key), "an owner's key cannot be a node's")?;
-        let (id, former) = (self.vacancy(genesis, &key, None)?, self.backed_by(old).len());
+        let (id, former) = (self.vacancy(schedule.genesis(), &key, None)?, self.backed_by(old).len());
         let old = self.gateways.get_mut(&old).ok_or(Rejection::NotRegistered)?;
         let has_room = old.first_slot.is_none() || former < MAX_FORMER_KEYS;
         ensure(has_room, Rejection::TooMany("replaced keys that the stake still answers for".into()))?;
         let is_leaving = std::mem::replace(&mut old.standing, Standing::Leaving) == Standing::Leaving;
+        let key =
+            if schedule.newest_terms().rules >= CONSENT_RULES { placeholder(&old.member.name, &key) } else { key };
         let member = Member { id, key, address, api, ..old.member.clone() };
         self.register(member, 0).standing = if is_leaving { Standing::Leaving } else { Standing::Active };
         self.unproven.insert(id);

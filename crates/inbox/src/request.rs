@@ -11,8 +11,9 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Claim, Command, IncarnationRequest, NamedOrder, OrderId, OwnerOrder, Readiness, Rejection, Release, StallRequest,
-    claim,
+    Claim, Command, Consent, IncarnationRequest, NamedOrder, OrderId, OwnerAction, OwnerOrder, Readiness, Rejection,
+    Release, StallRequest, VOTE_RULES, Vote, claim,
+    consent::CONSENT_RULES,
     rejection::{ensure, valid},
 };
 
@@ -41,7 +42,7 @@ pub enum Action {
         to: PublicKey,
         amount: u64,
     },
-    /// The operator's vote for the rules and settings of coming epochs. It replaces its last one.
+    /// [`Action::Vote`] on a chain below [`VOTE_RULES`].
     Adopt(Terms),
     /// Queues a message for the chain, and deposits `amount` with it.
     Enqueue {
@@ -60,6 +61,8 @@ pub enum Action {
     },
     /// Gives a gateway its first owner, after a wait. `None` takes that back meanwhile.
     NameOwner(Option<PublicKey>),
+    /// The operator's vote for the rules and settings of coming epochs. It replaces its last one.
+    Vote(Vote),
 }
 
 impl Action {
@@ -82,7 +85,7 @@ impl Action {
             Action::Enqueue { payload, .. } => {
                 valid(payload.len() <= MAX_MESSAGE_BYTES, &format!("a message has at most {MAX_MESSAGE_BYTES} bytes"))
             }
-            Action::Adopt(terms) => valid(
+            Action::Adopt(terms) | Action::Vote(Vote { to: terms, .. }) => valid(
                 terms.rules <= LATEST_RULES,
                 &format!("the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"),
             ),
@@ -159,6 +162,10 @@ pub enum Request {
         order: OwnerOrder,
         signature: Signature,
     },
+    Consent {
+        consent: Consent,
+        signature: Signature,
+    },
 }
 
 impl Request {
@@ -185,8 +192,24 @@ impl Request {
         Request::GatewayClaims { claims, signer: key.public(), signature }
     }
 
+    /// The version of the rules that has brought this kind of request. Replicas that lack it could not read the entry.
+    fn first_rules(&self) -> u32 {
+        match self {
+            Request::Order(SignedOrder { order, .. }) | Request::NamedOrder { order: NamedOrder { order, .. }, .. }
+                if matches!(order.action, Action::Vote(_)) =>
+            {
+                VOTE_RULES
+            }
+            Request::OwnerOrder { order, .. } if matches!(order.action, OwnerAction::Vote(_)) => VOTE_RULES,
+            Request::Consent { .. } => CONSENT_RULES,
+            _ => 1,
+        }
+    }
+
     /// Checks signatures and evidence. This is the costly step, and any thread can do it.
     pub fn check(self, schedule: &Schedule) -> Result<Command, Rejection> {
+        let needed = self.first_rules();
+        valid(schedule.newest_terms().rules >= needed, &format!("that needs version {needed} of the rules"))?;
         match self {
             Request::Order(SignedOrder { order, signature }) => {
                 order.check(schedule.chain(), order.hash(), &signature).map(|()| Command::Order(order))
@@ -200,7 +223,11 @@ impl Request {
             Request::OwnerOrder { order, signature } => {
                 order.check(schedule.chain(), &signature).map(|()| Command::OwnerOrder(order))
             }
+            Request::Consent { consent, signature } => {
+                consent.check(schedule.chain(), &signature).map(|()| Command::Consent(consent))
+            }
             Request::Report { offence, reporter } => {
+                check_key("reporter's", &reporter)?;
                 offence.verify(schedule)?;
                 Ok(match offence.convicts() {
                     true => Command::Slash { offender: offence.offender(schedule)?, offence, reporter },

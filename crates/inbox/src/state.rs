@@ -133,6 +133,7 @@ impl State {
                 }
                 Ok(Outcome::Done { gateway: None })
             }
+            Command::Consent(consent) => self.consent(&consent),
             Command::Claims(losses) => Ok(self.claim(losses, None, Raising::Any)),
             Command::GatewayClaims { gateway, losses } => Ok(self.claim(losses, Some(gateway), Raising::Any)),
             Command::ClaimsRaisingUnpaid(losses) => Ok(self.claim(losses, None, Raising::Unpaid)),

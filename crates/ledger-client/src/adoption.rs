@@ -1,6 +1,6 @@
 //! Following a change of the rules, and telling the ledger which rules a node runs.
 
-use tidewater_inbox::{AdoptionStatus, Release};
+use tidewater_inbox::{AdoptionStatus, Key, Query, Release};
 use tidewater_rules::{LATEST_RULES, SecretKey};
 
 use crate::{
@@ -12,7 +12,20 @@ use crate::{
 impl Client {
     /// Where a change of the rules or settings stands, on one replica's word.
     pub async fn adoption(&self) -> Result<AdoptionStatus, Error> {
-        let accept = |response| if let Response::Adoption(status) = response { Ok(*status) } else { Err(unexpected()) };
+        self.adoption_since(0).await
+    }
+
+    /// The same as of the latest block at least. A vote that is made from an older one may undo what that block has ordered.
+    pub async fn latest_adoption(&self) -> Result<AdoptionStatus, Error> {
+        let latest = self.query(Query { first: Key::Totals, last: Key::Totals }).await?;
+        self.adoption_since(latest.map_or(0, |(block, _)| block.value.height)).await
+    }
+
+    async fn adoption_since(&self, height: u64) -> Result<AdoptionStatus, Error> {
+        let accept = |response| match response {
+            Response::Adoption(status) if status.height >= height => Ok(*status),
+            _ => Err(unexpected()),
+        };
         self.call(Route::Any, Request::Adoption, accept).await
     }
 

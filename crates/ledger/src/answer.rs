@@ -91,7 +91,11 @@ impl Shared {
             }
             Request::Ownership(gateway) => {
                 self.confirm().await?;
-                let (staker, ownership) = self.views.state.borrow().inbox.ownership(gateway);
+                let inbox = &self.views.state.borrow().inbox;
+                if !inbox.knows_gateway(gateway) {
+                    return Err(Rejection::NotRegistered.into());
+                }
+                let (staker, ownership) = inbox.ownership(gateway);
                 Some(Response::Ownership(staker, ownership))
             }
             Request::Tip => {
@@ -174,7 +178,9 @@ impl Shared {
     }
 
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
-        use tidewater_inbox::Command::{Charge, Claims, GatewayClaims, NamedOrder, Order, Readiness, Slash, Stall};
+        use tidewater_inbox::Command::{
+            Charge, Claims, Consent, GatewayClaims, NamedOrder, Order, Readiness, Slash, Stall,
+        };
         self.leading()?;
         let command = self.check_request(body).await?;
         if let NamedOrder(named) = &command {
@@ -197,6 +203,7 @@ impl Shared {
                 return Ok(Response::Outcome(Outcome::Incarnation(current)));
             }
         }
+        self.views.state.borrow().inbox.screen_outdated(&command)?;
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
             (Slash { offender, offence, .. } | Charge { leader: offender, offence }, state) => {
@@ -205,6 +212,7 @@ impl Shared {
             (Readiness(word), state) if !state.screen_readiness(word)? => {
                 return Ok(Response::Outcome(Outcome::Done { gateway: None }));
             }
+            (Consent(consent), state) => state.screen_consent(consent).map(|()| None)?,
             (Stall(request), state) => state.screen_stall(request).map(|()| None)?,
             (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
             (Claims(losses) | GatewayClaims { losses, .. }, _) => {

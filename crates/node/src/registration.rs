@@ -1,12 +1,15 @@
 //! A gateway's copy of the ledger's registry: its own stake and standing, which its status shows while the ledger is out of
 //! reach, and the other gateways' addresses, which epochs bring only a minute later.
+//!
+//! It is also where a new node sees that its gateway's owner has named its key, and agrees.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewater_client::wire::Registration;
-use tidewater_inbox::{Gateway, Ownership, Query, Standing};
+use tidewater_inbox::{Gateway, Ownership, Query, Request, Standing};
 use tidewater_ledger_client::Client;
+use tidewater_rules::{LATEST_RULES, SecretKey};
 use tidewater_settle::Settler;
 use tokio::time::sleep;
 
@@ -24,7 +27,7 @@ impl OwnRegistration {
         *self.0.lock()
     }
 
-    pub async fn follow(self, core: Core, ledger: Client, settler: Settler) {
+    pub async fn follow(self, core: Core, ledger: Client, settler: Settler, name: String, key: SecretKey) {
         let mut read_at_height = 0;
         loop {
             _ = settler.head().wait_for(|head| head.is_some_and(|block| block.height > read_at_height)).await;
@@ -42,12 +45,32 @@ impl OwnRegistration {
                 let own = page.gateways.iter().rfind(|gateway| gateway.member.key == core.shared.me);
                 let now = match own {
                     Some(own) => registration(&ledger, own, &page.gateways, read_at_height).await.or(self.get()),
-                    None => None,
+                    None => {
+                        consent(&ledger, &page.gateways, read_at_height, &name, &key).await;
+                        None
+                    }
                 };
                 log_change(self.get(), now);
                 *self.0.lock() = now;
             }
             sleep(CHECK_EVERY).await;
+        }
+    }
+}
+
+/// Agrees to be the gateway `name`, if that waits for this key. Any owner can name any key, so no other gateway gets it.
+async fn consent(ledger: &Client, registry: &[Gateway], height: u64, name: &str, key: &SecretKey) {
+    for Gateway { member, .. } in registry.iter().filter(|gateway| gateway.awaits(&key.public())) {
+        if member.name != name {
+            tracing::warn!(
+                gateway = member.name,
+                "an owner has named this node's key; set `name` to that if it is yours"
+            );
+            continue;
+        }
+        let request = Request::consent(&ledger.genesis().chain(), key, name, LATEST_RULES, height);
+        if let Err(error) = ledger.submit(&request).await {
+            tracing::warn!(%error, "cannot tell the ledger that this node takes the gateway over");
         }
     }
 }

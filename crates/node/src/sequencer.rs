@@ -121,7 +121,7 @@ fn start(
     let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| clients.deliver(answer)));
     let changed_addresses = names.changes();
     let parts = Parts {
-        key,
+        key: key.clone(),
         schedule: settler.schedule(),
         runtime: Runtime::system(),
         entropy: Entropy::system(),
@@ -162,7 +162,13 @@ fn start(
     tokio::spawn(clock_watch::watch(move || timekeeper.clock_offsets()));
     let registration = OwnRegistration::default();
     if gateway {
-        tokio::spawn(registration.clone().follow(core.clone(), ledger.clone(), settler.clone()));
+        tokio::spawn(registration.clone().follow(
+            core.clone(),
+            ledger.clone(),
+            settler.clone(),
+            config.name.clone(),
+            key,
+        ));
         tokio::spawn(attendance::log_changes(core.shared.clone()));
     }
     let saved = log.lengths().saved;

@@ -4,7 +4,9 @@ use tidewater_rules::{GatewayId, Member, PublicKey, QUEUE_RULES};
 
 use super::State;
 use crate::{
-    Action, OrderKind, Outcome, OwnerAction, OwnerOrder, Ownership, Rejection, Standing,
+    Action, Command, Consent, NamedOrder, Order, OrderKind, Outcome, OwnerAction, OwnerOrder, Ownership, Rejection,
+    Standing, VOTE_RULES,
+    consent::CONSENT_RULES,
     rejection::{ensure, valid},
 };
 
@@ -16,6 +18,48 @@ impl State {
     pub fn ownership(&self, gateway: GatewayId) -> (GatewayId, Ownership) {
         let staker = self.registry.staker(gateway);
         (staker, self.registry.owners.of(staker))
+    }
+
+    /// Whether [`State::ownership`] can still tell who owns or owned this id.
+    pub fn knows_gateway(&self, gateway: GatewayId) -> bool {
+        self.registry.gateways.contains_key(&gateway) || self.registry.owners.has(gateway)
+    }
+
+    /// Refuses new orders of kinds that stored logs have, and that [`State::apply`] therefore has to carry out.
+    pub fn screen_outdated(&self, command: &Command) -> Result<(), Rejection> {
+        let rules = self.schedule.newest_terms().rules;
+        match command {
+            Command::NamedOrder(NamedOrder { order: Order { action: Action::Adopt(terms), .. }, .. })
+            | Command::OwnerOrder(OwnerOrder { action: OwnerAction::Adopt(terms), .. }) => valid(
+                rules < VOTE_RULES || *terms == self.adoption.coming_terms(&self.schedule),
+                "the vote does not say which change it is about; make it anew, with a program that has the chain's rules",
+            ),
+            // These rules ask for no consent. A newcomer's key becomes public by being paid, and a successor needs no money.
+            Command::OwnerOrder(OwnerOrder { action: OwnerAction::ReplaceKey { key, .. }, .. }) => valid(
+                rules >= CONSENT_RULES || self.balance(key) == 0,
+                "the new key has a balance, so it may be another's; use a key that has none",
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a verified consent that no gateway waits for.
+    pub fn screen_consent(&self, consent: &Consent) -> Result<(), Rejection> {
+        valid(consent.word.height <= self.height(), "the ledger has not reached that height")?;
+        self.registry.awaiting(consent).map(drop)
+    }
+
+    pub(super) fn consent(&mut self, consent: &Consent) -> Result<Outcome, Rejection> {
+        self.screen_consent(consent)?;
+        let id = self.registry.take_consent(consent)?;
+        self.open_account_of(id);
+        self.adoption.hear(consent.word);
+        Ok(Outcome::Done { gateway: Some(id) })
+    }
+
+    /// A node needs an account to rejoin or to change its addresses.
+    fn open_account_of(&mut self, id: GatewayId) {
+        self.accounts.credit(self.registry.gateways[&id].member.key, 0);
     }
 
     /// An action of the account of `key`.
@@ -57,6 +101,7 @@ impl State {
             Action::Leave => self.decide(self.unowned(&key)?, OwnerAction::Leave).map(drop)?,
             Action::Withdraw => self.decide(self.unowned(&key)?, OwnerAction::Withdraw { to: key }).map(drop)?,
             Action::Adopt(terms) => self.decide(self.unowned(&key)?, OwnerAction::Adopt(terms)).map(drop)?,
+            Action::Vote(vote) => self.decide(self.unowned(&key)?, OwnerAction::Vote(vote)).map(drop)?,
             Action::Enqueue { amount, payload } => {
                 // Until then its blocks must verify in programs that know of no queue.
                 let settled = self.adoption.history.at(self.genesis(), self.inbox.tip.slot);
@@ -118,6 +163,10 @@ impl State {
                 self.registry.gateways.remove(&id);
                 self.accounts.credit(to, stake);
             }
+            OwnerAction::Vote(vote) => {
+                self.adoption.require_open(&self.schedule, &vote)?;
+                return self.decide(id, OwnerAction::Adopt(vote.to));
+            }
             OwnerAction::Adopt(terms) => {
                 // Only one key of a stake is in the newest set, whose votes count.
                 for voter in self.registry.backed_by(id).into_iter().chain([id]) {
@@ -126,10 +175,9 @@ impl State {
             }
             OwnerAction::ReplaceKey { key, address, api } => {
                 let old = id;
-                id = self.registry.add_successor(self.schedule.genesis(), old, key, address, api)?;
+                id = self.registry.add_successor(&self.schedule, old, key, address, api)?;
                 self.penalties.move_stake(&mut self.registry, old, id);
-                // Its node needs an account to rejoin or to change its addresses.
-                self.accounts.credit(key, 0);
+                self.open_account_of(id);
                 self.adoption.pass_on_vote(old, id);
                 self.registry.release_former_keys(height, |id| self.penalties.locks(id));
             }

@@ -4,6 +4,7 @@ mod adoption;
 mod batches;
 mod board;
 mod charges;
+mod consent;
 mod decoding;
 mod duties;
 mod incarnations;
@@ -17,6 +18,7 @@ mod queries;
 mod queue;
 mod retiring;
 mod slashing;
+mod votes;
 mod world;
 mod zones;
 

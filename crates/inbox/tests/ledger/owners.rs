@@ -55,6 +55,10 @@ impl World {
     }
 
     pub fn start(&mut self, node: u32) {
+        if self.schedule().newest_terms().rules >= 6 {
+            let name = self.entry(node).unwrap().member.name.clone();
+            return assert_eq!(self.consent(node, &name), Ok(Outcome::Done { gateway: Some(node) }));
+        }
         assert!(self.state.adoption().awaits_word(&public(node), LATEST_RULES));
         self.request(Request::readiness(&self.chain, &key(node), LATEST_RULES, self.state.height())).unwrap();
     }

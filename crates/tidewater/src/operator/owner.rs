@@ -1,5 +1,6 @@
 //! `tidewater owner`: an order is drafted from the ledger, signed where there is no network, and submitted from anywhere.
 
+mod holding;
 mod key;
 mod order_file;
 
@@ -9,14 +10,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use holding::{Holding, Target};
 pub use key::OwnerKey;
 use order_file::OrderFile;
 use tidewater_client::{keys, read_genesis, unix_ms};
-use tidewater_inbox::{DAY_MS, Gateway, OwnerAction, OwnerOrder, Ownership, Query, Request, Standing};
+use tidewater_inbox::{DAY_MS, OwnerAction, OwnerOrder, Ownership, Rejection, VOTE_RULES, Vote};
 use tidewater_ledger_client::{Client, Error};
-use tidewater_rules::{GatewayId, PublicKey};
+use tidewater_rules::PublicKey;
 
-use super::{membership::Addresses, rules::Changes};
+use super::{
+    membership::Addresses,
+    rules::{Changes, keep},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -52,15 +57,6 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct Target {
-    #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
-    /// The gateway's name, or its node's public key.
-    #[arg(long, value_name = "NAME")]
-    gateway: String,
-}
-
-#[derive(clap::Args)]
 pub struct OrderPath {
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
@@ -80,9 +76,9 @@ pub enum Order {
         #[arg(long, value_name = "KEY")]
         to: PublicKey,
     },
-    /// Vote for other rules or settings. What you leave out stays as it is.
+    /// Vote for other rules or settings. What you leave out stays as it is, or as it has been ordered.
     Adopt(Changes),
-    /// Take a vote back.
+    /// Vote to call off the change that is ordered now. With none, take a vote back.
     Keep,
     /// Give the gateway's name, zone and stake to another node, which has a key and a data folder of its own.
     ReplaceKey {
@@ -112,72 +108,37 @@ pub async fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-/// One stake, as the ledger has it.
-struct Holding {
-    ledger: Client,
-    height: u64,
-    /// The registry's entries under its name, oldest first.
-    entries: Vec<Gateway>,
-    staker: GatewayId,
-    ownership: Ownership,
-}
-
-impl Target {
-    async fn find(&self) -> Result<Holding> {
-        let (ledger, wanted) = (Client::new(read_genesis(&self.genesis)?), &self.gateway);
-        let (block, page) = ledger.query(Query::GATEWAYS).await?.context("the ledger has no block yet")?;
-        let is_wanted = |entry: &&Gateway| entry.member.name == *wanted || entry.member.key.to_string() == *wanted;
-        let found = page.gateways.iter().rfind(is_wanted);
-        let member = found.with_context(|| format!("the latest block lists no gateway {wanted}"))?.member.clone();
-        let (staker, ownership) = ledger.ownership(member.id).await?;
-        let entries = page.gateways.into_iter().filter(|entry| entry.member.name == member.name).collect();
-        Ok(Holding { ledger, height: block.value.height, entries, staker, ownership })
-    }
-}
-
-impl Holding {
-    fn describe(&self) -> String {
-        let Ownership { owner, next_owner, last_order, .. } = self.ownership;
-        let owner = owner.map_or("none, so its node's key decides".into(), |key| OwnerKey(key).to_string());
-        let stake: u64 = self.entries.iter().map(|entry| entry.stake).sum();
-        let mut rows = vec![("block", self.height.to_string()), ("stake", stake.to_string()), ("owner", owner)];
-        rows.extend(
-            next_owner.map(|next| ("next owner", format!("{}, from block {}", OwnerKey(next.key), next.height))),
-        );
-        for Gateway { member, standing, first_slot, end_slot, unlock_height, .. } in &self.entries {
-            let slots = first_slot.map_or("in no epoch".into(), |first| format!("slots {first} to {}", *end_slot - 1));
-            let lock = unlock_height.filter(|_| *standing != Standing::Slashed);
-            let lock = lock.map(|height| format!(", locked until block {height}")).unwrap_or_default();
-            rows.push(("node's key", format!("{}: id {}, {}, {slots}{lock}", member.key, member.id, standing.name())));
-        }
-        rows.extend(last_order.map(|last| ("last order", format!("{}, in block {}", last.kind.name(), last.height))));
-        Vec::from_iter(rows.iter().map(|(name, text)| format!("{name:<11} {text}"))).join("\n")
-    }
-}
-
 async fn draft(target: &Target, out: &Path, days: u64, order: Order) -> Result<()> {
-    let Holding { ledger, entries, staker, ownership, .. } = target.find().await?;
-    let name = entries[0].member.name.clone();
+    let Holding { ledger, name, staker, ownership, awaited, .. } = target.find().await?;
+    ensure!(
+        awaited.is_none(),
+        "no gateway has that key, though the owner of {name} has named it; give a gateway's name"
+    );
     let owner = match ownership {
         Ownership { owner: Some(owner), .. } => owner,
         Ownership { next_owner: Some(next), .. } => bail!("{name} has no owner until block {}", next.height),
         _ => bail!("{name} has no owner; `tidewater gateway name-owner` names one"),
     };
+    let status = ledger.latest_adoption().await?;
     let action = match order {
         Order::Leave => OwnerAction::Leave,
         Order::Rejoin => OwnerAction::Rejoin,
         Order::Withdraw { to } => OwnerAction::Withdraw { to },
-        Order::Adopt(changes) => OwnerAction::Adopt(changes.of(ledger.adoption().await?.terms)),
-        Order::Keep => OwnerAction::Adopt(ledger.adoption().await?.terms),
+        Order::Adopt(changes) => OwnerAction::Vote(changes.vote(&status)),
+        Order::Keep => OwnerAction::Vote(keep(&status)),
         Order::ReplaceKey { key, addresses: Addresses { address, api } } => {
             OwnerAction::ReplaceKey { key, address, api }
         }
         Order::HandOver { owner } => OwnerAction::HandOver { owner: owner.0 },
     };
     action.check()?;
+    let (action, meant) = match action {
+        OwnerAction::Vote(vote) if status.terms.rules < VOTE_RULES => (OwnerAction::Adopt(vote.to.clone()), Some(vote)),
+        action => (action, None),
+    };
     let until_ms = unix_ms() + days * DAY_MS;
     let order = OwnerOrder { owner, gateway: staker, name, number: ownership.orders, until_ms, action };
-    let file = OrderFile::draft(ledger.genesis(), order);
+    let file = OrderFile::draft(ledger.genesis(), order, meant);
     file.create(out)?;
     println!("{}\nWrote {}. Take it to `tidewater owner sign`.", file.describe(ledger.genesis()), out.display());
     Ok(())
@@ -201,7 +162,7 @@ fn sign(OrderPath { genesis, file: path }: &OrderPath, key: &Path) -> Result<()>
 
 async fn submit(OrderPath { genesis, file: path }: &OrderPath) -> Result<()> {
     let genesis = read_genesis(genesis)?;
-    let OrderFile { order, signature, .. } = OrderFile::read(path, &genesis)?;
+    let OrderFile { order, signature, meant, .. } = OrderFile::read(path, &genesis)?;
     let signature = signature.context("the order is not signed yet; take it to `tidewater owner sign`")?;
     ensure!(order.check(&genesis.chain(), &signature).is_ok(), "the order has been changed since it was signed");
     let next = match order.action {
@@ -211,10 +172,31 @@ async fn submit(OrderPath { genesis, file: path }: &OrderPath) -> Result<()> {
         }
         _ => "The next block shows it.",
     };
-    match Client::new(genesis).submit(&Request::OwnerOrder { order, signature }).await {
+    let ledger = Client::new(genesis);
+    if let Some(vote) = meant {
+        require_open(&ledger, &order, &vote).await?;
+    }
+    match ledger.owner_order(order, signature).await {
         Ok(_) => println!("Accepted. {next}"),
+        Err(Error::Rejected(Rejection::Forgotten)) => bail!(
+            "the gateway has had later orders, so the ledger cannot tell whether this one was carried out. \
+             It can no longer run. `tidewater owner show` says how the gateway stands."
+        ),
         Err(refused @ Error::Rejected(_)) => return Err(refused.into()),
         Err(unknown) => return Err(anyhow!("{unknown}\nThe order may have been carried out. Submit it again.")),
+    }
+    Ok(())
+}
+
+/// Does the ledger's check for a vote that tells it only the terms. An order whose number is used up cannot run anyway.
+async fn require_open(ledger: &Client, order: &OwnerOrder, vote: &Vote) -> Result<()> {
+    let is_used_up = match ledger.ownership(order.gateway).await {
+        Err(Error::Rejected(Rejection::NotRegistered)) => true,
+        answer => answer?.1.orders > order.number,
+    };
+    if !is_used_up {
+        let status = ledger.latest_adoption().await?;
+        vote.require_open(&status.terms, status.ordered.as_ref())?;
     }
     Ok(())
 }

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidewater_client::{keys, read_genesis};
-use tidewater_inbox::{Action, AdoptionStatus};
+use tidewater_inbox::{Action, AdoptionStatus, VOTE_RULES, Vote};
 use tidewater_ledger_client::Client;
 use tidewater_rules::Terms;
 
@@ -25,26 +25,35 @@ pub enum Command {
     },
     /// Vote for other rules or settings. A quorum's votes for the very same ones order them.
     ///
-    /// What you leave out stays as it is. A higher version cannot be undone once the ledger has published it, and clients
-    /// that lack it can verify nothing from then on.
+    /// What you leave out stays as it is, or as it has been ordered. A higher version cannot be undone once the
+    /// ledger has published it, and clients that lack it can verify nothing from then on.
     Adopt {
         #[command(flatten)]
         node: NodeArgs,
         #[command(flatten)]
         changes: Changes,
         #[command(flatten)]
-        retry: Retry,
+        retry: VoteRetry,
     },
     /// Take your vote back. If a quorum does this, so is an order that has not been carried out.
     Keep {
         #[command(flatten)]
         node: NodeArgs,
         #[command(flatten)]
-        retry: Retry,
+        retry: VoteRetry,
     },
 }
 
-#[derive(clap::Args, Default)]
+#[derive(clap::Args)]
+pub struct VoteRetry {
+    #[command(flatten)]
+    retry: Retry,
+    /// The vote of that earlier command, as it printed it. The same options may mean another by now.
+    #[arg(long, value_name = "JSON", requires = "order", value_parser = |text: &str| serde_json::from_str::<Vote>(text))]
+    vote: Option<Vote>,
+}
+
+#[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 pub struct Changes {
     /// The version of the rules.
@@ -62,15 +71,20 @@ pub struct Changes {
 }
 
 impl Changes {
-    pub fn of(&self, terms: Terms) -> Terms {
-        Terms {
+    pub fn vote(&self, status: &AdoptionStatus) -> Vote {
+        let terms = status.coming_terms().clone();
+        status.vote_for(Terms {
             rules: self.version.unwrap_or(terms.rules),
             stake: self.stake.unwrap_or(terms.stake),
             lookahead_slots: self.lookahead_slots.unwrap_or(terms.lookahead_slots),
             claim_blocks: self.claim_blocks.unwrap_or(terms.claim_blocks),
             ..terms
-        }
+        })
     }
+}
+
+pub fn keep(status: &AdoptionStatus) -> Vote {
+    status.vote_for(status.terms.clone())
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -80,18 +94,34 @@ pub async fn run(command: Command) -> Result<()> {
             println!("{}", if json { serde_json::to_string(&status)? } else { describe(&status) });
             Ok(())
         }
-        Command::Adopt { node, changes, retry } => vote(&node, &changes, &retry).await,
-        Command::Keep { node, retry } => vote(&node, &Changes::default(), &retry).await,
+        Command::Adopt { node, changes, retry } => cast(&node, retry, |status| changes.vote(status)).await,
+        Command::Keep { node, retry } => cast(&node, retry, keep).await,
     }
 }
 
-async fn vote(node: &NodeArgs, changes: &Changes, retry: &Retry) -> Result<()> {
+async fn cast(
+    node: &NodeArgs,
+    VoteRetry { retry, vote }: VoteRetry,
+    make: impl FnOnce(&AdoptionStatus) -> Vote,
+) -> Result<()> {
     let config = node.gateway()?;
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
-    let status = ledger.adoption().await?;
-    let terms = changes.of(status.terms);
-    retry.place(&ledger, &key, Action::Adopt(terms.clone()), &[], Repeat::as_typed()).await?;
-    println!("Voted for {}. It takes {} such votes; `tidewater rules show` counts them.", words(&terms), status.quorum);
+    let status = ledger.latest_adoption().await?;
+    let vote = vote.unwrap_or_else(|| make(&status));
+    let (repeat, bare) =
+        (Repeat::as_typed().with("--vote", serde_json::to_string(&vote)?), Action::Adopt(vote.to.clone()));
+    if status.terms.rules >= VOTE_RULES {
+        retry.place(&ledger, &key, Action::Vote(vote.clone()), &[bare], repeat).await?;
+    } else {
+        // Under these rules the ledger is told only the terms, and cannot check this itself.
+        vote.require_open(&status.terms, status.ordered.as_ref()).context("the vote is not sent again")?;
+        retry.place(&ledger, &key, bare, &[], repeat).await?;
+    }
+    println!(
+        "Voted for {}. It takes {} such votes; `tidewater rules show` counts them.",
+        words(&vote.to),
+        status.quorum
+    );
     Ok(())
 }
 

@@ -48,7 +48,7 @@ async fn outcome(bench: &Bench, line: &str) -> String {
     eventually("the ledger answers", run).await
 }
 
-async fn says(bench: &Bench, line: &str, words: &str) {
+pub async fn says(bench: &Bench, line: &str, words: &str) {
     let said = outcome(bench, line).await;
     assert!(said.contains(words), "`{line}` said: {said}");
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use chrono::DateTime;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
-use tidewater_inbox::{OwnerAction, OwnerOrder};
+use tidewater_inbox::{OwnerAction, OwnerOrder, Vote};
 use tidewater_rules::{Genesis, Hash, Signature};
 
 use super::OwnerKey;
@@ -21,11 +21,14 @@ pub struct OrderFile {
     chain: Hash,
     pub order: OwnerOrder,
     pub signature: Option<Signature>,
+    /// What an [`OwnerAction::Adopt`] was drafted to mean. No signature covers it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub meant: Option<Vote>,
 }
 
 impl OrderFile {
-    pub fn draft(genesis: &Genesis, order: OwnerOrder) -> OrderFile {
-        OrderFile { version: VERSION, chain: genesis.chain().hash, order, signature: None }
+    pub fn draft(genesis: &Genesis, order: OwnerOrder, meant: Option<Vote>) -> OrderFile {
+        OrderFile { version: VERSION, chain: genesis.chain().hash, order, signature: None, meant }
     }
 
     pub fn read(path: &Path, genesis: &Genesis) -> Result<OrderFile> {
@@ -66,6 +69,19 @@ impl OrderFile {
             OwnerAction::Rejoin => "Rejoin the set of gateways".into(),
             OwnerAction::Withdraw { to } => format!("Pay the whole stake to {to}"),
             OwnerAction::Adopt(terms) => format!("Vote for {}", words(terms)),
+            OwnerAction::Vote(Vote { from, to, calls_off: Some(height) }) => {
+                format!(
+                    "Vote to keep {},\n  and to call off the order of block {height} for {}",
+                    words(to),
+                    words(from)
+                )
+            }
+            OwnerAction::Vote(Vote { from, to, .. }) if from == to => {
+                format!("Take back any vote to change {}", words(to))
+            }
+            OwnerAction::Vote(Vote { from, to, .. }) => {
+                format!("Vote for {},\n  in place of {}", words(to), words(from))
+            }
             OwnerAction::ReplaceKey { key, address, api } => {
                 format!("Replace the node's key by {key}, at {address} and {api}")
             }
