@@ -1,20 +1,26 @@
 //! A folder or an S3 bucket, in which the base ledger's replicas keep their old files.
 
 mod location;
+mod transfer;
 
 use std::{future::Future, io, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 pub use location::Location;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
-use tokio::{runtime::Runtime, sync::Semaphore, task::spawn_blocking, time::timeout};
+use tokio::{
+    runtime::Runtime,
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
+    time::timeout,
+};
+
+use crate::transfer::{Pace, SILENCE, Signs, download, overdue, while_alive};
 
 /// The file that makes a folder an archive. Only operators make it, so what lies beneath an unmounted volume never has one.
 const MARKER: &str = "tidewater-archive";
 /// The calls that run at once.
 const PLACES: usize = 32;
-/// For a call and its wait for a place.
-const CALL_TIME: Duration = Duration::from_secs(60);
 
 /// It has threads of its own, so that a folder that hangs takes none from the replica's disk.
 pub struct Archive {
@@ -22,6 +28,7 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
     places: Arc<Semaphore>,
+    pace: Pace,
     runtime: Option<Runtime>,
 }
 
@@ -32,7 +39,8 @@ impl Archive {
         let store = location.store(prefix).map_err(|error| naming(&name, error))?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = Some(builder.worker_threads(1).thread_name("archive").enable_all().build()?);
-        Ok(Archive { name, store, folder: location.folder.clone(), places: Semaphore::new(PLACES).into(), runtime })
+        let (folder, places) = (location.folder.clone(), Semaphore::new(PLACES).into());
+        Ok(Archive { name, store, folder, places, pace: Pace::default(), runtime })
     }
 
     pub fn name(&self) -> &str {
@@ -42,41 +50,41 @@ impl Archive {
     /// `None` if there is no such object, or if it has over `max_bytes`.
     pub async fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
         let (store, path) = (self.store.clone(), Path::from(name));
-        self.call(async move {
-            match store.get(&path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Ok(found) if found.meta.size > max_bytes => Ok(None),
-                found => found?.bytes().await.map(Some),
-            }
-        })
-        .await
+        self.call(SILENCE, |signs| download(store, path, max_bytes, signs)).await
     }
 
     /// Atomic and durable.
     pub async fn put(&self, name: &str, parts: impl IntoIterator<Item = Bytes>) -> io::Result<()> {
         let (store, path, payload) = (self.store.clone(), Path::from(name), PutPayload::from_iter(parts));
-        self.call(async move { store.put(&path, payload).await.map(drop) }).await
+        let bytes = payload.content_length() as u64;
+        let upload = |limit| self.call(limit, |_| async move { store.put(&path, payload).await.map(drop) });
+        self.pace.time(bytes, upload).await
     }
 
-    /// A call keeps its place until it has ended, also if its caller has given up.
-    async fn call<T: Send + 'static>(
+    /// Fails once `work` has given no sign of progress for `patience`.
+    async fn call<T: Send + 'static, W: Future<Output = object_store::Result<T>> + Send + 'static>(
         &self,
-        work: impl Future<Output = object_store::Result<T>> + Send + 'static,
+        patience: Duration,
+        work: impl FnOnce(Signs) -> W,
     ) -> io::Result<T> {
-        let folder = self.folder.clone();
+        let ((signs, heard), folder) = (mpsc::channel(1), self.folder.clone());
+        let (work, can_be_ended) = (work(signs.clone()), folder.is_none());
         let work = async move {
             require_marker(folder.clone()).await?;
-            let outcome = work.await?;
+            let outcome = tokio::select! {
+                outcome = work => outcome?,
+                // A folder's call holds a thread, so it keeps its place until it has ended, also if its caller has given up.
+                () = signs.closed(), if can_be_ended => return Err(overdue()),
+            };
             // The volume may have been unmounted meanwhile.
             require_marker(folder).await.map(|()| outcome)
         };
         let call = async {
-            let (place, runtime) = (self.places.clone().acquire_owned().await, self.runtime.as_ref());
-            let task = runtime.expect("only a drop takes it").spawn(async move { (work.await, place).0 });
-            task.await?
+            let place = timeout(SILENCE, self.places.clone().acquire_owned()).await.map_err(|_| overdue())?;
+            let task = self.runtime.as_ref().expect("only a drop takes it").spawn(async move { (work.await, place).0 });
+            while_alive(patience, heard, task).await??
         };
-        let overdue = |_| Err(io::Error::new(io::ErrorKind::TimedOut, "it does not answer"));
-        timeout(CALL_TIME, call).await.unwrap_or_else(overdue).map_err(|error| naming(&self.name, error))
+        call.await.map_err(|error| naming(&self.name, error))
     }
 }
 
@@ -118,6 +126,6 @@ mod tests {
         assert_eq!(archive.get("a/b", 6).await.unwrap().unwrap(), "onetwo");
         assert_eq!((archive.get("a/b", 5).await.unwrap(), archive.get("a/c", 6).await.unwrap()), (None, None));
         let unmount = async move { object_store::Result::Ok(std::fs::remove_file(folder.join(MARKER))) };
-        assert!(archive.call(unmount).await.is_err());
+        assert!(archive.call(SILENCE, |_| unmount).await.is_err());
     }
 }

@@ -3,7 +3,8 @@
 use std::{fmt, fs, io, path::PathBuf, sync::Arc};
 
 use object_store::{
-    ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, path::Path,
+    prefix::PrefixStore,
 };
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -83,6 +84,8 @@ impl Location {
         };
         let Bucket { endpoint, name, path } = Bucket::parse(bucket)?;
         let builder = AmazonS3Builder::new()
+            // Its own limit of 30 s is on a whole transfer, which a slow line would never finish.
+            .with_client_options(ClientOptions::new().with_timeout_disabled())
             .with_allow_http(endpoint.starts_with("http:"))
             .with_endpoint(endpoint)
             .with_bucket_name(name)
