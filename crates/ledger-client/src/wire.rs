@@ -181,9 +181,9 @@ pub struct Status {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct HistoryStatus {
-    /// The blocks up to this one have left its disk.
+    /// The blocks up to this one have left its disk, but for files that some archive does not have yet.
     pub pruned_height: u64,
-    /// What the later ones count for.
+    /// What the files on its disk count for.
     pub kept_bytes: u64,
     pub archives: Vec<ArchiveStatus>,
 }
@@ -191,8 +191,12 @@ pub struct HistoryStatus {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ArchiveStatus {
     pub name: String,
-    /// It has been given the blocks up to this one.
+    /// The replica has found it whole up to this block, since its start and the last loss. 0 while it lacks a file.
     pub height: u64,
+    /// It has been given the blocks up to this one. Only the replica's own API tells this.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub copied_height: u64,
     /// Files that it has lost or damaged, and that no other copy has replaced yet.
     pub lacking_files: u64,
     pub fault: Option<String>,

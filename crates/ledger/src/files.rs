@@ -87,7 +87,9 @@ impl Record {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub enum Key {
     /// A [`Record`], by height.
     Block(u64),
@@ -97,10 +99,12 @@ pub enum Key {
     Epoch(u64),
     /// A segment.
     Piece(PieceId),
-    /// The [`Mark`](crate::history::Mark) of what has left this disk.
+    /// The [`Mark`](crate::history::Mark) up to which this disk does not have to hold files.
     Floor,
     /// In an archive, the mark of what the replica at this place has found whole there.
     Mark(usize),
+    /// What the archives are known to lack.
+    Lacking,
 }
 
 fn piece_folder(folder: u64) -> String {
@@ -120,6 +124,7 @@ impl Key {
             }
             Key::Floor => "floor".into(),
             Key::Mark(replica) => format!("marks/{replica}"),
+            Key::Lacking => "lacking".into(),
         }
     }
 }
@@ -142,7 +147,7 @@ impl Extent {
             Key::Block(height) | Key::Leaves(height) => height <= self.height,
             Key::Epoch(number) => number <= self.epoch,
             Key::Piece(piece) => piece.first <= self.tip,
-            Key::Floor | Key::Mark(_) => false,
+            Key::Floor | Key::Mark(_) | Key::Lacking => false,
         }
     }
 }
@@ -325,29 +330,38 @@ impl Files {
         self.disk.remove(&path).inspect(|()| _ = self.doubtful.lock().remove(&path))
     }
 
-    /// Removes every file of `extent`, and the folders that can get no other.
-    pub fn remove_all(&self, extent: Extent) -> io::Result<()> {
-        let remove_if = |is_past: bool, folder: String| _ = is_past.then(|| std::fs::remove_dir(self.dir.join(folder)));
-        let numbered = |kind: &str, key: fn(u64) -> Key, last: u64| {
-            self.numbers(kind).range(..=last / NUMBERS_PER_FOLDER).try_for_each(|&number| {
-                let folder = format!("{kind}/{number}");
-                self.numbers(&folder).range(..=last).try_for_each(|&n| self.remove(key(n)))?;
-                remove_if(number < last / NUMBERS_PER_FOLDER, folder);
-                io::Result::Ok(())
-            })
+    /// The files of `extent` that are here, in their keys' order.
+    pub fn list(&self, extent: Extent) -> impl Iterator<Item = Key> {
+        let numbered = move |kind: &'static str, key: fn(u64) -> Key, last: u64| {
+            let folders = self.numbers(kind).into_iter().filter(move |folder| *folder <= last / NUMBERS_PER_FOLDER);
+            folders.flat_map(move |folder| self.numbers(&format!("{kind}/{folder}"))).map(key)
         };
-        let last = extent.tip.slot.0 / SLOTS_PER_FOLDER;
-        for &outer in self.numbers("pieces").range(..=last / NUMBERS_PER_FOLDER) {
-            for &number in self.numbers(&format!("pieces/{outer}")).range(..=last) {
-                let slot = Slot(number * SLOTS_PER_FOLDER);
-                let keys = self.piece_folders(slot, slot).flat_map(|(_, ids)| ids).map(Key::Piece);
-                keys.filter(|key| extent.has(*key)).try_for_each(|key| self.remove(key))?;
-                remove_if(number < last, piece_folder(number));
-            }
-            remove_if(outer < last / NUMBERS_PER_FOLDER, format!("pieces/{outer}"));
-        }
-        numbered("leaves", Key::Leaves, extent.height)?;
-        numbered("epochs", Key::Epoch, extent.epoch)?;
+        let pieces = self.piece_folder_numbers(extent.tip.slot).flat_map(|number| {
+            let slot = Slot(number * SLOTS_PER_FOLDER);
+            BTreeSet::from_iter(self.piece_folders(slot, slot).flat_map(|(_, ids)| ids).map(Key::Piece))
+        });
         numbered("blocks", Key::Block, extent.height)
+            .chain(numbered("leaves", Key::Leaves, extent.height))
+            .chain(numbered("epochs", Key::Epoch, extent.epoch))
+            .chain(pieces)
+            .filter(move |key| extent.has(*key))
+    }
+
+    /// Of the folders that are here, up to the one for `last`.
+    fn piece_folder_numbers(&self, last: Slot) -> impl Iterator<Item = u64> {
+        let numbers = self.numbers("pieces").into_iter().flat_map(|outer| self.numbers(&format!("pieces/{outer}")));
+        numbers.take_while(move |number| *number <= last.0 / SLOTS_PER_FOLDER)
+    }
+
+    /// Removes the empty folders that only files of `extent` can be in.
+    pub fn remove_empty_folders(&self, extent: Extent) {
+        let remove = |folder: String| _ = std::fs::remove_dir(self.dir.join(folder));
+        let pieces = extent.tip.slot.0 / SLOTS_PER_FOLDER;
+        self.piece_folder_numbers(extent.tip.slot).filter(|number| *number < pieces).map(piece_folder).for_each(remove);
+        for (kind, last) in
+            [("pieces", pieces), ("blocks", extent.height), ("leaves", extent.height), ("epochs", extent.epoch)]
+        {
+            self.numbers(kind).range(..last / NUMBERS_PER_FOLDER).for_each(|number| remove(format!("{kind}/{number}")));
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! What replicas ask of each other, and how they answer.
 
 use std::{
-    io,
+    fmt, io,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -66,7 +66,7 @@ pub enum Message {
     PiecesAfter(Position),
     /// The leader's [`Standing`](crate::raft::rejoin::Standing), once it has committed a new entry.
     Fence,
-    /// Nothing, with the [`Mark`](crate::history::Mark) of what has left the disk as body.
+    /// Nothing, with the [`Mark`](crate::history::Mark) of its floor as body.
     Floor,
 }
 
@@ -75,6 +75,18 @@ pub struct Pulse {
     pub wall_ms: u64,
     pub ledger_ms: Option<u64>,
 }
+
+/// The error that another replica has answered with, unlike a failure to reach it.
+#[derive(Debug)]
+pub struct Refusal(String);
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::error::Error for Refusal {}
 
 pub struct Peers {
     hello: Vec<u8>,
@@ -152,7 +164,7 @@ impl Peers {
             idle.push(link);
         }
         let answer: Result<T, String> = postcard::from_bytes(&head).map_err(invalid)?;
-        Ok((answer.map_err(io::Error::other)?, body))
+        Ok((answer.map_err(|why| io::Error::other(Refusal(why)))?, body))
     }
 
     /// Delivers a message on a connection of its own. One that exists may work when a new one would not.

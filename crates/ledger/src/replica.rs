@@ -16,7 +16,7 @@ use borsh::BorshDeserialize;
 use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_archive::Location;
+use tidewater_archive::{Archive, Location};
 use tidewater_ledger_client::{
     Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, quic::Listener, wire::Response,
 };
@@ -155,6 +155,7 @@ pub(crate) struct Shared {
     pub uploads: Uploads,
     pub trees: Trees,
     pub healing: Healing,
+    pub archives: Vec<Archive>,
     pub history: History,
     pub started: Instant,
     wall: Clock,
@@ -314,7 +315,9 @@ impl Shared {
             tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }
         let files = Files::open(disk, &dir, claim)?;
-        let history = History::open(&settings.archives, base.chain().hash, &files)?;
+        let open = |location| Archive::open(location, &base.chain().hash.to_string());
+        let archives = settings.archives.iter().map(open).collect::<io::Result<_>>()?;
+        let history = History::open(&settings, &base, me, &files)?;
         let found_height = files.highest_block().max(history.floor().height);
         let head: Option<Arc<Record>> = files.decode(Key::Block(found_height));
         let last_block_ms = head.as_ref().map_or(genesis.time_ms, |head| head.block().time_ms);
@@ -325,6 +328,7 @@ impl Shared {
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
             healing: Healing::new(history.floor().extent()),
+            archives,
             history,
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
             gateway_clocks: Mutex::default(),

@@ -184,12 +184,12 @@ impl Monitor for Service {
 /// A replica with no archive has none that is behind or failing.
 fn add_history(sheet: &mut Sheet, history: Option<&HistoryStatus>, own_height: u64) {
     if let Some(history) = history {
-        sheet.gauge("ledger_pruned_height", "The last block that has left this disk", history.pruned_height);
-        sheet.gauge("ledger_kept_bytes", "What the later blocks count for", history.kept_bytes);
+        sheet.gauge("ledger_pruned_height", "The last block that this disk need not hold", history.pruned_height);
+        sheet.gauge("ledger_kept_bytes", "What the files on it count for", history.kept_bytes);
     }
     let archives = history.map_or(&[][..], |history| &history.archives);
-    let height = archives.iter().map(|archive| archive.height).min().unwrap_or(own_height);
-    sheet.gauge("ledger_archived_height", "Every archive has the blocks up to this one", height);
+    let height = archives.iter().map(|archive| archive.copied_height).min().unwrap_or(own_height);
+    sheet.gauge("ledger_archived_height", "Every archive has been given the blocks up to this one", height);
     let failing = archives.iter().filter(|archive| archive.fault.is_some()).count() as u64;
     sheet.gauge("ledger_failing_archives", "Archives whose last use failed", failing);
     let lacking: u64 = archives.iter().map(|archive| archive.lacking_files).sum();

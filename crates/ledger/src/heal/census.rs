@@ -14,6 +14,8 @@ pub struct Census {
     examined: Extent,
     /// The blocks that were found to lack a file, until they have it.
     incomplete: BTreeSet<u64>,
+    /// The lowest of those that could not be completed when it was last tried.
+    stuck_at: Option<u64>,
     /// The last of those that was tried again.
     retried: u64,
     /// A file has gone that was counted. Others may have gone with it, so all are to be counted again.
@@ -32,6 +34,10 @@ impl Census {
             Some(first) => self.examined.height.min(first - 1),
             None => self.examined.height,
         }
+    }
+
+    pub fn stuck_at(&self) -> Option<u64> {
+        self.stuck_at
     }
 
     /// The newest block may still be waiting for its turn to be examined.
@@ -60,6 +66,7 @@ impl Census {
         }
         self.floor = floor;
         self.incomplete.retain(|height| *height > floor.height);
+        self.stuck_at.take_if(|height| *height <= floor.height);
     }
 
     pub fn note_incomplete(&mut self, height: u64) {
@@ -70,8 +77,10 @@ impl Census {
     pub fn note_examined(&mut self, height: u64, complete: Option<Extent>) {
         if complete.is_some() {
             self.incomplete.remove(&height);
-        } else {
-            self.note_incomplete(height);
+            self.stuck_at.take_if(|stuck_at| *stuck_at == height);
+        } else if height > self.floor.height {
+            self.incomplete.insert(height);
+            self.stuck_at = Some(self.stuck_at.map_or(height, |stuck_at| stuck_at.min(height)));
         }
         if height == self.examined.height + 1 {
             self.examined = complete.unwrap_or(Extent { height, ..self.examined });

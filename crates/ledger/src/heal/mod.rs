@@ -25,7 +25,8 @@ use tokio::{
 use self::census::Census;
 use crate::{
     files::{Extent, Files, Key, Record, blocking},
-    peer::Message,
+    history::{archived, may_skip, skip_archived},
+    peer::{Message, Refusal},
     raft::replay::Mismatch,
     replica::Shared,
 };
@@ -68,24 +69,51 @@ impl Healing {
     }
 }
 
+/// Why a file could not be had.
+pub struct Miss {
+    pub error: io::Error,
+    /// All that could have it have said that they do not.
+    pub is_certain: bool,
+}
+
+impl Miss {
+    pub fn certain(error: io::Error) -> Miss {
+        Miss { error, is_certain: true }
+    }
+
+    pub fn uncertain(error: io::Error) -> Miss {
+        Miss { error, is_certain: false }
+    }
+
+    /// Of two places. It names the one that has not answered, since an operator can mend that.
+    pub fn and(self, next: Miss) -> Miss {
+        if next.is_certain { self } else { next }
+    }
+}
+
 impl Shared {
-    async fn ask_others(&self, key: Key) -> io::Result<Bytes> {
-        let mut sources: Vec<usize> = self.peers.others().collect();
+    pub async fn ask_others(&self, key: Key, is_worth_asking: impl Fn(usize) -> bool) -> Result<Bytes, Miss> {
+        let mut sources = Vec::from_iter(self.peers.others().filter(|replica| is_worth_asking(*replica)));
         sources.sort_by_key(|&replica| replica != self.healing.source.load(Relaxed));
+        let mut refusals = 0;
         for replica in sources {
-            if let Ok(((), bytes)) = self.peers.call(replica, &Message::Fetch(key), &[]).await {
-                self.healing.source.store(replica, Relaxed);
-                return Ok(bytes);
+            match self.peers.call(replica, &Message::Fetch(key), &[]).await {
+                Ok(((), bytes)) => {
+                    self.healing.source.store(replica, Relaxed);
+                    return Ok(bytes);
+                }
+                Err(error) => refusals += usize::from(error.downcast::<Refusal>().is_ok()),
             }
         }
-        Err(io::Error::other(format!("no replica in reach has {key:?}")))
+        let error = io::Error::other(format!("no replica in reach has {key:?}"));
+        Err(Miss { error, is_certain: refusals == self.peers.others().count() })
     }
 
     /// Fetches a file that should be here, and says how storing it went.
     pub async fn fetch(&self, key: Key) -> io::Result<(Bytes, io::Result<()>)> {
         let is_settled = self.head().is_some_and(|head| Extent::of(&head).has(key));
-        let bytes = match self.ask_others(key).await {
-            Err(error) if is_settled => self.archived(key).await.map_err(|_| error)?,
+        let bytes = match self.ask_others(key, |_| true).await.map_err(|miss| miss.error) {
+            Err(error) if is_settled => archived(self, key).await.map_err(|_| error)?,
             bytes => bytes?,
         };
         let stored = self.files.store(key, bytes.clone()).await;
@@ -96,7 +124,7 @@ impl Shared {
     /// A file for another replica, which may have no archive or another.
     pub async fn file_for_peer(&self, key: Key) -> io::Result<Bytes> {
         match self.own_file(key).await {
-            None if self.history.floor().has(key) => self.archived(key).await,
+            None if self.history.floor().has(key) => archived(self, key).await,
             bytes => Ok(bytes.ok_or(io::ErrorKind::NotFound)?),
         }
     }
@@ -114,8 +142,8 @@ impl Shared {
     pub async fn file(&self, key: Key) -> io::Result<Bytes> {
         match self.own_file(key).await {
             Some(bytes) => Ok(bytes),
-            None if self.history.floor().has(key) => match self.archived(key).await {
-                Err(error) => self.ask_others(key).await.map_err(|_| error),
+            None if self.history.floor().has(key) => match archived(self, key).await {
+                Err(error) => self.ask_others(key, |_| true).await.map_err(|_| error),
                 bytes => bytes,
             },
             None => Ok(self.fetch(key).await?.0),
@@ -241,8 +269,8 @@ pub async fn fill(shared: Arc<Shared>) {
     loop {
         head.mark_unchanged();
         let height = shared.height();
-        if Instant::now() >= next_skip && shared.may_skip().await {
-            shared.skip_archived().await.ok();
+        if Instant::now() >= next_skip && may_skip(&*shared).await {
+            skip_archived(&*shared).await;
             next_skip = Instant::now() + SKIP_EVERY;
         }
         let round = shared.healing.census.lock().next_round(height);

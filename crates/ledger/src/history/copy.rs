@@ -1,85 +1,102 @@
-//! Copying each new block's files to an archive, and sending again what it has lost.
+//! Copying each new block's files to an archive.
 //!
 //! The replica with the highest mark does the work, and another takes over when that stands still. Two at once waste only bytes.
+//!
+//! A replica with a new disk fetches nothing below the marks. So a mark passes a file that is lost for good, but never one that
+//! the archive has refused or that may still be somewhere.
 
-use std::{
-    io,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{io, sync::Arc};
 
-use rand::seq::IteratorRandom;
-use tidewater_rules::encode;
 use tokio::time::{Instant, sleep};
 
-use super::{Mark, ROUND_BLOCKS, ROUND_FILES, Task, Watched};
-use crate::{
-    files::{Extent, Key, Record},
-    replica::Shared,
+use super::{
+    Mark, ROUND_BLOCKS, Stores, mark,
+    mend::{Failure, Secured, secure_blocks},
+    read::record,
+    watched::Job,
 };
 
-/// How many of an archive's lacking files are tried in one round.
-const MENDED_FILES: usize = 16;
+struct Copier {
+    archive: usize,
+    /// The height of the archive's mark, and when that changed.
+    marked: (u64, Instant),
+    /// The mark could go up to here. That is above it while those blocks are lost, since a mark is made from its block.
+    done: u64,
+    /// How far it has gone on copying while the block after `done` fails.
+    ahead: u64,
+}
 
-pub async fn run(shared: Arc<Shared>, archive: usize) {
-    let (watched, mut moved_at) = (&shared.history.archives[archive], Instant::now());
+pub async fn run(stores: Arc<impl Stores>, archive: usize) {
+    let mut copier = Copier { archive, marked: (0, Instant::now()), done: 0, ahead: 0 };
     loop {
-        if watched.note(Task::Copy, shared.tend(watched, &mut moved_at).await) != Some(true) {
-            sleep(shared.block_time()).await;
+        let ahead = copier.ahead;
+        let outcome = copier.tend(&*stores).await;
+        stores.history().watched(archive).note_fault(Job::Copy, outcome.as_ref().err());
+        if !outcome.unwrap_or(copier.ahead > ahead) || copier.ahead >= stores.last_counted() {
+            sleep(stores.history().setup.block_time).await;
         }
     }
 }
 
-impl Shared {
-    /// Says whether there is more to copy.
-    async fn tend(&self, watched: &Watched, moved_at: &mut Instant) -> io::Result<bool> {
-        let (copier, mark) = self.highest_mark(watched).await?;
-        if watched.height.swap(mark.height, Relaxed) != mark.height {
-            *moved_at = Instant::now();
+impl Copier {
+    /// Says whether it has copied anything.
+    async fn tend(&mut self, stores: &impl Stores) -> io::Result<bool> {
+        let (setup, top) = (stores.history().setup, stores.last_counted());
+        let (copier, mark) = mark::refresh(stores, self.archive).await?;
+        if self.marked.0 != mark.height {
+            (self.marked, self.done, self.ahead) = ((mark.height, Instant::now()), mark.height, mark.height);
         }
-        let lacking = watched.lacking.lock().iter().copied().sample(&mut rand::rng(), MENDED_FILES);
-        for key in lacking {
-            if self.make_sure_of(watched, vec![key]).await.is_ok() {
-                watched.lacking.lock().remove(&key);
-            }
-        }
-        let has_turn = copier == self.me || moved_at.elapsed() >= self.block_time() * (3 + self.me as u32);
-        let whole = self.healing.whole();
-        if !has_turn || mark.height >= whole {
+        let has_turn = copier == setup.me || self.marked.1.elapsed() >= setup.block_time * (3 + setup.me as u32);
+        if !has_turn || self.done >= top {
             return Ok(false);
         }
-        let height = self.copy_after(watched, mark, whole.min(mark.height + ROUND_BLOCKS)).await?;
-        watched.height.store(height, Relaxed);
-        *moved_at = Instant::now();
-        Ok(height < whole)
-    }
-
-    /// Gives the height that it has reached.
-    async fn copy_after(&self, watched: &Watched, mark: Mark, last: u64) -> io::Result<u64> {
-        if self.decoded::<Record>(Key::Block(mark.height + 1)).await?.block().parent != mark.hash {
-            return Err(watched.error("its blocks are of a second ledger with this genesis"));
-        }
-        let (mut height, mut keys) = (mark.height, Vec::new());
-        while height < last && keys.len() < ROUND_FILES {
-            height += 1;
-            keys.extend(self.files_of(height).await?);
-        }
-        self.make_sure_of(watched, keys).await?;
-        let next = self.mark_at(height).await?;
-        let places = match self.highest_mark(watched).await?.1.height {
-            found if found < mark.height => return Err(watched.error("its files have gone")),
-            0 => 0..=self.base.genesis().ledger.len(),
-            _ => self.me..=self.me,
+        let was_stuck = self.ahead > self.done;
+        let last = top.min(self.done + if was_stuck { 1 } else { ROUND_BLOCKS });
+        let files = secure_blocks(stores, self.archive, self.done + 1..=last).await?;
+        let reached = files.last().map_or(self.done, |file| file.height);
+        let Some((height, error)) = self.first_obstacle(stores, files) else {
+            self.advance(stores, mark, reached).await?;
+            self.ahead = reached;
+            return Ok(true);
         };
-        for place in places {
-            self.write_object(watched, Key::Mark(place), encode(&next).into()).await?;
+        self.advance(stores, mark, height - 1).await?;
+        self.ahead = self.ahead.max(reached);
+        // An archive that takes not even the first block is closed to this replica, or is another ledger's.
+        if was_stuck && self.done > 0 && self.ahead < top {
+            let files =
+                secure_blocks(stores, self.archive, self.ahead + 1..=top.min(self.ahead + ROUND_BLOCKS)).await?;
+            self.ahead = files.last().map_or(self.ahead, |file| file.height);
         }
-        Ok(height)
+        Err(error)
     }
 
-    /// The files that the block at `height` has added.
-    pub(super) async fn files_of(&self, height: u64) -> io::Result<Vec<Key>> {
-        let record = async |height| self.decoded::<Record>(Key::Block(height)).await;
-        let before = if height > 1 { Extent::of(&record(height - 1).await?) } else { Extent::default() };
-        Ok(record(height).await?.files(before.epoch))
+    /// The first block that the mark must not pass, and why. It notes the files before it that are lost.
+    fn first_obstacle(&self, stores: &impl Stores, files: Vec<Secured>) -> Option<(u64, io::Error)> {
+        let mut watched = stores.history().watched(self.archive);
+        files.into_iter().find_map(|Secured { height, key, outcome }| match outcome.err()? {
+            Failure::NoCopy(miss) if miss.is_certain => {
+                watched.note_lacking(key);
+                None
+            }
+            Failure::NoCopy(miss) => {
+                Some((height, watched.error(format!("it needs {}, but {}", key.name(), miss.error))))
+            }
+            Failure::Refused(error) => Some((height, error)),
+        })
+    }
+
+    async fn advance(&mut self, stores: &impl Stores, mark: Mark, height: u64) -> io::Result<()> {
+        if height > self.done {
+            match record(stores, height).await {
+                Ok(record) => {
+                    mark::leave(stores, self.archive, mark, mark.next(stores, &record).await).await?;
+                    self.marked = (height, Instant::now());
+                }
+                Err(miss) if miss.is_certain => {}
+                Err(miss) => return Err(miss.error),
+            }
+            self.done = height;
+        }
+        Ok(())
     }
 }

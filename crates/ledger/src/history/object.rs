@@ -6,10 +6,10 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use tidewater_archive::Archive;
 use tidewater_ledger_client::link::MAX_REQUEST;
 use tidewater_rules::{Hash, Purpose, Signature, encode};
 
-use super::Watched;
 use crate::{
     files::{Key, blocking},
     frame,
@@ -22,10 +22,10 @@ fn signed(key: Key, payload: &[u8]) -> Hash {
 
 impl Shared {
     /// `None` if it is missing, or is not what a replica has written under that name.
-    pub(super) async fn read_object(&self, watched: &Watched, key: Key) -> io::Result<Option<Bytes>> {
+    pub(super) async fn read_object(&self, archive: &Archive, key: Key) -> io::Result<Option<Bytes>> {
         // Only these two grow with a block's backlog.
         let max_bytes = if matches!(key, Key::Block(_) | Key::Leaves(_)) { 1 << 30 } else { 2 * MAX_REQUEST.body };
-        let Some(object) = watched.archive.get(&key.name(), max_bytes as u64).await? else { return Ok(None) };
+        let Some(object) = archive.get(&key.name(), max_bytes as u64).await? else { return Ok(None) };
         let base = self.base.clone();
         let check = move || {
             let range = frame::payload(&object).ok()?;
@@ -36,12 +36,12 @@ impl Shared {
         Ok(blocking(check).await)
     }
 
-    pub(super) async fn write_object(&self, watched: &Watched, key: Key, payload: Bytes) -> io::Result<()> {
+    pub(super) async fn write_object(&self, archive: &Archive, key: Key, payload: Bytes) -> io::Result<()> {
         let (chain, secret, me) = (*self.base.chain(), self.key.clone(), self.me as u32);
         let parts = blocking(move || {
             let signature = secret.sign(Purpose::Ledger, &chain, &signed(key, &payload).0);
             [frame::header(&payload).to_vec().into(), payload, encode(&(me, signature)).into()]
         });
-        watched.archive.put(&key.name(), parts.await).await
+        archive.put(&key.name(), parts.await).await
     }
 }

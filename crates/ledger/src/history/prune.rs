@@ -1,29 +1,20 @@
-//! Raising the floor, below which a replica's disk has no files.
+//! Raising the floor while the blocks above it count for more than `keep_bytes`.
 
-use std::{
-    io,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use borsh::BorshDeserialize;
-use futures_util::future::join_all;
-use tidewater_rules::{LedgerStatement, encode};
-use tokio::time::{sleep, timeout};
+use tidewater_rules::encode;
+use tokio::time::sleep;
 
-use super::{Mark, ROUND_BLOCKS, ROUND_FILES, Task};
-use crate::{
-    files::{Key, Record, blocking},
-    peer::Message,
-    replica::Shared,
+use super::{
+    Mark, ROUND_BLOCKS, ROUND_FILES, Stores,
+    read::{find, record},
+    release::read_back,
 };
+use crate::files::{Key, Record};
 
 /// A smaller file counts for this much, which bounds the files that each start has to look for.
 const LEAST_FILE_BYTES: u64 = 64 << 10;
-/// A replica that lacks fewer blocks fetches them, and so keeps those that it has.
-const FAR_BLOCKS: u64 = 300;
-/// How long the fetching of files waits for an archive's marks.
-const MARK_TIME: Duration = Duration::from_secs(3);
 
 /// The size of the blocks above the floor.
 #[derive(Default)]
@@ -31,122 +22,115 @@ struct Tally {
     floor: u64,
     height: u64,
     bytes: u64,
+    /// It has counted past this incomplete block, so it has to count again once files have come.
+    stuck_at: Option<u64>,
 }
 
-pub async fn run(shared: Arc<Shared>) {
-    // The last run may have ended between noting a floor and removing its files.
-    shared.clear_below(shared.history.floor()).await;
-    let mut tally = Tally::default();
+pub async fn run(stores: Arc<impl Stores>) {
+    let (stores, mut tally) = (&*stores, Tally::default());
     loop {
-        // The replica's own files and disk are the census's to complain of.
-        let has_pruned = shared.prune(&mut tally).await.unwrap_or(false);
-        shared.history.kept_bytes.store(tally.bytes, Relaxed);
-        if !has_pruned {
-            sleep(shared.block_time() / 4).await;
+        tally.count(stores).await;
+        let has_risen = tally.prune(stores).await.is_some();
+        stores.history().kept_bytes.store(tally.bytes, Relaxed);
+        save_floor(stores).await;
+        if !has_risen {
+            sleep(stores.history().setup.block_time / 4).await;
         }
     }
 }
 
-impl Shared {
-    /// A block's files but for its epochs, and what they count for.
-    async fn weigh(&self, height: u64) -> io::Result<(Vec<Key>, u64)> {
-        let (record, files) = (self.decoded::<Record>(Key::Block(height)).await?, self.files.clone());
-        let weigh = move || {
-            let keys = record.files(record.head.epoch);
-            let bytes = keys.iter().map(|key| files.size(*key).unwrap_or(0).max(LEAST_FILE_BYTES)).sum();
-            (keys, bytes)
-        };
-        Ok(blocking(weigh).await)
+/// What these files count for.
+pub async fn weigh(stores: &impl Stores, keys: Vec<Key>) -> u64 {
+    stores.sizes(keys).await.into_iter().map(|bytes| bytes.max(LEAST_FILE_BYTES)).sum()
+}
+
+/// A block's files but for its epochs, as far as this disk tells. Any others are found once they are below the floor.
+async fn files_of(stores: &impl Stores, height: u64) -> Vec<Key> {
+    let record = stores.load(Key::Block(height)).await.and_then(|bytes| Record::try_from_slice(&bytes).ok());
+    record.map_or(vec![Key::Block(height)], |record| record.files(record.head.epoch))
+}
+
+impl Tally {
+    async fn count(&mut self, stores: &impl Stores) {
+        let (floor, stuck_at) = (stores.history().floor().height, stores.progress().stuck_at);
+        if self.floor != floor || self.stuck_at.is_some() && self.stuck_at != stuck_at {
+            (self.floor, self.height, self.bytes) = (floor, floor, 0);
+        }
+        self.stuck_at = stuck_at;
+        for height in self.height + 1..=stores.last_counted() {
+            (self.height, self.bytes) = (height, self.bytes + weigh(stores, files_of(stores, height).await).await);
+        }
     }
 
-    /// Says whether anything has left the disk. The newest block never does.
-    async fn prune(&self, tally: &mut Tally) -> io::Result<bool> {
-        let (archives, floor) = (&self.history.archives, self.history.floor());
-        if tally.floor != floor.height {
-            *tally = Tally { floor: floor.height, height: floor.height, bytes: 0 };
+    /// `None` if the floor stays, as it does while any archive is down. The newest block never leaves.
+    async fn prune(&mut self, stores: &impl Stores) -> Option<()> {
+        let (history, floor) = (stores.history(), stores.history().floor());
+        let marks =
+            history.archives.iter().map(|watched| watched.lock()).map(|it| it.is_up().then_some(it.mark.height));
+        let marked = marks.collect::<Option<Vec<_>>>()?.into_iter().max().filter(|_| self.floor == floor.height)?;
+        // It leaves the sending to the copier, unless that is still busy with older blocks, as after a restore.
+        let last = if marked >= floor.height { marked } else { stores.progress().whole };
+        let last = last.min(self.height.saturating_sub(1));
+        let lost = self.last_lost_block(stores, last).await;
+        let (mut bytes, mut keys, mut end) = (self.bytes, Vec::new(), None);
+        for height in floor.height + 1..=last {
+            let has_room = keys.len() < ROUND_FILES && height <= floor.height + ROUND_BLOCKS;
+            let is_due = has_room && (bytes > history.setup.keep_bytes || height <= lost);
+            // A floor is made from its block, so a round cannot end at a lost one.
+            if !is_due && (keys.is_empty() || end.is_some()) {
+                break;
+            }
+            let files = files_of(stores, height).await;
+            bytes = bytes.saturating_sub(weigh(stores, files.clone()).await);
+            keys.extend(files);
+            end = record(stores, height).await.ok();
         }
-        for height in tally.height + 1..=self.healing.whole() {
-            (tally.height, tally.bytes) = (height, tally.bytes + self.weigh(height).await?.1);
-        }
-        let last = tally.height.saturating_sub(1).min(floor.height + ROUND_BLOCKS);
-        let last = archives.iter().fold(last, |last, watched| last.min(watched.height.load(Relaxed)));
-        let (mut height, mut bytes, mut keys) = (floor.height, tally.bytes, Vec::new());
-        while height < last && bytes > self.settings.keep_bytes && keys.len() < ROUND_FILES {
-            let (more, weight) = self.weigh(height + 1).await?;
-            keys.extend(more);
-            (height, bytes) = (height + 1, bytes.saturating_sub(weight));
-        }
-        if keys.is_empty() {
-            return Ok(false);
-        }
-        let mark = self.mark_at(height).await?;
+        let mark = floor.next(stores, &end?).await;
         keys.extend((floor.epoch + 1..=mark.epoch).map(Key::Epoch));
-        for watched in archives {
-            if watched.note(Task::Prune, self.make_sure_of(watched, keys.clone()).await).is_none() {
-                return Ok(false);
+        let found = read_back(stores, keys).await.ok()?;
+        // New disks trust a floor as they do a mark, so it passes a failed file only where a mark has passed it already.
+        if !found.has_all() && (mark.height > marked || found.was_all_refused()) {
+            return None;
+        }
+        raise_floor(stores, mark).await;
+        found.delete(stores).await;
+        (self.floor, self.bytes) = (mark.height, bytes);
+        Some(())
+    }
+
+    /// The last of the next blocks with a file that is nowhere, or 0. The replica is not ready until its floor has passed them.
+    async fn last_lost_block(&self, stores: &impl Stores, last: u64) -> u64 {
+        let (Some(first), mut lost) = (self.stuck_at, 0) else { return 0 };
+        for height in first..=last.min(first + ROUND_BLOCKS) {
+            let keys = files_of(stores, height).await;
+            let missing = stores.sizes(keys.clone()).await.iter().position(|bytes| *bytes == 0);
+            let Some(missing) = missing else { continue };
+            if !find(stores, keys[missing], None).await.is_err_and(|miss| miss.is_certain) {
+                break;
             }
+            lost = height;
         }
-        self.raise_floor(mark).await?;
-        (tally.floor, tally.bytes) = (height, bytes);
-        Ok(true)
+        lost
     }
+}
 
-    async fn raise_floor(&self, mark: Mark) -> io::Result<()> {
-        let _turn = self.history.rising.lock().await;
-        if mark.height > self.history.floor().height {
-            self.files.store(Key::Floor, encode(&mark).into()).await?;
-            {
-                let mut census = self.healing.census.lock();
-                *self.history.floor.lock() = mark;
-                census.raise_floor(mark.extent());
-            }
-            self.clear_below(mark).await;
-        }
-        Ok(())
-    }
-
-    async fn clear_below(&self, floor: Mark) {
-        let files = self.files.clone();
-        if let Err(error) = blocking(move || files.remove_all(floor.extent())).await {
-            tracing::warn!(%error, "cannot remove an archived file");
+/// It deletes nothing.
+pub async fn raise_floor(stores: &impl Stores, mark: Mark) {
+    {
+        let mut floor = stores.history().floor.lock();
+        if mark.height > floor.height {
+            *floor = mark;
+            stores.stop_counting(mark.extent());
         }
     }
+    save_floor(stores).await;
+}
 
-    /// Whether it lacks all history, or so much that it had better go on from an archive's end.
-    pub async fn may_skip(&self) -> bool {
-        let (whole, files) = (self.healing.whole(), self.files.clone());
-        let gap = [whole + 1, if whole == 0 { 1 } else { whole + FAR_BLOCKS }];
-        !self.history.archives.is_empty()
-            && gap[1] < self.height()
-            && blocking(move || !gap.into_iter().any(|height| files.holds(Key::Block(height)))).await
-    }
-
-    /// The lowest floor among the replicas in reach. What lies below that, only an archive can give.
-    async fn floor_of_others(&self) -> Option<Mark> {
-        let ask = async |replica| {
-            let ((), floor) = self.peers.call_within(MARK_TIME, replica, &Message::Floor, &[]).await.ok()?;
-            Mark::try_from_slice(&floor).ok()
-        };
-        join_all(self.peers.others().map(ask)).await.into_iter().flatten().min_by_key(|mark| mark.height)
-    }
-
-    /// Takes the highest mark for its floor, or the others' floor while the archives are down. A replica has read back all that
-    /// lies below either.
-    pub async fn skip_archived(&self) -> io::Result<()> {
-        let look = |watched| timeout(MARK_TIME, self.highest_mark(watched));
-        let marks = join_all(self.history.archives.iter().map(look)).await;
-        let floor = self.floor_of_others().await;
-        let mark =
-            marks.into_iter().flatten().flatten().map(|(_, mark)| mark).chain(floor).max_by_key(|mark| mark.height);
-        let Some(mark) = mark.filter(|mark| mark.height > self.healing.whole()) else { return Ok(()) };
-        let mut heads = self.views.head.subscribe();
-        let is_reached = heads.wait_for(|head| head.as_ref().is_some_and(|head| head.block().height >= mark.height));
-        drop(timeout(MARK_TIME, is_reached).await?);
-        // A mark of a second ledger with this genesis is signed too.
-        let hash = match self.block(mark.height + 1).await? {
-            Some(next) => Some(next.block().parent),
-            None => self.block(mark.height).await?.map(|record| record.block().hash()),
-        };
-        if hash == Some(mark.hash) { self.raise_floor(mark).await } else { Ok(()) }
+/// A full disk refuses this until files have gone, so each round tries again. After a crash, an old floor costs only fetches.
+async fn save_floor(stores: &impl Stores) {
+    let mut saved = stores.history().saved_floor.lock().await;
+    let floor = stores.history().floor();
+    if *saved < floor.height && stores.store(Key::Floor, encode(&floor).into()).await.is_ok() {
+        *saved = floor.height;
     }
 }

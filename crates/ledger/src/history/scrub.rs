@@ -1,45 +1,46 @@
-//! Reading an archive back, so that a loss shows while another copy may still exist.
+//! Reading an archive back, so that a loss is mended while another copy still exists.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::PARALLEL_FILES;
-use crate::{files::Key, heal::SCRUB_EVERY, replica::Shared};
+use super::{
+    Stores,
+    mend::{Secured, secure_blocks},
+};
+use crate::heal::SCRUB_EVERY;
 
 /// A bucket charges for each call, so a small file counts for this much.
 const LEAST_FILE_BYTES: usize = 1 << 20;
 
 /// A pass can take months. Each begins at a random block, so that restarts do not keep it among the same ones.
-pub async fn run(shared: Arc<Shared>, archive: usize) {
-    let watched = &shared.history.archives[archive];
-    let check = async |key: Key| {
-        let found = shared.read_object(watched, key).await.ok().flatten();
-        if found.is_none() && shared.highest_mark(watched).await.is_ok() {
-            watched.note_lacking(key);
-        }
-        found.map_or(0, |bytes| bytes.len()).max(LEAST_FILE_BYTES)
-    };
-    let until_it_has = async |height| {
-        while watched.height.load(Relaxed) < height || watched.fault().is_some() {
-            sleep(shared.block_time()).await;
-        }
-    };
+pub async fn run(stores: Arc<impl Stores>, archive: usize, seed: u64) {
+    let (setup, watched) = (stores.history().setup, || stores.history().watched(archive));
+    let (mut next_pass, mut rng) = (Instant::now(), StdRng::seed_from_u64(seed));
     loop {
-        until_it_has(1).await;
-        let (next_pass, top) = (Instant::now() + SCRUB_EVERY, watched.height.load(Relaxed).max(1));
-        let first = rand::random_range(1..=top);
-        for height in (first..=top).chain(1..first) {
-            until_it_has(height).await;
-            let (began, keys) = (Instant::now(), shared.files_of(height).await.unwrap_or(vec![Key::Block(height)]));
-            let sizes: Vec<usize> = stream::iter(keys).map(check).buffer_unordered(PARALLEL_FILES).collect().await;
-            let seconds = sizes.iter().sum::<usize>() as f64 / shared.settings.scrub_bytes_per_s as f64;
-            sleep_until(began + Duration::from_secs_f64(seconds)).await;
+        let began = Instant::now();
+        if began >= next_pass && watched().is_up() {
+            watched().begin_pass(rng.random());
+            next_pass = began + SCRUB_EVERY;
         }
-        sleep_until(next_pass).await;
+        let next = watched().next_to_check();
+        if let Some(height) = next
+            && let Ok(files) = secure_blocks(&*stores, archive, height..=height).await
+        {
+            let (mut unlisted, mut bytes) = (0, 0);
+            for Secured { key, outcome, .. } in files {
+                if outcome.is_err() {
+                    let mut watched = watched();
+                    watched.note_lacking(key);
+                    unlisted += u64::from(!watched.lists(key));
+                }
+                bytes += outcome.unwrap_or(0).max(LEAST_FILE_BYTES);
+            }
+            watched().note_checked(height, unlisted);
+            sleep_until(began + Duration::from_secs_f64(bytes as f64 / setup.scrub_bytes_per_s as f64)).await;
+        } else {
+            sleep(setup.block_time / 4).await;
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Old files move to archives, which may fail in any way.
 
+mod recovery;
+
 use std::{
     fs,
     net::{TcpListener, TcpStream},
@@ -148,10 +150,13 @@ async fn a_folder_with_a_mark_and_nothing_else_does_not_pass_for_the_archive() {
     let [from, to] = [&volume, &beneath].map(|dir| cluster.objects(dir.path()).join("marks"));
     fs::create_dir_all(&to).and_then(|()| fs::copy(from.join("0"), to.join("0"))).unwrap();
     cluster.set_archives(&[folder(beneath.path())], 0);
+    // The scrub gets through one block at most, so only a copier that begins again at block 1 finds three missing.
+    cluster.nodes[0].config.settings.scrub_bytes_per_s = 1;
     cluster.start(0).await;
     cluster.settle().await;
-    cluster.until_archives(|archive| archive.fault.is_some() && archive.height == 0).await;
-    assert_eq!(pieces(&cluster.data(0)).len(), 1);
+    cluster.until_archives(|archive| archive.lacking_files >= 3 && archive.height == 0).await;
+    cluster.pruned().await;
+    assert_eq!(pieces(&cluster.objects(beneath.path())).len(), 1);
 }
 
 struct Server(Child);

@@ -5,7 +5,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tidewater_client::unix_ms;
 use tidewater_inbox::{AdoptionStatus, Gateway, Ownership, Query, Standing};
-use tidewater_ledger_client::{CLOCK_TOLERANCE_MS, Client, ClockOffsets, Status, wire::ArchiveStatus};
+use tidewater_ledger_client::{
+    CLOCK_TOLERANCE_MS, Client, ClockOffsets, Status,
+    wire::{ArchiveStatus, HistoryStatus},
+};
 use tidewater_rules::{Block, LATEST_RULES, Member, PublicKey, Schedule};
 use tidewater_store::OsDisk;
 
@@ -77,14 +80,15 @@ impl Ledger {
     pub fn findings(&self, patient: &Patient) -> Vec<Finding> {
         let mut findings = vec![self.health(patient), self.rules(), judge_clock(self.clock)];
         findings.extend(patient.is_gateway().then(|| self.registration(patient)));
-        findings.extend(self.ownership.map(|ownership| judge_owner(ownership, patient)));
-        findings.extend(self.archives(patient).unwrap_or_default().iter().map(judge_archive));
+        findings.extend(self.entry(&patient.key).map(|_| match self.ownership {
+            Some(ownership) => judge_owner(ownership, patient),
+            None => Check::Owner.note("unknown, since the ledger has not answered"),
+        }));
+        if let Some(place) = patient.genesis.ledger.iter().position(|replica| replica.key == patient.key) {
+            let status = self.replicas[place].as_ref();
+            findings.extend(judge_archives(patient.config.ledger.archives.len(), status));
+        }
         findings
-    }
-
-    fn archives(&self, Patient { genesis, key, .. }: &Patient) -> Option<&[ArchiveStatus]> {
-        let place = genesis.ledger.iter().position(|replica| replica.key == *key)?;
-        Some(&self.replicas[place].as_ref()?.history.as_ref()?.archives)
     }
 
     fn health(&self, Patient { genesis, .. }: &Patient) -> Finding {
@@ -180,14 +184,39 @@ fn judge_owner(Ownership { owner, next_owner, .. }: Ownership, patient: &Patient
     }
 }
 
-fn judge_archive(ArchiveStatus { name, height, lacking_files, fault }: &ArchiveStatus) -> Finding {
+/// `configured` is how many the configuration file names, and `status` the replica's answer.
+fn judge_archives(configured: usize, status: Option<&Status>) -> Vec<Finding> {
+    let Some(status) = status else {
+        return Vec::from_iter(
+            (configured > 0).then(|| Check::Archive.note("unknown while the replica does not answer")),
+        );
+    };
+    let HistoryStatus { pruned_height, archives, .. } = status.history.clone().unwrap_or_default();
+    let mut findings = Vec::from_iter(archives.iter().map(|archive| judge_archive(archive, pruned_height)));
+    if archives.len() != configured {
+        let found = format!("the configuration names {configured}, and the running replica has {}", archives.len());
+        findings.push(Check::Archive.wrong(found, "Restart the replica to apply its configuration."));
+    }
+    findings
+}
+
+fn judge_archive(
+    ArchiveStatus { name, height, lacking_files, fault, .. }: &ArchiveStatus,
+    pruned_height: u64,
+) -> Finding {
     match fault {
-        Some(fault) => Check::Archive
-            .wrong(fault, "Restore the archive's mount, space or credentials. Until then, this replica's disk fills."),
+        Some(fault) => Check::Archive.wrong(
+            fault,
+            "Restore the archive's mount, space or credentials. Under systemd, a folder must be among the unit's \
+             ReadWritePaths. Until then, this replica's disk fills.",
+        ),
         None if *lacking_files > 0 => Check::Archive.wrong(
             format!("{name} has lost {lacking_files} of its files"),
             "See that the other archives work, which mends it if they have the files. Otherwise restore them from a backup.",
         ),
+        None if *height < pruned_height.max(1) => Check::Archive
+            .note(format!("{name} is not known to be whole beyond block {height}: it is still being filled or checked"))
+            .then("Remove no other archive meanwhile."),
         None => Check::Archive.ok(format!("{name} has the blocks up to {height}")),
     }
 }
@@ -214,12 +243,29 @@ mod tests {
     #[test]
     fn an_archive_that_fails_or_has_lost_files_is_a_fault() {
         let verdict = |lacking_files, fault| {
-            judge_archive(&ArchiveStatus { name: "a".into(), height: 9, lacking_files, fault }).verdict
+            judge_archive(&ArchiveStatus { name: "a".into(), height: 9, copied_height: 0, lacking_files, fault }, 9)
+                .verdict
         };
         assert_eq!(
             [verdict(0, None), verdict(1, None), verdict(0, Some("unmounted".into()))],
             [Verdict::Ok, Verdict::Wrong, Verdict::Wrong]
         );
+    }
+
+    #[test]
+    fn an_archive_that_is_unchecked_or_unknown_or_not_in_use_is_not_ok() {
+        let status = |height, pruned_height| {
+            let archive = ArchiveStatus { name: "a".into(), height, copied_height: 0, lacking_files: 0, fault: None };
+            let history = HistoryStatus { pruned_height, kept_bytes: 0, archives: vec![archive] };
+            Some(Status { history: Some(history), ..Status::default() })
+        };
+        let verdicts = |status: Option<Status>| {
+            Vec::from_iter(judge_archives(1, status.as_ref()).iter().map(|finding| finding.verdict))
+        };
+        assert_eq!(verdicts(status(9, 9)), [Verdict::Ok]);
+        assert_eq!([status(8, 9), status(0, 0), None].map(verdicts), [[Verdict::Note]; 3]);
+        assert_eq!(verdicts(Some(Status::default())), [Verdict::Wrong]);
+        assert!(judge_archives(0, None).is_empty());
     }
 
     #[test]

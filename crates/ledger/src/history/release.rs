@@ -1,0 +1,105 @@
+//! Deleting history. [`ReadBack::delete`] alone does that, and only [`read_back`] can give it a file.
+
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tokio::time::sleep;
+
+use super::{
+    PARALLEL_FILES, ROUND_FILES, Stores,
+    mend::secure,
+    prune::weigh,
+    read::{Object, read},
+};
+use crate::files::Key;
+
+#[derive(Default)]
+pub struct ReadBack {
+    /// Every archive has just given these.
+    safe: Vec<Key>,
+    /// How many of this disk's files some archive does not take.
+    refused: usize,
+    /// How many neither this disk nor some archive can give.
+    lacking: usize,
+}
+
+/// Reads files from every archive, after sending this disk's where they are missing. Fails if any archive is down.
+pub async fn read_back(stores: &impl Stores, keys: Vec<Key>) -> io::Result<ReadBack> {
+    let archives = &stores.history().archives;
+    assert!(!archives.is_empty(), "nothing is deleted without an archive");
+    archives.iter().try_for_each(|watched| watched.lock().require_up())?;
+    let each = |key| async move {
+        let is_here = stores.load(key).await.is_some();
+        let is_in = |archive| async move {
+            if is_here {
+                return secure(stores, archive, key).await.map(|outcome| outcome.is_ok());
+            }
+            // A damaged piece may be in no block, so its absence from an archive is not noted as a loss.
+            Ok(matches!(read(stores, archive, key).await?, Object::Found(_)))
+        };
+        io::Result::Ok((key, is_here, !try_join_all((0..archives.len()).map(is_in)).await?.contains(&false)))
+    };
+    let (mut outcomes, mut found) =
+        (stream::iter(keys).map(each).buffer_unordered(PARALLEL_FILES), ReadBack::default());
+    while let Some((key, is_here, is_in_all)) = outcomes.try_next().await? {
+        match (is_in_all, is_here) {
+            (true, _) => found.safe.push(key),
+            (false, true) => found.refused += 1,
+            (false, false) => found.lacking += 1,
+        }
+    }
+    Ok(found)
+}
+
+impl ReadBack {
+    pub fn has_all(&self) -> bool {
+        self.refused + self.lacking == 0
+    }
+
+    /// That is a fault of the archive, and not of single files.
+    pub fn was_all_refused(&self) -> bool {
+        self.safe.is_empty() && self.refused > 0
+    }
+
+    /// Gives the files that are gone now. One that cannot be removed stays for [`run`] to try again.
+    pub async fn delete(self, stores: &impl Stores) -> Vec<Key> {
+        let (mut gone, mut failure) = (Vec::new(), None);
+        for key in self.safe {
+            match stores.remove(key).await {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => failure = Some(error),
+                _ => gone.push(key),
+            }
+        }
+        if let Some(error) = failure {
+            tracing::warn!(%error, "cannot remove an archived file");
+        }
+        gone
+    }
+}
+
+/// Goes round the files that are left below the floor: by a skip, by a crash, or because they have failed before.
+pub async fn run(stores: Arc<impl Stores>) {
+    let (stores, history) = (&*stores, stores.history());
+    loop {
+        // The wait leaves the pruner time to delete what it has read back already.
+        let floor = history.floor().extent();
+        sleep(history.setup.block_time).await;
+        let (mut after, mut bytes) = (None, 0);
+        loop {
+            let mut keys = stores.list(floor, after, ROUND_FILES).await;
+            let Some(&last) = keys.last() else { break };
+            let gone = read_back(stores, keys.clone()).await.unwrap_or_default().delete(stores).await;
+            keys.retain(|key| !gone.contains(key));
+            (after, bytes) = (Some(last), bytes + weigh(stores, keys).await);
+            history.leftover_bytes.fetch_max(bytes, Relaxed);
+            if gone.is_empty() {
+                sleep(history.setup.block_time).await;
+            }
+        }
+        history.leftover_bytes.store(bytes, Relaxed);
+        stores.remove_empty_folders(floor).await;
+    }
+}

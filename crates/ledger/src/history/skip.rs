@@ -1,0 +1,44 @@
+//! Letting a replica that lacks much of history go on without it.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tokio::time::{sleep, timeout};
+
+use super::{Stores, mark::read_marks, prune::raise_floor};
+use crate::files::Key;
+
+/// A replica that lacks fewer blocks fetches them.
+const FAR_BLOCKS: u64 = 300;
+/// How long the fetching of files waits for marks and floors, and then for their block.
+pub const ANSWER_TIME: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(20);
+
+/// Whether it lacks all history, or so much that it had better go on from the archives' end.
+pub async fn may_skip(stores: &impl Stores) -> bool {
+    let whole = stores.progress().whole;
+    let gap = [whole + 1, if whole == 0 { 1 } else { whole + FAR_BLOCKS }];
+    !stores.history().archives.is_empty()
+        && gap[1] < stores.newest_height()
+        && stores.sizes(gap.map(Key::Block).into()).await == [0, 0]
+}
+
+/// Raises the floor to what every archive has been given: the lowest of their marks, or the lowest floor of the others that prune.
+/// The files that it holds below that stay until they are [read back](super::release).
+pub async fn skip_archived(stores: &impl Stores) {
+    let marks = try_join_all((0..stores.history().archives.len()).map(|archive| read_marks(stores, archive)));
+    let (marks, floors) = tokio::join!(timeout(ANSWER_TIME, marks), stores.other_floors());
+    let marks = marks.into_iter().flatten().flatten().map(|marks| marks.highest);
+    let floors = floors.into_iter().filter(|floor| floor.height > 0);
+    let lowest = [marks.min_by_key(|mark| mark.height), floors.min_by_key(|mark| mark.height)];
+    let mark = lowest.into_iter().flatten().max_by_key(|mark| mark.height);
+    let Some(mark) = mark.filter(|mark| mark.height > stores.progress().whole) else { return };
+    let reached = async {
+        while stores.newest_height() < mark.height {
+            sleep(POLL).await;
+        }
+    };
+    if timeout(ANSWER_TIME, reached).await.is_ok() && mark.is_ours(stores).await == Some(true) {
+        raise_floor(stores, mark).await;
+    }
+}
