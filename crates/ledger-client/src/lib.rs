@@ -25,7 +25,7 @@ pub use cache::{PageCache, Pages};
 pub use client::{Client, Error, PATIENCE};
 pub use link::{Direction, Gate};
 pub use page::Page;
-pub use time::{CLOCK_TOLERANCE_MS, ClockOffsets, ClockReport, Times};
+pub use time::{CLOCK_TOLERANCE_MS, ClockOffsets, ClockReport, Times, turn_shift_slots};
 pub use upload::{MAX_ARRIVING_BYTES, MAX_ARRIVING_PIECES, Offer, PIECE_BYTES, Run, Span, Staged, piece_digest};
 pub use wire::{Cursor, Head, Status};
 

@@ -3,7 +3,7 @@
 use std::{fmt::Write, io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::{ChainId, Hash, PublicKey, Purpose, SecretKey, Signature};
+use tidewater_rules::{ChainId, Genesis, Hash, PublicKey, Purpose, SecretKey, Signature, Slot, VALIDITY_SLOTS};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -16,6 +16,16 @@ use crate::{
 pub const CLOCK_TOLERANCE_MS: u64 = 1_000;
 /// An answer that took longer says too little about the time now.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(CLOCK_TOLERANCE_MS);
+
+/// By how many slots to move ledger time on, to judge whose turn it is to post a checkpoint in slot `reached`.
+///
+/// Clocks that were ahead leave the log far beyond the time, and the leaders of the time's own slots forgotten. So turns then
+/// go round the last [`VALIDITY_SLOTS`] up to the checkpoint, whose leaders every gateway and replica knows. It is 0 as a rule.
+pub fn turn_shift_slots(genesis: &Genesis, ledger_ms: u64, reached: Slot) -> u64 {
+    // Before the genesis time the turn is always the checkpoint's own slot's.
+    let behind_slots = if ledger_ms < genesis.time_ms { 0 } else { reached.since(genesis.slot_at(ledger_ms)) };
+    behind_slots - behind_slots % VALIDITY_SLOTS
+}
 
 /// A gateway's word for what its wall clock shows.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
 use tidewater_rules::{Block, Certificate, GatewayId, Position, Slot, VALIDITY_SLOTS};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 use crate::{Tasks, Update, epochs::kept_slots, scatter};
 
@@ -16,7 +19,7 @@ const START_SLOTS: u64 = VALIDITY_SLOTS + 2;
 /// After this much more than a block's time without one, a node looks at what the ledger has instead.
 const OVERDUE: Duration = Duration::from_secs(5);
 /// Blocks that come faster are not all written to disk.
-const RECORD_EVERY_MS: u64 = 1_000;
+const RECORD_EVERY: Duration = Duration::from_millis(900);
 
 #[derive(Default)]
 struct Progress {
@@ -26,8 +29,8 @@ struct Progress {
     settled: Position,
     /// The slashed gateways whose proofs the node has been given.
     proved: BTreeSet<GatewayId>,
-    /// The time of the last block that was written to disk.
-    recorded_ms: u64,
+    /// When the last block was written to disk. Blocks' own times all but stand still after clocks that were ahead.
+    recorded_at: Option<Instant>,
     told: adoption::Told,
 }
 
@@ -71,9 +74,9 @@ impl Tasks<'_> {
         let block = head.block.value;
         let peers_are_heard = self.peers_were_faster(block.tip.position, progress);
         self.accept(block).await?;
-        if block.time_ms >= progress.recorded_ms + RECORD_EVERY_MS {
+        if progress.recorded_at.is_none_or(|at| at.elapsed() >= RECORD_EVERY) {
             self.shared.record(block);
-            progress.recorded_ms = block.time_ms;
+            progress.recorded_at = Some(Instant::now());
         }
         if self.shared.config.gateway {
             self.send(Update::Block(head.block.clone())).await;

@@ -2,6 +2,8 @@
 
 #[path = "settle/board.rs"]
 mod board;
+#[path = "settle/clocks.rs"]
+mod clocks;
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
 #[path = "settle/memory.rs"]

@@ -9,8 +9,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_inbox::{BatchCheck, Posting};
-use tidewater_ledger_client::wire::Response;
-use tidewater_rules::{Certificate, GatewayId, Slot};
+use tidewater_ledger_client::{turn_shift_slots, wire::Response};
+use tidewater_rules::{Certificate, GatewayId, SLOT_MS, Slot};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -64,11 +64,14 @@ impl Shared {
         let (genesis, now_ms) = (self.base.genesis(), self.leading()?);
         // Before the genesis time the clock stays with one leader, which may be down. So the chain's own slot counts too.
         let is_early = now_ms < genesis.time_ms && posting.slot > Slot(1);
-        let time_ms = if is_early { genesis.slot_start_ms(posting.checkpoint.position().slot) } else { now_ms };
-        let (schedule, copy) = {
+        let reached = posting.checkpoint.position().slot;
+        let plain_ms = if is_early { genesis.slot_start_ms(reached) } else { now_ms };
+        let shifted_ms = now_ms.saturating_add(turn_shift_slots(genesis, now_ms, reached).saturating_mul(SLOT_MS));
+        let (schedule, copy, time_ms) = {
             let state = self.views.state.borrow();
-            state.inbox.wants(posting, time_ms)?;
-            (state.inbox.schedule().clone(), posting.clone())
+            let wants = |time_ms| state.inbox.wants(posting, time_ms).map(|()| time_ms);
+            let time_ms = wants(shifted_ms).or_else(|_| wants(plain_ms))?;
+            (state.inbox.schedule().clone(), posting.clone(), time_ms)
         };
         let signers = blocking(move || BatchCheck::new(&schedule, &copy)).await?.so_far().signers;
         let (postings, end) = (&self.uploads.postings, posting.checkpoint.position());
@@ -92,7 +95,7 @@ impl Shared {
         timeout(SETTLING_TIME, self.tip_reaches(end.unwrap_or_default())).await.ok();
     }
 
-    fn next_batch(&self) -> Option<(Arc<Admitted>, Vec<Arc<Part>>)> {
+    fn next_batch(&self, now_ms: u64) -> Option<(Arc<Admitted>, Vec<Arc<Part>>)> {
         let postings = Vec::from_iter(self.uploads.postings.by_slot.lock().values().cloned());
         postings.into_iter().rev().find_map(|admitted| {
             let Admitted { posting, time_ms, .. } = &*admitted;
@@ -102,8 +105,10 @@ impl Shared {
                 checkpoint.position() <= posting.checkpoint.position()
                     && self.views.state.borrow().inbox.wants(&earlier, *time_ms).is_ok()
             };
-            let is_timely =
-                |offered_ms: u64| self.views.state.borrow().inbox.wants(posting, offered_ms.max(*time_ms)).is_ok();
+            // The time may have gone back since the offer.
+            let is_timely = |offered_ms: u64| {
+                self.views.state.borrow().inbox.wants(posting, offered_ms.min(now_ms).max(*time_ms)).is_ok()
+            };
             let is_pending = self.views.state.borrow().inbox.tip().position() < posting.checkpoint.position();
             let parts = is_pending.then(|| self.stage(|stage, tip| stage.batch(tip, is_timely, is_wanted)))??;
             Some((admitted, parts))
@@ -112,7 +117,9 @@ impl Shared {
 
     /// Says whether there was anything to do.
     async fn commit_next(self: &Arc<Self>) -> io::Result<bool> {
-        let Some((admitted, parts)) = self.leading().ok().and_then(|_| self.next_batch()) else { return Ok(false) };
+        let Some((admitted, parts)) = self.leading().ok().and_then(|now_ms| self.next_batch(now_ms)) else {
+            return Ok(false);
+        };
         let (turn, majority) = (self.uploads.copies.committing.lock().await, self.base.genesis().ledger_majority());
         let short: Vec<_> = parts.iter().filter(|part| self.holders(part).len() < majority).collect();
         if !short.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_ledger_client::turn_shift_slots;
 use tidewater_rules::{SLOT_MS, Slot};
 
 use crate::Tasks;
@@ -10,6 +11,8 @@ use crate::Tasks;
 pub const EARLY_UPLOADERS: u64 = 3;
 /// How often a gateway off duty looks at the time, which can jump.
 const LONGEST_REST: Duration = Duration::from_millis(250);
+/// The ledger keeps the epochs of at least so many slots below its log's end, with room to spare.
+const LEDGER_KNOWS_SLOTS: u64 = 1_024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -53,20 +56,25 @@ pub struct Duty {
 impl Tasks<'_> {
     /// By ledger time.
     pub(super) fn duty(&self) -> Option<Duty> {
-        let (genesis, now_ms, declined) =
+        let (genesis, ledger_ms, declined) =
             (self.shared.client.genesis(), self.ledger_ms(), *self.shared.declined.lock());
+        let reached = self.log.checkpoint().position().slot;
+        let (schedule, me) = (&self.shared.epochs.lock().schedule, self.shared.config.key.public());
+        // Replicas of 0.4.0 know no shifted turns, so the plain ones are kept for as long as they work.
+        let shift_slots = turn_shift_slots(genesis, ledger_ms, reached);
+        let is_known = shift_slots < LEDGER_KNOWS_SLOTS && schedule.epoch(genesis.slot_at(ledger_ms)).is_ok();
+        let now_ms = if is_known { ledger_ms } else { ledger_ms + shift_slots * SLOT_MS };
         let now = genesis.slot_at(now_ms);
         let early = (1..=EARLY_UPLOADERS).map(|slots| (Role::Early(slots), now + slots));
         let roles = match now_ms < genesis.time_ms {
             // No slot comes due before the genesis time, so until then the checkpoint's counts.
-            true => vec![(Role::Poster, self.log.checkpoint().position().slot)],
+            true => vec![(Role::Poster, reached)],
             false => {
                 let past =
                     [(Role::Poster, now.saturating_sub(1)), (Role::Signer, now), (Role::Former, now.saturating_sub(2))];
                 past.into_iter().chain(early).collect()
             }
         };
-        let (schedule, me) = (&self.shared.epochs.lock().schedule, self.shared.config.key.public());
         let leads = |slot| schedule.duty(slot).and_then(|duty| schedule.key(duty.leader)) == Ok(me);
         let (role, slot) = roles.into_iter().find(|(_, slot)| leads(*slot))?;
         Some(Duty { role: if declined == Some(slot) { Role::Signer } else { role }, slot })
