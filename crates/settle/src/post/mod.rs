@@ -290,12 +290,15 @@ impl Poster<'_> {
         }
     }
 
-    /// The one whose turn it is speaks for all.
+    /// Counts every failure, and logs the first of each duty. Only the poster's is a warning, since the others only help it.
     fn fail(&mut self, error: &Failure) {
-        let Some(duty) = self.duty.filter(|duty| duty.role == Role::Poster) else { return };
         self.tasks.shared.status.lock().failed_posts += 1;
-        if self.warned.replace(duty) != Some(duty) {
-            tracing::warn!(%error, slot = duty.slot.0, "a batch could not be posted");
+        match self.duty.filter(|duty| self.warned.replace(*duty) != Some(*duty)) {
+            Some(Duty { role: Role::Poster, slot }) => {
+                tracing::warn!(%error, slot = slot.0, "a batch could not be posted")
+            }
+            Some(Duty { role, slot }) => tracing::info!(%error, slot = slot.0, ?role, "could not help to post a batch"),
+            None => {}
         }
     }
 }
