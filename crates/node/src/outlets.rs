@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_api::Answers;
 use tidewater_protocol::{Event, Output};
-use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment, SignedEpoch, Slot};
+use tidewater_rules::{Certificate, Fragment, Offence, Position, Record, Recovered, Segment, SignedEpoch, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
 
@@ -22,6 +22,9 @@ pub trait Journal: Send {
 pub trait StoredLog: Send + Sync {
     fn backlog_bytes(&self) -> u64;
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError>;
+    fn offer_copy(&self, _: &Arc<Fragment>) -> bool {
+        false
+    }
     fn is_outrun(&self) -> bool {
         false
     }
@@ -85,7 +88,11 @@ impl StoredLog for Log {
     }
 
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {
-        Log::read_after(self, after, max_bytes)
+        Log::intact_after(self, after, max_bytes)
+    }
+
+    fn offer_copy(&self, fragment: &Arc<Fragment>) -> bool {
+        Log::offer_copy(self, fragment)
     }
 
     fn is_outrun(&self) -> bool {

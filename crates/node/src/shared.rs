@@ -8,9 +8,9 @@ use std::sync::{
 use anyhow::Error;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_names::Names;
-use tidewater_net::{Links, Network};
+use tidewater_net::{Class, Links, Network};
 use tidewater_protocol::{Hindrance, Input, Message, Moment, Status, check};
-use tidewater_rules::{PublicKey, Schedule};
+use tidewater_rules::{FragmentId, Position, PublicKey, Schedule};
 use tidewater_runtime::Runtime;
 use tokio::sync::mpsc;
 
@@ -24,6 +24,7 @@ use crate::{
     peers::Peers,
     pump::Pump,
     relaying::Relayer,
+    wire,
 };
 
 pub struct Shared {
@@ -102,11 +103,27 @@ impl Shared {
         let senders: Vec<PublicKey> = messages.iter().map(|(sender, _)| *sender).collect();
         for (sender, outcome) in senders.iter().zip(check(&self.schedule(), &self.me, messages)) {
             match outcome {
+                Ok(checked) if self.repairs_the_log(checked.message()) => {}
                 Ok(checked) => inputs.push(Input::Message(checked)),
                 Err(error) => blame::note_invalid(self, sender, &error),
             }
         }
         inputs
+    }
+
+    /// Asks for a fragment that the disk has damaged.
+    pub fn ask_for_copy(&self, FragmentId { position, hash }: FragmentId, peer: PublicKey) {
+        let after = match position.sequence.checked_sub(1) {
+            Some(sequence) => Position { sequence, ..position },
+            None => Position { slot: position.slot.saturating_sub(1), sequence: u32::MAX },
+        };
+        self.network().send(&[peer], Class::Bulk, wire::encode(&Message::Fetch { after, tip: Some(hash) }));
+    }
+
+    /// Gives the store the answer to that, and says whether this was one. The protocol has not asked for it.
+    fn repairs_the_log(&self, message: &Message) -> bool {
+        let Message::Log(answer) = message else { return false };
+        matches!(&answer.fragments[..], [copy] if self.log.offer_copy(copy))
     }
 
     /// Gives the protocol inputs of about `bytes`, and returns whether it had room.

@@ -215,6 +215,7 @@ impl Core {
             Update::Segment(segment) => shared.give(Input::Settled(segment)),
             Update::Board(board) => shared.give(Input::Board(board)),
             Update::Posted(fragments) => shared.give(Input::Posted(fragments)),
+            Update::Damaged { fragment, peer } => shared.ask_for_copy(fragment, peer),
             Update::StartFrom(checkpoint) => shared.protocol.give(Command::StartFrom(checkpoint)),
             Update::Offence(offence) => {
                 let checked = check(&shared.schedule(), &shared.me, vec![(shared.me, Message::Offence(offence))]);

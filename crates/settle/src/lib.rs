@@ -9,6 +9,7 @@ mod epochs;
 mod file;
 mod follow;
 mod post;
+mod repair;
 mod report;
 mod slashings;
 mod time;
@@ -25,8 +26,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
 use tidewater_rules::{
-    Block, Board, Certificate, Errand, Fragment, GatewayId, Genesis, Offence, Position, Schedule, SecretKey, Segment,
-    SignedBlock, SignedEpoch, Slot,
+    Block, Board, Certificate, Errand, Fragment, FragmentId, GatewayId, Genesis, Offence, Position, PublicKey,
+    Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, Slot,
 };
 use tidewater_store::{Disk, Log};
 use tokio::{
@@ -90,6 +91,8 @@ pub enum Update {
     Board(Arc<Board>),
     /// Fragments that it has asked the board for.
     Posted(Vec<Arc<Fragment>>),
+    /// The node should ask `peer` for this fragment, and give the answer to [`Log::offer_copy`].
+    Damaged { fragment: FragmentId, peer: PublicKey },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -337,6 +340,7 @@ impl Settler {
             () = self.0.notes_file.keep() => {}
             () = self.0.reports.file.keep() => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
+            () = tasks.repair(), if self.0.config.gateway => {}
             () = tasks.post(), if self.0.config.gateway => {}
         }
     }

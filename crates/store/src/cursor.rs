@@ -183,7 +183,10 @@ impl Cursor {
         // The reader may have read ahead to here before this frame was written.
         self.reader = Reader::default();
         let frame = readable(self.reader.frame(&self.journal.folder, name, address.offset))?;
-        frame.and_then(|frame| frame.item()).ok_or(Fault::BadFrame(address))
+        frame.and_then(|frame| frame.item()).ok_or_else(|| {
+            self.journal.repairs.lock().suspect(address);
+            Fault::BadFrame(address)
+        })
     }
 
     /// Checks a frame on disk without decoding it.

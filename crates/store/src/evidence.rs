@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_rules::{Backing, Header, Level, Position, Promise, SignedBlock, merkle::Tree};
+use tidewater_rules::{Backing, FragmentId, Header, Level, Position, Promise, SignedBlock, merkle::Tree};
 
 use crate::{
     Error, Log, ReadError,
@@ -48,11 +48,15 @@ impl Log {
 
     /// Whether the part of the final log that is held has this fragment. It reads no entries.
     pub fn is_final(&self, header: &Header) -> bool {
-        let found = self.reading(|cursor| {
-            let number = cursor.seek(|other| other.position() >= header.position())?;
-            Ok(number < cursor.finalized.rows && cursor.row(number)?.header == *header)
-        });
-        found.unwrap_or(false)
+        self.has_final(header.id()).unwrap_or(false)
+    }
+
+    /// The same, with an error if it cannot tell.
+    pub fn has_final(&self, id: FragmentId) -> Result<bool, ReadError> {
+        self.reading(|cursor| {
+            let number = cursor.seek(|other| other.position() >= id.position)?;
+            Ok(number < cursor.finalized.rows && cursor.row(number)?.header.id() == id)
+        })
     }
 
     /// The highest position of the fragments above the checkpoint, on any branch.

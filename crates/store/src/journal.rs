@@ -19,6 +19,7 @@ use crate::{
     frame::{Address, Item, MAX_COPIED_BYTES, MAX_FRAME_BYTES},
     health::{Health, may_wait},
     intake::{Request, Signal},
+    repair::Repairs,
     runs::Run,
     view::View,
 };
@@ -187,6 +188,8 @@ pub struct Journal {
     pub waiting_blocks: Mutex<VecDeque<Arc<SignedBlock>>>,
     /// The trees of the blocks last asked for, by height.
     pub block_trees: Mutex<VecDeque<(u64, Arc<Tree>)>>,
+    /// Never locked together with `state`.
+    pub repairs: Mutex<Repairs>,
 }
 
 impl Journal {
@@ -209,6 +212,7 @@ impl Journal {
             listener: OnceLock::new(),
             waiting_blocks: Mutex::default(),
             block_trees: Mutex::default(),
+            repairs: Mutex::default(),
         }
     }
 

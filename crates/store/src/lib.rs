@@ -22,6 +22,7 @@ mod mend;
 mod moving;
 mod presence;
 mod recover;
+mod repair;
 mod retention;
 mod runs;
 mod stretch;

@@ -153,25 +153,30 @@ impl Log {
     /// About `max_bytes` of the final fragments above `after`, with all their certificates. It ends on a certificate
     /// unless that takes more than twice as much.
     pub fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {
+        self.reading(|cursor| rows_after(cursor, after, max_bytes).and_then(|rows| cursor.segment(frames_of(&rows))))
+    }
+
+    /// Like [`Log::read_after`], but it stops short of a damaged fragment, and leaves a damaged certificate out, since a later
+    /// one covers the same. So nodes that each have other damage can still serve and upload the whole log between them.
+    pub fn intact_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {
         self.reading(|cursor| {
-            let (mut addresses, mut certified) = (Vec::new(), 0);
-            let (mut meter, mut extra) = (Meter::default(), 0);
-            for number in cursor.seek(|header| header.position() > after)?..cursor.finalized.rows {
-                let row = cursor.row(number)?;
-                extra += row.receipts.map_or(0, |_| RECEIPTS_BYTES) + row.checkpoint.map_or(0, |_| CHECKPOINT_BYTES);
-                let budget = if certified > 0 { max_bytes } else { max_bytes.saturating_mul(2) };
-                if meter.through(cursor, &row)? + extra > budget as u64 && !addresses.is_empty() {
-                    break;
+            let rows = rows_after(cursor, after, max_bytes)?;
+            let mut addresses = frames_of(&rows);
+            let mut segment = loop {
+                let bad = match cursor.segment(addresses.clone()) {
+                    Err(Fault::BadFrame(bad)) if bad != addresses[0] => bad,
+                    outcome => break outcome?,
+                };
+                if rows.iter().any(|row| row.fragment == bad) {
+                    addresses.truncate(addresses.iter().take_while(|address| **address != bad).count());
+                } else {
+                    addresses.retain(|address| *address != bad);
                 }
-                addresses.extend([Some(row.fragment), row.receipts, row.checkpoint].into_iter().flatten());
-                if row.receipts.or(row.checkpoint).is_some() {
-                    certified = addresses.len();
-                }
+            };
+            if let Some(last) = segment.certificates.last() {
+                segment.fragments.retain(|fragment| fragment.id().position <= last.position());
             }
-            if certified > 0 {
-                addresses.truncate(certified);
-            }
-            cursor.segment(addresses)
+            Ok(segment)
         })
     }
 
@@ -271,6 +276,35 @@ impl Meter {
         };
         Ok(row.bytes.saturating_sub(*self.before.insert(before)))
     }
+}
+
+/// The rows of about `max_bytes` of the final fragments above `after`, as far as the index can be read.
+fn rows_after(cursor: &mut Cursor, after: Position, max_bytes: usize) -> Result<Vec<Row>, Fault> {
+    let (mut rows, mut certified) = (Vec::new(), 0);
+    let (mut meter, mut extra) = (Meter::default(), 0);
+    for number in cursor.seek(|header| header.position() > after)?..cursor.finalized.rows {
+        let row = match cursor.row(number) {
+            Err(_) if !rows.is_empty() => break,
+            row => row?,
+        };
+        extra += row.receipts.map_or(0, |_| RECEIPTS_BYTES) + row.checkpoint.map_or(0, |_| CHECKPOINT_BYTES);
+        let budget = if certified > 0 { max_bytes } else { max_bytes.saturating_mul(2) };
+        if meter.through(cursor, &row)? + extra > budget as u64 && !rows.is_empty() {
+            break;
+        }
+        rows.push(row);
+        if row.receipts.or(row.checkpoint).is_some() {
+            certified = rows.len();
+        }
+    }
+    if certified > 0 {
+        rows.truncate(certified);
+    }
+    Ok(rows)
+}
+
+fn frames_of(rows: &[Row]) -> Vec<Address> {
+    rows.iter().flat_map(|row| [Some(row.fragment), row.receipts, row.checkpoint]).flatten().collect()
 }
 
 /// A prefix of `numbers` that certificates cover. It passes `wanted_end` or `max_bytes` only to reach the first one.

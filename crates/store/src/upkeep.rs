@@ -1,4 +1,4 @@
-//! The thread that writes index files, prunes, records the ledger blocks that had to wait, and sees that the files are there.
+//! The thread that writes index files and repairs, prunes, records the ledger blocks that had to wait, and sees that the files are there.
 
 use std::{io, sync::Arc, time::Instant};
 
@@ -9,6 +9,7 @@ use crate::{
     index::{self, Row, Span},
     journal::Journal,
     presence::Presence,
+    repair,
     view::{FreshRow, View},
 };
 
@@ -31,6 +32,7 @@ pub fn run(journal: Arc<Journal>) {
         if let Err(Error::Diverged(position)) = log.record_blocks() {
             journal.notify(Notice::Diverged(position));
         }
+        repair::write_copies(&journal);
         let outcome = write_indexes(&journal).and(prune(&journal));
         if let (Err(error), false) = (&outcome, failed) {
             tracing::warn!(%error, "cannot index or prune the journal");

@@ -55,7 +55,7 @@ pub fn ahead(gaps: &[Gap], turn: Slot, above: Slot, end: Position) -> Option<Gap
 pub struct Reader {
     log: Log,
     /// Whether each fragment is on the final log.
-    verdicts: Arc<Mutex<HashMap<Hash, bool>>>,
+    verdicts: Arc<Mutex<HashMap<FragmentId, bool>>>,
 }
 
 impl Reader {
@@ -69,10 +69,10 @@ impl Reader {
         if verdicts.len() >= MAX_VERDICTS {
             verdicts.clear();
         }
-        *verdicts.entry(id.hash).or_insert_with(|| {
-            let next = self.log.read_after(id.position, 0);
-            next.is_ok_and(|next| next.fragments.first().is_some_and(|next| next.header().parent == id.hash))
-        })
+        if let Some(verdict) = verdicts.get(&id) {
+            return *verdict;
+        }
+        self.log.has_final(id).inspect(|verdict| _ = verdicts.insert(id, *verdict)).unwrap_or(false)
     }
 
     /// In order, given the stretches that the ledger has or will have. A liar's lead nowhere, and are passed over.
@@ -99,7 +99,7 @@ impl Reader {
 
     /// About `bytes` from the start of a gap, up to `end`. If they hold a checkpoint, the piece ends on the last one.
     pub fn piece(&self, gap: Gap, end: &Arc<Certificate>, bytes: usize) -> Result<Option<Segment>, Failure> {
-        let Segment { mut fragments, mut certificates } = self.log.read_after(gap.after.position, bytes)?;
+        let Segment { mut fragments, mut certificates } = self.log.intact_after(gap.after.position, bytes)?;
         if gap.share.is_none() && fragments.first().is_none_or(|first| first.header().parent != gap.after.hash) {
             return Err("the final log does not continue the ledger's".into());
         }

@@ -5,6 +5,7 @@ mod faults;
 mod folder;
 mod last_sync;
 mod model;
+mod repair;
 mod rig;
 mod room;
 

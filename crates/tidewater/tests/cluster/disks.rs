@@ -1,8 +1,17 @@
 //! A node works only with a disk that is its own and is there.
 
-use std::{cell::Cell, fs, time::Duration};
+use std::{
+    cell::Cell,
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use rustix::process::Signal;
+use tidewater_client::keys;
+use tidewater_node::Role;
+use tidewater_rules::Level;
 
 use crate::harness::*;
 
@@ -70,4 +79,48 @@ async fn a_node_stops_when_its_folder_is_taken_away_and_recovers_at_its_next_sta
     }
     promises.push(save(&bench.client("gateway-0"), "after").await);
     assert_settles(&bench.client("follower-0"), &promises).await;
+}
+
+/// The segment that has `payload`, open for writing, and where in it that is.
+async fn in_journal(dir: &Path, payload: &str) -> (fs::File, u64) {
+    let place = |path: PathBuf| {
+        let bytes = fs::read(&path).ok().filter(|_| path.extension().is_some_and(|extension| extension == "log"))?;
+        let at = bytes.windows(payload.len()).position(|bytes| bytes == payload.as_bytes())?;
+        Some((fs::File::options().read(true).write(true).open(path).unwrap(), at as u64))
+    };
+    let search = async || fs::read_dir(dir).unwrap().find_map(|entry| place(entry.unwrap().path()));
+    eventually("the entry is on disk", search).await
+}
+
+#[tokio::test]
+async fn gateways_that_each_have_another_damaged_fragment_repair_it_and_settle() {
+    let mut bench =
+        Bench::planned(8, 0, |plan| plan.nodes.iter_mut().for_each(|node| node.config.storage.cache_bytes = 0));
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    for node in bench.cluster.with_role(Role::Gateway) {
+        ready(&node.api).await;
+    }
+    let (replicas, sender, mut promises) = (["ledger-0", "ledger-1", "ledger-2"], gateways(&bench.cluster), Vec::new());
+    for name in replicas {
+        bench.stop(name, Signal::KILL).await;
+    }
+    let payload = |number: usize| format!("the entry with number {number}");
+    for number in 0..10 {
+        promises.push(sender.send(&keys::generate(), 0, payload(number).as_bytes(), Level::Final).await.unwrap().1);
+    }
+    let mut places = Vec::new();
+    for (number, node) in bench.cluster.with_role(Role::Gateway).enumerate() {
+        in_journal(&node.data_dir, &payload(9)).await;
+        let (file, at) = places.push_mut(in_journal(&node.data_dir, &payload(number)).await);
+        file.write_all_at(b"?", *at).and(file.sync_all()).unwrap();
+    }
+    let (reader, (file, at), mut byte) = (bench.client("gateway-3"), &places[3], [0]);
+    let is_repaired = async || {
+        reader.read(promises[3].index, Level::Final).await.ok();
+        file.read_exact_at(&mut byte, *at).unwrap();
+        (byte == *b"t").then_some(())
+    };
+    eventually("a fragment that a reader has met is repaired, with the ledger down", is_repaired).await;
+    replicas.into_iter().for_each(|name| bench.restart(name));
+    assert_settles(&sender, &promises).await;
 }

@@ -1,0 +1,89 @@
+//! Damage to what has not settled.
+
+use std::{
+    os::unix::fs::FileExt,
+    time::{Duration, Instant},
+};
+
+use borsh::BorshSerialize;
+use tidewater_rules::{FragmentId, encode};
+use tidewater_store::BLOCK_BYTES;
+
+use super::*;
+
+fn uncached() -> Options {
+    Options { cache_bytes: 0, ..small() }
+}
+
+/// Sixty final fragments in several segments, each with receipts, and a checkpoint on every tenth.
+fn unsettled() -> (TempDir, Rig, Model) {
+    let (dir, rig, mut model, mut rng) = filled(&uncached(), 0);
+    for n in 0..60 {
+        let new = fragment(&mut rng, &model.header(n), Slot(1 + n as u64), 9);
+        rig.apply(&mut model, Step::Record(Record::Fragment(new.clone())));
+        for kind in [VoteKind::Receipt].into_iter().chain((n % 10 == 9).then_some(VoteKind::Checkpoint)) {
+            rig.apply(&mut model, Step::Record(Record::Certificate(certificate(kind, &new))));
+        }
+    }
+    close(&dir, rig, &uncached());
+    assert!(files(&dir, "idx").len() > 2);
+    let (rig, _) = Rig::open(dir.path(), &uncached());
+    (dir, rig, model)
+}
+
+/// Zeroes `length` bytes, from the start of a record on.
+fn harm(dir: &TempDir, record: &impl BorshSerialize, length: usize) {
+    let record = encode(record);
+    let place = |path: PathBuf| {
+        let at = fs::read(&path).ok()?.windows(record.len()).position(|bytes| bytes == record)?;
+        Some((path, at))
+    };
+    let (path, at) = files(dir, "log").into_iter().find_map(place).unwrap();
+    fs::OpenOptions::new().write(true).open(path).unwrap().write_all_at(&vec![0; length], at as u64).unwrap();
+}
+
+fn served(rig: &Rig, model: &Model, first: usize) -> Result<Vec<FragmentId>, ReadError> {
+    let segment = rig.log.intact_after(model.header(first).position(), usize::MAX)?;
+    Ok(segment.fragments.iter().map(|fragment| fragment.id()).collect())
+}
+
+fn ids(model: &Model, numbers: std::ops::Range<usize>) -> Vec<FragmentId> {
+    model.log[numbers].iter().map(|fragment| fragment.id()).collect()
+}
+
+#[test]
+fn the_log_is_served_on_both_sides_of_a_damaged_fragment_and_across_a_damaged_certificate() {
+    let (dir, rig, model) = unsettled();
+    harm(&dir, &model.log[25], 100);
+    harm(&dir, &Record::Certificate(certificate(VoteKind::Receipt, &model.log[26])), 100);
+    assert_eq!(served(&rig, &model, 0), Ok(ids(&model, 0..25)));
+    assert_eq!(served(&rig, &model, 25), Err(ReadError::NotHeld));
+    assert_eq!(served(&rig, &model, 26), Ok(ids(&model, 26..60)));
+    assert_eq!(rig.log.damaged(), ids(&model, 25..26));
+    rig.log.settle(model.block()).unwrap();
+    assert_eq!(rig.log.damaged(), []);
+}
+
+#[test]
+fn damaged_fragments_are_replaced_by_their_copies_for_good() {
+    let (dir, rig, model) = unsettled();
+    for (number, length) in [(1, 2 * BLOCK_BYTES), (31, 100), (59, 100)] {
+        harm(&dir, &model.log[number], length);
+        assert_eq!(rig.log.fragment_at(model.log[number].header().first_index).err(), Some(ReadError::NotHeld));
+    }
+    let damaged = rig.log.damaged();
+    assert!(damaged.starts_with(&ids(&model, 1..3)) && damaged.ends_with(&[31, 59].map(|n| model.log[n].id())));
+    for fragment in &model.log {
+        assert_eq!(rig.log.offer_copy(fragment), damaged.contains(&fragment.id()));
+    }
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while served(&rig, &model, 0) != Ok(ids(&model, 0..60)) {
+        assert!(Instant::now() < deadline, "the copies are not written");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    drop(rig);
+    // The last two lie in the part that a start checks.
+    let (rig, recovered) = Rig::open(dir.path(), &uncached());
+    assert!(model.matches(&recovered) && recovered.votes == model.votes);
+    assert_eq!(served(&rig, &model, 0), Ok(ids(&model, 0..60)));
+}
