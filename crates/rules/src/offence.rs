@@ -242,6 +242,8 @@ impl Offence {
 impl Verify for Offence {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         require(self.is_contradiction(), "the signed statements do not contradict each other")?;
+        // The schedule may know the offender's key only from this epoch, and callers fetch only what an error names.
+        schedule.epoch(self.slot())?;
         let parts: Vec<&dyn Verify> = match self {
             Offence::ConflictingHeaders(a, b) => vec![a, b],
             Offence::ConflictingReceipts { low, high, .. } => vec![low, high],

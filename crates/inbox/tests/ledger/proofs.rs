@@ -164,3 +164,18 @@ fn a_restarted_seal_does_not_convict_without_the_takeover_that_relied_on_it() {
         assert!(!case.denies(&restarted, denied, None) && !case.denies(&restarted, denied, Some(loss.clone())));
     }
 }
+
+#[test]
+fn whoever_lacks_the_key_of_a_false_seal_is_told_which_epoch_to_fetch() {
+    let mut world = World::new(8);
+    crate::membership::join(&mut world, 8);
+    world.run(40);
+    let (slot, floor) = (world.now, world.certificate(Receipt, &world.log[0]));
+    let seal = Arc::new(Seal::blank(slot + 1, 8, floor).sign(&world.chain, &key(8)));
+    let denied = Statement::Arm(ArmVote::sign(&world.chain, &key(8), 8, slot, slot - 1));
+    let proof = Offence::FalseSeal { seal, denied, loss: None };
+    let mut schedule = World::new(8).schedule().clone();
+    assert_eq!(proof.verify(&schedule), Err(tidewater_rules::Invalid::UnknownSlot(slot)));
+    schedule.insert(world.schedule().epoch(slot).unwrap().clone());
+    assert_eq!(proof.verify(&schedule), Ok(()));
+}
