@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{At, Cause, ClaimFor, Conviction, Evidence, Judgement, RpcError};
-use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request, horizon_height};
+use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request, Window, horizon_height};
 use tidewater_rules::{
     ArmVote, GatewayId, Invalid, Level, MAX_PROOF_EPOCHS, Offence, Position, Promise, Scene, Schedule, SignedBlock,
     SignedHeader, Verify,
@@ -141,17 +141,17 @@ impl Peer {
         let block = self.backend.ledger().block(None).await?;
         let winner = self.winner(promise.index, block.as_ref().map_or(0, |block| block.value.settled)).await?;
         let claim = Claim { promise, transaction: transaction.0.into(), winner };
+        // The ledger would take the claim, and pay it a day later. A proof may open a first window for it.
+        if let Some(block) = &block
+            && self.has_late_payer(&claim.promise).await?
+        {
+            self.hand_in_all(self.proofs(&claim, block.clone()).await?).await?;
+        }
         let mut verdict = self.verdict(&claim).await?;
         if let (Err(Rejection::NobodySlashed | Rejection::WindowClosed), Some(block)) = (&verdict, block) {
             let proofs = self.proofs(&claim, block).await?;
-            let (any, mut opened) = (!proofs.is_empty(), false);
-            for proof in proofs.into_iter().map(Arc::new) {
-                if proof.convicts() {
-                    self.backend.report_offence(proof.clone());
-                }
-                opened |= self.hand_in(proof).await?;
-            }
-            if opened {
+            let any = !proofs.is_empty();
+            if self.hand_in_all(proofs).await? {
                 // That answer asks for a retry, which a stake that has only just opened will take.
                 verdict = Err(Rejection::NobodySlashed);
             } else if any && verdict == Err(Rejection::WindowClosed) {
@@ -165,6 +165,27 @@ impl Peer {
             Err(Rejection::NotLost) if claim.winner.is_none() => Err(rejected(Rejection::NotSettled)),
             Err(rejection) => Err(rejected(rejection)),
         }
+    }
+
+    /// Whether a claim for this promise would go to a late window.
+    async fn has_late_payer(&self, promise: &Promise) -> Result<bool, RpcError> {
+        let (penalties, promise) = (self.backend.ledger().query(Query::PENALTIES).await?, promise.clone());
+        let page = penalties.answer.verify(&Query::PENALTIES, &penalties.block.value);
+        let page = page.map_err(|why| RpcError::new(Cause::LedgerUnavailable, why))?;
+        let payer = self.checked(move |schedule| page.payer_for(schedule, promise.fragment.slot, &promise.backing));
+        Ok(payer.await?.is_some_and(|payer| payer.window == Some(Window::Late)))
+    }
+
+    /// Returns whether any of the proofs was news to the ledger.
+    async fn hand_in_all(&self, proofs: Vec<Offence>) -> Result<bool, RpcError> {
+        let mut opened = false;
+        for proof in proofs.into_iter().map(Arc::new) {
+            if proof.convicts() {
+                self.backend.report_offence(proof.clone());
+            }
+            opened |= self.hand_in(proof).await?;
+        }
+        Ok(opened)
     }
 
     async fn verdict(&self, claim: &Claim) -> Result<Result<GatewayId, Rejection>, RpcError> {

@@ -155,3 +155,13 @@ async fn a_promise_is_claimable_only_while_its_pool_has_a_place_for_it() {
     assert!(matches!(holder.fate().await, Fate::Claimable { .. }) && holder.claim().await);
     pin("full-pool.json", json!({ "genesis": genesis, "fates": holder.fates }));
 }
+
+#[tokio::test]
+async fn a_prompt_claim_is_paid_promptly_beside_an_earlier_slashing() {
+    let mut holder = Holder::new();
+    holder.slash_leader();
+    holder.pass_blocks(3);
+    assert!(holder.claim().await);
+    holder.pass_blocks(3);
+    assert!(matches!(holder.fate().await, Fate::Paid { amount, .. } if amount == new_chain().stake / 100));
+}
