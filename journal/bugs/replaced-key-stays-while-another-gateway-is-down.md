@@ -44,7 +44,9 @@ Both keep their spare member. I looked at each for a wait that a thief or a dead
 ## Cost
 
 A word to the ledger does not show that other gateways can reach the new node. If just a quorum is up and they cannot, the chain waits from the new key's first epoch until the address is mended or another gateway returns. That operator could always stop such a chain by stopping its node.
-A new node adds one entry to the ledger's log in each block, for about five minutes. A key that is [charged](../../docs/reference/ledger.md#charges) still convicts until the charge ends.
+A new node adds one entry to the ledger's log in each block, for about five minutes.
+
+I saw that a charged key still convicted until the charge ended, and left it, since a thief cannot bring a charge about. A tester [showed that it matters](a-charge-keeps-a-replaced-key-dangerous-for-a-day.md).
 
 ## Tests
 

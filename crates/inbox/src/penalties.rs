@@ -17,6 +17,7 @@ use crate::{
     places::Places,
     registry::Registry,
     rejection::ensure,
+    replacement::RETIRING_RULES,
     stall::Stall,
 };
 
@@ -24,6 +25,8 @@ use crate::{
 pub(crate) const MAX_CLAIMS: u64 = 250_000;
 /// How long a pool and its claims can be looked up after its last payment, at the least: a day of 12 s blocks.
 pub(crate) const KEPT_BLOCKS: u64 = 7_200;
+/// The first version of the rules under which a charge goes by no higher stake than its witnesses have put up.
+const OWN_STAKE_RULES: u32 = 6;
 
 /// An accepted claim. There is at most one for each transaction and slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -151,6 +154,12 @@ impl Version2 {
         Split { pool: whole.pool - charged, ..whole }
     }
 
+    /// The stake that answers for a gateway, before any charge.
+    fn staked(&self, registry: &Registry, id: GatewayId) -> u64 {
+        let staker = registry.staker(id);
+        registry.gateways.get(&staker).map_or(0, |gateway| gateway.stake) + self.charged.get(&staker).unwrap_or(&0)
+    }
+
     /// What a gateway can still pay for charges.
     fn means(&self, registry: &Registry, id: GatewayId) -> u64 {
         let gateway =
@@ -267,7 +276,7 @@ impl Penalties {
     /// Charges every absent witness that the proof shows, so that its reporter cannot pick one to pay alone.
     pub fn charge(
         &mut self,
-        stake: u64,
+        terms: &Terms,
         registry: &Registry,
         stall: &Stall,
         report: Report,
@@ -278,6 +287,9 @@ impl Penalties {
         if matches!(*report.offence, Offence::HiddenSlot(_)) {
             self.v6.hidden.entry(slot).or_insert_with(|| report.offence.clone());
         }
+        let staked =
+            witnesses.iter().filter(|_| terms.rules >= OWN_STAKE_RULES).map(|id| self.v2.staked(registry, *id));
+        let stake = staked.fold(terms.stake, u64::min);
         let charge = self.v2.charges.entry(slot).or_insert_with(|| Charge {
             slot,
             proof: report.proof(),
@@ -404,7 +416,10 @@ impl Penalties {
             }
             let last_closes_height = Window::last(terms.rules).closes_height(block.genesis, charge.closes_height);
             if let Some(end) = charge.window().and(last_closes_height) {
-                let listed = registry.gateways.values_mut().filter(|gateway| charge.lists(gateway.member.id));
+                let locks_stakers = block.terms(Slot::MAX).rules >= RETIRING_RULES;
+                let locked = |share: &Share| if locks_stakers { registry.staker(share.gateway) } else { share.gateway };
+                let locked = BTreeSet::from_iter(charge.witnesses.iter().map(locked));
+                let listed = registry.gateways.values_mut().filter(|gateway| locked.contains(&gateway.member.id));
                 for unlock_height in listed.filter_map(|gateway| gateway.unlock_height.as_mut()) {
                     *unlock_height = end.max(*unlock_height);
                 }

@@ -5,10 +5,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::{GatewayId, Hash, Slot};
+use tidewater_rules::{GatewayId, Hash, Invalid, PublicKey, Schedule, Slot};
 
 /// How many claims for signed promises one window of a slashing takes from each gateway, whatever else it has taken.
 pub const GATEWAY_PLACES: usize = 16_384;
+
+/// The gateway with this key, if it can have given out promises of `slot`. It does so once a published epoch has it, which is a
+/// lookahead before its first duty. Later keys get no places, or a liar's friends could make any number.
+pub(crate) fn holder(schedule: &Schedule, slot: Slot, key: &PublicKey) -> Result<Option<GatewayId>, Invalid> {
+    let lookahead = schedule.terms(slot)?.lookahead_slots.max(schedule.newest_terms().lookahead_slots);
+    let reach = (slot + lookahead + schedule.genesis().epoch_slots).min(schedule.end_slot() - 1);
+    let published = schedule.epochs().filter(|epoch| epoch.end_slot > slot && epoch.first_slot <= reach);
+    match published.flat_map(|epoch| &epoch.members).find(|member| member.key == *key) {
+        Some(member) => Ok(Some(member.id)),
+        // For a late claim, the error has the caller fetch that epoch.
+        None => schedule.epoch(reach).map(|_| None),
+    }
+}
 
 /// A claim's transaction and slot.
 type Key = (Hash, Slot);

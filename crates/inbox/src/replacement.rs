@@ -10,7 +10,8 @@ use crate::{
     rejection::{ensure, valid},
 };
 
-/// The first version of the rules under which a replaced key leaves the set whenever the chain runs.
+/// The first version of the rules under which a replaced key leaves the set whenever the chain runs, and no charge
+/// lengthens its lock.
 pub(crate) const RETIRING_RULES: u32 = 6;
 /// One stake must not fill the registry.
 const MAX_FORMER_KEYS: usize = 3;
@@ -40,6 +41,11 @@ impl Registry {
     /// Whether this is a replaced key whose last duty has settled, so that nobody needs its node.
     pub fn is_retired(&self, gateway: &Gateway) -> bool {
         self.stakers.contains_key(&gateway.member.id) && gateway.unlock_height.is_some()
+    }
+
+    pub fn is_unlocked_former_key(&self, id: GatewayId, height: u64) -> bool {
+        let former = self.gateways.get(&id).filter(|_| self.stakers.contains_key(&id));
+        former.is_some_and(|gateway| gateway.standing != Standing::Slashed && gateway.is_unlocked(height))
     }
 
     pub fn note_proven(&mut self, key: &PublicKey) {

@@ -14,6 +14,7 @@ use crate::{
     Claim, Command, Consent, IncarnationRequest, NamedOrder, OrderId, OwnerAction, OwnerOrder, Readiness, Rejection,
     Release, StallRequest, VOTE_RULES, Vote, claim,
     consent::CONSENT_RULES,
+    places,
     rejection::{ensure, valid},
 };
 
@@ -150,7 +151,7 @@ pub enum Request {
         word: Readiness,
         signature: Signature,
     },
-    /// Claims about one slot, from a gateway of its set. Those for signed promises get that gateway's own places and share.
+    /// Claims about one slot, from a gateway that served users in it. Those for signed promises get that gateway's own places and share.
     GatewayClaims {
         claims: Vec<Claim>,
         signer: PublicKey,
@@ -248,10 +249,10 @@ impl Request {
                     claims.iter().all(|claim| claim.promise.fragment.slot == slot),
                     "the claims are of several slots",
                 )?;
-                let member = schedule.epoch(slot)?.members.iter().find(|member| member.key == signer);
+                let gateway = places::holder(schedule, slot, &signer)?;
                 let losses = claim::check(schedule, &claims)?;
-                Ok(match member {
-                    Some(member) => Command::GatewayClaims { gateway: member.id, losses },
+                Ok(match gateway {
+                    Some(gateway) => Command::GatewayClaims { gateway, losses },
                     None => Command::Claims(losses),
                 })
             }

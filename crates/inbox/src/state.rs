@@ -27,12 +27,15 @@ use crate::{
     queue::Messages,
     registry::Registry,
     rejection::ensure,
+    replacement::RETIRING_RULES,
     stall::Stall,
 };
 
 /// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 5 before the board. No release
 /// has written 3 or 4.
 const VERSION: u8 = 6;
+/// The first version of the rules under which blocks go on while the clock is set back to before the genesis.
+const SET_BACK_RULES: u32 = 6;
 
 /// The ledger's state. Its Borsh encoding is a snapshot.
 ///
@@ -97,7 +100,7 @@ impl State {
                 if self.period == 0 {
                     self.lead_slots = ahead;
                 }
-                let reached = now + ahead.min(self.lead_slots);
+                let reached = now + if self.is_set_back(time_ms) { ahead } else { ahead.min(self.lead_slots) };
                 Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, reached))))
             }
             Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
@@ -111,6 +114,7 @@ impl State {
             Command::Slash { offender, offence, reporter }
             | Command::SlashForAnyProof { offender, offence, reporter } => {
                 let report = self.take_report(offence, time_ms)?;
+                self.require_liable(offender)?;
                 if self.penalties.is_repeater(&self.registry, offender, &report.offence) {
                     self.penalties.v6.repeaters.insert((report.offence.slot(), self.registry.staker(offender)));
                     return Ok(Outcome::Slashed(offender));
@@ -142,8 +146,18 @@ impl State {
 
     fn charge(&mut self, offence: Arc<Offence>, leader: Option<GatewayId>, time_ms: u64) -> Result<Outcome, Rejection> {
         let report = self.take_report(offence, time_ms)?;
-        let stake = self.adoption.history.at(self.genesis(), report.offence.slot()).stake;
-        self.penalties.charge(stake, &self.registry, &self.stall, report, leader).map(Outcome::Charged)
+        let terms = self.adoption.history.at(self.genesis(), report.offence.slot());
+        self.penalties.charge(&terms, &self.registry, &self.stall, report, leader).map(Outcome::Charged)
+    }
+
+    /// A charge keeps a replaced key in the registry beyond its own lock, but not its thief's hold on the stake.
+    fn require_liable(&self, offender: GatewayId) -> Result<(), Rejection> {
+        let is_harmless = self.retires_keys() && self.registry.is_unlocked_former_key(offender, self.height());
+        ensure(!is_harmless, Rejection::NotRegistered)
+    }
+
+    fn retires_keys(&self) -> bool {
+        self.schedule.newest_terms().rules >= RETIRING_RULES
     }
 
     fn take_report(&self, offence: Arc<Offence>, time_ms: u64) -> Result<Report, Rejection> {
@@ -158,6 +172,7 @@ impl State {
         } else if !self.penalties.is_repeater(&self.registry, named, offence) {
             ensure(self.proof(named).is_none(), Rejection::Slashed)?;
             require_slashable(&self.registry, named, offence)?;
+            self.require_liable(named)?;
         }
         self.require_recent(offence.slot())
     }
@@ -307,8 +322,18 @@ impl State {
         items
     }
 
+    /// Whether the clock has gone back to before the genesis time of a chain that has passed it.
+    fn is_set_back(&self, time_ms: u64) -> bool {
+        let genesis_ms = self.genesis().time_ms;
+        time_ms < genesis_ms
+            && self.block().is_some_and(|last| last.time_ms >= genesis_ms)
+            && self.schedule.newest_terms().rules >= SET_BACK_RULES
+    }
+
     fn period_at(&self, time_ms: u64) -> u64 {
-        time_ms.saturating_sub(self.genesis().time_ms) / self.genesis().block_ms
+        // Only changes of the period matter, so such a clock may count from any time.
+        let start_ms = if self.is_set_back(time_ms) { 0 } else { self.genesis().time_ms };
+        time_ms.saturating_sub(start_ms) / self.genesis().block_ms
     }
 
     /// Whether a [`Command::Seal`] is due: once in each block time, or when a clock that ran ahead is corrected.

@@ -177,6 +177,11 @@ impl State {
                 let old = id;
                 id = self.registry.add_successor(&self.schedule, old, key, address, api)?;
                 self.penalties.move_stake(&mut self.registry, old, id);
+                let is_charged = self.registry.backed_by(id).into_iter().any(|former| self.penalties.locks(former));
+                if self.retires_keys() && is_charged {
+                    // The charge's lock goes with the stake. The next block gives the key one of its own.
+                    self.registry.gateways.entry(old).and_modify(|gateway| gateway.unlock_height = None);
+                }
                 self.open_account_of(id);
                 self.adoption.pass_on_vote(old, id);
                 self.registry.release_former_keys(height, |id| self.penalties.locks(id));

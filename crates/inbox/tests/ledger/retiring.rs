@@ -1,9 +1,10 @@
 //! A replaced key goes in time, though its thief keeps it at work and other gateways are down.
 
 use tidewater_inbox::{Action, OrderKind, OwnerAction, Rejection, Request};
-use tidewater_rules::{GatewayId, LATEST_RULES, quorum};
+use tidewater_rules::{GatewayId, LATEST_RULES, Slot, quorum};
 
 use crate::{
+    charges::SignOff,
     membership::{join, newest_set},
     owners::{THIEF, TWO_EPOCHS, replacement},
     world::{STAKE, World, key, public},
@@ -108,6 +109,24 @@ fn a_replaced_key_goes_while_batches_come_seldom() {
         world.post(&unposted).unwrap();
     }
     assert_eq!(newest_set(&world), [0, 1, 2, 4, 5, 6, 7, 8]);
+}
+
+#[test]
+fn a_charge_holds_the_stake_and_does_not_keep_a_replaced_key_dangerous() {
+    for has_left in [false, true] {
+        let mut case = SignOff::in_world(World::owned(LATEST_RULES, 24), 7).claimed(7);
+        let (old, world) = (case.absent[0], &mut case.world);
+        world.decide(old, OwnerAction::Leave).unwrap();
+        world.run(if has_left { 2 * TWO_EPOCHS } else { 0 });
+        world.replace(old, 24);
+        world.run(4);
+        let proof = world.false_arms(old, Slot(1));
+        world.clone().report(&proof, THIEF).unwrap();
+        world.run(3 * TWO_EPOCHS);
+        assert_eq!(world.report(&proof, THIEF), Err(Rejection::NotRegistered));
+        assert_eq!(world.decide(24, OwnerAction::Withdraw { to: public(24) }), Err(Rejection::Locked));
+        assert_eq!(case.world.entry(24).unwrap().unlock_height, Some(case.late_end()));
+    }
 }
 
 /// Replicas of 0.4.0 seal the same blocks.

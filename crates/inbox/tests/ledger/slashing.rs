@@ -327,3 +327,24 @@ fn nobody_can_use_another_gateways_places() {
         assert_eq!(forged.check(lie.world.schedule()), Err(Invalid::Signature.into()));
     }
 }
+
+#[test]
+fn a_newcomer_has_places_for_the_slots_in_which_it_can_have_served_users() {
+    let mut early = Lie::new(1, 1).exposed();
+    early.world.run(40);
+    join(&mut early.world, 9);
+    while early.world.schedule().member(9).is_none() {
+        early.world.run(1);
+    }
+    let mut world = early.world.clone();
+    while world.leader(world.now + 1) == early.liar {
+        world.run(1);
+    }
+    let served = Lie::in_world(world, 1, 1).exposed();
+    for (lie, has_places) in [(early, false), (served, true)] {
+        let claims = lie.claims(false);
+        assert!(lie.world.schedule().epoch(claims[0].promise.fragment.slot).unwrap().member(9).is_none());
+        let command = Request::gateway_claims(&lie.world.chain, &key(9), claims).check(lie.world.schedule()).unwrap();
+        assert_eq!(matches!(command, Command::GatewayClaims { gateway: 9, .. }), has_places);
+    }
+}

@@ -6,9 +6,11 @@ use tidewater_inbox::{Action, Command, OwnerAction, Vote};
 use tidewater_rules::{LATEST_RULES, Terms};
 
 use crate::{
+    charges::SignOff,
     membership::newest_set,
     owners::{TWO_EPOCHS, says},
-    world::{STAKE, World},
+    slashing::VICTIMS,
+    world::{STAKE, World, public},
 };
 
 impl World {
@@ -101,4 +103,13 @@ fn the_leader_takes_each_form_of_a_vote_only_under_its_own_rules() {
         assert_eq!(says(world.order(0, Action::Vote(vote.clone())), "needs version 6"), version == 5);
         assert_eq!(world.decide(0, OwnerAction::Vote(vote)).is_err(), version == 5);
     }
+}
+
+#[test]
+fn a_higher_stake_does_not_raise_what_older_gateways_are_charged() {
+    let mut world = World::new(24);
+    world.adopt(24, &Terms { stake: 10 * STAKE, ..world.schedule().newest_terms() });
+    let mut world = SignOff::in_world(world, 1).claimed(1).world;
+    world.run(12);
+    assert_eq!(world.state.balance(&public(VICTIMS)), STAKE / 100);
 }
