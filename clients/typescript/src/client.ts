@@ -31,7 +31,7 @@ import { type AsOf, Recency } from "./recency.js";
 import { rulesOf } from "./schedule.js";
 import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
-import { isTimeout, sleep, within } from "./time.js";
+import { isTimeout, promptly, sleep, within } from "./time.js";
 import {
   checkTransaction,
   parseTransaction,
@@ -147,7 +147,12 @@ export class Client {
       offer: (peer, transaction) => this.#offer(peer, transaction, "saved"),
       submit: (transaction, left) => this.#submit(transaction, left(), left),
     });
-    const deliver = (transaction: Transaction, options: CallOptions) => window.add(transaction, patience(options));
+    const deliver = (transaction: Transaction, options: CallOptions) => {
+      const delivery = window.add(transaction, patience(options));
+      return options.signal
+        ? this.#keepingBytes(promptly(delivery, Infinity, options.signal), transaction, options)
+        : delivery;
+    };
     return new OrderedSender(this, key, (options) => this.#hasSuccessors(options), deliver);
   }
 
@@ -160,14 +165,20 @@ export class Client {
     const transaction = await this.sign(key, payload, options);
     options.signal?.throwIfAborted();
     const progress: { held?: Preconfirmation } = {};
-    return this.#submit(transaction, options, left, progress).catch((error: unknown) => {
-      if (!options.signal?.aborted || error !== options.signal.reason) throw error;
+    return this.#keepingBytes(this.#submit(transaction, options, left, progress), transaction, options, progress);
+  }
+
+  /** Turns the signal's interruption of a delivery into an error that has the transaction. */
+  #keepingBytes(
+    delivery: Promise<Preconfirmation>,
+    { bytes }: Transaction,
+    { signal }: CallOptions,
+    progress: { held?: Preconfirmation } = {},
+  ): Promise<Preconfirmation> {
+    return delivery.catch((error: unknown) => {
+      if (!signal?.aborted || error !== signal.reason) throw error;
       const interrupted = new Error("the send was interrupted", { cause: error });
-      throw new UnconfirmedError(
-        transaction.bytes,
-        new NoAnswerError(new Map([[this.#nodes.first, interrupted]])),
-        progress.held,
-      );
+      throw new UnconfirmedError(bytes, new NoAnswerError(new Map([[this.#nodes.first, interrupted]])), progress.held);
     });
   }
 

@@ -47,6 +47,8 @@ export class NoAnswerError extends Error {
     const reasons = [...failures].map(([url, error]) => `${withoutSecrets(url)}: ${error.message}`);
     super(`no node gave an answer: ${reasons.join("; ")}`);
     this.failures = new Map([...failures].map(([url, error]) => [withoutPassword(url), error]));
+    // Its URLs keep their queries, which tell nodes apart and may be keys. So printing the error leaves it out.
+    Object.defineProperty(this, "failures", { enumerable: false });
   }
 }
 

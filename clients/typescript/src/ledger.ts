@@ -70,7 +70,7 @@ export function verifyAnswer(block: Block, query: Query, answer: StateAnswer): {
   const complete = rank(highest) >= last || offset + items.length === count;
   check(complete || (items.length === MAX_ITEMS && rank(highest) > first), "the answer ends too early");
   const asked = items.filter((item) => first <= rank(keyOf(item)) && rank(keyOf(item)) <= last);
-  return complete ? { items: asked } : { items: asked, more: highest };
+  return complete ? { items: asked } : { items: asked.slice(0, -1), more: highest };
 }
 
 /** A gateway whose stake takes claims now. Of several, the one with the lowest `order` gets the claim. */

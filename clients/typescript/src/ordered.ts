@@ -1,7 +1,6 @@
 import type { CallOptions, Client, SendOptions } from "./client.js";
 import type { Key } from "./crypto.js";
 import type { Preconfirmation } from "./preconfirmation.js";
-import { promptly } from "./time.js";
 import type { Transaction } from "./transaction.js";
 
 /** How much a sender may have signed and not saved. A gateway takes a tenth of a second to save that for one address. */
@@ -27,7 +26,7 @@ export class OrderedSender {
   ) {}
 
   /**
-   * Resolves once the transaction is saved, and fails as `Client.submit` does. After one failure, those that are not signed
+   * Resolves once the transaction is saved, and fails as `Client.send` does. After one failure, those that are not signed
    * yet fail too, with the first error as their `cause`, and are never sent.
    */
   send(payload: Uint8Array | string, options: Omit<SendOptions, "wait" | "after"> = {}): Promise<Preconfirmation> {
@@ -39,8 +38,7 @@ export class OrderedSender {
       this.#checkEarlier();
       const transaction = await this.client.sign(this.key, own, { ...options, after: isPipelined ? last : undefined });
       options.signal?.throwIfAborted();
-      const [{ bytes }, delivery] = [transaction, this.deliver(transaction, options)];
-      const saved = options.signal ? promptly(delivery, Infinity, options.signal) : delivery;
+      const [{ bytes }, saved] = [transaction, this.deliver(transaction, options)];
       this.#open.push({ ended: saved.catch((cause: unknown) => this.#fail(cause)), bytes: bytes.length });
       this.#openBytes += bytes.length;
       return { bytes, saved };

@@ -7,8 +7,11 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { Client, type Evidence, NoAnswerError, parseTransaction } from "@tidewater/client";
 import { vectorText } from "@tidewater/testing";
 
+import { bytes32, struct, u64 } from "#internal/codec";
 import { tagged } from "#internal/crypto";
-import { Block } from "#internal/formats";
+import { Block, Item } from "#internal/formats";
+import { verifyAnswer } from "#internal/ledger";
+import { merkleRoot } from "#internal/merkle";
 import { preconfirmation } from "#internal/preconfirmation";
 import { slotAt } from "#internal/schedule";
 
@@ -197,4 +200,16 @@ test("a block from before the genesis time is not overdue until after that time"
   assert.equal(await isStale(), false);
   now = time_ms + block_ms + 5001;
   assert.equal(await isStale(), true);
+});
+
+test("the pages of a query have each item once", () => {
+  const keys = Array.from({ length: 4097 }, (_, number) => number.toString(16).padStart(64, "0"));
+  const all = keys.map((key) => Item.read({ account: { key, balance: 1, nonce: 0, last_order: key } }));
+  const [hashes, count] = [all.map((item) => tagged("item", Item, item)), all.length];
+  const state_root = tagged("state", struct({ count: u64, root: bytes32 }), { count, root: merkleRoot(hashes) });
+  const block = { ...step("lost").result.block.value, state_root };
+  const query = { first: { account: "00".repeat(32) }, last: { account: "ff".repeat(32) } };
+  const answer = { height: block.height, count, offset: 0, items: all.slice(0, 4096), path: hashes.slice(4096) };
+  const { items, more } = verifyAnswer(block, query, answer);
+  assert.deepEqual(more, { account: keys[items.length] });
 });

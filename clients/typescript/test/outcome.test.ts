@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inspect } from "node:util";
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
@@ -139,4 +140,20 @@ test("a broken promise leads to the outcome of its transaction", async (context)
   assert.match(error.message, /outcome/);
   const found = await client.outcome(error.transaction);
   assert.equal(found.outcome === "ordered" && found.preconfirmation.index, 2);
+});
+
+test("an ordered send that is interrupted gives the bytes that have left", async (context) => {
+  const stop = new AbortController();
+  let offered = "";
+  const tw_submit = (params: Params) => ((offered = params.transaction), stop.abort(), new Promise(() => undefined));
+  const client = new Client(genesis, [await serve(context, { ...forgetful(new Branch("a")), tw_submit })]);
+  const hasBytes = (error: unknown) => error instanceof UnconfirmedError && bytesToHex(error.transaction) === offered;
+  await assert.rejects(client.ordered(user).send("pay", { signal: stop.signal }), hasBytes);
+});
+
+test("an error that is printed whole shows no key of a URL", async (context) => {
+  const url = `${await serve(context, { tw_status: () => refuse("unavailable", null) })}?key=sesame`;
+  const showsNone = (error: unknown) =>
+    error instanceof NoAnswerError && error.failures.has(url) && !inspect(error).includes("sesame");
+  await assert.rejects(new Client(genesis, [url]).status(SHORT), showsNone);
 });

@@ -12,6 +12,9 @@ import type { Fragment } from "../verifier.js";
 import { after, compare, type Cursor, type Mark, markOf, type Position, startOf } from "./cursor.js";
 import { readPage } from "./reads.js";
 
+/** A node slows a reader at its limit down if it may wait. A refusal would make the search begin again. */
+const WAIT_MS = 15_000;
+
 /** A feed cannot tell how far to rewind. */
 export class LostCursorError extends Error {
   override name = "LostCursorError";
@@ -52,7 +55,7 @@ async function openingBefore(peer: Peer, slot: number): Promise<Header> {
 }
 
 async function finalFragments(peer: Peer, from: Position): Promise<Fragment[]> {
-  const { fragments } = await readPage(peer, { from, unfinal: from, unsettled: from, level: "final" });
+  const { fragments } = await readPage(peer, { from, unfinal: from, unsettled: from, level: "final" }, WAIT_MS);
   check(fragments.length > 0, "the node withholds final fragments");
   return fragments;
 }

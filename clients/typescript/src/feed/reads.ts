@@ -62,8 +62,8 @@ export async function verifyPage(peer: Peer, read: Read, sent: FeedPage): Promis
   };
 }
 
-export async function readPage(peer: Peer, read: Read): Promise<Answer> {
-  return verifyPage(peer, read, await fetchPage(peer, read));
+export async function readPage(peer: Peer, read: Read, waitMs = 0): Promise<Answer> {
+  return verifyPage(peer, read, await fetchPage(peer, read, waitMs));
 }
 
 /** The message `number`, which the block at `height` or an earlier one has queued, and the rest of that block's. */
