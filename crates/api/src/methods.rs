@@ -86,8 +86,11 @@ impl Call {
     /// The result as JSON.
     pub async fn run(self, peer: &Peer) -> Result<Leased, RpcError> {
         let ledger = peer.backend.ledger();
-        let light = matches!(self, Call::Status(_) | Call::Lengths(_) | Call::Read(_));
-        peer.quota.admit_read(if light { 0 } else { HEAVY_CALL_BYTES })?;
+        match self {
+            Call::Status(_) | Call::Lengths(_) | Call::Read(_) => peer.quota.admit_read(0)?,
+            Call::Epoch(_) | Call::Messages(_) | Call::Block(_) => peer.quota.admit_read_for_page(HEAVY_CALL_BYTES)?,
+            _ => peer.quota.admit_read(HEAVY_CALL_BYTES)?,
+        }
         let _place = match &self {
             Call::Block(_) | Call::Ledger(_) | Call::Fate(_) | Call::Claim(_) => {
                 peer.quota.ledger_calls.acquire().await.ok()

@@ -30,6 +30,8 @@ use self::{
 
 /// What a call that may touch the disk or the ledger, or check signatures, costs of a client's read rate.
 pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
+/// More than the pages of four subscriptions cost, also from the ledger.
+const PAGE_CREDIT_BYTES: u32 = 16 << 20;
 
 /// Anything larger leaves the last quarter of a limit free, so that bulk cannot shut out small transactions and answers.
 const LARGE_BYTES: u64 = 16 * 1024;
@@ -177,15 +179,20 @@ impl Quota {
     }
 
     pub fn admit_submission(&self, bytes: usize) -> Result<(), RpcError> {
-        self.submitted_bytes.admit(bytes as u64, "client_submit_bytes_per_s")
+        self.submitted_bytes.admit(bytes as u64, 0, "client_submit_bytes_per_s")
     }
 
     pub fn admit_request(&self) -> Result<(), RpcError> {
-        self.requests.admit(1, "client_requests_per_s")
+        self.requests.admit(1, 0, "client_requests_per_s")
     }
 
     pub fn admit_read(&self, bytes: u64) -> Result<(), RpcError> {
-        self.reads.admit(bytes, "client_read_bytes_per_s")
+        self.reads.admit(bytes, 0, "client_read_bytes_per_s")
+    }
+
+    /// For what a reader needs to check or finish a page. Were that refused for the page's own cost, it would never get on.
+    pub fn admit_read_for_page(&self, bytes: u64) -> Result<(), RpcError> {
+        self.reads.admit(bytes, PAGE_CREDIT_BYTES, "client_read_bytes_per_s")
     }
 
     pub fn spend_read(&self, bytes: u64) {

@@ -57,7 +57,7 @@ impl Address {
             true => SYSTEM_TRUST
                 .as_ref()
                 .cloned()
-                .map_err(|error| io::Error::other(format!("cannot use {url}: {error}")))?,
+                .map_err(|error| io::Error::other(format!("cannot use {}: {error}", without_secrets(url))))?,
             false => tls().with_root_certificates(RootCertStore::empty()).with_no_client_auth(),
         };
         let mut tcp = HttpConnector::new();

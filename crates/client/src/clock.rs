@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidewater_rules::{SLOT_MS, Slot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     Client, Error, Rpc,
@@ -16,6 +16,8 @@ use crate::{
 
 /// How long a reading is used.
 const READING_AGE: Duration = Duration::from_secs(4);
+/// Between two rounds of nodes that all fail.
+const PAUSE: Duration = Duration::from_millis(100);
 /// Opinions this near agree. An expiry leaves twice as much room on either side.
 pub(crate) const TOLERANCE_SLOTS: u64 = 5;
 
@@ -54,7 +56,13 @@ impl Client {
         if let Some(slot) = self.known_slot() {
             return Ok(slot);
         }
-        let slot = Box::pin(self.ask_for_slot(deadline)).await?;
+        let slot = loop {
+            match Box::pin(self.ask_for_slot(deadline)).await {
+                Err(error @ (Error::WrongChain { .. } | Error::Unreachable { .. })) => return Err(error),
+                Err(_) if Instant::now() + PAUSE < deadline => sleep(PAUSE).await,
+                answer => break answer?,
+            }
+        };
         *self.reading.lock().unwrap() = Some(Reading::new(slot));
         Ok(slot)
     }
@@ -64,7 +72,7 @@ impl Client {
         let genesis = self.verifier().genesis();
         let own_clock = || genesis.slot_at(unix_ms());
         let mut opinions: Vec<(usize, String, Reading)> = Vec::new();
-        let mut wrong_chain = None;
+        let (mut wrong_chain, mut failure) = (None, None);
         let ask = |place, node: Rpc| async move {
             Ok((place, (node.url(), self.status_of(node, self.patience + LATE_TIME).await?)))
         };
@@ -99,7 +107,9 @@ impl Client {
                     opinions.push((place, url, Reading::new(slot)));
                 }
                 Some(Err(error @ Error::WrongChain { .. })) => wrong_chain = Some(error),
-                _ => {}
+                Some(Err(Error::Unreachable { .. })) if failure.is_some() => {}
+                Some(Err(error)) => failure = Some(error),
+                None => failure = Some(self.node(turn).silent(self.patience)),
             }
             self.leave(turn);
             if Instant::now() >= deadline {
@@ -120,7 +130,7 @@ impl Client {
                 Ok(reading.slot_now())
             }
             (None, Some(error)) => Err(error),
-            (None, None) => Ok(own_clock()),
+            (None, None) => Err(failure.expect("a client has at least one node")),
         }
     }
 }

@@ -127,8 +127,15 @@ impl Client {
         let ends = self.ask_all(|node| async move {
             self.status_of(node.clone(), CALL_TIME).await?;
             let said = self.feed_page(&node, FeedRead::at(reader::BEYOND, level)).await?.end;
-            let proof = self.feed_page(&node, FeedRead::at(said, level)).await?.page;
-            Ok(proof.map_or(Position::default(), |page| page.fragments[0].fragment.position()))
+            if said == Position::default() {
+                return Ok(said);
+            }
+            // Behind a load balancer, this read may go to a node that is a little behind.
+            let read = FeedRead { timeout_ms: CALL_TIME.as_millis() as u64, ..FeedRead::at(said, level) };
+            let proof = self.feed_page(&node, read).await?.page;
+            Ok(proof.ok_or_else(|| node.no_answer("it does not show the end that it names"))?.fragments[0]
+                .fragment
+                .position())
         });
         let ends = ends.collect::<Vec<Result<Position, Error>>>().await;
         ends.into_iter().max_by_key(|end| end.as_ref().ok().copied()).expect("a client has at least one node")

@@ -40,9 +40,10 @@ impl Rate {
         self.debt().checked_sub(Duration::from_secs(1))
     }
 
-    /// Spends `amount` unless it is overdrawn. `setting` names it in the error.
-    pub(super) fn admit(&self, amount: u64, setting: &str) -> Result<(), RpcError> {
-        if let Some(delay) = self.delay() {
+    /// Spends `amount` unless it is overdrawn by more than `credit`. `setting` names it in the error.
+    pub(super) fn admit(&self, amount: u64, credit: u32, setting: &str) -> Result<(), RpcError> {
+        let credit = Duration::from_micros(u64::from(credit) * 1_000_000 / self.per_s.unwrap_or(1).max(1));
+        if let Some(delay) = self.delay().and_then(|delay| delay.checked_sub(credit)) {
             let mut error = RpcError::new(Cause::RateLimited, format!("this client is over its {setting}"));
             error.data.retry_after_ms = Some(delay.as_millis() as u64 + 1);
             return Err(error);

@@ -174,3 +174,11 @@ async fn a_submission_takes_a_promise_that_comes_after_its_gateways_turn() {
     let node = Node::start(&world);
     distant_client(&node).await.submit(&world.transactions(1, 0)[0], Level::Saved).await.unwrap();
 }
+
+#[tokio::test]
+async fn nothing_is_signed_by_the_local_clock_alone() {
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(crate::world::genesis(), [format!("http://{}", silent.local_addr().unwrap())]).unwrap();
+    let signed = client.with_timeout(Duration::from_millis(300)).sign(&user(), 0, b"pay").await;
+    assert!(matches!(signed, Err(tidewater_client::Error::NoAnswer { .. })));
+}

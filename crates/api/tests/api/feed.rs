@@ -415,3 +415,71 @@ async fn messages_that_keep_coming_are_waited_for() {
         chain.history().await
     );
 }
+
+#[tokio::test]
+async fn an_end_that_is_named_and_not_shown_is_an_error() {
+    let chain = Chain::usual();
+    let trailing = liar(&chain.node, |answer| answer.page = None, |_| {}).await;
+    chain.client(&[&trailing]).feed_end(Level::Saved).await.unwrap_err();
+    let empty = Chain::new();
+    assert_eq!(empty.client(&[&empty.node.url]).feed_end(Level::Saved).await.unwrap(), Position::default());
+}
+
+impl Chain {
+    /// A node at which each large page overdraws a reader's limit.
+    fn strict_node(&self) -> Node {
+        let limits = Limits { trusted: Vec::new(), client_read_bytes_per_s: 600_000, ..Limits::default() };
+        Node::with(&self.world, self.world.log.clone(), limits)
+    }
+
+    fn save_large_page(&self) {
+        for _ in 0..2 {
+            let (world, tip, entries) = (&self.world, self.world.tip(), self.world.transactions(4, 120_000));
+            let (leader, entries) =
+                (gateway_key(world.schedule().duty(tip.slot).unwrap().leader), entries.iter().collect());
+            world.save_signed(Arc::new(Fragment::sign_at(
+                &world.chain,
+                &leader,
+                &tip,
+                None,
+                entries,
+                false,
+                tip.time_ms,
+            )));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_page_that_overdraws_the_limit_can_still_be_finished() {
+    let mut chain = Chain::new();
+    chain.save(1, 1);
+    chain.settle(1);
+    chain.save(2, 1);
+    chain.save_large_page();
+    let strict = chain.strict_node();
+    assert_eq!(standing(&chain.read(&[&strict.url], None, Level::Saved).await), chain.history().await);
+}
+
+#[tokio::test]
+async fn a_lost_cursor_is_resumed_at_a_node_that_limits_reads() {
+    let chain = Chain::new();
+    chain.save(1, 1);
+    chain.save_large_page();
+    let kept = chain.save(2, 1);
+    chain.save(2, 1);
+    let (lost, _) = *chain.history().await.last().unwrap();
+    chain.take_over(&kept, 3);
+    let strict = chain.strict_node();
+    chain.save_large_page();
+    chain.world.finalize();
+    let mut feed = chain.client(&[&strict.url]).feed(FeedOptions { after: Some(lost), ..FeedOptions::default() });
+    let first_event = async {
+        loop {
+            if let Ok((_, event)) = feed.next().await.unwrap() {
+                return event;
+            }
+        }
+    };
+    assert!(matches!(timeout(PATIENCE, first_event).await.unwrap(), Event::Rewind { .. }));
+}

@@ -10,6 +10,9 @@ use super::{
 };
 use crate::{Client, Error, Rpc, error::require, wire::FeedRead};
 
+/// A node slows a reader at its limit down if it may wait. A refusal would make the search begin again.
+const WAIT_MS: u64 = 15_000;
+
 impl Client {
     /// Proves that the final log has passed `lost` by, and gives the last fragment before its slot.
     pub(super) async fn block_before(&self, node: &Rpc, lost: Cursor) -> Result<Mark, Error> {
@@ -53,7 +56,8 @@ impl Client {
     }
 
     async fn final_headers(&self, node: &Rpc, from: Position) -> Result<Vec<Header>, Error> {
-        let page = self.feed_page(node, FeedRead::at(from, Level::Final)).await?.page;
+        let page =
+            self.feed_page(node, FeedRead { timeout_ms: WAIT_MS, ..FeedRead::at(from, Level::Final) }).await?.page;
         let page = page.ok_or_else(|| node.no_answer("it withholds final fragments"))?;
         Ok(page.fragments.iter().map(|part| part.fragment.header).collect())
     }

@@ -50,7 +50,7 @@ impl Send {
                 let after = read_predecessor(after, client.verifier())?;
                 client.sign_after(&key, nonce, after, &payload).await.context("nothing was sent")?
             }
-            None => client.sign(&key, nonce, &payload).await?,
+            None => client.sign(&key, nonce, &payload).await.context("nothing was sent")?,
         };
         let (id, expiry) = (transaction.id(), transaction.fields().expiry());
         let doubt = |why: &dyn Display| {

@@ -127,3 +127,15 @@ fn a_key_that_could_not_be_written_leaves_nothing_and_can_be_made_again() {
     assert_eq!(fs::read_dir(dir).unwrap().count(), 0);
     succeeds(dir, "key new user.key");
 }
+
+#[test]
+fn a_machine_without_certificates_prints_no_password() {
+    let folder = Folder::new();
+    let dir = folder.path();
+    lay_out(dir);
+    fs::create_dir(dir.join("none")).unwrap();
+    let mut log = command(dir, "log --genesis genesis.json --node https://ann:hunter2@127.0.1.1:1/?key=sesame");
+    let said = log.env("SSL_CERT_FILE", "none/ca.pem").env("SSL_CERT_DIR", "none").output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("certificates") && !said.contains("hunter2") && !said.contains("sesame"), "{said}");
+}
