@@ -134,7 +134,8 @@ fn a_machine_without_certificates_prints_no_password() {
     let dir = folder.path();
     lay_out(dir);
     fs::create_dir(dir.join("none")).unwrap();
-    let mut log = command(dir, "log --genesis genesis.json --node https://ann:hunter2@127.0.1.1:1/?key=sesame");
+    let mut log =
+        command(dir, "log --level final --genesis genesis.json --node https://ann:hunter2@127.0.1.1:1/?key=sesame");
     let said = log.env("SSL_CERT_FILE", "none/ca.pem").env("SSL_CERT_DIR", "none").output().unwrap().stderr;
     let said = String::from_utf8(said).unwrap();
     assert!(said.contains("certificates") && !said.contains("hunter2") && !said.contains("sesame"), "{said}");

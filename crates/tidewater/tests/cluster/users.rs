@@ -155,8 +155,8 @@ async fn a_followed_log_goes_on_after_a_bad_signature() {
 
 #[tokio::test]
 async fn a_send_that_is_refused_or_interrupted_says_how_to_learn_its_outcome() {
-    let bench = Bench::planned(8, 0, |_| {});
-    let dir = bench.folder.path();
+    let bench = Bench::start(8, 0).await;
+    let (dir, status) = (bench.folder.path(), ready(&bench.node("gateway-0").api).await);
     succeeds(dir, "key new user.key");
     for interrupt in [None, Some(Signal::INT), Some(Signal::TERM)] {
         let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -164,17 +164,16 @@ async fn a_send_that_is_refused_or_interrupted_says_how_to_learn_its_outcome() {
         let line = format!("send --node http://{node} --genesis genesis.json --key user.key --timeout 600 pay");
         let send = Process::spawn(command(dir, &line).stderr(fs::File::create(dir.join("said")).unwrap()));
         let (mut socket, call) = loop {
-            let (socket, call) = next_call(&gateway).await;
+            let (mut socket, call) = next_call(&gateway).await;
             if call["method"] == "tw_submit" {
                 break (socket, call);
             }
+            respond(&mut socket, json!({ "result": status })).await;
         };
         if let Some(signal) = interrupt {
             send.signal(signal);
         } else {
-            let body = json!({ "error": RpcError::from(Refusal::BadSignature) }).to_string();
-            let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
-            socket.write_all((head + &body).as_bytes()).await.unwrap();
+            respond(&mut socket, json!({ "error": RpcError::from(Refusal::BadSignature) })).await;
         }
         assert!(!send.exit().await.success());
         let bytes = hex::decode(call["params"]["transaction"].as_str().unwrap()).unwrap();
@@ -194,6 +193,12 @@ async fn next_call(listener: &TcpListener) -> (TcpStream, Value) {
             return (socket, call);
         }
     }
+}
+
+async fn respond(socket: &mut TcpStream, response: Value) {
+    let body = response.to_string();
+    let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
+    socket.write_all((head + &body).as_bytes()).await.unwrap();
 }
 
 #[test]
