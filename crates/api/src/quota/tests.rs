@@ -98,7 +98,7 @@ fn a_client_in_debt_is_remembered_and_idle_ones_are_not() {
     quotas.of(debtor).reads.spend(10_000);
     (0..10_000u32).for_each(|n| drop(quotas.of(IpAddr::from((10 << 24 | n).to_be_bytes()))));
     assert!(quotas.table.lock().unwrap().by_address.len() < 2_000);
-    let error = quotas.of(debtor).reads.admit(1, "rate").unwrap_err();
+    let error = quotas.of(debtor).reads.admit(1, 0, "rate").unwrap_err();
     assert!(error.data.retry_after_ms > Some(900_000));
 }
 
