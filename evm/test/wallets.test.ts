@@ -214,6 +214,12 @@ const checks: Record<string, () => Promise<void>> = {
     await Promise.all(["junk", ...entries.map((raw) => hexToBytes(raw))].map((payload) => sender.send(payload)));
     await wallet.waitForTransactionReceipt({ hash: keccak256(await pay(1)), checkReplacement: false });
     assert.equal(await wallet.getBalance({ address: to }), 2n);
+    const skipped = keccak256(entries[2]);
+    verifyEthereumPreconfirmation(
+      tidewater.verifier,
+      skipped,
+      await call(devnet.url, "tw_getPreconfirmation", skipped),
+    );
   },
 
   async "an account delegates to code, and its pending nonce counts the authorization"() {

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::select_all;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use serde::Deserialize;
+use tempfile::NamedTempFile;
 use tidewater_client::keys;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -72,7 +73,10 @@ async fn start(args: &Args, children: &mut Children) -> Result<()> {
     let [genesis, key, jwt_secret] = ["genesis.json", "adapter.key", "jwt.hex"].map(|name| home.join(name));
     fs::create_dir_all(&home)?;
     if !genesis.exists() {
-        fs::write(&genesis, format!("{:#}\n", genesis::with_funds(CHAIN_ID, ACCOUNTS)))?;
+        let file = NamedTempFile::new_in(&home)?;
+        fs::write(&file, format!("{:#}\n", genesis::with_funds(CHAIN_ID, ACCOUNTS)))?;
+        file.as_file().sync_all()?;
+        file.persist(&genesis)?;
     }
     if !key.exists() {
         keys::create(&key)?;

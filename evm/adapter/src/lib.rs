@@ -13,6 +13,7 @@ pub mod genesis;
 mod head;
 mod pool;
 mod reader;
+pub mod room;
 mod rpc;
 pub mod service;
 pub mod transaction;

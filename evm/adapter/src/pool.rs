@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tidewater_client::{Client, Error, OrderedSender, Promise, SecretKey, Sent, Transaction, unix_ms};
 use tidewater_rules::Refusal;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, SetOnce},
+    sync::SetOnce,
     time::{Instant, sleep_until, timeout_at},
 };
 
@@ -29,12 +29,9 @@ use crate::{
     error::RpcError,
     head::Heads,
     reader::PATIENCE,
+    room::{Room, Share},
     transaction::{Claim, check_limits, decode},
 };
-
-/// All that the engine has not begun on must fit in one block, so that the adapter overfills no slot, and the engine cannot
-/// fall far behind. The room is counted in a block's bytes, and gas as the same share of them.
-const ROOM: u64 = 8_000_000;
 
 pub struct Pool {
     client: Client,
@@ -42,7 +39,7 @@ pub struct Pool {
     chain_id: u64,
     head: Heads,
     states: States,
-    room: Arc<Semaphore>,
+    room: Room,
     /// An account lives as long as a call or a pending transaction holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
     pending: Mutex<HashMap<B256, Held>>,
@@ -65,7 +62,7 @@ struct Turn {
 struct Held {
     pending: Arc<Pending>,
     account: Arc<Account>,
-    room: Option<OwnedSemaphorePermit>,
+    room: Option<Share>,
 }
 
 pub struct Pending {
@@ -93,7 +90,7 @@ impl Drop for Held {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, (accounts, pending)) = (Arc::new(Semaphore::new(ROOM as usize)), Default::default());
+        let (room, (accounts, pending)) = (Room::new(engine.clone()), Default::default());
         Pool { client, key, chain_id, head, states: States::new(engine), room, accounts, pending }
     }
 
@@ -121,9 +118,8 @@ impl Pool {
             };
             match self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await?? {
                 (Verdict::Next, block_gas) => {
-                    let share = (transaction.gas_limit() * ROOM).div_ceil(block_gas).max(raw.len() as u64 + 4);
-                    let room = timeout_at(deadline, self.room.clone().acquire_many_owned(share as u32)).await;
-                    let room = room.ok().and_then(Result::ok).ok_or_else(|| RpcError::overloaded("txpool is full"))?;
+                    let room = timeout_at(deadline, self.room.take(&transaction, from, block_gas)).await;
+                    let room = room.map_err(|_| RpcError::overloaded("txpool is full"))?;
                     let sent = self.send(&mut turn.sender, raw).await.map_err(RpcError::unavailable)?;
                     let (entry, (promise, has_left)) = (sent.transaction.clone(), Default::default());
                     let pending = Arc::new(Pending { transaction, from, entry, promise, has_left });

@@ -62,13 +62,19 @@ impl Reader {
         self.engine.call(method, params).await
     }
 
-    /// The number of the block in which a transaction ran. Only "none" needs an engine that has caught up.
+    /// The number of the block in which a transaction ran.
     pub async fn block_of(&self, transaction: B256) -> Result<Option<u64>, RpcError> {
-        let mut found: Option<Executed> = self.at_any_head("eth_getTransactionByHash", [transaction]).await?;
-        if found.is_none() {
-            found = self.read("eth_getTransactionByHash", [transaction]).await?;
-        }
+        let found: Option<Executed> = self.read("eth_getTransactionByHash", [transaction]).await?;
         Ok(found.map(|found| found.block_number.to()))
+    }
+
+    /// The same, or else of the last one that skipped it. Only "none" needs an engine that has caught up.
+    pub async fn offered_to(&self, transaction: B256) -> Result<Option<u64>, RpcError> {
+        let mut found: Option<U64> = self.at_any_head("tw_offeredTo", [transaction]).await?;
+        if found.is_none() {
+            found = self.read("tw_offeredTo", [transaction]).await?;
+        }
+        Ok(found.map(|number| number.to()))
     }
 
     async fn head(&self, heads: &mut Heads, deadline: Instant) -> Result<u64, RpcError> {

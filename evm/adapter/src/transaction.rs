@@ -41,7 +41,7 @@ pub(crate) fn check_limits(transaction: &TxEnvelope, head: &Block) -> Result<()>
 }
 
 /// By EIPs 2028, 2930, 3860, 7623 and 7702.
-fn intrinsic_gas(transaction: &TxEnvelope) -> u64 {
+pub(crate) fn intrinsic_gas(transaction: &TxEnvelope) -> u64 {
     let input = transaction.input();
     let tokens: u64 = input.iter().map(|&byte| if byte == 0 { 1 } else { 4 }).sum();
     let creation = if transaction.is_create() { 32_000 + 2 * input.len().div_ceil(32) as u64 } else { 0 };

@@ -21,6 +21,8 @@ use ethrex_rpc::{
 use rayon::prelude::*;
 use serde_json::Value;
 
+use crate::notes::note_skipped;
+
 /// More than RLP adds to a transaction in a block, and to the block's two outer lists as they grow.
 const TRANSACTION_FRAMING: u64 = 4;
 const BLOCK_FRAMING: u64 = 1_024;
@@ -68,28 +70,34 @@ fn build(
     let empty = create_payload(&args, storage, request.extra_data)?;
     let mut block = PayloadBuildContext::new(empty, storage, &BlockchainType::L1)?;
     blockchain.apply_system_operations(&mut block)?;
-    offered.into_iter().try_for_each(|transaction| run_or_skip(transaction, &mut block, blockchain))?;
+    let mut skipped = Vec::new();
+    for transaction in offered {
+        if !run_or_skip(transaction.clone(), &mut block, blockchain)? {
+            skipped.push(transaction.hash(&NativeCrypto));
+        }
+    }
+    note_skipped(&skipped, parent.number + 1, storage)?;
     blockchain.extract_requests(&mut block)?;
     blockchain.apply_withdrawals(&mut block)?;
     blockchain.finalize_payload(&mut block)?;
     Ok(block)
 }
 
-/// A failure that another engine might not have, such as the disk's, must fail the block and skip nothing.
+/// Whether it ran. A failure that another engine might not have, such as the disk's, must fail the block and skip nothing.
 fn run_or_skip(
     tx: MempoolTransaction,
     block: &mut PayloadBuildContext,
     blockchain: &Blockchain,
-) -> Result<(), ChainError> {
+) -> Result<bool, ChainError> {
     let size = block.payload_size + tx.encode_canonical_len() as u64 + TRANSACTION_FRAMING;
     if tx.gas_limit() > block.remaining_gas || size + BLOCK_FRAMING > MAX_RLP_BLOCK_SIZE {
-        return Ok(());
+        return Ok(false);
     }
     let tip = tx.effective_gas_tip(block.payload.header.base_fee_per_gas).unwrap_or_default();
     match blockchain.apply_tx_to_payload(HeadTransaction { tx, tip }, block) {
         Ok(()) => block.payload_size = size,
-        Err(ChainError::InvalidBlock(InvalidBlockError::InvalidTransaction(_))) => {}
+        Err(ChainError::InvalidBlock(InvalidBlockError::InvalidTransaction(_))) => return Ok(false),
         Err(error) => return Err(error),
     }
-    Ok(())
+    Ok(true)
 }

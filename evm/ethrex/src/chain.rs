@@ -1,18 +1,24 @@
 //! Opens the store, in whatever state a crash has left it.
 
-use std::{path::Path, sync::Arc};
+use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ethrex_blockchain::{Blockchain, BlockchainOptions};
 use ethrex_common::types::{BlockHeader, Genesis};
-use ethrex_storage::{EngineType, Store};
+use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store};
+
+use crate::secret::remove_if_empty;
 
 pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain>)> {
     ensure!(
         genesis.config.is_osaka_activated(genesis.timestamp) && genesis.config.amsterdam_time.is_none(),
         "the genesis file must begin at the Osaka fork, and name no later one"
     );
+    // Ethrex writes this file in place, and does not sync it.
+    let metadata = dir.join(STORE_METADATA_FILENAME);
+    remove_if_empty(&metadata)?;
     let mut store = Store::new(dir, EngineType::RocksDB)?;
+    File::open(metadata)?.sync_all()?;
     store.add_initial_state(genesis).await?;
     let blockchain = Arc::new(Blockchain::new(store.clone(), BlockchainOptions::default()));
     let head = header(&store, store.get_latest_block_number().await?)?;

@@ -5,20 +5,16 @@ mod chain;
 mod context;
 mod fees;
 mod filters;
+mod notes;
 mod reads;
 mod receipts;
+mod recovery;
+mod secret;
 mod server;
 mod view;
 
-use std::{
-    fs,
-    io::{IsTerminal, Write},
-    net::SocketAddr,
-    os::unix::fs::OpenOptionsExt,
-    path::{Path, PathBuf},
-};
+use std::{fs, io::IsTerminal, net::SocketAddr, path::PathBuf};
 
-use alloy_rpc_types_engine::JwtSecret;
 use anyhow::{Context, Result};
 use clap::Parser;
 use tokio::net::TcpListener;
@@ -52,18 +48,10 @@ async fn main() -> Result<()> {
     let genesis = read_genesis().with_context(|| format!("{} is no Ethereum genesis file", genesis.display()))?;
     let (store, blockchain) =
         chain::open(&dir, genesis).await.with_context(|| format!("cannot open {}", dir.display()))?;
-    let secret = secret(&jwt_secret).with_context(|| format!("cannot use the secret {}", jwt_secret.display()))?;
+    let secret = secret::load_or_create(&jwt_secret)
+        .with_context(|| format!("cannot use the secret {}", jwt_secret.display()))?;
     let router = server::router(context::without_peers(store, blockchain, dir).await?, secret);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     println!("http://{}", listener.local_addr()?);
     Ok(axum::serve(listener, router).await?)
-}
-
-fn secret(path: &Path) -> Result<JwtSecret> {
-    if !path.exists() {
-        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(format!("{:x}", ethrex_common::H256::from_slice(JwtSecret::random().as_bytes())).as_bytes())?;
-        file.sync_all()?;
-    }
-    Ok(JwtSecret::from_file(path)?)
 }

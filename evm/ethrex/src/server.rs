@@ -17,7 +17,15 @@ use ethrex_rpc::{
 use serde_json::Value;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
-use crate::{build::build_block, filters::Filters, reads::read, receipts::Receipts, view::View};
+use crate::{
+    build::build_block,
+    filters::Filters,
+    notes,
+    reads::read,
+    receipts::Receipts,
+    recovery::{new_payload, written},
+    view::View,
+};
 
 struct Server {
     context: RpcApiContext,
@@ -64,12 +72,14 @@ async fn answer_all(calls: RpcRequestWrapper, server: &Server) -> Result<Value, 
 }
 
 async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &Server) -> Result<Value, RpcErr> {
+    let store = &context.storage;
     let result = match call.method.as_str() {
-        "testing_buildBlockV1" => build_block(call.params, context),
-        "engine_newPayloadV4" => map_authrpc_requests(&call, context.clone()).await,
+        "testing_buildBlockV1" => written(build_block(call.params, context), store),
+        "engine_newPayloadV4" => written(new_payload(&call, context).await, store),
         "engine_forkchoiceUpdatedV3" => {
-            view.change(&context.storage, map_authrpc_requests(&call, context.clone())).await
+            written(view.change(store, map_authrpc_requests(&call, context.clone())).await, store)
         }
+        "tw_offeredTo" => view.read(|| notes::offered_to(&call, store)).await,
         "eth_newFilter" => filters.install(&call, view, context).await,
         "eth_getFilterChanges" => filters.poll(&call, view, context).await,
         "eth_uninstallFilter" => filters.uninstall(&call).await,

@@ -38,9 +38,9 @@ impl Preconfirmations {
         Ok(Some(self.client.preconfirmation(promise, Some(&entry)).await?))
     }
 
-    /// The first entry with that payload in the slot in which it ran, and its index.
+    /// The first entry with that payload in the slot in which it ran or was skipped, and its index.
     async fn search(&self, hash: B256) -> Result<Option<(u64, Transaction)>> {
-        let Some(number) = self.reader.block_of(hash).await? else {
+        let Some(number) = self.reader.offered_to(hash).await? else {
             return Ok(None);
         };
         let _turn = self.searches.acquire().await?;

@@ -1,5 +1,7 @@
 //! What the tests and the benchmark share: wallets, and an engine with no adapter.
 
+#![allow(dead_code, reason = "each of them uses a part")]
+
 use std::{fs, process::Stdio};
 
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope, crypto::secp256k1};
@@ -63,7 +65,6 @@ pub async fn start(command: &mut Command) -> (Child, String) {
 
 pub struct Ethrex {
     pub engine: Engine,
-    #[allow(dead_code, reason = "only the benchmark reads it")]
     pub url: String,
     pub head: Block,
     pub process: Child,
@@ -79,8 +80,9 @@ impl Ethrex {
 
     pub async fn open(dir: TempDir) -> Ethrex {
         let args = "--genesis genesis.json --dir data --jwt-secret jwt.hex --listen 127.0.0.1:0".split(' ');
-        let (process, url) =
-            start(Command::new(env!("CARGO_BIN_EXE_tidewater-ethrex")).args(args).current_dir(&dir)).await;
+        // With this signal ignored, a limit on the size of its files fails writes as a full disk does.
+        let shell = ["-c", r#"trap '' XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_tidewater-ethrex")];
+        let (process, url) = start(Command::new("sh").args(shell).args(args).current_dir(&dir)).await;
         let secret = JwtSecret::from_file(&dir.path().join("jwt.hex")).unwrap();
         let engine = Engine::new(url.parse().unwrap(), secret).unwrap();
         Ethrex { head: engine.block(BlockNumberOrTag::Latest).await.unwrap(), engine, url, process, dir }
