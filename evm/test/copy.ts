@@ -18,6 +18,8 @@ export class Copy {
   engine!: Program;
   adapter!: Program;
   readonly passed = new Set<string>();
+  /** Leaves the engine's folder as an earlier release would. */
+  forgetsDeposits = false;
   private readonly proxy: Server;
 
   private constructor(
@@ -33,7 +35,7 @@ export class Copy {
           pipeline(answer, outgoing.writeHead(answer.statusCode ?? 502), () => undefined);
         })
           .on("error", fail)
-          .end(body);
+          .end(this.forgetsDeposits ? body.replace("tw_keepDeposits", "tw_keptDeposits") : body);
       }, fail);
     });
     this.proxy.keepAliveTimeout = 0;

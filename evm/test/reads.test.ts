@@ -4,13 +4,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Devnet, until } from "@tidewater/testing";
-import { type Hex, keccak256 } from "viem";
+import { createPublicClient, type Hex, http, keccak256, serializeTransaction, zeroHash } from "viem";
 
 import { Copy } from "./copy.js";
 import { Engine } from "./engine.js";
 import { PATIENCE_MS } from "./programs.js";
 import { CONTRACT, FIRST, type Kind, misreads, SENDER, type Verdict } from "./reads.js";
-import { call, payment } from "./wallet.js";
+import { call, payment, unfunded } from "./wallet.js";
 
 const GONE: Partial<Record<Kind, Verdict[]>> = { state: ["error"], block: ["null"], range: ["error"] };
 
@@ -52,6 +52,37 @@ test("prices and tips are those that were paid", async (t) => {
   // The creation has used four fifths of the block's gas.
   const { reward } = await get("eth_feeHistory", "0x1", "latest", [0, 70, 90, 100]);
   assert.deepEqual(reward, [["0x5", "0x5", "0x9", "0x9"]]);
+});
+
+test("a transaction of each type reads back as it was signed", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  const [terms, price] = [{ to: CONTRACT, gas: 99_000n, data: "0x01" } as const, 2_000_000_000n];
+  const accessList = [{ address: CONTRACT, storageKeys: [zeroHash] }];
+  const authorization = await unfunded().signAuthorization?.({ address: CONTRACT, chainId: 1337, nonce: 0 });
+  assert(authorization);
+  const raws = await Promise.all([
+    SENDER.signTransaction({ ...terms, nonce: 0, gasPrice: price }),
+    SENDER.signTransaction({ ...terms, nonce: 1, gasPrice: price, chainId: 1337 }),
+    SENDER.signTransaction({ ...terms, nonce: 2, gasPrice: price, chainId: 1337, accessList }),
+    SENDER.signTransaction({ ...terms, nonce: 3, maxFeePerGas: price, chainId: 1337, accessList }),
+    SENDER.signTransaction({
+      ...terms,
+      nonce: 4,
+      maxFeePerGas: price,
+      chainId: 1337,
+      authorizationList: [authorization],
+    }),
+  ]);
+  await engine.add(...raws);
+  const client = createPublicClient({ transport: http(engine.url, { timeout: PATIENCE_MS }) });
+  const { transactions } = await client.getBlock({ includeTransactions: true });
+  const signed = transactions.map(({ input, r, s, v, ...fields }) =>
+    // eslint-disable-next-line @typescript-eslint/no-deprecated -- a legacy transaction has only `v`
+    serializeTransaction({ ...fields, data: input }, { r, s, v }),
+  );
+  assert.deepEqual(signed, raws);
+  assert.equal(transactions[0]?.chainId, undefined);
 });
 
 test("reads through an adapter that is not at the log's end", async (t) => {

@@ -5,6 +5,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, InvalidError, Key, verifyEthereumPreconfirmation } from "@tidewater/client";
 import { until } from "@tidewater/testing";
@@ -97,17 +98,16 @@ const checks: Record<string, () => Promise<void>> = {
   async "ethers pays, also in bursts, and knows the refusals"() {
     const [[provider, wallet], to] = [ethers(3), unfunded().address];
     const sent = [await wallet.sendTransaction({ to, value: 1 }), await wallet.sendTransaction({ to, value: 1 })];
-    // The reads of each burst fit in one batch, so no timing can make them overtake each other.
-    for (const [signer, count] of [
-      [wallet, 30],
-      [ethers(3, {})[1], 90],
-    ] as const) {
-      const counting = new NonceManager(signer);
-      const pay = (n: number) => counting.sendTransaction({ to, value: 1, data: toHex(n, { size: 1 }) });
-      sent.push(...(await Promise.all(range(count).map(pay))));
+    const counting = new NonceManager(wallet);
+    sent.push(...(await Promise.all(range(50).map(() => counting.sendTransaction({ to, value: 1 })))));
+    // These overlap, so that a send shares its batch with the reads of an earlier one.
+    for (const signer of [wallet, ethers(3, {})[1]]) {
+      const overlapping = new NonceManager(signer);
+      const pay = (n: number) => overlapping.sendTransaction({ to, value: 1, data: toHex(n, { size: 1 }) });
+      sent.push(...(await Promise.all(range(200).map((n) => sleep(n < 90 ? 0 : 3 * n, n).then(pay)))));
     }
     for (const each of sent) assert.equal((await each.wait())?.status, 1);
-    assert.equal(await provider.getBalance(to), 122n);
+    assert.equal(await provider.getBalance(to), 452n);
     await assert.rejects(wallet.sendTransaction({ to, nonce: 0 }), { code: "NONCE_EXPIRED" });
     const tooMuch = { to, value: parseEther("10000"), gasLimit: 21_000 };
     await assert.rejects(wallet.sendTransaction(tooMuch), { code: "INSUFFICIENT_FUNDS" });
@@ -126,8 +126,8 @@ const checks: Record<string, () => Promise<void>> = {
     await until("an event", async () => heard.includes(1n) || !(await transfer(1)), PATIENCE_MS);
     for (const value of [2, 3, 4]) await transfer(value);
     await until("the last event", () => heard.includes(4n), PATIENCE_MS);
-    assert.deepEqual(heard.slice(heard.indexOf(2n)), [2n, 3n, 4n]);
     await provider.removeAllListeners();
+    assert.deepEqual(heard.slice(heard.indexOf(2n)), [2n, 3n, 4n]);
   },
 
   async "a burst that arrives backwards runs in the order of its nonces"() {
@@ -142,17 +142,20 @@ const checks: Record<string, () => Promise<void>> = {
     assert.equal(await wallet.getTransactionCount({ address: wallet.account.address, blockTag: "pending" }), 200);
     await until("all payments", async () => (await wallet.getBalance({ address: to })) === 200n, PATIENCE_MS);
 
-    // What cannot be saved gets no hash, even if it holds up a read.
+    // One that would hold up a read is saved before its turn, since ethers may need that read to sign the missing nonce.
     const early = await payment(wallet.account, to, 201);
     const mixed = [
       { id: 1, method: "eth_sendRawTransaction", params: [early] },
       { id: 2, method: "eth_gasPrice" },
     ];
-    const [refused, read] = await post<Answer[]>(devnet.url, JSON.stringify(mixed));
-    assert.deepEqual([refused?.result, refused?.error?.code, typeof read?.result], [undefined, 6, "string"]);
-    assert.equal(await call(devnet.url, "tw_getPreconfirmation", keccak256(early)), null);
-    await send(await payment(wallet.account, to, 200));
+    const [saved, read] = await post<Answer[]>(devnet.url, JSON.stringify(mixed));
+    assert.deepEqual([saved?.error ?? saved?.result, typeof read?.result], [keccak256(early), "string"]);
+    const json = await call(devnet.url, "tw_getPreconfirmation", keccak256(early));
+    verifyEthereumPreconfirmation(tidewater.verifier, keccak256(early), json);
+    await assert.rejects(send(await payment(wallet.account, to, 201, { value: 2n })), /nonce too low/);
     assert.equal(await send(early), keccak256(early));
+    await send(await payment(wallet.account, to, 200));
+    assert.equal(await wallet.getTransactionCount({ address: wallet.account.address, blockTag: "pending" }), 202);
     await until("both payments", async () => (await wallet.getBalance({ address: to })) === 202n, PATIENCE_MS);
   },
 
@@ -193,6 +196,7 @@ const checks: Record<string, () => Promise<void>> = {
     ];
     for (const [raw, cause] of refusals) await assert.rejects(send(raw), cause);
     await assert.rejects(send(await payment(from, to, 2)), { code: 6, data: "0x1" });
+    assert.equal(await call(devnet.url, "tw_getPreconfirmation", keccak256(await payment(from, to, 2))), null);
     for (const [body, code] of Object.entries({ "{": -32700, "[]": -32600, "7": -32600 })) {
       assert.equal((await post(devnet.url, body)).error?.code, code);
     }

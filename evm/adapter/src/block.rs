@@ -31,6 +31,12 @@ impl Block {
         (self.number > 0).then(|| self.origin.cursor().ok_or(Error::LostCursor)).transpose()
     }
 
+    /// How many of the ledger's messages it and the blocks before it have.
+    pub fn messages(&self) -> u64 {
+        let count = self.origin.extra_data.get(POSITION_BYTES + 1..).and_then(<[u8]>::first_chunk);
+        count.filter(|_| self.number > 0).map_or(0, |count| u64::from_le_bytes(*count))
+    }
+
     /// The Engine API wants whole seconds that rise.
     pub fn next_timestamp(&self, time_ms: u64) -> u64 {
         (time_ms / 1000).max(self.timestamp + 1)
@@ -88,6 +94,7 @@ mod tests {
         assert_eq!(origin.extra_data.to_string(), "0x0201000000000000070000000304000000000000000500000000000000");
         assert_eq!([origin.parent_beacon_block_root, origin.mix_hash], [0xaa, 0xbb].map(B256::repeat_byte));
         assert_eq!(origin.cursor(), Some(cursor));
+        assert_eq!(Block { number: 1, origin, ..Block::default() }.messages(), 4);
         assert_eq!(Origin::default().cursor(), None);
     }
 

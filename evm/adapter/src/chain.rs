@@ -8,9 +8,9 @@ use std::{
 use alloy_primitives::{B256, Bytes};
 use alloy_rpc_types_engine::ForkchoiceState;
 use tidewater_client::Cursor;
-use tidewater_rules::{Hash, Slot};
+use tidewater_rules::{Hash, QueuedMessage, Slot};
 
-use crate::block::Block;
+use crate::{block::Block, carry::Carry};
 
 /// Over two hours. An earlier block counts as finalized only together with a later one.
 const MAX_UNSETTLED: usize = 1 << 12;
@@ -20,6 +20,9 @@ const MAX_UNSETTLED: usize = 1 << 12;
 pub struct Draft {
     pub slot: Slot,
     pub time_ms: u64,
+    /// The version of the slot's rules.
+    pub rules: u32,
+    pub messages: Vec<QueuedMessage>,
     pub offers: Vec<Offer>,
 }
 
@@ -34,6 +37,8 @@ pub struct Offer {
     pub cursor: Cursor,
     /// The id of the log's entry. A queued message has none.
     pub entry: Option<Hash>,
+    /// Its Ethereum nonce, if its entry asks to wait for its turn.
+    pub waits_as: Option<u64>,
     pub raw: Bytes,
 }
 
@@ -41,25 +46,36 @@ struct Built {
     closed: Cursor,
     block: Block,
     draft: Draft,
+    carry: Carry,
 }
 
 pub struct Chain {
     finalized: B256,
     unsettled: VecDeque<(Cursor, B256)>,
     safe: Block,
+    pub safe_carry: Carry,
     /// A rewind can end within any of these, so each keeps its draft.
     unfinal: VecDeque<Built>,
     pub draft: Draft,
 }
 
 impl Chain {
-    pub fn new(finalized: B256, safe: Block) -> Chain {
+    pub fn new(finalized: B256, safe: Block, safe_carry: Carry) -> Chain {
         let unsettled = safe.origin.cursor().map(|closed| (closed, safe.hash)).into_iter().collect();
-        Chain { finalized, unsettled, safe, unfinal: VecDeque::new(), draft: Draft::default() }
+        Chain { finalized, unsettled, safe, safe_carry, unfinal: VecDeque::new(), draft: Draft::default() }
     }
 
     pub fn head(&self) -> &Block {
         self.unfinal.back().map_or(&self.safe, |built| &built.block)
+    }
+
+    /// What the head hands on.
+    pub fn carry(&self) -> &Carry {
+        self.unfinal.back().map_or(&self.safe_carry, |built| &built.carry)
+    }
+
+    pub fn is_before_safe(&self, cursor: Cursor) -> bool {
+        Some(cursor) < self.safe.origin.cursor()
     }
 
     pub fn fork_choice(&self) -> ForkchoiceState {
@@ -71,16 +87,18 @@ impl Chain {
     }
 
     /// Takes the block that the draft has become.
-    pub fn extend(&mut self, closed: Cursor, block: Block) {
-        self.unfinal.push_back(Built { closed, block, draft: mem::take(&mut self.draft) });
+    pub fn extend(&mut self, closed: Cursor, block: Block, carry: Carry) {
+        self.unfinal.push_back(Built { closed, block, draft: mem::take(&mut self.draft), carry });
     }
 
     /// Returns the drafts of the blocks that have become final.
     pub fn finalize(&mut self, through: Cursor) -> Vec<Draft> {
         let mut drafts = Vec::new();
-        while let Some(Built { closed, block, draft }) = self.unfinal.pop_front_if(|built| built.closed <= through) {
+        while let Some(Built { closed, block, draft, carry }) =
+            self.unfinal.pop_front_if(|built| built.closed <= through)
+        {
             self.unsettled.push_back((closed, block.hash));
-            self.safe = block;
+            (self.safe, self.safe_carry) = (block, carry);
             drafts.push(draft);
         }
         self.unsettled.drain(..self.unsettled.len().saturating_sub(MAX_UNSETTLED));
@@ -111,11 +129,16 @@ mod tests {
 
     /// Blocks 1 to 3, each with an offer in fragments 0 and 1, and closed by fragment 2.
     fn three_blocks() -> Chain {
-        let mut chain = Chain::new(B256::ZERO, Block::default());
+        let mut chain = Chain::new(B256::ZERO, Block::default(), Carry::default());
         for slot in 1..=3 {
-            let offers = (0..2).map(|sequence| Offer { cursor: at(slot, sequence), entry: None, raw: Bytes::new() });
-            chain.draft = Draft { slot: Slot(slot.into()), time_ms: 0, offers: offers.collect() };
-            chain.extend(at(slot, 2), Block { hash: B256::with_last_byte(slot), ..Block::default() });
+            let offers = (0..2).map(|sequence| Offer {
+                cursor: at(slot, sequence),
+                entry: None,
+                waits_as: None,
+                raw: Bytes::new(),
+            });
+            chain.draft = Draft { slot: Slot(slot.into()), offers: offers.collect(), ..Draft::default() };
+            chain.extend(at(slot, 2), Block { hash: B256::with_last_byte(slot), ..Block::default() }, Carry::default());
         }
         chain
     }

@@ -2,8 +2,11 @@
 //!
 //! There is one way to recover, from any failure of either program: read on from the cursor in the engine's `safe` block.
 
+mod resume;
+
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use alloy_consensus::Transaction;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::Bytes;
 use anyhow::{Context, Result, bail};
@@ -14,6 +17,7 @@ use tracing::{debug, info, warn};
 
 use crate::{
     block::Origin,
+    carry::is_waiting,
     chain::{Chain, Draft, Offer},
     engine::Engine,
     head::Head,
@@ -67,10 +71,11 @@ impl Driver {
         let finalized = self.engine.block(BlockNumberOrTag::Finalized).await?;
         let safe = self.engine.block(BlockNumberOrTag::Safe).await?;
         let stored = self.engine.block(BlockNumberOrTag::Latest).await?.number;
+        let carry = self.carry_of(&safe).await?;
         let awaited = Some(self.end().await?.slot);
         let mut feed = self.client.feed(FeedOptions { after: safe.closed()?, ..FeedOptions::default() });
         info!("executing from block {}", safe.number + 1);
-        let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe), stored, awaited };
+        let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe, carry), stored, awaited };
         loop {
             match feed.next().await.context("the feed has ended")? {
                 Ok((cursor, event)) => run.apply(cursor, event).await?,
@@ -78,6 +83,34 @@ impl Driver {
                 Err(error) => warn!("cannot read the log: {error}"),
             }
         }
+    }
+
+    async fn rules(&self, slot: Slot) -> Result<u32, Error> {
+        self.client.checked(|verifier| verifier.schedule().rules(slot)).await
+    }
+
+    /// Adds what an event brings to its slot's draft.
+    async fn add(&self, draft: &mut Draft, cursor: Cursor, event: Event) -> Result<()> {
+        let offer = |entry: Option<Hash>, waits: bool, payload: &[u8]| {
+            let nonce = decode(payload, self.chain_id).ok()?.nonce();
+            Some(Offer { cursor, entry, waits_as: waits.then_some(nonce), raw: Bytes::copy_from_slice(payload) })
+        };
+        match event {
+            Event::Slot { slot, time_ms, .. } => {
+                *draft = Draft { slot, time_ms, rules: self.rules(slot).await?, ..Draft::default() };
+            }
+            Event::Message(message) => {
+                draft.offers.extend(offer(None, false, &message.payload));
+                draft.messages.push(message);
+            }
+            Event::Fragment { entries, .. } => {
+                let offers =
+                    entries.iter().map(|(id, entry)| offer(Some(*id), is_waiting(entry.nonce()), entry.payload()));
+                draft.offers.extend(offers.flatten());
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }
 
@@ -95,19 +128,17 @@ impl Run<'_> {
     async fn apply(&mut self, cursor: Cursor, event: Event) -> Result<()> {
         let (before, mut made_final) = (self.chain.fork_choice(), Vec::new());
         match event {
-            Event::Slot { slot, time_ms, .. } => self.chain.draft = Draft { slot, time_ms, offers: Vec::new() },
-            Event::Message(message) => self.offer(cursor, None, &message.payload),
-            Event::Fragment { entries, .. } => {
-                entries.iter().for_each(|(id, entry)| self.offer(cursor, Some(*id), entry.payload()))
-            }
             Event::SlotClosed { .. } => self.close(cursor).await?,
             Event::Final { .. } => made_final = self.chain.finalize(cursor),
             Event::Settled { .. } => self.chain.settle(cursor),
+            // Only a sign-off replaces what was final. Blocks that were built on it would be no other engine's.
+            Event::Rewind { .. } if self.chain.is_before_safe(cursor) => bail!(Error::LostCursor),
             Event::Rewind { .. } => {
                 let head = self.chain.head().number;
                 self.chain.rewind(cursor);
                 warn!(undone_blocks = head - self.chain.head().number, "saved entries have lost");
             }
+            content => self.driver.add(&mut self.chain.draft, cursor, content).await?,
         }
         let (fork, head) = (self.chain.fork_choice(), self.chain.head());
         if fork != before && head.number >= self.stored {
@@ -120,31 +151,29 @@ impl Run<'_> {
         self.driver.head.set(self.awaited.is_none().then_some(head));
         self.driver.head.pass(cursor.position());
         made_final.iter().for_each(|draft| self.driver.pool.finalize(draft));
-        Ok(())
-    }
-
-    fn offer(&mut self, cursor: Cursor, entry: Option<Hash>, payload: &[u8]) {
-        if decode(payload, self.driver.chain_id).is_ok() {
-            self.chain.draft.offers.push(Offer { cursor, entry, raw: Bytes::copy_from_slice(payload) });
+        if made_final.iter().any(|draft| !draft.messages.is_empty()) {
+            self.driver.keep(&self.chain.safe_carry.deposits).await?;
         }
+        Ok(())
     }
 
     async fn close(&mut self, closed: Cursor) -> Result<()> {
         let (engine, parent, origin) = (&self.driver.engine, self.chain.head(), Origin::from(closed));
         self.driver.pool.make_room(&self.chain.draft);
+        let mut carry = self.chain.carry().clone();
+        let (offered, credits) = carry.advance(&self.chain.draft, self.driver.chain_id);
         if parent.number < self.stored {
             let block = engine.block((parent.number + 1).into()).await?;
             if block.origin == origin {
-                self.chain.extend(closed, block);
+                self.chain.extend(closed, block, carry);
                 return Ok(());
             }
             self.stored = 0;
         }
-        let Draft { slot, time_ms, offers } = &self.chain.draft;
-        let offered = Vec::from_iter(offers.iter().map(|offer| offer.raw.clone()));
-        let (block, ran) = engine.execute(parent, *time_ms, origin, &offered).await?;
+        let Draft { slot, time_ms, .. } = &self.chain.draft;
+        let (block, ran) = engine.execute(parent, *time_ms, origin, &offered, &credits).await?;
         debug!(number = block.number, %slot, ran, skipped = offered.len() - ran, "executed a block");
-        self.chain.extend(closed, block);
+        self.chain.extend(closed, block, carry);
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_eips::BlockNumberOrTag;
+use alloy_eips::{BlockNumberOrTag, eip4895::Withdrawal};
 use alloy_primitives::{B256, Bytes, U64};
 use alloy_rpc_types_engine::{
     Claims, ExecutionPayloadEnvelopeV4, ForkchoiceState, ForkchoiceUpdated, JwtSecret, PayloadStatus,
@@ -120,12 +120,13 @@ impl Engine {
         time_ms: u64,
         origin: Origin,
         offered: &[Bytes],
+        credits: &[Withdrawal],
     ) -> Result<(Block, usize)> {
         let attributes = json!({
             "timestamp": U64::from(parent.next_timestamp(time_ms)),
             "prevRandao": origin.mix_hash,
             "suggestedFeeRecipient": parent.miner,
-            "withdrawals": [],
+            "withdrawals": credits,
             "parentBeaconBlockRoot": origin.parent_beacon_block_root,
         });
         let built: ExecutionPayloadEnvelopeV4 =

@@ -17,6 +17,7 @@ pub struct RpcError {
 
 impl RpcError {
     pub const REFUSED: i64 = -32000;
+    pub const NONCE_GAP: i64 = 6;
 
     fn new(code: i64, message: impl Display) -> RpcError {
         RpcError { code, message: message.to_string(), data: Value::Null }
@@ -61,7 +62,8 @@ impl RpcError {
 
     /// From EIP-7966.
     pub fn nonce_gap(next: u64, nonce: u64) -> RpcError {
-        let error = RpcError::new(6, format_args!("nonce too high: next nonce {next}, tx nonce {nonce}"));
+        let error =
+            RpcError::new(RpcError::NONCE_GAP, format_args!("nonce too high: next nonce {next}, tx nonce {nonce}"));
         RpcError { data: json!(U64::from(next)), ..error }
     }
 }

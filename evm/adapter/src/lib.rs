@@ -4,6 +4,7 @@
 //! [`engine`] execute each slot as a [`block`]. The engine's store is the only state on disk.
 
 pub mod block;
+mod carry;
 mod chain;
 pub mod devnet;
 mod driver;

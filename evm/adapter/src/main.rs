@@ -28,7 +28,9 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(stderr().is_terminal()).with_writer(stderr).init();
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(stderr().is_terminal());
+    // Reporting a failed write of the log would panic, as on a full disk.
+    log.with_writer(stderr).log_internal_errors(false).init();
     match Command::parse() {
         Command::Devnet(args) => devnet::run(args).await,
         Command::Run(args) => service::run(args).await,

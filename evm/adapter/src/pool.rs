@@ -1,20 +1,23 @@
 //! Takes wallets' transactions to the gateways, each account's in the order of its nonces, and knows them until they are final.
 
+mod ahead;
 mod queue;
 mod states;
 
 use std::{
     collections::HashMap,
+    mem,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use alloy_consensus::{Transaction as _, TxEnvelope, transaction::SignerRecoverable};
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::Mutex;
 use tidewater_client::{Client, Error, OrderedSender, Promise, SecretKey, Sent, Transaction, unix_ms};
 use tidewater_rules::Refusal;
 use tokio::{
-    sync::SetOnce,
+    sync::{Semaphore, SetOnce},
     time::{Instant, sleep_until, timeout_at},
 };
 
@@ -24,6 +27,7 @@ use self::{
 };
 use crate::{
     block::Block,
+    carry::WAITING_BYTES,
     chain::Draft,
     engine::Engine,
     error::RpcError,
@@ -32,6 +36,9 @@ use crate::{
     room::{Room, Share},
     transaction::{Claim, check_limits, decode},
 };
+
+/// How long a send holds up the reads of its batch. Most earlier nonces come within this, and then one entry is enough.
+const SHORT_GAP_WAIT: Duration = Duration::from_millis(250);
 
 pub struct Pool {
     client: Client,
@@ -43,6 +50,18 @@ pub struct Pool {
     /// An account lives as long as a call or a pending transaction holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
     pending: Mutex<HashMap<B256, Held>>,
+    ahead: Mutex<HashMap<B256, Arc<Pending>>>,
+    ahead_room: Arc<Semaphore>,
+}
+
+#[derive(Clone)]
+struct Submission {
+    raw: Bytes,
+    transaction: TxEnvelope,
+    hash: B256,
+    from: Address,
+    claim: Claim,
+    account: Arc<Account>,
 }
 
 #[derive(Default)]
@@ -79,6 +98,11 @@ impl Pending {
     pub async fn saved(&self) -> Result<&Promise, RpcError> {
         self.promise.wait().await.as_ref().map_err(RpcError::clone)
     }
+
+    fn resolve(&self, promise: Result<Promise, Error>) {
+        let unsaved = |why| RpcError::unavailable(format_args!("not saved, but it may run; send it again: {why}"));
+        _ = self.promise.set(promise.map_err(unsaved));
+    }
 }
 
 impl Drop for Held {
@@ -90,39 +114,72 @@ impl Drop for Held {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, (accounts, pending)) = (Room::new(engine.clone()), Default::default());
-        Pool { client, key, chain_id, head, states: States::new(engine), room, accounts, pending }
+        let (room, (accounts, pending, ahead)) = (Room::new(engine.clone()), Default::default());
+        let ahead_room = Arc::new(Semaphore::new(WAITING_BYTES));
+        Pool { client, key, chain_id, head, states: States::new(engine), room, accounts, pending, ahead, ahead_room }
     }
 
     pub fn get(&self, hash: &B256) -> Option<Arc<Pending>> {
+        let ahead = self.ahead.lock().get(hash).cloned();
+        ahead.or_else(|| self.sent_in_turn(hash))
+    }
+
+    fn sent_in_turn(&self, hash: &B256) -> Option<Arc<Pending>> {
         self.pending.lock().get(hash).map(|held| held.pending.clone())
     }
 
     /// Starts a transaction on its way, unless it already is. After an error, nothing was sent.
-    pub async fn submit(self: &Arc<Self>, raw: &[u8]) -> Result<Arc<Pending>, RpcError> {
-        let refused = |why: anyhow::Error| RpcError::refused(format_args!("{why:#}"));
+    pub async fn submit(self: &Arc<Self>, raw: &Bytes, holds_up_reads: bool) -> Result<Arc<Pending>, RpcError> {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
         let (hash, claim) = (*transaction.tx_hash(), Claim::of(&transaction, from));
-        let (account, mut heads) = (self.account(from), self.head.clone());
-        let mut gap_deadline = None;
+        if let Some(repeated) = self.get(&hash) {
+            return Ok(repeated);
+        }
+        let submission = Submission { raw: raw.clone(), transaction, hash, from, claim, account: self.account(from) };
+        let mut gap_wait = if holds_up_reads { SHORT_GAP_WAIT } else { PATIENCE };
+        loop {
+            let gap = match self.send_in_turn(&submission, gap_wait).await {
+                Err(gap) if gap.code == RpcError::NONCE_GAP => gap,
+                sent => return sent,
+            };
+            // A later nonce that has got its hash could not run without this one.
+            let is_needed = submission.account.queue.lock().ahead.range(claim.nonce..).next().is_some();
+            if (holds_up_reads || is_needed)
+                && let Some(ahead) = self.send_ahead(&submission).await?
+            {
+                return Ok(ahead);
+            }
+            if mem::replace(&mut gap_wait, PATIENCE) == PATIENCE {
+                return Err(gap);
+            }
+        }
+    }
+
+    async fn send_in_turn(
+        self: &Arc<Self>,
+        submission: &Submission,
+        gap_wait: Duration,
+    ) -> Result<Arc<Pending>, RpcError> {
+        let &Submission { ref transaction, hash, from, claim, ref account, .. } = submission;
+        let (mut heads, mut gap_deadline) = (self.head.clone(), None);
         loop {
             let deadline = Instant::now() + PATIENCE;
             let mut turn = account.turn.lock().await;
-            if let Some(repeated) = self.get(&hash) {
+            if let Some(repeated) = self.sent_in_turn(&hash) {
                 return Ok(repeated);
             }
             let judge = |head: &Block, state: &State| {
-                check_limits(&transaction, head).map_err(refused)?;
+                check_limits(transaction, head).map_err(refused)?;
+                account.queue.lock().check_free(claim.nonce, hash)?;
                 account.queue.lock().judge(claim, state).map(|verdict| (verdict, head.gas_limit))
             };
             match self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await?? {
                 (Verdict::Next, block_gas) => {
-                    let room = timeout_at(deadline, self.room.take(&transaction, from, block_gas)).await;
+                    let room = timeout_at(deadline, self.room.take(transaction, from, block_gas)).await;
                     let room = room.map_err(|_| RpcError::overloaded("txpool is full"))?;
-                    let sent = self.send(&mut turn.sender, raw).await.map_err(RpcError::unavailable)?;
-                    let (entry, (promise, has_left)) = (sent.transaction.clone(), Default::default());
-                    let pending = Arc::new(Pending { transaction, from, entry, promise, has_left });
+                    // A transaction that is sent again after it was skipped must be a new entry.
+                    let (pending, sent) = self.send(&mut turn.sender, unix_ms(), submission).await?;
                     account.queue.lock().insert(claim);
                     let held = Held { pending: pending.clone(), account: account.clone(), room: Some(room) };
                     self.pending.lock().insert(hash, held);
@@ -131,7 +188,7 @@ impl Pool {
                 }
                 (Verdict::Early { next, turn: mut earlier }, _) => {
                     drop(turn);
-                    let gap_deadline = *gap_deadline.get_or_insert(Instant::now() + PATIENCE);
+                    let gap_deadline = *gap_deadline.get_or_insert(Instant::now() + gap_wait);
                     tokio::select! {
                         biased;
                         _ = earlier.changed() => {}
@@ -145,7 +202,7 @@ impl Pool {
 
     pub async fn next_nonce(&self, address: Address) -> Result<u64, RpcError> {
         let (account, deadline) = (self.account(address), Instant::now() + PATIENCE);
-        let next = |_: &Block, state: &State| account.queue.lock().next(state).0;
+        let next = |_: &Block, state: &State| account.queue.lock().unused(state);
         self.at_head(address, &mut self.head.clone(), &mut None, deadline, next).await
     }
 
@@ -213,16 +270,20 @@ impl Pool {
     }
 
     /// Each entry names the account's last as its predecessor, so no leader can change their order.
-    async fn send(&self, sender: &mut Option<OrderedSender>, raw: &[u8]) -> Result<Sent, Error> {
-        // A transaction that is sent again after it was skipped must be a new entry.
-        let nonce = unix_ms();
-        if let Some(sender) = sender {
-            match sender.send(nonce, raw).await {
-                Err(Error::Refused(Refusal::PredecessorMissing)) => {}
-                sent => return sent,
-            }
-        }
-        sender.insert(self.client.ordered(self.key.clone())).send(nonce, raw).await
+    async fn send(
+        &self,
+        sender: &mut Option<OrderedSender>,
+        entry_nonce: u64,
+        Submission { raw, transaction, from, .. }: &Submission,
+    ) -> Result<(Arc<Pending>, Sent), RpcError> {
+        let fresh = || self.client.ordered(self.key.clone());
+        let sent = match sender.get_or_insert_with(fresh).send(entry_nonce, raw).await {
+            Err(Error::Refused(Refusal::PredecessorMissing)) => sender.insert(fresh()).send(entry_nonce, raw).await,
+            sent => sent,
+        };
+        let sent = sent.map_err(RpcError::unavailable)?;
+        let (entry, (promise, has_left)) = (sent.transaction.clone(), Default::default());
+        Ok((Arc::new(Pending { transaction: transaction.clone(), from: *from, entry, promise, has_left }), sent))
     }
 
     async fn await_promise(self: Arc<Self>, pending: Arc<Pending>, sent: Sent) {
@@ -233,7 +294,10 @@ impl Pool {
                 all.remove(hash);
             }
         }
-        let unsaved = |why| RpcError::unavailable(format_args!("not saved, but it may run; send it again: {why}"));
-        _ = pending.promise.set(promise.map_err(unsaved));
+        pending.resolve(promise);
     }
+}
+
+fn refused(why: anyhow::Error) -> RpcError {
+    RpcError::refused(format_args!("{why:#}"))
 }

@@ -83,12 +83,13 @@ async fn serve(State(server): State<Server>, body: Bytes) -> Response {
         Err(why) => return refuse(RpcError::not_json(why)),
     };
     let Ok(calls) = serde_json::from_str::<Vec<&RawValue>>(request.get()) else {
-        return Json(server.start(request).await).into_response();
+        return Json(server.start(request, false).await).into_response();
     };
     if !(1..=MAX_BATCH).contains(&calls.len()) {
         return refuse(RpcError::invalid_request(format_args!("a batch has 1 to {MAX_BATCH} calls")));
     }
-    let (started, mut answers) = (Vec::from_iter(calls.iter().map(|call| server.start(call))), Vec::new());
+    let has_reads = calls.iter().any(|call| !call.get().contains("eth_sendRawTransaction"));
+    let (started, mut answers) = (Vec::from_iter(calls.iter().map(|call| server.start(call, has_reads))), Vec::new());
     for answer in started {
         answers.push(answer.await);
     }
@@ -97,14 +98,14 @@ async fn serve(State(server): State<Server>, body: Bytes) -> Response {
 
 impl Server {
     /// Each call is a task, since one of a batch may wait for a later one's nonce, and so that signatures use all cores.
-    fn start(&self, raw: &RawValue) -> impl Future<Output = Answer> + use<> {
+    fn start(&self, raw: &RawValue, holds_up_reads: bool) -> impl Future<Output = Answer> + use<> {
         let mut id = Raw::default();
         let task = serde_json::from_str(raw.get()).map_err(RpcError::invalid_request).and_then(|call: Call| {
             id = call.id;
             let room = self.room.clone().try_acquire_many_owned((raw.get().len() + CALL_BYTES) as u32);
             let room = room.map_err(|_| RpcError::overloaded("too many calls are under way"))?;
             let (methods, params) = (self.methods.clone(), call.params.unwrap_or_default());
-            Ok(tokio::spawn(async move { (methods.call(&call.method, &params).await, room) }))
+            Ok(tokio::spawn(async move { (methods.call(&call.method, &params, holds_up_reads).await, room) }))
         });
         async move { Answer::new(id, async { task?.await.map_err(RpcError::unavailable)?.0 }.await) }
     }

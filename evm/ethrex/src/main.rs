@@ -3,7 +3,7 @@
 mod build;
 mod chain;
 mod context;
-mod fees;
+mod correct;
 mod filters;
 mod notes;
 mod reads;
@@ -42,7 +42,8 @@ async fn main() -> Result<()> {
     let Args { genesis, dir, jwt_secret, listen } = Args::parse();
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(std::io::stderr().is_terminal());
-    log.with_writer(std::io::stderr).init();
+    // Reporting a failed write of the log would panic, as on a full disk.
+    log.with_writer(std::io::stderr).log_internal_errors(false).init();
 
     let read_genesis = || anyhow::Ok(serde_json::from_slice(&fs::read(&genesis)?)?);
     let genesis = read_genesis().with_context(|| format!("{} is no Ethereum genesis file", genesis.display()))?;

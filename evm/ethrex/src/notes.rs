@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 
 use crate::reads::quantity;
 
+const DEPOSITS_KEY: &[u8] = b"tidewater/deposits";
+
 fn skipped_key(transaction: H256) -> Vec<u8> {
     [b"tidewater/skipped/", transaction.as_bytes()].concat()
 }
@@ -23,6 +25,18 @@ pub async fn offered_to(call: &RpcRequest, store: &Store) -> Result<Value, RpcEr
         Some((number, ..)) => Ok(quantity(number)),
         None => read(skipped_key(hash), store),
     }
+}
+
+/// `tw_keepDeposits`. Only the adapter knows what the value means.
+pub fn keep_deposits(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let [deposits]: [Value; 1] = serde_json::from_value(json!(call.params))?;
+    store.write(MISC_VALUES, DEPOSITS_KEY.into(), deposits.to_string().into())?;
+    Ok(Value::Null)
+}
+
+/// `tw_keptDeposits`.
+pub fn kept_deposits(store: &Store) -> Result<Value, RpcErr> {
+    read(DEPOSITS_KEY.into(), store)
 }
 
 fn read(key: Vec<u8>, store: &Store) -> Result<Value, RpcErr> {

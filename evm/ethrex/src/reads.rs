@@ -10,7 +10,7 @@ use ethrex_rpc::{
 use ethrex_storage::Store;
 use serde_json::{Value, json};
 
-use crate::fees;
+use crate::correct;
 
 /// Ethrex has the state of its head, and of so many blocks before it.
 const STATE_BLOCKS: u64 = 128;
@@ -30,7 +30,7 @@ pub async fn read(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value
         | "eth_getBlockTransactionCountByNumber"
         | "eth_getTransactionByBlockHashAndIndex"
         | "eth_getTransactionByBlockNumberAndIndex" => of_block(call, context).await,
-        "eth_getTransactionByHash" => fees::with_paid_prices(map_http_requests(&call, context.clone()).await?, store),
+        "eth_getTransactionByHash" => correct::transactions(map_http_requests(&call, context.clone()).await?, store),
         "eth_getLogs" => {
             let filter = param(&mut call, 0)?;
             if filter.is_object() && filter.get("blockHash").is_none() {
@@ -42,7 +42,7 @@ pub async fn read(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value
         }
         "eth_feeHistory" => {
             pin(param(&mut call, 1)?, store).await?;
-            fees::history(call, context).await
+            correct::fee_history(call, context).await
         }
         _ => map_http_requests(&call, context.clone()).await,
     }
@@ -75,7 +75,7 @@ async fn of_block(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value
     if !is_by_hash {
         *name = quantity(block.number);
     }
-    fees::with_paid_prices(map_http_requests(&call, context.clone()).await?, &context.storage)
+    correct::transactions(map_http_requests(&call, context.clone()).await?, &context.storage)
 }
 
 /// The nonce and the balance from one walk of the trie.

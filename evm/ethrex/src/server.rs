@@ -79,6 +79,8 @@ async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &
         "engine_forkchoiceUpdatedV3" => {
             written(view.change(store, map_authrpc_requests(&call, context.clone())).await, store)
         }
+        "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),
+        "tw_keptDeposits" => notes::kept_deposits(store),
         "tw_offeredTo" => view.read(|| notes::offered_to(&call, store)).await,
         "eth_newFilter" => filters.install(&call, view, context).await,
         "eth_getFilterChanges" => filters.poll(&call, view, context).await,

@@ -53,7 +53,7 @@ async fn a_block_that_once_failed_is_executed_again() {
 
 #[tokio::test]
 async fn an_engine_that_cannot_write_ends_and_resumes() {
-    let mut ethrex = Ethrex::open(folder()).await;
+    let mut ethrex = Ethrex::logging_to(tempfile::tempfile().unwrap().into(), folder()).await;
     pay(&mut ethrex).await;
     let engine = Pid::from_raw(ethrex.process.id().unwrap() as i32);
     prlimit(Some(engine.unwrap()), Resource::Fsize, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();

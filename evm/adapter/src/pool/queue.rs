@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use tokio::sync::watch;
 
 use super::states::State;
@@ -15,6 +15,8 @@ const MAX_AHEAD: u64 = 4_096;
 #[derive(Default)]
 pub struct Queue {
     sent: BTreeMap<u64, Claim>,
+    /// Those that are in the log before their turn, with their hashes.
+    pub ahead: BTreeMap<u64, (B256, Claim)>,
     /// By the nonce of those who wait. Dropping one wakes them.
     early: BTreeMap<u64, watch::Sender<()>>,
 }
@@ -41,13 +43,30 @@ impl Queue {
         (next, cost)
     }
 
+    /// The nonce for a wallet to sign next.
+    pub fn unused(&self, state: &State) -> u64 {
+        let mut next = self.next(state).0;
+        while let Some((_, claim)) = self.ahead.get(&next) {
+            next = claim.next_nonce;
+        }
+        next
+    }
+
+    /// Refuses a nonce that another transaction has taken into the log.
+    pub fn check_free(&self, nonce: u64, hash: B256) -> Result<(), RpcError> {
+        let is_taken =
+            self.sent.contains_key(&nonce) || self.ahead.get(&nonce).is_some_and(|(other, _)| *other != hash);
+        if is_taken { Err(taken(nonce)) } else { Ok(()) }
+    }
+
     pub fn judge(&mut self, Claim { nonce, cost, .. }: Claim, state: &State) -> Result<Verdict, RpcError> {
         let (next, reserved) = self.next(state);
-        let free = state.balance.saturating_sub(reserved);
+        let ahead = self.ahead.range(next..nonce.max(next)).map(|(_, (_, claim))| claim.cost);
+        let free = ahead.fold(state.balance.saturating_sub(reserved), U256::saturating_sub);
         if nonce < state.nonce {
             Err(RpcError::refused(format_args!("nonce too low: next nonce {next}, tx nonce {nonce}")))
         } else if self.sent.contains_key(&nonce) {
-            Err(RpcError::refused(format_args!("nonce too low: {nonce} has a place in the log, which no fee can take")))
+            Err(taken(nonce))
         } else if cost > free {
             let why = format_args!("insufficient funds for gas * price + value: have {free}, want {cost}");
             Err(RpcError::refused(why))
@@ -68,6 +87,10 @@ impl Queue {
     pub fn remove(&mut self, nonce: u64) {
         self.sent.remove(&nonce);
     }
+}
+
+fn taken(nonce: u64) -> RpcError {
+    RpcError::refused(format_args!("nonce too low: {nonce} has a place in the log, which no fee can take"))
 }
 
 #[cfg(test)]
@@ -102,6 +125,15 @@ mod tests {
         assert_eq!([8, 5, 9].map(|executed| queue.next(&state(executed, 0)).0), [8, 8, 9]);
         queue.remove(6);
         assert_eq!(queue.next(&state(6, 0)).0, 6);
+    }
+
+    #[test]
+    fn a_transaction_that_is_ahead_holds_its_nonce_and_its_cost() {
+        let mut queue = queue([]);
+        queue.ahead.insert(1, (B256::ZERO, claim(1, 10)));
+        assert!(queue.check_free(1, B256::ZERO).is_ok() && queue.check_free(1, B256::repeat_byte(1)).is_err());
+        assert!(queue.judge(claim(2, 10), &state(0, 19)).is_err());
+        assert_eq!([0, 1].map(|executed| queue.unused(&state(executed, 0))), [0, 2]);
     }
 
     #[test]

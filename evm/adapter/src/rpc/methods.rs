@@ -56,10 +56,12 @@ pub struct Methods {
 }
 
 impl Methods {
-    pub(super) async fn call(&self, method: &str, params: &[Raw]) -> Result<Raw, RpcError> {
+    pub(super) async fn call(&self, method: &str, params: &[Raw], holds_up_reads: bool) -> Result<Raw, RpcError> {
         match method {
-            "eth_sendRawTransaction" => reply(self.send(&param(params, 0)?).await?),
-            "eth_sendRawTransactionSync" => self.send_for_receipt(param(params, 0)?, param(params, 1)?).await,
+            "eth_sendRawTransaction" => reply(self.send(&param(params, 0)?, holds_up_reads).await?),
+            "eth_sendRawTransactionSync" => {
+                self.send_for_receipt(param(params, 0)?, param(params, 1)?, holds_up_reads).await
+            }
             "eth_getTransactionCount" if param(params, 1) == Ok(BlockId::pending()) => {
                 reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
             }
@@ -86,12 +88,12 @@ impl Methods {
 
     /// `None` if it has run already, so a wallet that repeats a call gets the same answer. The pool could not count such
     /// a transaction after a rewind, so this waits until its block is safe.
-    async fn submit(&self, raw: &Bytes) -> Result<Option<Arc<Pending>>, RpcError> {
+    async fn submit(&self, raw: &Bytes, holds_up_reads: bool) -> Result<Option<Arc<Pending>>, RpcError> {
         let (mut heads, deadline) =
             (self.reader.heads.clone(), Instant::now() + Duration::from_millis(RECEIPT_WAIT_MS));
         loop {
             heads.mark_unchanged();
-            let refusal = match self.pool.submit(raw).await {
+            let refusal = match self.pool.submit(raw, holds_up_reads).await {
                 Err(refusal) if refusal.code == RpcError::REFUSED => refusal,
                 submitted => return submitted.map(Some),
             };
@@ -110,17 +112,17 @@ impl Methods {
         Ok(self.reader.engine.block(BlockNumberOrTag::Safe).await.map_err(RpcError::unavailable)?.number)
     }
 
-    async fn send(&self, raw: &Bytes) -> Result<B256, RpcError> {
-        if let Some(pending) = self.submit(raw).await? {
+    async fn send(&self, raw: &Bytes, holds_up_reads: bool) -> Result<B256, RpcError> {
+        if let Some(pending) = self.submit(raw, holds_up_reads).await? {
             pending.saved().await?;
         }
         Ok(keccak256(raw))
     }
 
-    async fn send_for_receipt(&self, raw: Bytes, wait_ms: Option<U64>) -> Result<Raw, RpcError> {
+    async fn send_for_receipt(&self, raw: Bytes, wait_ms: Option<U64>, holds_up_reads: bool) -> Result<Raw, RpcError> {
         let wait_ms = wait_ms.map(|ms| ms.to()).filter(|ms| (1..RECEIPT_WAIT_MS).contains(ms));
         let deadline = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(RECEIPT_WAIT_MS));
-        let (hash, pending) = (keccak256(&raw), self.submit(&raw).await?);
+        let (hash, pending) = (keccak256(&raw), self.submit(&raw, holds_up_reads).await?);
         timeout_at(deadline, self.receipt(hash, pending)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
     }
 

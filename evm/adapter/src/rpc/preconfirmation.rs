@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use tidewater_client::{Client, Event, FeedOptions, Level, Preconfirmation, Transaction};
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{pool::Pending, reader::Reader};
+use crate::{carry::WAITING_BLOCKS, pool::Pending, reader::Reader};
 
 const MAX_SEARCHES: usize = 4;
 const SEARCH_TIME: Duration = Duration::from_secs(30);
@@ -38,13 +38,22 @@ impl Preconfirmations {
         Ok(Some(self.client.preconfirmation(promise, Some(&entry)).await?))
     }
 
-    /// The first entry with that payload in the slot in which it ran or was skipped, and its index.
+    /// The first entry with that payload in the slot in which it ran or was skipped, or else where it began to wait, and its index.
     async fn search(&self, hash: B256) -> Result<Option<(u64, Transaction)>> {
         let Some(number) = self.reader.offered_to(hash).await? else {
             return Ok(None);
         };
         let _turn = self.searches.acquire().await?;
-        let parent = self.reader.engine.block(number.saturating_sub(1).into()).await?;
+        for blocks in [1, WAITING_BLOCKS] {
+            if let Some(found) = self.search_blocks(hash, number.saturating_sub(blocks), number).await? {
+                return Ok(Some(found));
+            }
+        }
+        bail!("its place has changed; ask again")
+    }
+
+    async fn search_blocks(&self, hash: B256, mut after: u64, last: u64) -> Result<Option<(u64, Transaction)>> {
+        let parent = self.reader.engine.block(after.into()).await?;
         let mut feed = self.client.feed(FeedOptions { after: parent.closed()?, ..FeedOptions::default() });
         while let Some((_, event)) = feed.next().await.transpose()? {
             match event {
@@ -54,10 +63,11 @@ impl Preconfirmations {
                         return Ok(Some(found));
                     }
                 }
-                Event::SlotClosed { .. } => break,
+                Event::SlotClosed { .. } if after + 1 >= last => break,
+                Event::SlotClosed { .. } => after += 1,
                 _ => {}
             }
         }
-        bail!("its place has changed; ask again")
+        Ok(None)
     }
 }

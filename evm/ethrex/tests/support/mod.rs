@@ -79,10 +79,14 @@ impl Ethrex {
     }
 
     pub async fn open(dir: TempDir) -> Ethrex {
+        Ethrex::logging_to(Stdio::inherit(), dir).await
+    }
+
+    pub async fn logging_to(log: Stdio, dir: TempDir) -> Ethrex {
         let args = "--genesis genesis.json --dir data --jwt-secret jwt.hex --listen 127.0.0.1:0".split(' ');
         // With this signal ignored, a limit on the size of its files fails writes as a full disk does.
         let shell = ["-c", r#"trap '' XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_tidewater-ethrex")];
-        let (process, url) = start(Command::new("sh").args(shell).args(args).current_dir(&dir)).await;
+        let (process, url) = start(Command::new("sh").args(shell).args(args).current_dir(&dir).stderr(log)).await;
         let secret = JwtSecret::from_file(&dir.path().join("jwt.hex")).unwrap();
         let engine = Engine::new(url.parse().unwrap(), secret).unwrap();
         Ethrex { head: engine.block(BlockNumberOrTag::Latest).await.unwrap(), engine, url, process, dir }
@@ -90,7 +94,7 @@ impl Ethrex {
 
     /// Adds a block, and returns how many transactions ran.
     pub async fn execute(&mut self, offered: &[Bytes]) -> usize {
-        let (block, ran) = self.engine.execute(&self.head, 0, Default::default(), offered).await.unwrap();
+        let (block, ran) = self.engine.execute(&self.head, 0, Default::default(), offered, &[]).await.unwrap();
         self.engine.choose(ForkchoiceState::same_hash(block.hash)).await.unwrap();
         self.head = block;
         ran

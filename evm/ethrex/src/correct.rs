@@ -1,4 +1,4 @@
-//! What transactions have paid, where ethrex reports something else.
+//! Corrects the fields in which ethrex departs from Ethereum's specification.
 
 use ethrex_rpc::{
     RpcApiContext, RpcErr, map_http_requests,
@@ -12,15 +12,20 @@ use crate::{
     view::lost_block,
 };
 
-/// Takes a transaction or a block. The `gasPrice` of one that has run is what it paid, and ethrex gives its cap.
-pub fn with_paid_prices(mut answer: Value, store: &Store) -> Result<Value, RpcErr> {
+/// Takes a transaction or a block. The `gasPrice` of one that has run is what it paid, and ethrex gives its cap. One
+/// that names no chain has no `chainId`, and ethrex gives 0.
+pub fn transactions(mut answer: Value, store: &Store) -> Result<Value, RpcErr> {
     let Some(hash) = answer.get("blockHash").or(answer.get("hash")) else { return Ok(answer) };
     let block = store.get_block_header_by_hash(serde_json::from_value(hash.clone())?)?.ok_or_else(lost_block)?;
     let transactions = match answer.get_mut("transactions") {
         Some(Value::Array(transactions)) => transactions.as_mut_slice(),
         _ => std::slice::from_mut(&mut answer),
     };
-    for transaction in transactions.iter_mut().filter(|each| each.get("maxFeePerGas").is_some()) {
+    for transaction in transactions.iter_mut().filter_map(Value::as_object_mut) {
+        transaction.retain(|field, value| field != "chainId" || value != "0x0");
+        if !transaction.contains_key("maxFeePerGas") {
+            continue;
+        }
         let (cap, tip) = (number(&transaction["maxFeePerGas"])?, number(&transaction["maxPriorityFeePerGas"])?);
         transaction["gasPrice"] = quantity(cap.min(tip.saturating_add(block.base_fee_per_gas.unwrap_or(0))));
     }
@@ -28,7 +33,7 @@ pub fn with_paid_prices(mut answer: Value, store: &Store) -> Result<Value, RpcEr
 }
 
 /// `eth_feeHistory`, whose percentiles go by the gas used. Ethrex counts transactions, and takes a legacy one's tip for 0.
-pub async fn history(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
+pub async fn fee_history(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
     let mut history = map_http_requests(&call, context.clone()).await?;
     let percentiles: Vec<f64> = serde_json::from_value(param(&mut call, 2)?.take())?;
     let oldest = history["oldestBlock"].clone();

@@ -1,0 +1,82 @@
+//! Saves a transaction before its turn, where waiting for the earlier nonces would keep them from coming.
+//!
+//! A batch is answered whole, and ethers batches whatever calls it has. So it may need a read of the very batch that waits
+//! before it can sign the missing nonce.
+
+use std::{sync::Arc, time::Duration};
+
+use tidewater_client::{Sent, unix_ms};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep},
+};
+
+use super::{Pending, Pool, Submission};
+use crate::{
+    carry::{WAITING_RULES, waiting_nonce},
+    driver::RETRY_PAUSE,
+    error::RpcError,
+};
+
+/// How long the pool knows such a transaction, which is well beyond the blocks that it waits in.
+const KNOWN_TIME: Duration = Duration::from_secs(60);
+
+impl Pool {
+    /// `None` if it cannot wait in the log, for the chain's rules or for lack of room. Then nothing was sent.
+    pub(super) async fn send_ahead(
+        self: &Arc<Self>,
+        submission: &Submission,
+    ) -> Result<Option<Arc<Pending>>, RpcError> {
+        let Submission { raw, hash, claim, account, .. } = submission;
+        let can_wait = self.has_waiting().await;
+        let mut turn = account.turn.lock().await;
+        if let Some(repeated) = self.get(hash) {
+            return Ok(Some(repeated));
+        }
+        let room = self.ahead_room.clone().try_acquire_many_owned(raw.len() as u32);
+        let (true, Ok(room)) = (can_wait, room) else { return Ok(None) };
+        account.queue.lock().check_free(claim.nonce, *hash)?;
+        let (pending, sent) = self.send(&mut turn.sender, waiting_nonce(unix_ms()), submission).await?;
+        account.queue.lock().ahead.insert(claim.nonce, (*hash, *claim));
+        self.ahead.lock().insert(*hash, pending.clone());
+        tokio::spawn(self.clone().see_through(submission.clone(), pending.clone(), sent, room));
+        Ok(Some(pending))
+    }
+
+    async fn has_waiting(&self) -> bool {
+        let Some(closed) = self.head.borrow().as_ref().and_then(|head| head.origin.cursor()) else { return false };
+        let rules = self.client.checked(|verifier| verifier.schedule().rules(closed.position().slot)).await;
+        rules.is_ok_and(|rules| rules >= WAITING_RULES)
+    }
+
+    async fn see_through(
+        self: Arc<Self>,
+        submission: Submission,
+        ahead: Arc<Pending>,
+        sent: Sent,
+        room: OwnedSemaphorePermit,
+    ) {
+        ahead.resolve(sent.promise().await);
+        if ahead.saved().await.is_ok()
+            && let Some(again) = self.send_again(&submission).await
+        {
+            drop(room);
+            again.has_left.wait().await;
+        }
+        submission.account.queue.lock().ahead.remove(&submission.claim.nonce);
+        self.ahead.lock().remove(&submission.hash);
+        _ = ahead.has_left.set(());
+    }
+
+    /// A waiting entry runs only at a block's end. With a second one in its turn, the account's later nonces need not wait.
+    async fn send_again(self: &Arc<Self>, submission: &Submission) -> Option<Arc<Pending>> {
+        let deadline = Instant::now() + KNOWN_TIME;
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            match self.send_in_turn(submission, left).await {
+                Err(error) if error.code != RpcError::REFUSED => sleep(RETRY_PAUSE).await,
+                sent => return sent.ok(),
+            }
+        }
+        None
+    }
+}

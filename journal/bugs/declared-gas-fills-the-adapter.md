@@ -1,0 +1,12 @@
+# Declared gas took all of an idle adapter's room
+
+**Found by** the tester `wallets`, a model: `transfers-that-declare-much-gas-shut-other-wallets-out`.
+
+**Cause.** The adapter sends one block's worth at a time, and counted gas as declared. 125 transfers that declared 16 million filled that.
+
+**Fix.** A transaction still needs room for what it declares, as in a block. If half of the room is then taken, the engine tries it at the head, and it gives back all but twice what it used.
+The send does not wait for that. Counting only plain transfers as cheap would have left the same to any contract call.
+
+**Cost.** A transaction can use far more in its place than at the head. Enough of those can overfill a slot, whose last entries are then skipped.
+
+**Test.** `room_goes_by_the_gas_that_is_used`, with transfers, calls that revert, and calls that burn all. It fails with the trial taken out.
