@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{ArmVote, FragmentId, GatewayId, Header, Position, Slot, Transaction, VALIDITY_SLOTS, Vote};
+use tidewater_rules::{
+    ArmVote, Backing, Certificate, FragmentId, GatewayId, Header, Position, Slot, Transaction, VALIDITY_SLOTS, Vote,
+};
 
 use crate::{
     Given,
@@ -95,6 +97,17 @@ impl Book {
         let mut all: Vec<_> = held.flat_map(|held| held.given.transactions()).collect();
         all.sort_by_key(|(fragment, index, _)| (*fragment, *index));
         all
+    }
+
+    /// The certificates of its saved promises that lie above `after`, in the order of the log.
+    pub fn certificates_above(&self, after: Position) -> Vec<Arc<Certificate>> {
+        let certificates = self.saved.values().filter_map(|held| match &held.given.backing {
+            Backing::Certificate { certificate, .. } => {
+                Some(((certificate.header.id(), certificate.kind), certificate))
+            }
+            _ => None,
+        });
+        BTreeMap::from_iter(certificates.filter(|((id, _), _)| id.position > after)).into_values().cloned().collect()
     }
 
     /// Takes the votes of an opening that is saved, or has lost.

@@ -57,6 +57,11 @@ impl Claiming {
         let earlier = book.lock().transactions().into_iter();
         let earlier = earlier.map(|(fragment, index, transaction)| Placed { transaction, fragment, index });
         let resume = Input::Resume(earlier.collect());
+        // A promise's record outlives a crash that the journal's copy of its certificate may not.
+        let certificates = book.lock().certificates_above(log.checkpoint().position());
+        let message = |certificate| Message::Certified { certificate, vote: false };
+        let messages = certificates.into_iter().map(|certificate| (shared.me, message(certificate)));
+        shared.check(messages.collect()).into_iter().for_each(|checked| shared.give(checked));
         let (watched, watched_book) = (answered.clone(), book.clone());
         thread::Builder::new().name("answers".into()).spawn(move || {
             loop {

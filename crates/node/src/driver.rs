@@ -12,7 +12,7 @@ use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
     Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
 };
-use tidewater_rules::{Certificate, Errand, MAX_FRAGMENT_BYTES, Notes, Recovered};
+use tidewater_rules::{Certificate, Errand, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot};
 use tidewater_runtime::{Priority, Work};
 
 use self::fetching::Fetching;
@@ -77,6 +77,8 @@ pub struct Driver {
     /// Each machine numbers its syncs anew, so the store's numbers are the machine's plus `sync_base`.
     sync_base: u64,
     last_sync: u64,
+    /// The last slot that it has opened as a leader.
+    opened: Option<Slot>,
     /// Coding a bundle takes too long for a turn of the protocol.
     publisher: Arc<Lane<Job>>,
     dealer: Dealer,
@@ -113,6 +115,7 @@ impl Driver {
             are_notes_kept: false,
             sync_base: 0,
             last_sync: 0,
+            opened: None,
             publisher,
             backlog_at: 0,
             flush_at: u64::MAX,
@@ -202,6 +205,11 @@ impl Driver {
             // A turn's other messages are sent first.
             Output::Send { message, .. } => self.dealer.deal(message),
             Output::Gathered { from, message } => self.dealer.check(from, message),
+            // Nothing waits for this sync. But if the witnesses are lost, the leader has the only copy of what they saved.
+            Output::Store(Record::Fragment(own)) if Some(own.header().slot) == self.opened => {
+                journal.append(Record::Fragment(own));
+                journal.sync(self.last_sync);
+            }
             Output::Store(record) => journal.append(record),
             Output::Sync(number) => {
                 self.last_sync = self.sync_base + number;
@@ -226,6 +234,9 @@ impl Driver {
                 audience.offence(offence);
             }
             Output::Event(event) => {
+                if let Event::Opened { slot, .. } = event {
+                    self.opened = Some(slot);
+                }
                 audience.event(&event);
                 shared.metrics.event(&event);
                 self.announce(event);

@@ -206,3 +206,32 @@ async fn a_final_promise_that_was_lost_with_every_disk_is_paid_by_its_checkpoint
     let (_, state) = client.ledger(Query::OVERVIEW).await.unwrap();
     assert_eq!((state.slashings.len(), state.charges[0].paid), (0, stake / 100));
 }
+
+/// Every gateway is killed as the leader gives out a promise. `None` if the leader's disk was slower than all that.
+async fn killed_as_its_leader_answered() -> Option<(Bench, String, Promise)> {
+    const PAYLOAD: &[u8] = b"the leader's last promise";
+    let mut bench = Bench::planned(8, 0, |_| {});
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    let status = fresh_slot(&bench).await;
+    let leader = status.leader?;
+    let (_, promise) = bench.client(&leader).send(&keys::generate(), 0, PAYLOAD, Level::Saved).await.ok()?;
+    bench.stop(&leader, Signal::KILL).await;
+    for name in names(&bench, Role::Gateway).iter().filter(|name| **name != leader) {
+        bench.stop(name, Signal::KILL).await;
+    }
+    let files = fs::read_dir(&bench.node(&leader).data_dir).unwrap();
+    let mut contents = files.filter_map(|file| fs::read(file.unwrap().path()).ok());
+    let is_written = contents.any(|bytes| bytes.windows(PAYLOAD.len()).any(|found| found == PAYLOAD));
+    (is_written && promise.fragment.slot == status.slot).then_some((bench, leader, promise))
+}
+
+/// A sign-off keeps only what is in some node's log.
+#[tokio::test]
+async fn a_leader_that_is_killed_as_it_answers_comes_back_with_that_entry_saved() {
+    let (mut bench, leader, promise) =
+        some_try("a leader wrote its fragment at once", async |_| killed_as_its_leader_answered().await).await;
+    bench.restart(&leader);
+    let rpc = Rpc::new(&bench.node(&leader).api).unwrap();
+    let has_it = async || rpc.status().await.ok().filter(|status| status.lengths.saved > promise.index);
+    eventually("the leader's log has the entry", has_it).await;
+}
