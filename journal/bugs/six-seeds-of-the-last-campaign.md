@@ -1,7 +1,7 @@
 # Six seeds fail in the last campaign before 0.4.0
 
 The campaign ran on `8cab1771`. Each seed fails with the same first message on `21972fd2`, so the changes between them are not the cause.
-None is fixed. The causes below come from reading traces and code, and no experiment has confirmed them.
+None was fixed in that release. The causes below come from reading traces and code.
 To see one, run `tidewater-lab sim --mix MIX --seed N --trace`.
 
 ## One sign-off is not enough: `losses` 1100002151, 1100004874 and 1100007462
@@ -17,7 +17,7 @@ No slot opens afterwards, and saved fragments are unsettled when the run ends. G
 
 This matches the known issue of a sign-off that is too low. The plans order only one, so they do not show that a second resumes the chain.
 In the first two, the sign-off's floor is the highest saved fragment. In the third it is sequence 161, and 162 was saved.
-Whether a copy of 162 survived, and would settle, is unknown.
+These three [have since been traced and fixed](one-sign-off-is-not-enough.md).
 
 ## Liars in a row stop saving for 14.6 s: `liars` 1100008229
 

@@ -92,10 +92,19 @@ class Process:
         self._child = launch(self.command, self.log)
         self._descriptor = os.pidfd_open(self._child.pid)
 
-    async def sign_off(self, slot: int) -> bool:
-        """Whether the gateway has taken it."""
+    def _sign_off_command(self, slot: int, *options: str) -> list[str]:
         config = self.command[self.command.index("--config") + 1]
-        command = [self.command[0], "sign-off", "--config", config, "--slot", slot]
+        return [self.command[0], "sign-off", "--config", config, "--slot", str(slot), *options]
+
+    async def missing_end(self, slot: int) -> str:
+        """The last fragment that the sign-off waits for, or else an empty string."""
+        command = self._sign_off_command(slot, "--dry-run")
+        shown = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        return str(shown.stdout).partition("--give-up ")[2].strip()
+
+    async def sign_off(self, slot: int, *options: str) -> bool:
+        """Whether the gateway has taken it."""
+        command = self._sign_off_command(slot, *options)
         return await asyncio.to_thread(launch(command, self.log).wait) == 0
 
     async def back_up(self) -> None:

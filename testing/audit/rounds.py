@@ -96,6 +96,9 @@ class Rounds:
             ):
                 await asyncio.sleep(1)
         await asyncio.sleep(SIGN_OFF_GRACE_S)
+        if end := await self.processes[signers[0].name].missing_end(max(slots)):
+            for node in signers:
+                await self.processes[node.name].sign_off(max(slots), "--give-up", end)
         blank = {n for fault in self.faults if fault.action in DISK_LOSSES for n in fault.nodes}
         if len(blank) >= len(signers):
             # A quorum may have forgotten votes for any of those slots, so the chain waits them out.

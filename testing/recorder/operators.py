@@ -21,7 +21,20 @@ async def order_sign_off(run: Run, names: Names, beyond: int = 0) -> int | None:
     slot = max((int(named) + beyond for named in re.findall(r"slot (\d+)", waits)), default=None)
     if slot is not None:
         await asyncio.gather(*(run.command(name, "sign-off", "--slot", slot) for name in names))
+        run.spawn(give_up_missing(run, names, slot))
     return slot
+
+
+async def give_up_missing(run: Run, names: Names, slot: int) -> None:
+    """They give up what their sign-off lacks at two looks in a row."""
+    before = None
+    for _ in range(5):
+        await sleep(2.5)
+        _, said = await run.command(names[0], "sign-off", "--slot", slot, "--dry-run")
+        end = said.partition("--give-up ")[2]
+        if end and end == before:
+            await asyncio.gather(*(run.command(name, "sign-off", "--slot", slot, "--give-up", end) for name in names))
+        before = end
 
 
 def can_run(run: Run, slot: int, names: Names) -> bool:

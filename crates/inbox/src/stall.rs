@@ -1,9 +1,10 @@
 //! The board: what the ledger does for a chain that waits.
 //!
 //! A quorum's seals *announce* a takeover, which gateways that are cut off from their peers then join through the board. If
-//! that is not enough, a quorum of operators *order* a sign-off. Once a quorum of gateways has *halted*, and nobody has brought
-//! more of the log for a grace period, the ledger *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
+//! that is not enough, a quorum of operators *order* a sign-off. Once a quorum of gateways has *halted*, a grace period has passed
+//! and no part of the log is awaited, the ledger *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
 
+mod missing;
 mod request;
 mod tails;
 
@@ -19,7 +20,7 @@ use tidewater_rules::{
     walk::passes_tails_on,
 };
 
-use self::tails::Tails;
+use self::{missing::waits_for_evidence, tails::Tails};
 pub use self::{
     request::StallRequest,
     tails::{MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES},
@@ -39,7 +40,7 @@ const TICK_MS: u64 = 1_000;
 const ORDERED_TICK_MS: u64 = 1_500;
 /// The first tick may come at once, so it does not count.
 const GRACE_TICKS: u64 = GRACE_MS / TICK_MS + 1;
-/// The grace period while a tail is on its way. Its sender starts that anew by repeating its notice.
+/// Before version 6 of the rules, the grace period while a tail is on its way. Its sender starts that anew by repeating its notice.
 const UPLOAD_TICKS: u64 = 60;
 /// Nothing shows that such a notice is true. So notices count only while certified fragments come as fast as on the slowest line
 /// that replicas serve, give or take one request of the largest size.
@@ -61,7 +62,7 @@ struct Record {
     brought: BTreeMap<GatewayId, Position>,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Stall {
     version: u64,
     round: u64,
@@ -81,6 +82,33 @@ pub(crate) struct Stall {
     most_bytes: u64,
     ticked_ms: u64,
     records: Vec<Record>,
+    /// How far each operator has given up what the ordered sign-off lacks, once one has.
+    given_up: Option<BTreeMap<GatewayId, Position>>,
+}
+
+tidewater_rules::marked_layout!(
+    Stall {
+        version,
+        round,
+        seals,
+        announced,
+        announced_ticks,
+        tails,
+        orders,
+        ordered,
+        halted,
+        quiet_ticks,
+        credit_ticks,
+        most_bytes,
+        ticked_ms,
+        records
+    } + given_up
+);
+
+/// The id of an operator's gateway in the set of `slot`.
+fn operator(schedule: &Schedule, slot: Slot, key: PublicKey) -> Result<GatewayId, Rejection> {
+    let member = schedule.epoch(slot)?.members.iter().find(|member| member.key == key);
+    Ok(member.ok_or(Rejection::Invalid(format!("the gateway is not in the set of slot {slot}")))?.id)
 }
 
 /// The highest slot that a quorum of its own set has reached, given how far each gateway has.
@@ -124,6 +152,10 @@ impl Stall {
                     tip,
                 )?;
             }
+            StallRequest::GiveUp { through, round, signer, .. } => {
+                valid(round == self.round, "the orders of that round have lapsed")?;
+                self.take_give_up(signer, through, schedule, tip)?;
+            }
         }
         self.version += 1;
         Ok(())
@@ -155,6 +187,14 @@ impl Stall {
                 self.blame(signer);
             }
         }
+        // The seal may be dropped, but what its floor proves must stay known.
+        if waits_for_evidence(schedule, slot) && !self.drops(said.floor.position()) {
+            self.tails
+                .certificates
+                .entry((said.floor.header.id(), said.floor.kind))
+                .or_insert_with(|| said.floor.clone());
+            self.tails.prune(tip);
+        }
         self.seals.insert((signer, slot), seal);
         self.announce(schedule);
         Ok(())
@@ -181,8 +221,13 @@ impl Stall {
         schedule: &Schedule,
         tip: &Header,
     ) -> Result<(), Rejection> {
-        valid(self.announced.is_some() || self.ordered.is_some(), "no takeover is announced and no sign-off ordered")?;
-        if fragments.is_none() && anchor.tip().is_some_and(|end| self.tails.awaited(tip).any(|id| id == end)) {
+        // Notices count from the first operator's order on, so a node has for them all the time that the quorum takes.
+        let asked = self.ordered.or_else(|| self.orders.values().map(|order| order.slot).max());
+        let is_evidence = fragments.is_none() && asked.is_some_and(|slot| waits_for_evidence(schedule, slot));
+        let is_open = self.announced.is_some() || self.ordered.is_some();
+        valid(is_open || is_evidence, "no takeover is announced and no sign-off ordered")?;
+        let renews = fragments.is_none() && !is_evidence;
+        if renews && anchor.tip().is_some_and(|end| self.tails.awaited(tip).any(|id| id == end)) {
             ensure(self.quiet_ticks > 0 && self.credit_ticks > 0, Rejection::NothingNew)?;
             self.quiet_ticks = 0;
             return Ok(());
@@ -209,7 +254,8 @@ impl Stall {
             && tails.certificates.keys().eq(self.tails.certificates.keys())
             && tails.fragments.keys().eq(self.tails.fragments.keys());
         ensure(!is_same, Rejection::NothingNew)?;
-        if tails.certified_bytes > self.most_bytes || tails.floor(tip) > self.tails.floor(tip) {
+        let has_grown = tails.certified_bytes > self.most_bytes || tails.floor(tip) > self.tails.floor(tip);
+        if has_grown && !self.ordered.is_some_and(|slot| waits_for_evidence(schedule, slot)) {
             self.quiet_ticks = 0;
         }
         let earned = tails.certified_bytes.saturating_sub(self.most_bytes).div_ceil(SLOWEST_BYTES_PER_TICK);
@@ -220,8 +266,7 @@ impl Stall {
 
     fn take_order(&mut self, key: PublicKey, order: Order, schedule: &Schedule, tip: &Header) -> Result<(), Rejection> {
         ensure(order.slot >= tip.slot.max(self.signed_off_below()), Rejection::NothingNew)?;
-        let member = schedule.epoch(order.slot)?.members.iter().find(|member| member.key == key);
-        let id = member.ok_or(Rejection::Invalid(format!("the gateway is not in the set of slot {}", order.slot)))?.id;
+        let id = operator(schedule, order.slot, key)?;
         ensure(self.orders.get(&id).is_none_or(|old| old.slot < order.slot), Rejection::NothingNew)?;
         self.orders.insert(id, order);
         let ordered = reached_by_quorum(schedule, &self.orders.iter().map(|(id, order)| (*id, order.slot)).collect());
@@ -263,6 +308,10 @@ impl Stall {
         self.tails.receipts.get(&witness).map(|receipt| receipt.fragment).filter(|tail| self.drops(tail.position))
     }
 
+    fn is_in_use(&self, tip: &Header) -> bool {
+        self.announced.is_some() || self.ordered.is_some() || self.signed_off_below() > tip.slot
+    }
+
     fn is_empty(&self, tip: &Header) -> bool {
         self.seals.is_empty() && self.orders.is_empty() && self.ordered.is_none() && self.signed_off_below() <= tip.slot
     }
@@ -272,14 +321,17 @@ impl Stall {
         if self.is_empty(before) {
             return;
         }
+        let was_in_use = self.is_in_use(before);
         self.version += 1;
         self.seals.retain(|(_, slot), _| *slot > tip.slot);
         self.announced.take_if(|slot| *slot <= tip.slot);
         self.ordered.take_if(|slot| *slot < tip.slot);
+        self.given_up.take_if(|_| self.ordered.is_none());
         let orders = self.orders.len();
         self.orders.retain(|_, order| order.lapses_after >= tip.slot);
         self.round += u64::from(self.orders.len() < orders);
-        if self.announced.is_none() && self.ordered.is_none() && self.signed_off_below() <= tip.slot {
+        // Evidence can come before the board opens, and a late batch of a chain that is still stuck must not wipe it out.
+        if self.is_empty(tip) || (was_in_use && !self.is_in_use(tip)) {
             self.tails = Tails::default();
         }
         self.tails.prune(tip);
@@ -304,10 +356,15 @@ impl Stall {
         let count = |ticks: u64, anew: bool| if anew { 1 } else { ticks + 1 };
         self.quiet_ticks = count(self.quiet_ticks, after_outage || waits_for_room);
         self.announced_ticks = count(self.announced_ticks, after_outage);
-        let awaits_tail = self.credit_ticks > 0 && self.tails.awaited(tip).next().is_some();
+        let is_timed = !self.ordered.is_some_and(|slot| waits_for_evidence(schedule, slot));
+        let awaits_tail = is_timed && self.credit_ticks > 0 && self.tails.awaited(tip).next().is_some();
         self.credit_ticks -= u64::from(awaits_tail && !waits_for_room && self.quiet_ticks < UPLOAD_TICKS);
         let grace_ticks = if awaits_tail { UPLOAD_TICKS } else { GRACE_TICKS };
-        let is_due = |slot: &Slot| self.quiet_ticks >= grace_ticks && self.has_halted(*slot, schedule, tip);
+        let is_due = |slot: &Slot| {
+            self.quiet_ticks >= grace_ticks
+                && self.has_halted(*slot, schedule, tip)
+                && !self.awaits_missing(*slot, schedule, tip)
+        };
         if let Some(slot) = self.ordered.filter(is_due) {
             self.sign_off(slot + 1, schedule, tip);
         } else if let Some(slot) = self.announced.filter(|_| self.announced_ticks >= GRACE_TICKS) {
@@ -336,7 +393,7 @@ impl Stall {
         self.tails.reporters = duties.flat_map(|duty| duty.witnesses).filter(has_halted).collect();
         self.records.push(Record { sign_off, brought });
         self.orders.clear();
-        self.ordered = None;
+        (self.ordered, self.given_up) = (None, None);
         (self.round, self.version, self.announced_ticks) = (self.round + 1, self.version + 1, 0);
     }
 
@@ -407,6 +464,7 @@ impl Stall {
             noticed: self.tails.noticed.clone(),
             certificates: self.tails.certificates.values().cloned().collect(),
             fragments: self.tails.ids(),
+            missing: self.missing(schedule, tip),
         }
     }
 

@@ -2,20 +2,53 @@
 
 use std::sync::Arc;
 
-use tidewater_rules::{Anchor, Board, Errand, Post};
+use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Errand, Post};
 
-use crate::{Output, node::Base};
+use crate::{
+    Output,
+    node::{BEHIND, Base},
+};
 
 impl Base {
-    /// Says whether the board is one to act on. A replica can be behind another, or ahead of this node's schedule.
-    pub(crate) fn read_board(&mut self, board: Arc<Board>) -> bool {
+    /// Says whether it has taken the board, since a replica can be behind another.
+    fn take_board(&mut self, board: &Arc<Board>) -> bool {
         let Base { ctx, chain, .. } = self;
-        if board.version < ctx.board.version || board.end_slot > ctx.schedule.end_slot() {
+        if board.version < ctx.board.version {
             return false;
         }
         ctx.board = board.clone();
         chain.forget_certificates(|position| board.drops(position));
-        // Followers get the log from their peers, once it goes on.
+        true
+    }
+
+    /// Tells a sign-off how far its log goes. That is small on any line, and binds the node to nothing.
+    fn show_evidence(&mut self, board: &Board) {
+        let Base { ctx, chain, .. } = self;
+        let has_older_rules = |slot| ctx.schedule.rules(slot).is_ok_and(|rules| rules < EVIDENCE_RULES);
+        let is_asked = board.orders.iter().any(|(_, slot)| !has_older_rules(*slot));
+        // A single operator must not have every node of a running chain write to the ledger.
+        if board.ordered.is_some() || (is_asked && ctx.since(chain.progress_at) > BEHIND) {
+            let notices =
+                Vec::from_iter([chain.held(), chain.checkpoint()].into_iter().filter_map(|end| board.notice(end)));
+            ctx.outputs().extend((!notices.is_empty()).then_some(Output::Errand(Errand::Post(notices))));
+        }
+    }
+
+    /// It only brings what it has, and needs no new epoch for that. It gets the rest from its peers, once the log goes on.
+    pub(crate) fn read_board_as_follower(&mut self, board: Arc<Board>) {
+        self.show_evidence(&board);
+        if self.take_board(&board) && board.ordered.is_some() {
+            self.post_log();
+        }
+    }
+
+    /// For a gateway. Says whether the board is one to act on, which it is not while it is ahead of the gateway's schedule.
+    pub(crate) fn read_board(&mut self, board: Arc<Board>) -> bool {
+        self.show_evidence(&board);
+        if board.end_slot > self.ctx.schedule.end_slot() || !self.take_board(&board) {
+            return false;
+        }
+        let Base { ctx, chain, .. } = self;
         if ctx.me.is_some() {
             board.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
             let wanted = board.wanted(|id| id.position > chain.root().position && chain.link(&id.hash).is_none());

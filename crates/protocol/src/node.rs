@@ -149,15 +149,12 @@ impl Machine for Node {
                 self.base.ctx.synced(sync);
                 gateway.stirred |= self.base.ctx.synced_wish > wish;
             }
-            (Input::Board(board), gateway) => {
+            (Input::Board(board), Some(gateway)) => {
                 if self.base.read_board(board) {
-                    match gateway {
-                        Some(gateway) => gateway.read_board(&mut self.base),
-                        None if self.base.ctx.board.ordered.is_some() => _ = self.base.post_log(),
-                        None => {}
-                    }
+                    gateway.read_board(&mut self.base);
                 }
             }
+            (Input::Board(board), None) => self.base.read_board_as_follower(board),
             (Input::DiskStalled(stalled), _) => self.base.ctx.disk_has_stalled = stalled,
             (Input::ReadDelay(delay), _) => self.base.repair.read_delay = delay,
             (Input::Assembling(since), _) => self.base.repair.assembling_since = since,

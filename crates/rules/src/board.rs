@@ -2,10 +2,13 @@
 //!
 //! It carries a takeover past a partition between gateways, and tells a sign-off what it must keep.
 
+mod missing;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::missing::Missing;
 use crate::{
     Batch, Certificate, ChainId, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_REPORT_HEADERS, MAX_SEAL_BYTES,
     Notes, Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature, SignedSeal, Slot, Verify, Vote,
@@ -16,8 +19,8 @@ use crate::{
 pub const POST_BYTES: usize = 1 << 20;
 /// About how much it posts in one request.
 const RUN_BYTES: usize = 64 << 10;
-/// Only a whole request prolongs the grace period. So a node gives [notice](Post::Notice) of more than this, and of all that is final.
-const UNNOTICED_BYTES: usize = 16 << 10;
+/// The first version of the rules under which a sign-off waits for all that it knows to be [`Missing`].
+pub const EVIDENCE_RULES: u32 = 6;
 
 /// The ledger's decision to do without the missing witnesses of the slots under `below`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,7 +38,7 @@ impl SignOff {
 }
 
 /// What the board shows. It is empty while the chain runs.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Board {
     /// Rises with each change.
     pub version: u64,
@@ -72,7 +75,31 @@ pub struct Board {
     pub certificates: Vec<Arc<Certificate>>,
     /// The fragments that it holds, in order.
     pub fragments: Vec<FragmentId>,
+    /// What holds up the sign-off that is ordered.
+    pub missing: Option<Missing>,
 }
+
+crate::marked_layout!(
+    Board {
+        version,
+        end_slot,
+        accepted,
+        finalized,
+        announced,
+        round,
+        orders,
+        ordered,
+        halted,
+        sign_offs,
+        seals,
+        receipts,
+        kept,
+        reporters,
+        noticed,
+        certificates,
+        fragments
+    } + missing
+);
 
 impl Board {
     /// Whether it takes tails.
@@ -108,6 +135,18 @@ impl Board {
         self.seals.iter().find(|seal| seal.signer == signer && seal.slot == slot)
     }
 
+    /// A node's word that it has the log up to `certificate`, unless the board has that or more from some node.
+    pub fn notice(&self, certificate: &Arc<Certificate>) -> Option<Post> {
+        let position = certificate.position();
+        let covers = |shown: &Arc<Certificate>| {
+            shown.position() >= position
+                && (shown.is_checkpoint() || !certificate.is_checkpoint())
+                && self.noticed.contains(&shown.header.id())
+        };
+        let is_news = position > self.finalized && !self.drops(position) && !self.certificates.iter().any(covers);
+        is_news.then(|| Post::Notice(Anchor::Certificate(certificate.clone())))
+    }
+
     /// The posts that bring what it lacks of a tail, which is given newest first. `anchor` names the newest, so each
     /// fragment is vouched for by the time that it arrives.
     pub fn posts(&self, anchor: Anchor, tail: impl IntoIterator<Item = Arc<Fragment>>) -> Vec<Post> {
@@ -138,11 +177,8 @@ impl Board {
                 }
             }
         }
-        let is_long = runs.iter().flatten().map(|fragment| fragment.size()).sum::<usize>() > UNNOTICED_BYTES;
         let is_news = anchor.tip().is_some_and(|tip| !self.noticed.contains(&tip));
-        let is_final = matches!(&anchor, Anchor::Certificate(certificate) if certificate.is_checkpoint());
-        let notice = ((is_long || (is_final && !runs.is_empty())) && is_news && self.ordered.is_some())
-            .then(|| Post::Notice(anchor.clone()));
+        let notice = (!runs.is_empty() && is_news && self.ordered.is_some()).then(|| Post::Notice(anchor.clone()));
         if runs.is_empty() && !is_known {
             runs.push(Vec::new());
         }
@@ -185,12 +221,29 @@ impl Board {
 /// What a node asks of the board. Each reading of the board brings up anew what is still needed.
 #[derive(Debug)]
 pub enum Errand {
-    /// Send these in order, until one is refused.
+    /// Send these in order, until one is refused. See [`Errand::evidence_first`].
     Post(Vec<Post>),
     /// Bring these fragments.
     Fetch(Vec<Hash>),
     /// Keep these on disk, also while the ledger is down. No later [`Post::Halt`] may leave until they are there.
     Keep(Notes),
+    /// Raise the order of this gateway's operator to `slot`.
+    Order { slot: Slot, round: u64 },
+}
+
+impl Errand {
+    /// Makes each notice an errand of its own, ahead of the rest. So none waits behind an upload on a slow line, and one that is
+    /// refused holds no tail back.
+    pub fn evidence_first(mut errands: Vec<Errand>) -> Vec<Errand> {
+        let (mut notices, mut given) = (Vec::new(), BTreeSet::new());
+        for errand in &mut errands {
+            if let Errand::Post(posts) = errand {
+                notices.extend(posts.extract_if(.., |post| matches!(post, Post::Notice(_))));
+            }
+        }
+        notices.retain(|notice| given.insert(crate::encode(notice)));
+        notices.into_iter().map(|notice| Errand::Post(vec![notice])).chain(errands).collect()
+    }
 }
 
 /// What earns a tail its room on the board.
@@ -240,8 +293,8 @@ pub enum Post {
         signer: PublicKey,
         signature: Signature,
     },
-    /// A node is about to post this tail, and its line may be slow. A sign-off waits longer while some of it is missing, so the
-    /// node repeats this for as long as a request is under way.
+    /// A node has this tail, and its line may be slow. A sign-off waits while some of it is missing. Before [`EVIDENCE_RULES`]
+    /// it does so only for a time, so the node repeats this for as long as a request is under way.
     Notice(Anchor),
 }
 

@@ -1,4 +1,4 @@
-//! Structures that gained fields with version 5 of the rules.
+//! Structures that gained fields with a later version of the rules.
 //!
 //! One that uses none of them keeps the bytes that it always had, and so its hash and its signatures. One that does says
 //! so in its own bytes, so journals and proofs are read with no schedule at hand. No value has two encodings.
@@ -10,33 +10,35 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{ArmVote, Block, Epoch, Header, Opening, Seal};
 
 /// Stands in front of the longer layout. No height, slot, epoch number or count of votes is this large.
-const MARK: [u8; 8] = [0xff; 8];
+pub const LAYOUT_MARK: [u8; 8] = [0xff; 8];
 
 fn malformed(why: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
 /// Gives a structure the layout `fields`, or `MARK`, `fields` and `added` if it has that.
+#[macro_export]
 macro_rules! marked_layout {
     ($name:ident { $($field:ident),+ } + $added:ident) => {
-        impl BorshSerialize for $name {
-            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        impl borsh::BorshSerialize for $name {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
                 let $name { $($field,)+ $added } = self;
                 match $added {
                     None => ($($field),+).serialize(writer),
-                    Some(added) => (MARK, $($field,)+ added).serialize(writer),
+                    Some(added) => ($crate::LAYOUT_MARK, $($field,)+ added).serialize(writer),
                 }
             }
         }
 
-        impl BorshDeserialize for $name {
-            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<$name> {
+        impl borsh::BorshDeserialize for $name {
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<$name> {
                 let start = <[u8; 8]>::deserialize_reader(reader)?;
-                if start != MARK {
-                    let ($($field),+) = BorshDeserialize::deserialize_reader(&mut start.chain(reader))?;
+                if start != $crate::LAYOUT_MARK {
+                    let whole = &mut std::io::Read::chain(&start[..], reader);
+                    let ($($field),+) = borsh::BorshDeserialize::deserialize_reader(whole)?;
                     return Ok($name { $($field,)+ $added: None });
                 }
-                let ($($field,)+ added) = BorshDeserialize::deserialize_reader(reader)?;
+                let ($($field,)+ added) = borsh::BorshDeserialize::deserialize_reader(reader)?;
                 Ok($name { $($field,)+ $added: Some(added) })
             }
         }

@@ -8,7 +8,9 @@ mod late;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::{Bench, Epoch, FragmentId, Header, Invalid, Report, Schedule, Seal, Slot, WitnessRule, bench};
+use crate::{
+    Bench, EVIDENCE_RULES, Epoch, FragmentId, Header, Invalid, Report, Schedule, Seal, Slot, WitnessRule, bench,
+};
 
 /// What a takeover is still waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +55,11 @@ pub fn passes_tails_on(schedule: &Schedule, slot: Slot) -> Result<bool, Invalid>
     Ok(schedule.rules(slot)? >= PASSING_ON_RULES)
 }
 
+/// Whether the leader of `opened` can pass on a tail of `slot`. So a chain that is stuck under older rules can adopt new ones, and keep its tail.
+pub fn leader_passes_on(schedule: &Schedule, slot: Slot, opened: Slot) -> Result<bool, Invalid> {
+    Ok(passes_tails_on(schedule, slot)? || schedule.rules(opened)? >= EVIDENCE_RULES)
+}
+
 /// The slots from `lowest` up to `slot` that the walk must look at. Any other is empty if the one above it was passed,
 /// since the same seals count for both and none of them armed it. This keeps a walk short after a long outage.
 fn turning_points(schedule: &Schedule, slot: Slot, lowest: Slot, seals: &[&Seal]) -> Result<BTreeSet<Slot>, Invalid> {
@@ -91,7 +98,7 @@ impl Counting {
             if floor.is_some_and(|floor| floor.closing) {
                 break;
             }
-            let Some(heard) = self.hear(schedule, looked_at, floor.is_some(), seals)? else { continue };
+            let Some(heard) = self.hear(schedule, slot, looked_at, floor.is_some(), seals)? else { continue };
             outcome.signed_off |= heard.signed_off;
             if !heard.signed_off && heard.witnesses.len() < heard.rule.seals {
                 outcome.short_handed = Some(looked_at);
@@ -125,6 +132,7 @@ impl Counting {
     fn hear<'a>(
         self,
         schedule: &Schedule,
+        opened: Slot,
         slot: Slot,
         has_floor: bool,
         seals: &[&'a Seal],
@@ -155,9 +163,10 @@ impl Counting {
             let uncounted =
                 seals.iter().filter(|seal| duty.witnesses.contains(&seal.signer) && slot < seal.covers_from);
             heard.passed_on.extend(uncounted.filter_map(|seal| seal.report(slot)));
+        }
+        if heard.signed_off && leader_passes_on(schedule, slot, opened)? {
             let leads = |seal: &Seal| schedule.duty(seal.slot).is_ok_and(|next| next.leader == seal.signer);
-            let passed_on =
-                seals.iter().filter(|seal| heard.signed_off && leads(seal)).flat_map(|seal| &seal.passed_on);
+            let passed_on = seals.iter().filter(|seal| leads(seal)).flat_map(|seal| &seal.passed_on);
             heard.passed_on.extend(passed_on.filter(|report| report.tip.slot == slot));
         }
         Ok(Some(heard))

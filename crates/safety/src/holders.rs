@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use tidewater_rules::{
     Basis, Fragment, GatewayId, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal, Slot, Vote,
-    walk::{passes_tails_on, walk},
+    walk::{leader_passes_on, passes_tails_on, walk},
 };
 
 use crate::{Chain, Core, MAX_REPORTS, Seen, Validity, voter::report};
@@ -120,9 +120,10 @@ impl Core {
         let is_open = |tail: &&Report| tail.tip.position() > seal.floor.position() && tail.tip.slot < seal.slot;
         for tail in self.tails.iter().flatten().filter(|_| seal.signed_off_below >= below).filter(is_open) {
             let (slot, reports) = (tail.tip.slot, &mut seal.reports);
-            if passes_tails_on(&self.schedule, slot) == Ok(true) {
+            if leader_passes_on(&self.schedule, slot, seal.slot) == Ok(true) {
                 seal.passed_on.extend(self.leads(seal.slot).then(|| tail.clone()));
-            } else if self.witnesses(slot) && slot >= seal.covers_from {
+            }
+            if passes_tails_on(&self.schedule, slot) != Ok(true) && self.witnesses(slot) && slot >= seal.covers_from {
                 // It denies no receipt that it has given, and so has given none for a rival.
                 match reports.binary_search_by_key(&slot, |own| own.tip.slot) {
                     Ok(own) if chain.descends(&tail.tip.hash(), &reports[own].tip.id()) => reports[own] = tail.clone(),

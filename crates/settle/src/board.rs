@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
-use tidewater_rules::{Anchor, Board, Errand, Notes, POST_BYTES, Post, Verify};
+use tidewater_rules::{Anchor, Board, Errand, Notes, POST_BYTES, Post, Slot, Verify};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
@@ -79,18 +79,18 @@ impl Tasks<'_> {
         let mut errands = std::mem::take(&mut *self.shared.errands.lock());
         if board.ordered.is_some() && self.log.checkpoint().position() > board.finalized {
             let (log, board) = (self.log.clone(), board.clone());
-            match spawn_blocking(move || board.final_posts(|after| log.read_after(after, POST_BYTES))).await {
-                // On a slow line, even a short tail ahead of its notice would outlast the grace period.
+            match spawn_blocking(move || board.final_posts(|after| log.intact_after(after, POST_BYTES))).await {
                 Ok(Ok(posts)) => errands.insert(0, Errand::Post(posts)),
                 Ok(Err(error)) => tracing::warn!(%error, "cannot read the final log for a sign-off"),
                 Err(_) => {}
             }
         }
         let mut has_worked = false;
-        for errand in errands {
+        for errand in Errand::evidence_first(errands) {
             has_worked |= match errand {
                 Errand::Post(posts) => self.post_on_board(posts).await?,
                 Errand::Keep(_) => false,
+                Errand::Order { slot, round } => self.raise_order(slot, round).await?,
                 Errand::Fetch(wanted) => {
                     let (mut fragments, schedule) = (self.shared.client.posted(wanted).await?, self.shared.schedule());
                     fragments.retain(|fragment| {
@@ -104,6 +104,16 @@ impl Tasks<'_> {
             };
         }
         Ok(has_worked)
+    }
+
+    async fn raise_order(&self, slot: Slot, round: u64) -> Result<bool, Error> {
+        let order = StallRequest::sign_off(self.shared.schedule().chain(), &self.shared.config.key, slot, round);
+        match self.shared.client.submit(&Request::Stall(order)).await {
+            Ok(_) => tracing::warn!(slot = slot.0, "raised the operator's order for a sign-off, which was too low"),
+            Err(Error::Rejected(_)) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        Ok(true)
     }
 
     async fn repeat_notice(&self, anchor: Option<Anchor>) -> std::convert::Infallible {

@@ -1,10 +1,14 @@
 //! The ledger's board: operators' orders, the nodes' visits, and what a sign-off owes to those who came.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+};
 
 use tidewater_inbox::{Command, Request, StallRequest};
 use tidewater_protocol::{Input, Machine, Message};
-use tidewater_rules::{Board, Epoch, Errand, Position, Post, Slot};
+use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Epoch, Errand, Position, Post, Slot};
 
 use crate::{
     Action, Lie,
@@ -22,6 +26,16 @@ pub struct Visits {
     orders: Vec<(usize, Slot)>,
     /// The highest slot that each host's operator has ever ordered.
     given: BTreeMap<usize, Slot>,
+    /// The highest slot that each of those hosts had armed at its operator's last order.
+    armed_at_order: BTreeMap<usize, Slot>,
+    /// The highest slot to which each has raised that order, as far as it had the right to.
+    raised: BTreeMap<usize, Slot>,
+    /// The position and the log's length of each certificate that the board has taken since the last sign-off.
+    shown: BTreeSet<(Position, u64)>,
+    /// The end of what the pending sign-off lacks, and since when.
+    missing: Option<(Position, u64)>,
+    /// How far operators have given that up.
+    given_up: Position,
     /// Each with its host and that host's life.
     errands: Vec<(usize, u32, Errand)>,
     /// For each host: its checkpoint, since when it has had that, and whether it last found the board in use.
@@ -36,7 +50,39 @@ impl World<'_> {
         let Some(slot) = slot else { return };
         self.visits.orders.push((host, slot));
         self.visits.given.entry(host).and_modify(|given| *given = slot.max(*given)).or_insert(slot);
+        self.visits.armed_at_order.insert(host, self.armed_by(host).max().unwrap_or_default());
         self.hand_in_orders();
+    }
+
+    fn armed_by(&self, host: usize) -> impl Iterator<Item = Slot> {
+        self.oracle.handoffs.armed_by.iter().filter(move |(_, by)| *by == host).map(|(slot, _)| *slot)
+    }
+
+    /// A gateway may raise only an order of its own operator's, and to no slot that it has armed since, or beyond.
+    fn judge_raise(&mut self, host: usize, slot: Slot) {
+        let has_armed_none = |before: &Slot| self.armed_by(host).all(|armed| armed <= *before || armed > slot);
+        if self.visits.first_ordered_at.is_some() && self.visits.armed_at_order.get(&host).is_some_and(has_armed_none) {
+            self.visits.raised.entry(host).and_modify(|raised| *raised = slot.max(*raised)).or_insert(slot);
+        } else if !self.hosts[host].lied {
+            self.oracle.violation(format!("node {host} ordered a sign-off of slot {slot} without its operator"));
+        }
+    }
+
+    /// Those who have ordered a sign-off give up what it lacks, once they have waited for that in vain.
+    fn give_up_missing(&mut self) {
+        let Board { missing, round, .. } = self.board();
+        self.visits.missing.take_if(|(end, _)| missing.as_ref().is_none_or(|missing| missing.end != *end));
+        let Some(missing) = missing else { return };
+        let (end, since) = *self.visits.missing.get_or_insert((missing.end, self.time));
+        if self.time >= since + self.plan.patience_ms * 1_000 {
+            for host in Vec::from_iter(self.visits.given.keys().copied()) {
+                if self.ask(StallRequest::give_up(self.ledger.schedule.chain(), &self.hosts[host].key, end, round)) {
+                    self.trace(format_args!("operator {host} gives up {missing}"));
+                    self.oracle.count("order to give up");
+                    self.visits.given_up = self.visits.given_up.max(end);
+                }
+            }
+        }
     }
 
     /// Whether a status names a slot above all that operators have ordered so far.
@@ -73,6 +119,9 @@ impl World<'_> {
     }
 
     pub fn queue_errand(&mut self, index: usize, mut errand: Errand) {
+        if let Errand::Order { slot, .. } = errand {
+            self.judge_raise(index, slot);
+        }
         let host = &mut self.hosts[index];
         if let Errand::Keep(notes) = errand {
             host.disk.folder.keep(self.time, notes.clone());
@@ -105,13 +154,28 @@ impl World<'_> {
                         Post::Tail { .. } | Post::Notice(_) => "tail posted",
                         Post::Halt { .. } => "halt posted",
                     };
+                    let shown = match &post {
+                        Post::Tail { anchor: Anchor::Certificate(shown), .. }
+                        | Post::Notice(Anchor::Certificate(shown)) => {
+                            Some((shown.position(), shown.header.end_index()))
+                        }
+                        _ => None,
+                    };
                     if !self.ask(StallRequest::Post(post)) {
                         break;
                     }
+                    self.visits.shown.extend(shown);
                     self.oracle.count(path);
                 }
             }
             Errand::Keep(_) => {}
+            Errand::Order { slot, round } => {
+                if self.ask(StallRequest::sign_off(self.ledger.schedule.chain(), &self.hosts[index].key, slot, round)) {
+                    self.trace(format_args!("node {index} raises its order to slot {slot}"));
+                    self.oracle.count("order raised");
+                    self.visits.ordered_at = self.visits.ordered_at.or(self.board().ordered.map(|_| self.time));
+                }
+            }
             Errand::Fetch(wanted) => {
                 self.oracle.count("tail from the board");
                 self.happen(Happening::Input(index, Input::Posted(self.ledger.state.posted(&wanted)).into()));
@@ -124,9 +188,10 @@ impl World<'_> {
         self.hand_in_orders();
         for (index, life, errand) in std::mem::take(&mut self.visits.errands) {
             if self.hosts[index].is_online() && self.hosts[index].life == life {
-                self.run_errand(index, errand);
+                Errand::evidence_first(vec![errand]).into_iter().for_each(|errand| self.run_errand(index, errand));
             }
         }
+        self.give_up_missing();
         _ = self.ledger.state.apply(Command::Stall(StallRequest::Tick), self.unix_ms());
         let board = Arc::new(self.board());
         self.judge_sign_off(&board);
@@ -163,7 +228,8 @@ impl World<'_> {
             Vec::from_iter(board.holders().map(|vote| vote.signer))
         ));
         let last = sign_off.below - 1;
-        let has_ordered = |id| self.visits.given.get(&self.host_of(id)).is_some_and(|given| *given >= last);
+        let Visits { given, raised, .. } = &self.visits;
+        let has_ordered = |id| given.get(&self.host_of(id)).max(raised.get(&self.host_of(id))) >= Some(&last);
         let is_ordered =
             |set: &Epoch| set.members.iter().filter(|member| has_ordered(member.id)).count() >= set.quorum();
         if !self.ledger.schedule.epoch(last).is_ok_and(is_ordered) {
@@ -172,6 +238,13 @@ impl World<'_> {
         self.oracle.signed_off_below = sign_off.below;
         self.oracle.outcome.grace_ms += (self.time - ordered_at) / 1_000;
         let kept = self.oracle.fragments.get(&sign_off.floor.hash).map_or(0, |(floor, _)| floor.header().end_index());
+        let (shown, given_up) = (std::mem::take(&mut self.visits.shown), std::mem::take(&mut self.visits.given_up));
+        let is_lost = |(at, length): &(Position, u64)| sign_off.drops(*at) && *length > kept && *at > given_up;
+        if let Some((at, _)) = shown.into_iter().find(is_lost)
+            && self.ledger.schedule.rules(last).is_ok_and(|rules| rules >= EVIDENCE_RULES)
+        {
+            self.oracle.violation(format!("the sign-off dropped {at:?}, which it knew of and nobody had given up"));
+        }
         for (index, host) in self.hosts.iter().enumerate() {
             let Some(process) = host.process.as_ref().filter(|_| host.reached_ledger_through(ordered_at..self.time))
             else {

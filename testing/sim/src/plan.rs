@@ -178,6 +178,8 @@ pub struct Plan {
     /// The share of new transactions that name a predecessor, where the rules let them. At 100 each connection is one chain.
     /// Below that, some name a transaction of another connection.
     pub successors_percent: u32,
+    /// How long operators let a sign-off wait for the same part of the log before they give that up.
+    pub patience_ms: u64,
     /// All faults that have an end are undone by this time.
     pub heal_ms: u64,
     pub faults: Vec<Fault>,
@@ -209,6 +211,7 @@ impl Plan {
             claim_blocks: 5,
             bursts_per_s: 5,
             successors_percent: 0,
+            patience_ms: 3_000,
             heal_ms: 10 * SLOT_MS,
             faults: Vec::new(),
             faults_at_resize: Vec::new(),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tidewater_rules::{
-    ChainId, Hash, Invalid, Post, PublicKey, Purpose, Schedule, SecretKey, Signature, Slot, Verify, encode,
+    ChainId, Hash, Invalid, Position, Post, PublicKey, Purpose, Schedule, SecretKey, Signature, Slot, Verify, encode,
 };
 
 use crate::{Rejection, rejection::ensure};
@@ -21,27 +21,44 @@ pub enum StallRequest {
     },
     /// A second of a grace period has passed. Only the ledger's leader proposes this.
     Tick,
+    /// An operator's further order: the sign-off is to do without what is missing up to this fragment.
+    GiveUp {
+        through: Position,
+        round: u64,
+        signer: PublicKey,
+        signature: Signature,
+    },
 }
 
 fn digest(slot: Slot, round: u64) -> Hash {
     Hash::tagged("sign-off", &(slot, round))
 }
 
+fn give_up_digest(through: Position, round: u64) -> Hash {
+    Hash::tagged("give-up", &(through, round))
+}
+
 impl StallRequest {
+    pub fn give_up(chain: &ChainId, key: &SecretKey, through: Position, round: u64) -> StallRequest {
+        let signature = key.sign(Purpose::Ledger, chain, &give_up_digest(through, round).0);
+        StallRequest::GiveUp { through, round, signer: key.public(), signature }
+    }
+
     pub fn sign_off(chain: &ChainId, key: &SecretKey, slot: Slot, round: u64) -> StallRequest {
         let signature = key.sign(Purpose::Ledger, chain, &digest(slot, round).0);
         StallRequest::SignOff { slot, round, signer: key.public(), signature }
     }
 
     pub(crate) fn check(&self, schedule: &Schedule) -> Result<(), Rejection> {
-        match self {
-            StallRequest::Tick => Err(Rejection::Invalid("only the ledger keeps its time".into())),
-            StallRequest::Post(post) => Ok(post.verify(schedule)?),
-            StallRequest::SignOff { slot, round, signer, signature } => {
-                let is_signed = signer.verify(Purpose::Ledger, schedule.chain(), &digest(*slot, *round).0, signature);
-                ensure(is_signed, Invalid::Signature.into())
+        let (digest, signer, signature) = match self {
+            StallRequest::Tick => return Err(Rejection::Invalid("only the ledger keeps its time".into())),
+            StallRequest::Post(post) => return Ok(post.verify(schedule)?),
+            StallRequest::SignOff { slot, round, signer, signature } => (digest(*slot, *round), signer, signature),
+            StallRequest::GiveUp { through, round, signer, signature } => {
+                (give_up_digest(*through, *round), signer, signature)
             }
-        }
+        };
+        ensure(signer.verify(Purpose::Ledger, schedule.chain(), &digest.0, signature), Invalid::Signature.into())
     }
 }
 

@@ -1,5 +1,8 @@
 //! The board: announcements, orders, and what a sign-off keeps and refuses.
 
+#[path = "board/missing.rs"]
+mod missing;
+
 use std::sync::Arc;
 
 use tidewater_inbox::{Command, MAX_UNCERTIFIED_BYTES, Outcome, Rejection, Request, StallRequest};
@@ -11,6 +14,8 @@ use crate::world::{World, key};
 
 const GATEWAYS: u32 = 24;
 const QUORUM: u32 = 14;
+/// The last version under which a timer ends the wait for an upload.
+const TIMED_RULES: u32 = tidewater_rules::EVIDENCE_RULES - 1;
 
 impl World {
     /// Slot 1 has settled, and slot 2 has this many fragments that the ledger lacks.
@@ -217,7 +222,7 @@ fn a_final_fragment_beats_a_longer_saved_rival() {
 
 #[test]
 fn the_grace_period_starts_anew_when_more_of_the_log_comes_or_the_ledger_was_down() {
-    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 3);
+    let (mut world, tail) = World::stalled(TIMED_RULES, 3);
     world.order_as_quorum(Slot(2));
     for length in 1..=3 {
         world.tick(4);
@@ -275,7 +280,7 @@ fn a_tail_stays_on_the_board_when_its_holder_has_died_and_through_a_second_sign_
 #[test]
 fn a_sign_off_waits_for_a_large_fragment_that_is_on_its_way() {
     for (is_final, arrives) in [(true, true), (false, true), (true, false), (false, false)] {
-        let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 0);
+        let (mut world, _) = World::stalled(TIMED_RULES, 0);
         let large = |nonce| Transaction::sign(&world.chain, &key(100), nonce, Slot(9), &[0; 120_000]).unwrap();
         let fragment = world.extend(&Vec::from_iter((0..4).map(large)));
         let anchor = match is_final {
@@ -300,7 +305,7 @@ fn a_sign_off_waits_for_a_large_fragment_that_is_on_its_way() {
 #[test]
 fn a_sign_off_waits_for_the_slowest_line_and_for_false_notices_only_as_long_as_for_one_fragment() {
     for arrives in [true, false] {
-        let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 0);
+        let (mut world, _) = World::stalled(TIMED_RULES, 0);
         let chain = world.chain;
         let large = |nonce| Transaction::sign(&chain, &key(100), nonce, Slot(9), &[0; 120_000]).unwrap();
         let tail = Vec::from_iter((0..8).map(|n| world.extend(&Vec::from_iter((4 * n..4 * n + 4).map(large)))));
@@ -328,7 +333,7 @@ fn a_sign_off_waits_for_the_slowest_line_and_for_false_notices_only_as_long_as_f
 #[test]
 fn a_false_notice_gains_no_time_from_earlier_uploads_and_little_from_a_trickle() {
     for trickles in [false, true] {
-        let (mut world, mut tail) = World::stalled(crate::GENESIS_VERSION, 60);
+        let (mut world, mut tail) = World::stalled(TIMED_RULES, 60);
         let chain = world.chain;
         let large = |nonce| Transaction::sign(&chain, &key(101), nonce, Slot(9), &[0; 120_000]).unwrap();
         tail.extend((0..8).map(|n| world.extend(&Vec::from_iter((4 * n..4 * n + 4).map(large)))));

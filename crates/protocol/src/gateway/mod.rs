@@ -17,6 +17,7 @@ mod generations;
 mod impasse;
 mod inquest;
 mod lagging;
+mod mandate;
 mod outbox;
 mod overdue;
 mod pacemaker;
@@ -101,6 +102,7 @@ pub(crate) struct Gateway {
     receipts: ReceiptSender,
     candidate: Candidate,
     inquest: Inquest,
+    mandate: mandate::Mandate,
     register: generations::Register,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
@@ -147,6 +149,7 @@ impl Gateway {
             receipts: ReceiptSender::new(witnessed),
             candidate: Candidate::default(),
             inquest: Inquest::default(),
+            mandate: mandate::Mandate::default(),
             register: generations::Register::default(),
             logged: Fading::default(),
             arrears: Arrears::default(),

@@ -6,13 +6,14 @@ use tidewater_safety::Voter;
 use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR};
 use crate::{
     Status,
-    context::{Context, MS},
+    context::MS,
     node::{BEHIND, Base},
 };
 
 impl Gateway {
     /// The last slot in which, as far as it has heard, any gateway can have signed.
-    fn highest_wish(&self, ctx: &Context, forgettable: Slot) -> Slot {
+    fn highest_wish(&self, base: &Base) -> Slot {
+        let (ctx, forgettable) = (&base.ctx, self.forgettable(base).unwrap_or_default());
         let (own, wishes) = match &self.standing {
             Standing::Voting(voter) => {
                 (voter.votes().wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
@@ -23,11 +24,13 @@ impl Gateway {
         };
         // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
         let credible = rejoin::credible(ctx, &self.roster, wishes.clone()).max(forgettable);
-        wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
+        wishes.into_iter().filter(|wish| *wish <= credible).fold(own.max(base.chain.running()), Slot::max)
     }
 
     /// If so many gateways are starting without a record that only the schedule bounds their votes, the slot to sign off.
-    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base, highest_wish: Slot) -> Option<Slot> {
+    ///
+    /// Only operators may decide that those it does not hear are gone too, so only for them does it `guess` that.
+    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base, highest_wish: Slot, guess: bool) -> Option<Slot> {
         let slots = || chain.running()..=highest_wish;
         let (is_remembered, own, signed_off_below) = match &self.standing {
             Standing::Voting(voter) => {
@@ -50,7 +53,7 @@ impl Gateway {
             if Some(id) == ctx.me { own.is_some() } else { self.roster.has_record(ctx, id, Slot::MAX) == Some(false) }
         };
         ctx.schedule.epoch(chain.running()).ok()?;
-        let is_sure = signed_off_below > chain.running()
+        let is_sure = (guess && signed_off_below > chain.running())
             || rejoin::sets(ctx, slots())
                 .any(|set| set.members.iter().filter(|member| has_none(member.id)).count() >= set.quorum());
         let furthest = own.max(self.roster.forgotten()).filter(|_| is_sure && !is_remembered)?;
@@ -84,18 +87,31 @@ impl Gateway {
 
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
     fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
+        if let Some((missing, ordered)) = base.ctx.board.missing.as_ref().zip(base.ctx.board.ordered) {
+            return Some(format!(
+                "a node to bring {missing}, or for orders to give that up, in the sign-off of slot {ordered}"
+            ));
+        }
         match self.voter().filter(|_| self.hears_quorum) {
             Some(voter) => impasse::find(base, &self.roster, voter, top),
             None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
         }
     }
 
+    /// The slot that a sign-off has to reach for the gateways that are up to go on.
+    pub(super) fn slot_to_sign_off(&self, base: &Base) -> Option<Slot> {
+        let top = self.highest_wish(base);
+        match self.voter().filter(|_| self.hears_quorum) {
+            Some(voter) => impasse::slot(base, &self.roster, voter, top),
+            None => self.forgotten_up_to(base, top, false),
+        }
+    }
+
     pub fn describe(&self, base: &Base, status: &mut Status) {
         let (ctx, running) = (&base.ctx, base.chain.running());
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
-        let forgettable = self.forgettable(base).unwrap_or_default();
-        let highest_wish = self.highest_wish(ctx, forgettable).max(running);
-        status.highest_wish = highest_wish.max(self.forgotten_up_to(base, highest_wish).unwrap_or_default());
+        let highest_wish = self.highest_wish(base);
+        status.highest_wish = highest_wish.max(self.forgotten_up_to(base, highest_wish, true).unwrap_or_default());
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting();

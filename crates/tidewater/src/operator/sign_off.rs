@@ -9,7 +9,7 @@ use tidewater_client::{
 };
 use tidewater_inbox::{Rejection, Request, StallRequest};
 use tidewater_ledger_client::{Client as Ledger, Error};
-use tidewater_rules::{Board, Slot};
+use tidewater_rules::{Board, Missing, Position, Slot};
 
 use super::NodeArgs;
 
@@ -23,26 +23,54 @@ pub struct Args {
     /// Only show who is missing and what may be lost.
     #[arg(long)]
     dry_run: bool,
+    /// Go on without what the ledger knows of and lacks, up to this fragment. The command names it once a sign-off waits for that.
+    #[arg(long, value_name = "SLOT.SEQUENCE", value_parser = position)]
+    give_up: Option<Position>,
 }
 
-pub async fn run(Args { node, slot, dry_run }: Args) -> Result<()> {
+fn position(text: &str) -> Result<Position> {
+    let (slot, sequence) = text.split_once('.').context("a fragment is named like 12.345")?;
+    Ok(Position { slot: slot.parse()?, sequence: sequence.parse()? })
+}
+
+pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
     let config = node.gateway()?;
     let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?);
     let rpc = Rpc::new(&config.api.local_url())?;
     let status = rpc.status().await?;
     eprintln!("{}\n\n{}\n", situation(&status), consequences(slot));
+    let (chain, ledger) = (genesis.chain(), Ledger::new(genesis));
     if dry_run {
+        match ledger.board().await {
+            Ok(board) => board.missing.iter().for_each(|missing| println!("{}", choice(&board, missing))),
+            Err(error) => eprintln!("The ledger cannot say what a sign-off lacks: {error}"),
+        }
         return Ok(());
     }
-    let (chain, ledger) = (genesis.chain(), Ledger::new(genesis));
     let read_board = async || ledger.board().await.context("a sign-off needs the ledger, so nothing was ordered");
     let mut board = read_board().await?;
-    if !is_past(&board, slot) {
+    if let Some(through) = give_up.filter(|_| !is_past(&board, slot)) {
+        let missing = board.missing.as_ref().filter(|_| board.ordered >= Some(slot));
+        let missing =
+            missing.with_context(|| format!("no sign-off of slot {slot} lacks anything, so nothing was given up"))?;
+        ensure!(
+            through >= missing.end,
+            "more is missing than that, so nothing was given up.\n{}",
+            choice(&board, missing)
+        );
+        let beyond = if through > missing.end { ", and whatever else is missing up to that fragment" } else { "" };
+        eprintln!("This gives up {missing}{beyond}.");
+        if stdin().is_terminal() {
+            ask("Lose that for good?")?;
+        }
+        let order = StallRequest::give_up(&chain, &key, through, board.round);
+        board = submit(&ledger, order, slot).await?;
+    } else if !is_past(&board, slot) {
         // Once a quorum has ordered, the others may find their gateways no longer waiting.
         let is_wanted = status.waiting_for.is_some() || board.ordered >= Some(slot) || slot < status.slot;
         ensure!(is_wanted, "{} is not waiting, so nothing was ordered", status.name);
         if stdin().is_terminal() {
-            ask(slot)?;
+            ask(&format!("Sign off slot {slot}?"))?;
             let now = rpc.status().await?;
             ensure!(
                 now.waiting_for.is_some() || now.slot == status.slot,
@@ -50,14 +78,39 @@ pub async fn run(Args { node, slot, dry_run }: Args) -> Result<()> {
             );
         }
         let order = StallRequest::sign_off(&chain, &key, slot, board.round);
-        let outcome = ledger.submit(&Request::Stall(order)).await;
-        board = ledger.board().await.context("the order may not have arrived, so run the command again")?;
-        if !is_past(&board, slot) && outcome != Err(Error::Rejected(Rejection::NothingNew)) {
-            outcome?;
-        }
+        board = submit(&ledger, order, slot).await?;
     }
     println!("{}", progress(&board, slot));
     Ok(())
+}
+
+/// Gives the board as it is afterwards.
+async fn submit(ledger: &Ledger, order: StallRequest, slot: Slot) -> Result<Board> {
+    let outcome = ledger.submit(&Request::Stall(order)).await;
+    let board = ledger.board().await.context("the order may not have arrived, so run the command again")?;
+    if !is_past(&board, slot) && outcome != Err(Error::Rejected(Rejection::NothingNew)) {
+        outcome?;
+    }
+    Ok(board)
+}
+
+/// What a sign-off lacks, and what operators can do about it.
+fn choice(board: &Board, missing: &Missing) -> String {
+    let (Position { slot, sequence }, orders) = (missing.end, missing.given_up_by.len());
+    let outlook = if missing.is_offered {
+        let count = board.fragments.len();
+        format!(
+            "A node has offered to bring it. The ledger has {count} fragments so far, and more come while that node uploads."
+        )
+    } else {
+        "No node has offered to bring it. Start every node that may hold it.".into()
+    };
+    [
+        format!("The sign-off waits for {missing}. {outlook}"),
+        format!("Orders to give it up: {orders}."),
+        format!("Only if it will never come, a quorum must run this command again with --give-up {slot}.{sequence}"),
+    ]
+    .join("\n")
 }
 
 fn is_past(board: &Board, slot: Slot) -> bool {
@@ -74,11 +127,12 @@ fn progress(board: &Board, slot: Slot) -> String {
     } else {
         "The ledger waits for a quorum."
     };
-    format!("Orders to sign off slot {slot}, with this one: {orders}. {next}")
+    let lacking = board.missing.as_ref().map(|missing| format!("\n{}", choice(board, missing))).unwrap_or_default();
+    format!("Orders to sign off slot {slot}, with this one: {orders}. {next}{lacking}")
 }
 
-fn ask(slot: Slot) -> Result<()> {
-    eprint!("Sign off slot {slot}? Type yes: ");
+fn ask(question: &str) -> Result<()> {
+    eprint!("{question} Type yes: ");
     stderr().flush()?;
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;

@@ -3,10 +3,10 @@
 use std::{fs, path::Path, time::Duration};
 
 use rustix::process::Signal;
-use tidewater_client::{Fate, Level, Promise, Rpc, keys, wire::Status};
-use tidewater_inbox::{Query, Standing};
+use tidewater_client::{Fate, Level, Promise, Rpc, keys, read_genesis, wire::Status};
+use tidewater_inbox::{Query, Request, StallRequest, Standing};
 use tidewater_node::Role;
-use tidewater_rules::SecretKey;
+use tidewater_rules::{Anchor, Backing, Post, SecretKey, Transaction};
 
 use crate::harness::*;
 
@@ -175,19 +175,18 @@ async fn a_witness_that_was_away_claims_for_a_user_whose_gateway_is_gone_for_goo
     assert_eq!(reader.balance(user.public()).await.unwrap().1, stake / 100);
 }
 
-#[tokio::test]
-async fn a_final_promise_that_was_lost_with_every_disk_is_paid_by_its_checkpoints_signers() {
+async fn final_and_on_no_disk(user: &SecretKey) -> (Bench, Transaction, Promise) {
     // The chain waits out its schedule after such a loss.
     let mut bench = Bench::planned(8, 0, |plan| (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (4, 8));
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
-    let (gateways, replicas, user) = (names(&bench, Role::Gateway), names(&bench, Role::Ledger), keys::generate());
+    let (gateways, replicas) = (names(&bench, Role::Gateway), names(&bench, Role::Ledger));
     ready(&bench.node(&gateways[0]).api).await;
     let client = bench.client(&gateways[0]);
-    client.send(&user, 0, b"before", Level::Settled).await.unwrap();
+    client.send(user, 0, b"before", Level::Settled).await.unwrap();
     for replica in &replicas {
         bench.stop(replica, Signal::KILL).await;
     }
-    let transaction = client.sign(&user, 1, b"victim").await.unwrap();
+    let transaction = client.sign(user, 1, b"victim").await.unwrap();
     let promise = client.submit(&transaction, Level::Final).await.unwrap();
     assert_eq!(promise.level(), Level::Final);
 
@@ -195,6 +194,57 @@ async fn a_final_promise_that_was_lost_with_every_disk_is_paid_by_its_checkpoint
         destroy(&mut bench, name).await;
     }
     replicas.iter().chain(&gateways).for_each(|name| bench.restart(name));
+    (bench, transaction, promise)
+}
+
+/// Its certificate comes from one who only pretends to have the entry.
+#[tokio::test]
+async fn a_sign_off_waits_for_a_final_entry_until_operators_give_it_up() {
+    let (bench, _, promise) = final_and_on_no_disk(&keys::generate()).await;
+    let gateways = names(&bench, Role::Gateway);
+    let Backing::Certificate { certificate, .. } = promise.backing.clone() else { panic!("it has not settled") };
+    ledger_runs(&bench.cluster.genesis).await;
+    let waiting_for = async |name: &str| Rpc::new(&bench.node(name).api).unwrap().status().await.ok()?.waiting_for;
+    for name in &gateways {
+        eventually("the gateway waits", async || waiting_for(name).await).await;
+    }
+    let ledger = tidewater_ledger_client::Client::new(read_genesis(&bench.cluster.genesis).unwrap());
+    let slot = eventually("the board is shown", async || ledger.board().await.ok()).await.end_slot - 1;
+    let dir = bench.folder.path();
+    let line = |name: &str, more: &str| format!("sign-off --config nodes/{name}/config.toml --slot {slot}{more}");
+    let order = async |name: &str, more: &str| {
+        let is_taken = async || command(dir, &line(name, more)).output().unwrap().status.success().then_some(());
+        eventually("the order is taken", is_taken).await;
+    };
+    order(&gateways[0], "").await;
+    let notice = Request::Stall(StallRequest::Post(Post::Notice(Anchor::Certificate(certificate.clone()))));
+    let is_noticed = async || {
+        _ = ledger.submit(&notice).await;
+        ledger.board().await.ok().filter(|board| board.noticed.contains(&certificate.header.id()))
+    };
+    eventually("the notice is taken", is_noticed).await;
+    for name in &gateways[1..] {
+        order(name, "").await;
+    }
+
+    let (lacked, end) = (format!("the final entry {}", promise.index), certificate.position());
+    let give_up = format!(" --give-up {}.{}", end.slot, end.sequence);
+    eventually("the status names it", async || waiting_for(&gateways[0]).await.filter(|it| it.contains(&lacked))).await;
+    let dry_run = async || Some(succeeds(dir, &line(&gateways[0], " --dry-run"))).filter(|said| !said.is_empty());
+    let said = eventually("the command names it", dry_run).await;
+    assert!(said.contains(&lacked) && said.contains(&give_up), "{said}");
+    fails(dir, &line(&gateways[0], " --give-up 0.0"), "so nothing was");
+    for name in &gateways[..6] {
+        assert!(eventually("the board is shown", async || ledger.board().await.ok()).await.sign_offs.is_empty());
+        order(name, &give_up).await;
+    }
+    sign_off(&bench, &Vec::from_iter(&gateways)).await;
+}
+
+#[tokio::test]
+async fn a_final_promise_that_was_lost_with_every_disk_is_paid_by_its_checkpoints_signers() {
+    let (bench, transaction, promise) = final_and_on_no_disk(&keys::generate()).await;
+    let gateways = names(&bench, Role::Gateway);
     sign_off(&bench, &Vec::from_iter(&gateways)).await;
     let client = bench.client(&gateways[0]);
     let fate = async || client.fate(&promise).await.ok().filter(|fate| *fate == Fate::Lost);

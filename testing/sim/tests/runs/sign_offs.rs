@@ -1,7 +1,7 @@
 //! What a sign-off must keep.
 
 use tidewater_rules::LATEST_RULES;
-use tidewater_sim::{Action::*, Lie as L, Plan, Target::*, run};
+use tidewater_sim::{Action::*, Lie as L, Mix, Plan, Target::*, run};
 
 use crate::{CHAINS, count, each_seed};
 
@@ -252,4 +252,78 @@ fn statuses_count_the_lost_disks_soon_after_a_partition_has_ended() {
             .with(1_000, Hosts(&[1, 2, 3, 4, 5, 6]), Wipe, Some(500))
             .with(healed_ms + 150, All, SignOffHighest, None)
     });
+}
+
+/// A quorum has lost its disks, and the operators look before the partition that hides this has ended. It ends before or after
+/// their sign-off takes effect.
+#[test]
+fn one_order_is_enough_though_a_partition_hid_the_lost_disks() {
+    let outcomes = each_seed(4, |seed| {
+        let (version, for_ms) = ([5, LATEST_RULES][seed as usize % 2], [3_100, 10_000][seed as usize / 2]);
+        Plan { version, lookahead_slots: 12, epoch_slots: 4, bursts_per_s: 1, heal_ms: 11_000, ..Plan::calm(seed, 10) }
+            .with(900, Hosts(&[0, 1]), Partition, Some(for_ms))
+            .with(1_000, Hosts(&[0, 1, 2, 3, 4, 5, 6]), Wipe, Some(500))
+            .with(3_990, All, SignOffHighest, None)
+    });
+    assert!(outcomes.iter().all(|run| run.counts["order raised"] >= 7));
+}
+
+/// Campaigns found these, in which the order comes just as a partition ends.
+#[test]
+fn one_order_is_enough_in_the_seeds_that_needed_two() {
+    let seeds = [1_100_007_462, 1_100_002_151, 1_100_004_874];
+    each_seed(3, |place| Plan { version: 5, ..Plan::of(seeds[place as usize], Mix::Losses) });
+}
+
+/// Only a follower has the last final entries. It crashes after the first operator's order, and is back long after the last one's.
+#[test]
+fn a_sign_off_waits_for_a_holder_that_it_has_heard_of() {
+    let outcomes = each_seed(2, |seed| {
+        let plan = Plan { followers: 1, lookahead_slots: 12, epoch_slots: 4, ..Plan::calm(seed, 8) };
+        Plan { version: LATEST_RULES, patience_ms: 100_000, heal_ms: 45_000, ..plan }
+            .with(2_500, All, LedgerDown, Some(5_500))
+            .with(7_000, Gateways(8), Wipe, Some(500))
+            .with(11_000, Hosts(&[0]), SignOffHighest, None)
+            .with(14_000, Followers(1), BackUp, Some(30_000))
+            .with(15_000, Gateways(8), SignOffHighest, None)
+    });
+    assert!(outcomes.iter().all(|run| run.grace_ms > 29_000) && count(&outcomes, "order to give up") == 0);
+}
+
+/// All who hold the last saved fragments are destroyed, while other gateways have given out promises for them.
+#[test]
+fn a_loss_that_gateways_know_of_takes_a_further_order() {
+    let outcomes = each_seed(3, |seed| {
+        Plan {
+            version: LATEST_RULES,
+            bursts_per_s: 200,
+            lookahead_slots: 12,
+            epoch_slots: 4,
+            heal_ms: 8_000,
+            ..Plan::calm(seed, 16)
+        }
+        .with(1_000, LeaderAndWitnesses(10), Wipe, Some(500))
+        .with(5_000, All, SignOffHighest, None)
+    });
+    assert!(count(&outcomes, "order to give up") > 0 && count(&outcomes, "saved fragment signed off") > 0);
+}
+
+/// Every witness comes back on a copied folder, and six of them hold a tail that has no certificate.
+fn no_witness_has_a_record(seed: u64) -> Plan {
+    Plan { version: 4, epoch_slots: 2, lookahead_slots: 2, heal_ms: 12_000, ..Plan::calm(seed, 19) }
+        .with(900, Witnesses(4), Deafen, Some(100))
+        .with(1_000, Witnesses(10), Copy, Some(500))
+        .with(9_000, All, SignOffHighest, None)
+}
+
+#[test]
+fn a_stuck_chain_that_adopts_the_newest_rules_keeps_a_tail_of_which_no_witness_has_a_record() {
+    assert_keeps_tails(&each_seed(2, |seed| no_witness_has_a_record(seed).with(2_000, All, Adopt, None)));
+}
+
+/// Expected to fail. Under those rules only a witness's seal can carry the tail, and one without a record could be slashed for it.
+#[test]
+#[should_panic = "honest copies and did not settle"]
+fn a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record() {
+    each_seed(1, no_witness_has_a_record);
 }
