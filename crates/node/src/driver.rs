@@ -205,10 +205,10 @@ impl Driver {
             // A turn's other messages are sent first.
             Output::Send { message, .. } => self.dealer.deal(message),
             Output::Gathered { from, message } => self.dealer.check(from, message),
-            // Nothing waits for this sync. But if the witnesses are lost, the leader has the only copy of what they saved.
+            // Nothing waits for this write. But if the witnesses are lost, the leader has the only copy of what they saved.
             Output::Store(Record::Fragment(own)) if Some(own.header().slot) == self.opened => {
                 journal.append(Record::Fragment(own));
-                journal.sync(self.last_sync);
+                journal.write_out();
             }
             Output::Store(record) => journal.append(record),
             Output::Sync(number) => {

@@ -14,6 +14,7 @@ use crate::{answering::AnswerQueue, pump::Brake};
 pub trait Journal: Send {
     fn on_notice(&self, listener: Box<dyn Fn(Notice) + Send + Sync>);
     fn append(&self, record: Record);
+    fn write_out(&self);
     fn sync(&self, number: u64);
     fn start_from(&self, checkpoint: Arc<Certificate>) -> Result<Recovered, Error>;
 }
@@ -71,6 +72,10 @@ impl Journal for Writer {
 
     fn append(&self, record: Record) {
         Writer::append_at_once(self, record);
+    }
+
+    fn write_out(&self) {
+        Writer::write_out(self);
     }
 
     fn sync(&self, number: u64) {

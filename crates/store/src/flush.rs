@@ -73,7 +73,9 @@ impl Flusher {
             let mut state = journal.current();
             let deadline = if stalled { Instant::now() + RETRY_INTERVAL } else { self.last_sync + SYNC_INTERVAL };
             let (mut due, mut write_at) = (false, None);
-            let is_awaited = |state: &State| unconfirmed.or(state.wanted).is_some() || journal.is_full(state);
+            let is_awaited = |state: &State| {
+                unconfirmed.or(state.wanted).is_some() || state.is_write_wanted || journal.is_full(state)
+            };
             while !(due || state.closing || state.health.fatal.is_some() || (!stalled && is_awaited(&state))) {
                 if write_at.is_some_and(|at| Instant::now() >= at) {
                     break;
@@ -98,7 +100,11 @@ impl Flusher {
                 state.confirm();
             }
             let is_confirmed = state.is_confirmed();
-            let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
+            let (end, bytes) = match (sync, std::mem::take(&mut state.is_write_wanted)) {
+                (true, _) => state.end_block(),
+                (false, true) => (state.end, state.unwritten_bytes),
+                (false, false) => state.next_part(self.next()),
+            };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
             let unnoted = state.run.took_part.filter(|slot| self.noted != Some(*slot));

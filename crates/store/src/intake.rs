@@ -15,6 +15,7 @@ use crate::{
 pub enum Request {
     Append(Record),
     Sync(u64),
+    Write,
 }
 
 /// Wakes one thread. Unlike with a condition variable, the waker needs no lock on what it has changed.
@@ -56,7 +57,9 @@ impl Journal {
     }
 
     fn follow_up(&self, state: MutexGuard<'_, State>) {
-        let has_work = state.wanted.is_some() || (state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing);
+        let has_work = state.wanted.is_some()
+            || state.is_write_wanted
+            || (state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing);
         let has_failed = state.health.fatal.is_some();
         drop(state);
         if has_work || has_failed {
@@ -79,6 +82,7 @@ impl Journal {
             match request {
                 Request::Append(record) => self.append_to(state, Item::Record(record)),
                 Request::Sync(number) => state.wanted = Some(number),
+                Request::Write => state.is_write_wanted = true,
             }
         }
     }

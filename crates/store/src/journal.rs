@@ -56,6 +56,8 @@ pub struct State {
     pub last_synced_frame: Option<Address>,
     /// The number of the latest sync that the writer's thread has not taken up yet.
     pub wanted: Option<u64>,
+    /// The same for a write with no sync.
+    pub is_write_wanted: bool,
     pub requests: mpsc::Receiver<Request>,
     pub run: Run,
     /// The writer's thread will write soon without being woken.
@@ -80,6 +82,7 @@ impl State {
             confirmed_to: end,
             last_synced_frame: None,
             wanted: None,
+            is_write_wanted: false,
             requests,
             run: Run::default(),
             writer_pausing: false,

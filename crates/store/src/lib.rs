@@ -160,6 +160,11 @@ impl Writer {
         self.journal.request(Request::Append(record));
     }
 
+    /// Begins to write everything appended so far, so that it outlives the process. Only a sync makes it outlive a power cut.
+    pub fn write_out(&self) {
+        self.journal.request(Request::Write);
+    }
+
     /// Asks for [`Notice::Synced`] once everything appended so far is on disk. Numbers must rise.
     pub fn sync(&self, number: u64) {
         self.journal.request(Request::Sync(number));

@@ -186,6 +186,7 @@ pub fn within(fragments: &[Arc<Fragment>], max_bytes: usize) -> &[Arc<Fragment>]
 struct Unwritten {
     bytes: usize,
     wanted_sync: Option<u64>,
+    is_write_wanted: bool,
     /// As in the store, a sync that is too large to be written twice is reported once another has followed it.
     unconfirmed: Option<u64>,
     /// How many records there were when a sync was last written twice, or a block only to confirm one.
@@ -234,7 +235,8 @@ impl Open {
         }
         let is_asked = unwritten.unconfirmed.or(unwritten.wanted_sync).is_some();
         let syncs = is_asked || now >= unwritten.synced_at + SYNC_EVERY;
-        if !syncs && unwritten.bytes < WRITE_OUT_BYTES {
+        let is_write_wanted = std::mem::take(&mut unwritten.is_write_wanted);
+        if !syncs && !is_write_wanted && unwritten.bytes < WRITE_OUT_BYTES {
             return Next::At(unwritten.synced_at + SYNC_EVERY);
         }
         let (mut bytes, records) = (std::mem::take(&mut unwritten.bytes), storage.disk.len());
@@ -294,6 +296,11 @@ impl Journal for OpenJournal {
         if unwritten.bytes >= WRITE_OUT_BYTES {
             self.0.writer.wait().wake();
         }
+    }
+
+    fn write_out(&self) {
+        self.0.unwritten.lock().unwrap().is_write_wanted = true;
+        self.0.writer.wait().wake();
     }
 
     fn sync(&self, number: u64) {
