@@ -17,7 +17,7 @@ use tidewater_names::Names;
 use tidewater_rules::{Replica, SecretKey};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Connection, Line, WIDE_WINDOW, socket::Socket, tls, transport};
+use super::{Connection, Line, RANDOM_SEED, WIDE_WINDOW, reorder::Reordering, socket::Socket, tls, transport};
 use crate::{Gate, link::Link};
 
 /// Each further address of a name is tried this much later, beside those before it.
@@ -89,8 +89,10 @@ impl Dial {
         let socket = Socket::bind((self.source.unwrap_or(any), 0).into(), Some(address), self.line.clone())?;
         let plain: Arc<dyn AsyncUdpSocket> = socket.clone();
         let wrapped = self.gate.iter().fold(plain, |socket, gate| gate.wrap(self.replica.key, socket));
-        let endpoint =
-            Endpoint::new_with_abstract_socket(EndpointConfig::default(), None, wrapped, Arc::new(TokioRuntime))?;
+        let ordered = Reordering::new(wrapped, 1);
+        let mut settings = EndpointConfig::default();
+        settings.rng_seed(RANDOM_SEED);
+        let endpoint = Endpoint::new_with_abstract_socket(settings, None, ordered.clone(), Arc::new(TokioRuntime))?;
         let mut config = ClientConfig::new(tls::client(self.replica.key, self.key.as_ref()));
         config.transport_config(transport(self.window, 0, self.line.clone()));
         let started = Instant::now();
@@ -109,7 +111,8 @@ impl Dial {
                 _ = socket.refusal() => watched.close(VarInt::from_u32(0), b""),
             }
         });
-        Ok(Connection::new(quic))
+        let reordering = ordered.register(&quic, self.window);
+        Ok(Connection::new(quic, reordering))
     }
 }
 

@@ -8,12 +8,15 @@ use std::{
 };
 
 use aws_lc_rs::hmac;
-use quinn::{Endpoint, EndpointConfig, ServerConfig, TokioRuntime, VarInt};
+use quinn::{AsyncUdpSocket, Endpoint, EndpointConfig, ServerConfig, TokioRuntime, VarInt, udp::BATCH_SIZE};
 use quinn_proto::HashedConnectionIdGenerator;
 use tidewater_rules::SecretKey;
 use tokio::time::timeout;
 
-use super::{Connection, Line, STRANGER_STREAMS, STRANGER_WINDOW, socket::Socket, tls, transport};
+use super::{
+    Connection, Line, RANDOM_SEED, STRANGER_STREAMS, STRANGER_WINDOW, reorder::Reordering, socket::Socket, tls,
+    transport,
+};
 
 /// The first packets that may wait to be looked at.
 const BACKLOG: usize = 4_096;
@@ -23,27 +26,38 @@ const CLOSING_TIME: Duration = Duration::from_millis(20);
 pub struct Listener {
     endpoint: Endpoint,
     socket: Arc<Socket>,
+    ordered: Arc<Reordering>,
 }
 
 /// A first packet, whose address may be forged.
-pub struct Incoming(quinn::Incoming);
+pub struct Incoming(quinn::Incoming, Arc<Reordering>);
 
 impl Listener {
     pub fn bind(address: SocketAddr, key: &SecretKey) -> io::Result<Listener> {
+        Listener::bind_through(address, key, |socket| socket)
+    }
+
+    /// `wrap` gets the socket, as a [`Gate`](crate::Gate) does a caller's.
+    pub(super) fn bind_through(
+        address: SocketAddr,
+        key: &SecretKey,
+        wrap: impl FnOnce(Arc<dyn AsyncUdpSocket>) -> Arc<dyn AsyncUdpSocket>,
+    ) -> io::Result<Listener> {
         // With the same secrets after a crash, it can tell those who go on sending that their connections are gone.
         let derive = |purpose: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key.to_pkcs8()), purpose);
         let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, derive(b"resets").as_ref())));
         let ids = u64::from_le_bytes(*derive(b"connection ids").as_ref().first_chunk().expect("a tag has 32 bytes"));
         config.cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(ids)));
-        config.min_reset_interval(Duration::from_micros(200));
+        config.min_reset_interval(Duration::from_micros(200)).rng_seed(RANDOM_SEED);
         let mut server = ServerConfig::with_crypto(tls::server(key));
         // Shares go by address, so a connection keeps its own.
         server.transport_config(transport(STRANGER_WINDOW, STRANGER_STREAMS, Line::default())).migration(false);
         server.max_incoming(BACKLOG).incoming_buffer_size(8 << 10);
         let socket = Socket::bind(address, None, Line::default())?;
+        let ordered = Reordering::new(wrap(socket.clone()), BATCH_SIZE);
         let endpoint =
-            Endpoint::new_with_abstract_socket(config, Some(server), socket.clone(), Arc::new(TokioRuntime))?;
-        Ok(Listener { endpoint, socket })
+            Endpoint::new_with_abstract_socket(config, Some(server), ordered.clone(), Arc::new(TokioRuntime))?;
+        Ok(Listener { endpoint, socket, ordered })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -51,7 +65,7 @@ impl Listener {
     }
 
     pub async fn accept(&self) -> Option<Incoming> {
-        self.endpoint.accept().await.map(Incoming)
+        self.endpoint.accept().await.map(|incoming| Incoming(incoming, self.ordered.clone()))
     }
 
     /// Tells every caller, and frees the port.
@@ -84,6 +98,8 @@ impl Incoming {
 
     /// Finishes the handshake, which proves the address.
     pub async fn connect(self) -> io::Result<Connection> {
-        Ok(Connection::new(self.0.await?))
+        let quic = self.0.await?;
+        let reordering = self.1.register(&quic, STRANGER_WINDOW);
+        Ok(Connection::new(quic, reordering))
     }
 }

@@ -4,7 +4,10 @@ mod congestion;
 mod dial;
 mod line;
 mod listen;
+mod reorder;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 use std::{
@@ -29,7 +32,10 @@ use tokio::{
     time::timeout,
 };
 
-use self::congestion::{Flow, PACKET_BYTES, Window};
+use self::{
+    congestion::{Flow, PACKET_BYTES, Window},
+    reorder::Registration,
+};
 use crate::link::Link;
 
 /// A connection ends after this long without a packet, which is how a caller that has died is noticed.
@@ -38,7 +44,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const LEAST_FIRST_TRIP: Duration = Duration::from_millis(40);
 const MOST_FIRST_TRIP: Duration = Duration::from_secs(1);
 const ACK_DELAY: Duration = Duration::from_millis(2);
-/// quinn ends a connection at 1,024 gaps in a stream, which so few packets do not reach at any loss.
+/// quinn ends a connection at 1,024 gaps in a stream, and random loss leaves about 700 in so many packets at worst.
 const STREAM_WINDOW: u32 = 3 << 20;
 /// What a replica takes from a stranger before it has read it, and what any end holds beyond what the line needs.
 const STRANGER_WINDOW: u32 = 128 << 10;
@@ -49,6 +55,8 @@ const WIDE_STREAMS: u32 = 1_024;
 /// How often an end asks again when acknowledgements stay out, at most, and how many times.
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 const MAX_PROBES: u32 = 40;
+/// quinn skips packet numbers and changes keys at random. A test in virtual time has to run the same way each time.
+const RANDOM_SEED: Option<[u8; 32]> = if cfg!(test) { Some([0; 32]) } else { None };
 
 fn transport(receive_window: u32, streams: u32, line: Line) -> Arc<TransportConfig> {
     let (mut config, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
@@ -74,6 +82,7 @@ pub struct Connection(Arc<Shared>);
 struct Shared {
     quic: quinn::Connection,
     flow: Arc<Flow>,
+    reordering: Registration,
     written: Arc<Notify>,
     /// The bytes of large frames that its links have read or written.
     carried: AtomicU64,
@@ -93,7 +102,7 @@ impl Drop for Shared {
 }
 
 impl Connection {
-    fn new(quic: quinn::Connection) -> Connection {
+    fn new(quic: quinn::Connection, reordering: Registration) -> Connection {
         let window = quic.congestion_state().into_any().downcast::<Window>();
         let (flow, written) = (window.map(|window| window.flow).unwrap_or_default(), Arc::<Notify>::default());
         let (probed, probes) = (quic.clone(), probe(quic.clone(), flow.clone(), written.clone()));
@@ -104,7 +113,7 @@ impl Connection {
             }
         });
         let (carried, bulk, is_retired, reprieve, width) = Default::default();
-        Connection(Arc::new(Shared { quic, flow, written, carried, bulk, is_retired, reprieve, width }))
+        Connection(Arc::new(Shared { quic, flow, reordering, written, carried, bulk, is_retired, reprieve, width }))
     }
 
     /// The other end learns of the link with its first frame.
@@ -143,6 +152,7 @@ impl Connection {
     fn widen_to(&self, bytes: u32, permit: Option<OwnedSemaphorePermit>) {
         if self.0.width.set(permit).is_ok() {
             self.0.quic.set_receive_window(bytes.into());
+            self.0.reordering.fit(bytes);
             self.0.quic.set_max_concurrent_bi_streams(WIDE_STREAMS.into());
         }
     }
@@ -171,7 +181,7 @@ impl Connection {
     /// Only what the line takes may wait here, which bounds what a stranger can have held for it. Small frames pass large ones.
     pub(crate) fn prepare_write(&self, is_large: bool, most_bytes: u64) {
         let spare = u64::from(STRANGER_WINDOW) / if is_large { 2 } else { 1 };
-        self.0.quic.set_send_window(most_bytes.min(2 * self.0.flow.window.load(Relaxed) + spare));
+        self.0.quic.set_send_window(most_bytes.min(self.0.flow.needed_bytes.load(Relaxed) + spare));
     }
 
     /// Large bodies are written one after another, so that the first is through as soon as it can be.

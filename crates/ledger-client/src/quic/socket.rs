@@ -22,7 +22,7 @@ use super::{Line, PACKET_BYTES};
 /// The system may grant less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// The bit of a packet's first byte that only a handshake sets.
-const LONG_HEADER: u8 = 0x80;
+pub const LONG_HEADER: u8 = 0x80;
 
 #[derive(Debug)]
 pub struct Socket {
@@ -73,7 +73,7 @@ impl Socket {
 
 /// What the kernel has no room for is lost like any packet, so a send never waits.
 #[derive(Debug)]
-struct NeverFull;
+pub struct NeverFull;
 
 impl UdpPoller for NeverFull {
     fn poll_writable(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {

@@ -22,6 +22,8 @@ use rustls::{
 };
 use tidewater_rules::{PublicKey, SecretKey};
 
+use super::reorder::Tapped;
+
 const PROTOCOL: &[u8] = b"tidewater-ledger";
 /// How DER begins an Ed25519 public key.
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
@@ -32,7 +34,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..aws_lc_rs::default_provider() })
 });
 
-pub fn client(replica: PublicKey, own: Option<&SecretKey>) -> Arc<QuicClientConfig> {
+pub fn client(replica: PublicKey, own: Option<&SecretKey>) -> Arc<Tapped<QuicClientConfig>> {
     let mut config = rustls::ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect(SUITED)
@@ -40,17 +42,17 @@ pub fn client(replica: PublicKey, own: Option<&SecretKey>) -> Arc<QuicClientConf
         .with_custom_certificate_verifier(Arc::new(Expected(Some(replica))))
         .with_client_cert_resolver(Arc::new(Own(own.map(certified))));
     (config.alpn_protocols, config.resumption) = (vec![PROTOCOL.into()], Resumption::disabled());
-    Arc::new(config.try_into().expect(SUITED))
+    Arc::new(Tapped(Arc::new(config.try_into().expect(SUITED))))
 }
 
-pub fn server(key: &SecretKey) -> Arc<QuicServerConfig> {
+pub fn server(key: &SecretKey) -> Arc<Tapped<QuicServerConfig>> {
     let mut config = rustls::ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect(SUITED)
         .with_client_cert_verifier(Arc::new(Expected(None)))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(key))));
     (config.alpn_protocols, config.send_tls13_tickets) = (vec![PROTOCOL.into()], 0);
-    Arc::new(config.try_into().expect(SUITED))
+    Arc::new(Tapped(Arc::new(config.try_into().expect(SUITED))))
 }
 
 /// The key that the other end has proved.
