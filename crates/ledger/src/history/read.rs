@@ -4,7 +4,7 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use futures_util::{StreamExt, future::select_ok, stream::FuturesUnordered};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
 
 use super::{
@@ -25,14 +25,14 @@ pub enum Object {
     Found(Bytes),
     /// Or damaged.
     Missing,
-    /// It fails while others can be read, as on a bad sector.
+    /// It fails while the archive answers, as on a bad sector.
     Unreadable(io::Error),
 }
 
-/// Fails, and notes that the archive is down, unless it answers for one of its marks.
+/// Fails, and notes that the archive is down, unless it can say that an object is missing. Any that exists may be damaged.
 pub async fn probe(stores: &impl Stores, archive: usize) -> io::Result<()> {
-    let reads = (0..=stores.history().setup.replicas).map(|place| Box::pin(stores.get(archive, Key::Mark(place))));
-    let outcome = select_ok(reads).await.map(drop);
+    let unused = Key::Mark(stores.history().setup.replicas + 1);
+    let outcome = stores.get(archive, unused).await.map(drop);
     outcome.inspect_err(|error| stores.history().watched(archive).note_condition(Condition::Down(error.to_string())))
 }
 

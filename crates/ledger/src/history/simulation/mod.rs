@@ -182,10 +182,12 @@ impl Ledger {
     fn assert_all_is_mended_or_reported(&self) {
         for archive in 0..self.backups.len() {
             let (reports, world, mut lacks_any) = (self.reports(archive), self.world(), false);
-            let stores = || world.buckets.iter().map(|it| &it.objects).chain(world.machines.iter().map(|it| &it.files));
-            let is_left = |key| stores().any(|files| files.contains_key(&key));
+            let is_left = |key| {
+                world.buckets.iter().any(|bucket| bucket.readable(key).is_some())
+                    || world.machines.iter().any(|machine| machine.files.contains_key(&key))
+            };
             for (key, (height, bytes)) in world.settled.iter().filter(|(_, it)| it.0 + 5 < world.records.len() as u64) {
-                let found = world.buckets[archive].objects.get(key);
+                let found = world.buckets[archive].readable(*key);
                 let is_named =
                     is_left(Key::Block(*height)) && (!matches!(key, Key::Epoch(_)) || is_left(Key::Block(height - 1)));
                 assert!(found == Some(bytes) || !is_named || !is_left(*key), "{archive} lacks {key:?}");
@@ -196,30 +198,37 @@ impl Ledger {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn under_random_faults_no_last_copy_is_deleted_and_every_job_goes_on() {
-    let seeds = std::env::var("HISTORY_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+/// `HISTORY_SEEDS=100..5000` runs others.
+#[test]
+fn under_random_faults_no_last_copy_is_deleted_and_every_job_goes_on() {
+    let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..100".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
         eprintln!("seed {seed}");
-        let mut ledger = Ledger::new(seed, if seed % 5 == 0 { 1 } else { 3 }, 1 + seed as usize % 2);
-        for _ in 0..[5, 20, 80][seed as usize % 3] {
-            let (blocks, ms) = {
-                let rng = &mut ledger.world().rng;
-                (if rng.random_bool(0.01) { 320 } else { rng.random_range(0..12) }, rng.random_range(0..300))
-            };
-            sleep(Duration::from_millis(ms)).await;
-            ledger.run(blocks, 2).await;
-            ledger.inject_a_fault();
-        }
-        ledger.end_faults();
-        ledger.run(100, 2).await;
-        ledger.assert_jobs_go_on();
-        // A restart brings the weekly pass forward.
-        ledger.restart_all();
-        ledger.run(60, 2).await;
-        ledger.assert_jobs_go_on();
-        ledger.assert_all_is_mended_or_reported();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(run_with_faults(seed));
     }
+}
+
+async fn run_with_faults(seed: u64) {
+    let mut ledger = Ledger::new(seed, if seed % 5 == 0 { 1 } else { 3 }, 1 + seed as usize % 2);
+    for _ in 0..[5, 20, 80][seed as usize % 3] {
+        let (blocks, ms) = {
+            let rng = &mut ledger.world().rng;
+            (if rng.random_bool(0.01) { 320 } else { rng.random_range(0..12) }, rng.random_range(0..300))
+        };
+        sleep(Duration::from_millis(ms)).await;
+        ledger.run(blocks, 2).await;
+        ledger.inject_a_fault();
+    }
+    ledger.end_faults();
+    ledger.run(100, 2).await;
+    ledger.assert_jobs_go_on();
+    // A restart brings the weekly pass forward.
+    ledger.restart_all();
+    ledger.run(60, 2).await;
+    ledger.assert_jobs_go_on();
+    ledger.assert_all_is_mended_or_reported();
 }
 
 #[tokio::test(start_paused = true)]
@@ -240,6 +249,7 @@ async fn more_losses_than_can_be_listed_stay_reported_across_restarts_until_all_
         assert!(reports.iter().all(|status| status.lacking_files.abs_diff(lost) <= 100), "{lost}: {reports:?}");
     }
     ledger.world().buckets[0].objects.extend(backup.into_iter().filter(|(key, _)| matches!(key, Key::Piece(_))));
+    // Each run ends with a look at what the replicas call whole.
     for _ in 0..30 {
         ledger.run(5, 0).await;
     }
@@ -250,9 +260,11 @@ async fn more_losses_than_can_be_listed_stay_reported_across_restarts_until_all_
 #[tokio::test(start_paused = true)]
 async fn one_file_that_cannot_be_deleted_or_that_an_archive_refuses_holds_up_no_other() {
     let (mut ledger, stuck, refused) = (Ledger::new(1, 3, 2), Key::Block(1), Key::Block(20));
-    ledger.world().machines.iter_mut().for_each(|machine| _ = machine.undeletable.insert(stuck));
+    ledger.world().machines.iter_mut().for_each(|machine| machine.undeletable = [stuck, Key::Block(2)].into());
     ledger.world().buckets[1].unwritable.insert(refused);
-    ledger.run(200, 0).await;
+    ledger.run(100, 0).await;
+    ledger.world().machines.iter_mut().for_each(|machine| machine.undeletable = [stuck].into());
+    ledger.run(100, 0).await;
     ledger.assert_disks_are_bounded();
     assert!(ledger.world().machines.iter().all(|machine| machine.files.contains_key(&refused)));
     assert!(ledger.world().buckets[1].objects.contains_key(&Key::Block(195)));
@@ -274,6 +286,16 @@ async fn an_emptied_archive_is_used_again_while_a_replica_is_dead_and_gets_that_
     ledger.run(30, 2).await;
     ledger.assert_all_is_mended_or_reported();
     assert!(ledger.world().buckets[0].objects.contains_key(&Key::Block(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_whose_marks_are_all_unreadable_gets_new_ones() {
+    let mut ledger = Ledger::new(1, 3, 1);
+    ledger.run(50, 2).await;
+    ledger.world().buckets[0].unreadable.extend((0..4).map(Key::Mark));
+    ledger.restart_all();
+    ledger.run(30, 2).await;
+    ledger.assert_jobs_go_on();
 }
 
 #[tokio::test(start_paused = true)]

@@ -49,6 +49,10 @@ pub struct Bucket {
 }
 
 impl Bucket {
+    pub fn readable(&self, key: Key) -> Option<&Bytes> {
+        self.objects.get(&key).filter(|_| !self.unreadable.contains(&key))
+    }
+
     pub fn lose(&mut self, mut is_lost: impl FnMut(Key) -> bool) {
         let lost = self.objects.extract_if(.., |key, _| is_lost(*key));
         self.lost_at.extend(lost.map(|(key, _)| (key, Instant::now())));

@@ -4,6 +4,9 @@ use tempfile::TempDir;
 
 use super::*;
 
+/// After these Raft's log no longer has the first block, so a replay does not write that again.
+const SNAPSHOT_BLOCKS: u64 = 30;
+
 fn folders<const N: usize>() -> ([TempDir; N], [Location; N]) {
     let dirs = [(); N].map(|()| tempfile::tempdir().unwrap());
     let archives = dirs.each_ref().map(|dir| folder(dir.path()));
@@ -19,7 +22,7 @@ impl Cluster {
     async fn stopped_before_pruning(archives: &[Location]) -> Cluster {
         let mut cluster = with_archives(1, archives, u64::MAX).await;
         let height = cluster.top();
-        cluster.until_archives(|archive| archive.height > height).await;
+        cluster.until_archives(|archive| archive.height > height + SNAPSHOT_BLOCKS).await;
         cluster.stop(0).await;
         cluster
     }
@@ -46,7 +49,7 @@ async fn a_new_disk_skips_nothing_that_one_archive_has_never_had() {
     fs::remove_file(second.path().join("tidewater-archive")).unwrap();
     let mut cluster = with_archives(3, &archives, 0).await;
     let height = cluster.top();
-    cluster.until_all(|history| history.archives[0].height > height).await;
+    cluster.until_all(|history| history.archives[0].height > height + SNAPSHOT_BLOCKS).await;
     cluster.replace(2).await;
     assert_eq!((pieces(&cluster.data(2)).len(), cluster.history(2).pruned_height), (3, 0));
 }
