@@ -12,3 +12,4 @@ Keeping more hashes would take a new layout of the state, and would need this an
 **Cost.** One more question after a refusal.
 
 **Test.** `an_owner_is_told_only_what_the_ledger_knows_of_the_gateway_that_it_means` in `crates/tidewater/tests/cluster/owners.rs`.
+The case `owner-replaces-keys-under-load` had required "refused" for a `leave` that had run. It now requires the new answer.
