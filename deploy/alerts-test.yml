@@ -220,3 +220,21 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a, event: lost_turn }
             exp_annotations: { summary: "a keeps losing its turns; `tidewater status` says why." }
+
+  - name: a coming set without gateways to spare is at risk, and a node of 0.4.0 is judged by the running one
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_gateways_to_spare{instance="a"}', values: 1x20 }
+      - { series: 'tidewater_gateways_alive{instance="a"}', values: 8x20 }
+      - { series: 'tidewater_quorum{instance="a"}', values: 6x20 }
+      - { series: 'tidewater_gateways_alive{instance="b"}', values: 7x20 }
+      - { series: 'tidewater_quorum{instance="b"}', values: 6x20 }
+      - { series: 'tidewater_gateways_to_spare{instance="c"}', values: 2x20 }
+    alert_rule_test:
+      - eval_time: 90s
+        alertname: TidewaterQuorumAtRisk
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a hears barely a quorum of gateways that can vote, or less." }
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: "b hears barely a quorum of gateways that can vote, or less." }

@@ -146,11 +146,12 @@ groups:
         annotations:
           summary: "No node has seen the log grow for 5 s."
       - alert: TidewaterQuorumAtRisk
-        expr: tidewater_gateways_alive - tidewater_quorum < 2
+        # The second form is for nodes of release 0.4.0.
+        expr: (tidewater_gateways_to_spare or tidewater_gateways_alive - tidewater_quorum) < 2
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} hears barely a quorum of gateways, or less."
+          summary: "{{ $labels.instance }} hears barely a quorum of gateways that can vote, or less."
       - alert: TidewaterSlowSaving
         expr: histogram_quantile(0.99, rate(tidewater_stage_seconds_bucket{stage="save"}[5m])) > 0.05
         for: 5m

@@ -219,7 +219,12 @@ async fn metrics(Extension(peer): Extension<Peer>) -> Response {
         return failure(&peer, StatusCode::TOO_MANY_REQUESTS, error);
     }
     let mut text = peer.server.backend.metrics();
-    peer.server.metrics.render(&peer.server.quotas, peer.admission_trouble().is_some(), &mut text);
+    peer.server.metrics.render(
+        &peer.server.quotas,
+        peer.why_not_ready().is_none(),
+        peer.admission_trouble().is_some(),
+        &mut text,
+    );
     peer.quota.spend_read(text.len() as u64);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }

@@ -38,7 +38,9 @@ impl Metrics {
     }
 
     /// Appends them in the Prometheus text format.
-    pub fn render(&self, quotas: &Quotas, admission_fails: bool, out: &mut String) {
+    pub fn render(&self, quotas: &Quotas, is_ready: bool, admission_fails: bool, out: &mut String) {
+        let _ = writeln!(out, "# HELP tidewater_ready 1 while /readyz passes.\n# TYPE tidewater_ready gauge");
+        let _ = writeln!(out, "tidewater_ready {}", u8::from(is_ready));
         let mut family = |name: &str, kind: &str, help: &str, samples: Vec<(String, u64)>| {
             let _ = writeln!(out, "# HELP tidewater_api_{name} {help}\n# TYPE tidewater_api_{name} {kind}");
             for (labels, value) in samples {

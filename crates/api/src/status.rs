@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{
-    Cause, Conviction, KnownOffence, NextDuty, RpcError, RulesStatus, SlotDuty, Slots, Status,
+    Cause, Conviction, KnownOffence, Margin, NextDuty, RpcError, RulesStatus, SlotDuty, Slots, Status,
 };
 use tidewater_protocol::Hindrance;
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
@@ -67,6 +67,12 @@ impl Server {
             next_duty: node.id.and_then(|id| next_duty(&schedule, id, node.slot, now)),
             pending: node.pending as u64,
             gateways_alive: node.gateways_alive as u64,
+            margin: node.attendance.margin.map(|tidewater_protocol::Margin { up, quorum, from_slot }| Margin {
+                up,
+                quorum,
+                from_slot,
+            }),
+            ledger_height: Some(self.backend.ledger_head().borrow().as_ref().map_or(0, |block| block.height)),
             waiting_for: node.waiting_for,
             missing: peers.iter().filter(|peer| peer.missing).map(|peer| peer.name.clone()).collect(),
             peers,

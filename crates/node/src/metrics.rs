@@ -13,7 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewater_client::wire::Registration;
 use tidewater_ledger_client::ClockOffsets;
 use tidewater_names::Names;
-use tidewater_protocol::{Event, Hindrance};
+use tidewater_protocol::Event;
 use tidewater_rules::Member;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
@@ -233,7 +233,6 @@ fn add_core(sheet: &mut Sheet, shared: &Shared) {
 fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
     let (status, schedule) = (shared.status(), shared.schedule());
     let (lengths, genesis, now_ms) = (log.lengths(), schedule.genesis(), shared.clocks.now().unix_ms);
-    sheet.gauge("ready", "1 if caught up and, on a gateway, taking transactions", status.ready);
     let is_cut_off = shared.connectivity.lock().trouble() == Some(Trouble::CutOff);
     sheet.gauge("cut_off", "1 if no other node has been heard for 5 s", is_cut_off);
     sheet.gauge("slot", "The slot now extending the log", status.slot.0);
@@ -256,12 +255,10 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
         let quorum = schedule.epoch(status.slot).map_or(0, |epoch| epoch.quorum());
         sheet.gauge("pending_transactions", "Submissions that are not saved yet", status.pending as u64);
         // The set does not speak to an outsider, whose count would say nothing of it.
-        if !matches!(status.hindrance, Some(Hindrance::Unregistered | Hindrance::Unscheduled)) {
-            sheet.gauge(
-                "gateways_alive",
-                "Gateways of the running set heard from lately",
-                status.gateways_alive as u64,
-            );
+        if let Some(margin) = status.attendance.margin {
+            sheet.gauge("gateways_alive", "Gateways of the running set that can vote", status.gateways_alive as u64);
+            let help = "Gateways that can vote beyond a quorum, in the running or a coming set";
+            sheet.level("tidewater_gateways_to_spare", help, margin.spare() as f64);
         }
         sheet.gauge("gateways_declining", "Gateways that decline to lead", status.declining.len() as u64);
         sheet.gauge(

@@ -40,7 +40,7 @@ impl Hindrance {
             Hindrance::NoParents => "it gets the log late",
             Hindrance::CatchingUp => "it is catching up",
             Hindrance::PastSchedule => "its schedule has ended",
-            Hindrance::NoQuorum => "it hears no quorum of gateways",
+            Hindrance::NoQuorum => "it hears no quorum of gateways that can vote",
             Hindrance::StandsStill => "it does not see the log grow",
             Hindrance::SitsOut => "it sits out the slot of its restart or sign-off",
             Hindrance::Unheard => "its transactions do not reach the leader",

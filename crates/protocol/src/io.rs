@@ -367,7 +367,7 @@ pub struct Status {
     pub pending: usize,
     /// The chain's time in Unix milliseconds, while the ledger's stands in for wall clocks that are far ahead of it.
     pub stand_in_ms: Option<u64>,
-    /// Members of the running set that it has heard from lately, itself included.
+    /// Members of the running set that can vote, itself included.
     pub gateways_alive: usize,
     /// The gateways that decline to lead, since they cannot keep up.
     pub declining: Vec<GatewayId>,

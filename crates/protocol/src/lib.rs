@@ -19,11 +19,12 @@ mod message;
 mod node;
 mod outline;
 mod pace;
+mod recency;
 mod repair;
 mod time;
 
 pub use dealing::{ShardList, deal};
-pub use gateway::attendance::{Attendance, Attendee, Condition};
+pub use gateway::attendance::{Attendance, Attendee, Condition, Margin};
 pub use hindrance::Hindrance;
 pub use io::{
     Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised, Status,

@@ -9,7 +9,7 @@ use tidewater_safety::Chain;
 
 use crate::{
     Client, Config, Hindrance, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status, Submission,
-    accuser::Accuser, context::Context, epochs::Epochs, gateway::Gateway, repair::Repair,
+    accuser::Accuser, context::Context, epochs::Epochs, gateway::Gateway, recency::Recency, repair::Repair,
 };
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
@@ -23,6 +23,7 @@ pub(crate) struct Base {
     pub chain: Chain,
     pub repair: Repair,
     pub accuser: Accuser,
+    pub recency: Recency,
 }
 
 pub struct Node {
@@ -54,7 +55,7 @@ impl Node {
         ctx.recall_disk(&mut votes, recovered.ticket.is_some(), &chain, &witnessed);
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
         accuser.follow_schedule(&ctx.schedule);
-        let base = Base { ctx, chain, repair: Repair::default(), accuser };
+        let base = Base { ctx, chain, repair: Repair::default(), accuser, recency: Recency::default() };
         Node { base, gateway, sample: Vec::new(), epochs: Epochs::default(), live_slot: Slot(0) }
     }
 
@@ -63,8 +64,16 @@ impl Node {
         self.base.chain.link(hash).map(|link| link.fragment.clone())
     }
 
+    /// The time by a source that does not come the way of the log, and so is not late with it.
+    fn wall_ms(&self, now: Now) -> u64 {
+        let (word, heard_at) = self.base.ctx.ledger;
+        // The chain runs by the gateways' clocks, even where the ledger disagrees.
+        let ledger_ms = word.unix_ms.filter(|_| self.gateway.is_none());
+        ledger_ms.map_or(now.unix_ms, |ms| ms.saturating_add(now.at.since(heard_at).ms()))
+    }
+
     fn hindrance(&self, now: Now) -> Option<Hindrance> {
-        let (Base { ctx, chain, repair, .. }, gateway) = (&self.base, self.gateway.as_ref());
+        let (Base { ctx, chain, repair, recency, .. }, gateway) = (&self.base, self.gateway.as_ref());
         let (held, clock_ms) = (chain.held().header.slot, gateway.map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx)));
         if ctx.needed_rules(chain.running(), clock_ms).is_some() {
             return Some(Hindrance::LacksRules);
@@ -78,16 +87,17 @@ impl Node {
         } else if now.at.since(chain.progress_at) >= BEHIND || chain.running() == Slot(0) {
             Some(Hindrance::StandsStill)
         } else {
-            (!is_current).then_some(Hindrance::CatchingUp)
+            (!is_current || recency.is_late(now.at, self.wall_ms(now))).then_some(Hindrance::CatchingUp)
         };
         let Some(gateway) = gateway else { return ctx.disk_is_stuck().then_some(Hindrance::DiskStuck).or(of_the_log) };
         let other = of_the_log.or_else(|| gateway.why_users_should_leave(&self.base));
+        let other = other.or_else(|| gateway.lacks_voters(&self.base).then_some(Hindrance::NoQuorum));
         // In the last slot of its schedule it takes no further duty, but still serves.
         gateway.why_unfit(&self.base).filter(|unfit| *unfit != Hindrance::PastSchedule || other.is_some()).or(other)
     }
 
     fn receive(&mut self, from: PublicKey, message: Message) {
-        let Base { ctx, chain, repair, accuser } = &mut self.base;
+        let Base { ctx, chain, repair, accuser, .. } = &mut self.base;
         accuser.observe(ctx, &from, &message);
         match &message {
             Message::Fetch { after, tip } => repair.serve(ctx, chain, from, *after, *tip),
@@ -194,7 +204,9 @@ impl Machine for Node {
                 break;
             }
         }
-        let Base { ctx, chain, repair, accuser } = &mut self.base;
+        let wall_ms = self.wall_ms(now);
+        let Base { ctx, chain, repair, accuser, recency } = &mut self.base;
+        recency.follow(ctx.schedule.genesis(), &chain.held().header, ctx.now, wall_ms);
         let (gateway, sample) = (self.gateway.as_ref(), &self.sample);
         let or_others = |ctx: &Context, gateways: Option<Vec<PublicKey>>| {
             let anyone =

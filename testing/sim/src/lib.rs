@@ -12,6 +12,8 @@ mod claims;
 mod disk;
 mod faults;
 mod folders;
+#[cfg(test)]
+mod health;
 mod host;
 mod intrigue;
 mod justice;

@@ -78,7 +78,7 @@ pub struct World<'a> {
     pub claims: Claims,
     pub visits: Visits,
     pub joined: usize,
-    agenda: Agenda<Happening>,
+    pub agenda: Agenda<Happening>,
     bundles: Bundles,
     pub users: Vec<SecretKey>,
     pub recent: VecDeque<Transaction>,

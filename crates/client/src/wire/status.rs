@@ -41,7 +41,12 @@ pub struct Status {
     pub next_duty: Option<NextDuty>,
     /// Submissions that are not saved yet.
     pub pending: u64,
+    /// The gateways of the running set that can vote.
     pub gateways_alive: u64,
+    /// That of the running or a coming set, whichever can spare the fewest. Only a scheduled gateway has one.
+    pub margin: Option<Margin>,
+    /// The last block of the ledger that it has seen, or 0. Releases up to 0.4.0 do not say.
+    pub ledger_height: Option<u64>,
     /// What a takeover lacks.
     pub waiting_for: Option<String>,
     /// The names of the gateways that a chain which has stopped waits for.
@@ -62,6 +67,15 @@ pub struct Status {
     pub offences: Vec<KnownOffence>,
     /// Oldest first. Each has `event`, `unix_ms` and fields of its own.
     pub events: Vec<serde_json::Value>,
+}
+
+/// How many gateways of a set can vote, and how many have to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Margin {
+    pub up: usize,
+    pub quorum: usize,
+    /// Where the set begins, if it has yet to.
+    pub from_slot: Option<Slot>,
 }
 
 /// The rules in force, and any change of them that is under way.

@@ -1,10 +1,13 @@
-//! Tells the operator which gateways are down, and which of them a chain that has stopped waits for.
+//! Tells the operator which gateways can vote, how many the chain can spare, and which a chain that has stopped waits for.
 
 use serde::Serialize;
-use tidewater_rules::{GatewayId, Slot, walk::Unresolved};
+use tidewater_rules::{Epoch, GatewayId, Slot, walk::Unresolved};
 
 use super::{Gateway, impasse, roster::ALIVE_FOR};
-use crate::{Moment, Presence, Span, node::Base};
+use crate::{
+    Moment, Span,
+    node::{BEHIND, Base},
+};
 
 /// What one gateway knows of itself and of the others.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -13,6 +16,23 @@ pub struct Attendance {
     pub declines: Option<&'static str>,
     /// The other members of every epoch that is not over, in order of id.
     pub peers: Vec<Attendee>,
+    /// That of the running or a coming set, whichever can spare the fewest. An outsider is not spoken to, and has none.
+    pub margin: Option<Margin>,
+}
+
+/// How many gateways of a set can vote, and how many have to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Margin {
+    pub up: usize,
+    pub quorum: usize,
+    /// Where the set begins, if it has yet to.
+    pub from_slot: Option<Slot>,
+}
+
+impl Margin {
+    pub fn spare(&self) -> i64 {
+        self.up as i64 - self.quorum as i64
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -30,7 +50,7 @@ pub enum Condition {
     Up,
     /// It stutters or its line is thin, so it would rather not lead.
     Declining,
-    /// It is heard, but it is starting, stopping, behind or past its schedule, or its disk is stuck.
+    /// It is heard, but it is starting, stopping, behind or past its schedule, or its disk is stuck, or it is convicted.
     Unfit,
     /// It is heard, but it has no record of the slot that the chain waits for.
     LostDisk,
@@ -53,22 +73,9 @@ impl Gateway {
         let (ctx, running) = (&base.ctx, base.chain.running());
         let needed = stopped_by.and_then(|top| self.needed(base, top));
         let attendee = |id: GatewayId| {
-            let last_heard = self.roster.last_heard(id);
-            let last_sign = self.roster.last_asked(id).or(last_heard.map(|(at, _)| at));
-            let silent_for = ctx.since(last_sign.unwrap_or(Moment::START));
+            let silent_for = ctx.since(self.last_sign(id).unwrap_or(Moment::START));
             let needed_for = needed.as_ref().filter(|needed| needed.gateways.contains(&id)).map(|needed| needed.slot);
-            let is_starting = self.roster.is_starting(ctx, id);
-            let condition = match last_heard {
-                _ if is_starting
-                    && needed_for.is_some_and(|slot| self.roster.has_record(ctx, id, slot) == Some(false)) =>
-                {
-                    Condition::LostDisk
-                }
-                _ if is_starting => Condition::Unfit,
-                _ if last_sign.is_some() && silent_for > ALIVE_FOR => Condition::Down,
-                None => Condition::Unheard,
-                Some((_, said)) => condition(said, running, needed_for),
-            };
+            let (is_starting, condition) = (self.roster.is_starting(ctx, id), self.condition(base, id, needed_for));
             let is_absent = is_starting
                 || matches!(condition, Condition::Unheard | Condition::Down | Condition::LostDisk)
                 || (condition == Condition::Unfit && needed.as_ref().is_some_and(|needed| needed.must_be_fit));
@@ -83,7 +90,47 @@ impl Gateway {
         if peers.iter().any(|peer| peer.missing && !only_waits(peer)) {
             peers.iter_mut().for_each(|peer| peer.missing &= !only_waits(peer));
         }
-        Attendance { declines: self.strain.reason(), peers }
+        let epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > running && self.is_scheduled(ctx));
+        let margin = epochs.map(|epoch| self.margin(base, epoch)).min_by_key(Margin::spare);
+        Attendance { declines: self.strain.reason(), peers, margin }
+    }
+
+    pub(super) fn margin(&self, base: &Base, epoch: &Epoch) -> Margin {
+        let can_vote = |id| matches!(self.condition(base, id, None), Condition::Up | Condition::Declining);
+        Margin {
+            up: epoch.members.iter().filter(|member| can_vote(member.id)).count(),
+            quorum: epoch.quorum(),
+            from_slot: Some(epoch.first_slot).filter(|first| *first > base.chain.running()),
+        }
+    }
+
+    /// Whether nothing becomes final for want of votes. The count alone does not show that: one that is stopping still votes.
+    pub fn lacks_voters(&self, base: &Base) -> bool {
+        base.ctx.since(self.final_at) > 3 * BEHIND
+            && base.ctx.schedule.epoch(base.chain.running()).is_ok_and(|epoch| self.margin(base, epoch).spare() < 0)
+    }
+
+    fn last_sign(&self, id: GatewayId) -> Option<Moment> {
+        self.roster.last_asked(id).or(self.roster.last_heard(id).map(|(at, _)| at))
+    }
+
+    /// `needed_for` is the slot for which a chain that has stopped needs its word.
+    fn condition(&self, base: &Base, id: GatewayId, needed_for: Option<Slot>) -> Condition {
+        let Base { ctx, chain, accuser, recency, .. } = base;
+        if self.roster.is_starting(ctx, id) {
+            let has_lost_disk = needed_for.is_some_and(|slot| self.roster.has_record(ctx, id, slot) == Some(false));
+            return if has_lost_disk { Condition::LostDisk } else { Condition::Unfit };
+        }
+        match self.roster.last_heard(id) {
+            _ if self.last_sign(id).is_some_and(|at| ctx.since(at) > ALIVE_FOR) => Condition::Down,
+            None => Condition::Unheard,
+            Some((_, said)) if needed_for.is_some_and(|slot| said.covers_from > slot) => Condition::LostDisk,
+            Some((_, said)) if said.fit_from > chain.running() || accuser.is_convicted(id) => Condition::Unfit,
+            // One that hears nobody does not know that it is behind.
+            Some((at, said)) if recency.is_behind(said.held, at) => Condition::Unfit,
+            Some((_, said)) if said.declines => Condition::Declining,
+            Some(_) => Condition::Up,
+        }
     }
 
     /// A slot's witnesses if only they are lacking, and otherwise its whole set.
@@ -109,18 +156,5 @@ impl Gateway {
                 must_be_fit: false,
             },
         })
-    }
-}
-
-/// The condition of a gateway that has been heard lately.
-fn condition(said: &Presence, running: Slot, needed_for: Option<Slot>) -> Condition {
-    if needed_for.is_some_and(|slot| said.covers_from > slot) {
-        Condition::LostDisk
-    } else if said.fit_from > running {
-        Condition::Unfit
-    } else if said.declines {
-        Condition::Declining
-    } else {
-        Condition::Up
     }
 }

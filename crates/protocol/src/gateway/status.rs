@@ -116,8 +116,7 @@ impl Gateway {
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting();
         status.stand_in_ms = self.roster.stand_in_ms(ctx);
-        status.gateways_alive =
-            ctx.schedule.epoch(running).map_or(0, |epoch| self.roster.members_alive(ctx.now, epoch));
+        status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.margin(base, epoch).up);
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
         status.busiest = carriage::busiest(ctx, &self.roster);
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;

@@ -81,7 +81,8 @@ impl Rig {
         let mut ctx = Context::new(key(me), schedule, 0, Now { at: Moment::from_ms(1_000), unix_ms: 1_000 });
         let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX };
         let gateway = Gateway::new(&mut ctx, &chain, &config, Some(Votes::default()), Vec::new());
-        let base = Base { ctx, chain, repair: Default::default(), accuser: Default::default() };
+        let base =
+            Base { ctx, chain, repair: Default::default(), accuser: Default::default(), recency: Default::default() };
         Rig { base, gateway, me, leader: duty.leader }
     }
 

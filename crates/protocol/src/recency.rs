@@ -1,0 +1,124 @@
+//! How old the end of a node's log is. A log that comes through a deep queue, or out of a socket after a pause, grows
+//! just like a live one, so only the times in its headers tell.
+//!
+//! Any wall clock can be wrong, the gateways' too. So the log counts as late only if it is also later than it has been
+//! before, by the monotonic clock.
+
+use std::collections::VecDeque;
+
+use tidewater_rules::{Genesis, Header, Position, SLOT_MS};
+
+use crate::{Moment, Span, node::BEHIND};
+
+/// An end that is this old is late. The chain's time can step by a slot.
+const LATE_MS: u64 = SLOT_MS + 1_000;
+/// A log that grows for this long at its slot's last time shows that the slot is running overtime.
+const OVERTIME: Span = Span::from_ms(SLOT_MS + 500);
+/// The monotonic clock may gain one part in this many on the chain's time.
+const DRIFT: u64 = 5_000;
+/// Earlier ends of the log are kept at this distance, for longer than a presence counts.
+const TRAIL_STEP: Span = Span::from_ms(250);
+const TRAIL_LENGTH: usize = 20;
+
+#[derive(Default)]
+pub(crate) struct Recency {
+    /// The end of the log, and since when it is that.
+    end: (Position, Moment),
+    /// Earlier ones, oldest first.
+    trail: VecDeque<(Position, Moment)>,
+    /// The time of the end. Without times in headers, it is the end of its slot.
+    time_ms: u64,
+    /// Its slot allows no later time.
+    is_capped: bool,
+    /// Since when the log has grown at that time, without a break.
+    time_since: Moment,
+    /// Since when each new time has come late, without a break.
+    late_since: Option<Moment>,
+    /// The time that has come most promptly, and when it came.
+    promptest: (u64, Moment),
+}
+
+impl Recency {
+    pub fn follow(&mut self, genesis: &Genesis, end: &Header, now: Moment, clock_ms: u64) {
+        if end.position() == self.end.0 {
+            return;
+        }
+        let (_, grew_at) = std::mem::replace(&mut self.end, (end.position(), now));
+        if self.trail.back().is_none_or(|(_, at)| now.since(*at) >= TRAIL_STEP) {
+            self.trail.push_back(self.end);
+            self.trail.drain(..self.trail.len().saturating_sub(TRAIL_LENGTH));
+        }
+        let slot_ms = [end.slot, end.slot + 1].map(|slot| genesis.slot_start_ms(slot));
+        let [earliest_ms, time_ms] = if end.time_ms == 0 { slot_ms } else { [end.time_ms; 2] };
+        let is_unbroken = now.since(grew_at) < BEHIND;
+        self.is_capped = time_ms >= slot_ms[1];
+        if time_ms != self.time_ms || !is_unbroken {
+            // Without times in headers, so long a slot is the only sign that the gateways' clocks have gone back.
+            let has_waited = end.time_ms == 0 && grew_at.since(self.time_since).ms() > LATE_MS + BEHIND.ms();
+            (self.time_ms, self.time_since) = (time_ms, now);
+            if earliest_ms >= self.reckoned_ms(now) || (has_waited && is_unbroken && self.late_since.is_none()) {
+                self.promptest = (earliest_ms, now);
+            }
+            let since = self.late_since.filter(|_| is_unbroken).unwrap_or(now);
+            self.late_since = self.is_old(now, clock_ms).then_some(since);
+        } else if !self.is_capped && now.since(self.time_since) >= TRAIL_STEP {
+            // The gateways' clocks have gone back, and the time in headers waits for them.
+            self.promptest.1 += now.since(grew_at);
+        }
+    }
+
+    /// The chain's time, if nothing has come more promptly than it could.
+    fn reckoned_ms(&self, now: Moment) -> u64 {
+        let since_ms = now.since(self.promptest.1).ms();
+        self.promptest.0.saturating_add(since_ms - since_ms / DRIFT)
+    }
+
+    fn is_old(&self, now: Moment, clock_ms: u64) -> bool {
+        self.time_ms > 0 && clock_ms.min(self.reckoned_ms(now)).saturating_sub(self.time_ms) > LATE_MS
+    }
+
+    /// A slot in overtime has no times to go by, so it is late if those before it were.
+    pub fn is_late(&self, now: Moment, clock_ms: u64) -> bool {
+        let is_overtime = self.is_capped && self.end.1.since(self.time_since) >= OVERTIME;
+        let was_late = self.late_since.is_some_and(|since| self.time_since.since(since) >= BEHIND);
+        self.is_old(now, clock_ms) && (was_late || !is_overtime)
+    }
+
+    /// Whether a peer's log, which ended at `held` when it was heard `at`, lacked what this node had long had by then.
+    pub fn is_behind(&self, held: Position, at: Moment) -> bool {
+        let earlier = self.trail.iter().rfind(|(_, since)| *since + BEHIND <= at);
+        earlier.is_some_and(|(position, _)| held < self.end.0.min(*position))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A fragment is made every 100 ms for a minute. For each, the delay with which it comes, and whether that is called late.
+    fn verdicts(has_times: bool, clock_ahead_ms: u64, delay_ms: fn(u64) -> u64) -> Vec<(u64, bool)> {
+        let (genesis, mut recency) = (Genesis::new("rig", 0, Vec::new(), Vec::new()), Recency::default());
+        let verdict = |sequence: u32| {
+            let made_ms = u64::from(sequence) * 100;
+            let (slot, time_ms) = (genesis.slot_at(made_ms), if has_times { made_ms } else { 0 });
+            let header = Header { slot, sequence, time_ms, ..Header::genesis(&genesis.chain()) };
+            let now = Moment::from_ms(made_ms + delay_ms(made_ms));
+            recency.follow(&genesis, &header, now, now.ms() + clock_ahead_ms);
+            (delay_ms(made_ms), recency.is_late(now, now.ms() + clock_ahead_ms))
+        };
+        (1..600).map(verdict).collect()
+    }
+
+    #[test]
+    fn a_log_is_late_while_a_queue_is_deep_and_only_then_even_by_a_fast_clock() {
+        for (has_times, clock_ahead_ms) in [(true, 0), (true, 60_000), (false, 0), (false, 60_000)] {
+            let fills_and_drains = |ms: u64| ms.min(60_000 - ms) / 2;
+            for (delay_ms, is_late) in verdicts(has_times, clock_ahead_ms, fills_and_drains) {
+                assert!(
+                    if is_late { delay_ms > 3_000 } else { delay_ms <= 5_100 },
+                    "{delay_ms} ms, times: {has_times}"
+                );
+            }
+        }
+    }
+}
