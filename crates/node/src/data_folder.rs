@@ -55,7 +55,9 @@ pub fn inspect_folder(config: &Config) -> Result<Contents> {
         Role::Ledger => {
             Replica::check_folder(&genesis, owner.key, dir, &*disk).map(|()| Contents::Own).map_err(Error::from)
         }
-        Role::Gateway | Role::Follower => Store::inspect(dir, &owner, disk).map_err(Error::from),
+        Role::Gateway | Role::Follower => {
+            Store::inspect(dir, &owner, &store_options(config), disk).map_err(Error::from)
+        }
     };
     contents.with_context(|| format!("cannot open {}", dir.display()))
 }

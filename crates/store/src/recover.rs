@@ -11,7 +11,7 @@ use std::{
 use tidewater_rules::{Certificate, Record, Recovered, Slot, Votes};
 
 use crate::{
-    BLOCK_BYTES, Error, Mode, Options, Owner,
+    BLOCK_BYTES, Contents, Error, Mode, Options, Owner,
     cursor::{Cursor, Fault},
     disk::is_damage,
     folder::{Folder, Name, readable},
@@ -103,6 +103,36 @@ impl Recovery<'_> {
         }
     }
 
+    /// Goes through a start as far as that only reads, and gives the first flaw of a journal that was synced up to `synced`.
+    pub fn rehearse(&self, synced: Address) -> Result<Option<Contents>, Error> {
+        let segments = self.folder.segments()?;
+        let read = || {
+            let (view, end) = self.replay(&segments)?;
+            if synced > end {
+                return Err(Setback::Lost(end));
+            } else if self.is_out_of_date(&view) {
+                return Ok(Some(Contents::OutOfDate));
+            }
+            self.read_back(view, segments.clone(), end).map(|_| None)
+        };
+        match read() {
+            Ok(flaw) => Ok(flaw),
+            Err(Setback::Failed(error)) => Err(error),
+            Err(Setback::Reindex(_)) => Ok(Some(Contents::NeedsRepair)),
+            Err(Setback::Lost(at)) => {
+                let name = segments.get(&at.segment).filter(|_| segments.range(synced.segment..).next().is_some());
+                let has_copy = name.map_or(Ok(false), |name| self.folder.has_copy(*name, at.offset))?;
+                Ok(Some(if has_copy { Contents::NeedsRepair } else { Contents::Incomplete }))
+            }
+        }
+    }
+
+    /// Whether the gateway has voted on another folder since.
+    fn is_out_of_date(&self, view: &View) -> bool {
+        let later_run = || self.note()?.beyond(view);
+        view.votes.as_ref().is_some_and(|votes| later_run() >= Some(votes.covers_from))
+    }
+
     fn note(&self) -> Option<Note<'_>> {
         Some(Note { disk: &*self.folder.disk, path: self.options.runs_note.as_ref()?, owner: self.owner.hash() })
     }
@@ -185,7 +215,16 @@ impl Recovery<'_> {
             }
             (view, end)
         };
-        let journal = Arc::new(Journal::new(folder.clone(), self.options.clone(), view, segments, end));
+        self.read_back(view, segments, end)
+    }
+
+    fn read_back(
+        &self,
+        view: View,
+        segments: BTreeMap<u32, Name>,
+        end: Address,
+    ) -> Result<(Arc<Journal>, Recovered), Setback> {
+        let journal = Arc::new(Journal::new(self.folder.clone(), self.options.clone(), view, segments, end));
         let mut cursor = Cursor::cached(&journal);
         let checked = if self.options.check_replay { check_replay(&mut cursor) } else { Ok(()) };
         let recovered = checked.and_then(|()| cursor.recovered()).map_err(|fault| match fault {
@@ -202,11 +241,10 @@ impl Recovery<'_> {
     fn trusted_mark(&self, end: Address, view: &View) -> Result<Option<Mark>, Setback> {
         let (folder, votes) = (self.folder, view.votes.as_ref());
         let found = folder.read_mark()?;
-        let later_run = || self.note()?.beyond(view);
         match found {
             Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced == Address::MAX => {}
             Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced > end => return Err(Setback::Lost(end)),
-            Some(_) if votes.is_some_and(|votes| later_run() >= Some(votes.covers_from)) => {
+            Some(_) if self.is_out_of_date(view) => {
                 tracing::warn!(
                     dir = %folder.dir.display(),
                     "the folder is out of date: the gateway has since voted on another, which it should be given if that is left"

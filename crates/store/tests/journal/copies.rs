@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use tidewater_rules::{Hash, Tenure};
-use tidewater_store::{Error, TenureFile};
+use tidewater_store::{Contents, Error, TenureFile};
 
 use super::*;
 
@@ -147,6 +147,30 @@ fn a_marked_folder_and_its_copies_have_a_ticket_until_they_have_new_votes() {
         drop(rig);
         assert_eq!(site.found(), (Some(2), false), "{way}");
     }
+}
+
+#[test]
+fn inspection_foretells_whether_a_copy_with_a_missing_or_short_file_keeps_its_votes() {
+    let site = Site { options: Options { check_replay: true, ..small() }, ..Site::new() };
+    let rig = site.run(1);
+    rig.grow(&mut Model::new(), &mut StdRng::seed_from_u64(1), 150);
+    rig.close();
+    site.mark_move().unwrap();
+    site.sh("mv data original");
+    let names = fs::read_dir(site.dir.path().join("original")).unwrap().map(|entry| entry.unwrap().file_name());
+    let harms =
+        names.flat_map(|name| ["rm", "truncate -s '<5000'"].map(|harm| format!("{harm} data/{}", name.display())));
+    let mut verdicts = Vec::new();
+    for harm in harms.chain(["true".into()]) {
+        site.sh(&format!("rm -rf data before && cp -a original data && {harm} && cp -a data before"));
+        let contents = Store::inspect(&site.data, &owner(), &site.options, Arc::new(OsDisk)).unwrap();
+        site.sh("diff -r data before");
+        if contents != Contents::NeedsRepair {
+            assert_eq!(contents == Contents::Moved, site.votes().is_some(), "{harm}: {contents:?}");
+        }
+        verdicts.push(contents);
+    }
+    assert!(verdicts.contains(&Contents::Incomplete) && verdicts.ends_with(&[Contents::Moved]));
 }
 
 #[test]
