@@ -9,6 +9,7 @@ mod ledger;
 mod machine;
 mod process;
 mod reach;
+mod settling;
 
 use std::path::{Path, PathBuf};
 
@@ -79,13 +80,15 @@ async fn examine(patient: &Patient) -> Vec<Finding> {
     let Config { role, name, .. } = &patient.config;
     let files = Check::Files.ok(format!("{} {name} of the chain {}", role.name(), patient.genesis.name));
     let (process, ledger) = tokio::join!(Process::find(patient), Ledger::survey(patient));
-    let (life, disk, outbound, inbound, chain) = tokio::join!(
+    let (life, disk, outbound, inbound, view) = tokio::join!(
         process::examine(patient, &process, &ledger),
         machine::disk(patient),
         reach::outbound(patient, &process, &ledger),
         reach::inbound(patient, &process, &ledger),
-        chain::examine(patient, &process, &ledger),
+        chain::view(patient, &process, &ledger),
     );
+    let chain = chain::examine(patient, &ledger, view.as_ref());
     let others = [files, machine::buffers(), outbound, chain].into_iter().chain(ledger.findings(patient));
+    let others = others.chain(settling::examine(patient, &process, &ledger, view.as_ref()));
     others.chain(life).chain(disk).chain(inbound).collect()
 }

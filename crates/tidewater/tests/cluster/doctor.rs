@@ -1,6 +1,6 @@
 //! `tidewater doctor`.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, net::UdpSocket, path::Path, process::Command};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -78,7 +78,12 @@ async fn the_doctor_judges_a_stopped_nodes_folder_and_port_and_changes_nothing()
     assert!(Command::new("cp").arg("-a").args([&node.data_dir, &copy]).status().unwrap().success());
     let before = contents(&copy);
 
-    diagnosed(&node.config, &["process"], "inbound", "calls arrive").await;
+    diagnosed(&node.config, &["process"], "folder", "holds this node's journal").await;
+    // The node could start at any moment, so the doctor must never ask for its port.
+    let port = UdpSocket::bind(Config::load(&node.config).unwrap().network.listen).unwrap();
+    let report = Report::of(&node.config);
+    assert!(report.says("inbound", "not tried") && !report.says("process", "cannot listen"));
+    drop(port);
     assert!(on_folder("gateway-0", &copy).says("folder", "gives up the gateway's votes"));
     assert!(on_folder("gateway-0", &copy.join("none")).says("process", "Do not run `init`"));
     let foreign = Folder::new();
@@ -96,6 +101,15 @@ async fn the_doctor_judges_a_stopped_nodes_folder_and_port_and_changes_nothing()
     let moved = edited("gateway-0", &|config| config.network.listen.set_port(spare.list()[0]));
     let _process = Process::start(bench.folder.path(), "run --config edited.toml");
     diagnosed(&moved, &["inbound"], "inbound", "answers no call").await;
+
+    // Second folders for keys that run: at another address than the published one, at that one, and a replica's.
+    for (name, sign) in [("gateway-0", "hears it"), ("gateway-1", "it answers at"), ("ledger-1", "it answers at")] {
+        let second = edited(name, &|config| {
+            config.data_dir = copy.join("none");
+            config.api.listen.set_port(spare.list()[0]);
+        });
+        diagnosed(&second, &["process"], "process", sign).await;
+    }
 }
 
 #[tokio::test]

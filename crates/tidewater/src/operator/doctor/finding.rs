@@ -20,6 +20,7 @@ pub enum Check {
     Inbound,
     Ledger,
     Chain,
+    Settling,
     Registration,
     Owner,
     Clock,

@@ -125,6 +125,13 @@ impl Ledger {
             Some(lagging) if needed > published && !lagging.is_empty() => {
                 Check::Rules.note(format!("version {needed} is ordered, and waits for {}", listed(&lagging)))
             }
+            None => Check::Rules.note(format!(
+                "this program has version {needed}; whether a later one is ordered is unknown, since the ledger has not answered"
+            )),
+            // No fault, since upgrades wait for a clean report, and come before the vote.
+            _ if needed < LATEST_RULES => Check::Rules
+                .note(format!("the chain is on version {needed}, and lacks the fixes that need version {LATEST_RULES}"))
+                .then(format!("Once all nodes and clients are upgraded, have a quorum order `adopt --version {LATEST_RULES}`.")),
             _ => Check::Rules.ok(format!("this program has version {needed}, which the chain needs")),
         }
     }

@@ -7,9 +7,12 @@ use tidewater_client::{Error, Rpc, wire::Status};
 use tidewater_inbox::Standing;
 use tidewater_node::{FirstBoot, Role, inspect_folder};
 use tidewater_store::Contents;
+use tokio::task::spawn_blocking;
 
-use super::{Check, Finding, Ledger, Patient};
+use super::{Check, Finding, Ledger, Patient, reach};
 use crate::{operator::first_boots::has_had_duties, supervisor::readiness};
+
+const SECOND_FOLDER: &str = "Do not start it here. A key must never run twice, and a gateway's is slashed for that.";
 
 pub enum Process {
     Stopped,
@@ -60,7 +63,19 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
     let has_left = entry.is_some_and(|entry| entry.standing == Standing::Leaving && entry.unlock_height.is_some());
     match process {
         Process::Stopped if has_left => vec![Check::Process.note("it is not running, and has left the schedule")],
-        Process::Stopped => examine_stopped(patient, ledger),
+        Process::Stopped => match reach::sign_of_life(patient, ledger).await {
+            // Its folder is changing, and any sign of life may be its own.
+            _ if is_locked(&patient.config.data_dir) => {
+                vec![Check::Process.wrong("it has only just started", "Ask again in a moment. Start no second one.")]
+            }
+            Some(sign) => {
+                vec![Check::Process.wrong(
+                    format!("it is not running on this folder, but its key runs elsewhere: {sign}"),
+                    SECOND_FOLDER,
+                )]
+            }
+            None => examine_stopped(patient, ledger).await,
+        },
         Process::Silent => vec![Check::Process.wrong(
             format!("a process holds the data folder, but no node answers at {api}"),
             "If it has just started, give it a minute. Otherwise read its log, and restart it. Start no second one.",
@@ -93,11 +108,12 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
     }
 }
 
-fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
+async fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
     let stopped = |step: String| Check::Process.wrong("it is not running", step);
     let run = format!("by its service or with {}", patient.command("run"));
     let start = format!("Make sure that it runs nowhere else, and start it, {run}.");
-    let contents = match inspect_folder(&patient.config) {
+    let config = patient.config.clone();
+    let contents = match async { spawn_blocking(move || inspect_folder(&config)).await? }.await {
         Ok(contents) => contents,
         Err(error) => {
             let step = "Point data_dir at this node's own folder. If that is lost, use an empty one, without `init`.";
@@ -124,6 +140,19 @@ fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
         Contents::WithoutVotes if patient.is_gateway() => {
             Check::Folder.note("it has no record of the gateway's votes, so the gateway recovers from its peers")
         }
+        Contents::Incomplete if patient.is_gateway() => Check::Folder.wrong(
+            "it lacks some of its journal, so a start on it gives up the gateway's votes",
+            "If it is a copy, copy the original again. Start on this one only if there is no whole one.",
+        ),
+        Contents::OutOfDate => Check::Folder.wrong(
+            "the gateway has since voted on another folder, so a start on this one gives up its votes",
+            "Point data_dir at the folder that it last ran on. Start on this one only if that is lost.",
+        ),
+        Contents::NeedsRepair if patient.is_gateway() => Check::Folder.wrong(
+            "its journal needs repair, and whether a start on it keeps the gateway's votes is unknown",
+            "If it is a copy, copy the original again. Otherwise start on it, which mends what can be mended.",
+        ),
+        Contents::Incomplete | Contents::NeedsRepair => Check::Folder.note("its journal is not whole, so the node fetches what it lacks"),
         Contents::Moved => Check::Folder.ok("it was marked for a move, and its first start needs the ledger"),
         _ => Check::Folder.ok("it holds this node's journal"),
     };

@@ -3,18 +3,17 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use tidewater_client::{Rpc, keys};
+use tidewater_client::{Rpc, keys, wire::Status};
 use tidewater_names::Names;
 use tidewater_net::{Network, UdpSocket};
 use tidewater_node::Role;
 use tidewater_rules::Member;
 use tokio::time::{sleep, timeout};
 
-use super::{Check, Finding, Ledger, Patient, Process, finding::listed};
+use super::{Check, Finding, Ledger, Patient, Process, chain, finding::listed};
 
-/// Nodes call one that is down several times in this time.
+/// A handshake is tried several times in this time.
 const PATIENCE: Duration = Duration::from_secs(5);
-const QUIC_LONG_HEADER: u8 = 0x80;
 const POLL: Duration = Duration::from_millis(20);
 
 /// The names of those that complete no handshake. It calls under a throwaway key, so the node's own sessions are not disturbed.
@@ -87,31 +86,27 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
             });
             findings
         }
-        Process::Stopped => vec![match is_called(patient).await {
-            Ok(true) => Check::Inbound.ok(format!("other nodes' calls arrive at {listen}")),
-            Ok(false) => {
-                Check::Inbound.wrong(format!("no call arrives at {listen}, as it would from any peer that runs"), step)
-            }
-            Err(error) => Check::Process.wrong(
-                format!("it cannot listen on {listen}: {error}"),
-                "Give this node another network.listen, or stop what has that port.",
-            ),
-        }],
+        // To listen in its place would keep it from starting.
+        Process::Stopped => untried("the node is not running"),
         Process::Silent | Process::Other(_) => untried("the node does not answer"),
     }
 }
 
-/// The others keep calling a node that is down. This takes its place for a moment, and answers nobody.
-async fn is_called(patient: &Patient) -> io::Result<bool> {
-    let socket = tokio::net::UdpSocket::bind(patient.config.network.listen).await?;
-    // Sessions that the node itself has opened pass any firewall, so only the start of a new one counts.
-    let is_call = |datagram: &[u8]| match patient.config.role {
-        Role::Ledger => datagram.first().is_some_and(|first| first & QUIC_LONG_HEADER != 0),
-        _ => tidewater_net::is_hello(datagram),
-    };
-    let mut buffer = [0; 1500];
-    let call = async { while !socket.recv(&mut buffer).await.is_ok_and(|length| is_call(&buffer[..length])) {} };
-    Ok(timeout(PATIENCE, call).await.is_ok())
+/// What shows that a process has the key of a node that does not run on this folder.
+pub async fn sign_of_life(patient: &Patient, ledger: &Ledger) -> Option<String> {
+    let Patient { genesis, key, .. } = patient;
+    if let Some(place) = genesis.ledger.iter().position(|replica| replica.key == *key) {
+        return ledger.replicas[place].as_ref().map(|_| format!("it answers at {}", genesis.ledger[place].address));
+    }
+    let scheduled = || ledger.gateways().iter().find(|gateway| gateway.key == *key);
+    let member = ledger.entry(key).map(|entry| &entry.member).or_else(scheduled)?;
+    if unreachable(patient, &[member]).await.ok()?.is_empty() {
+        return Some(format!("it answers at {}", member.address));
+    }
+    // It may call from another address. By now the others no longer count one that had only just stopped.
+    let hears_it = |status: &Status| status.peers.iter().any(|peer| peer.id == member.id && !peer.is_silent());
+    let witness = chain::ask_others(patient, ledger).await.into_iter().find(hears_it)?;
+    Some(format!("{} hears it", witness.name))
 }
 
 async fn public_api(Member { api, key, .. }: &Member) -> Finding {
