@@ -32,6 +32,8 @@ pub(crate) struct Recency {
     is_capped: bool,
     /// Since when the log has grown at that time, without a break.
     time_since: Moment,
+    /// How old that time was then.
+    first_age_ms: u64,
     /// Since when each new time has come late, without a break.
     late_since: Option<Moment>,
     /// The time that has come most promptly, and when it came.
@@ -60,7 +62,8 @@ impl Recency {
                 self.promptest = (earliest_ms, now);
             }
             let since = self.late_since.filter(|_| is_unbroken).unwrap_or(now);
-            self.late_since = self.is_old(now, clock_ms).then_some(since);
+            self.first_age_ms = self.age_ms(now, clock_ms);
+            self.late_since = (self.first_age_ms > LATE_MS).then_some(since);
         } else if !self.is_capped && now.since(self.time_since) >= TRAIL_STEP {
             // The gateways' clocks have gone back, and the time in headers waits for them.
             self.promptest.1 += now.since(grew_at);
@@ -73,15 +76,17 @@ impl Recency {
         self.promptest.0.saturating_add(since_ms - since_ms / DRIFT)
     }
 
-    fn is_old(&self, now: Moment, clock_ms: u64) -> bool {
-        self.time_ms > 0 && clock_ms.min(self.reckoned_ms(now)).saturating_sub(self.time_ms) > LATE_MS
+    fn age_ms(&self, now: Moment, clock_ms: u64) -> u64 {
+        clock_ms.min(self.reckoned_ms(now)).saturating_sub(self.time_ms)
     }
 
     /// A slot in overtime has no times to go by, so it is late if those before it were.
     pub fn is_late(&self, now: Moment, clock_ms: u64) -> bool {
-        let is_overtime = self.is_capped && self.end.1.since(self.time_since) >= OVERTIME;
+        // A queue that is filling stretches slots too, so one that came with a delay has to last longer.
+        let needed = OVERTIME + Span::from_ms(self.first_age_ms.min(SLOT_MS));
+        let is_overtime = self.is_capped && self.end.1.since(self.time_since) >= needed;
         let was_late = self.late_since.is_some_and(|since| self.time_since.since(since) >= BEHIND);
-        self.is_old(now, clock_ms) && (was_late || !is_overtime)
+        self.time_ms > 0 && self.age_ms(now, clock_ms) > LATE_MS && (was_late || !is_overtime)
     }
 
     /// Whether a peer's log, which ended at `held` when it was heard `at`, lacked what this node had long had by then.
