@@ -327,3 +327,16 @@ fn a_stuck_chain_that_adopts_the_newest_rules_keeps_a_tail_of_which_no_witness_h
 fn a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record() {
     each_seed(1, no_witness_has_a_record);
 }
+
+/// Expected to fail. The higher slot costs a wait that the sixth gateway's return would spare, so gateways leave it to their operators.
+#[test]
+#[should_panic = "has not resumed"]
+fn one_order_is_enough_though_the_lost_disks_are_a_quorum_only_with_one_out_of_reach() {
+    each_seed(1, |seed| {
+        let plan = Plan { lookahead_slots: 12, epoch_slots: 4, bursts_per_s: 1, ..Plan::calm(seed, 8) };
+        Plan { version: LATEST_RULES, heal_ms: 9_000, ..plan }
+            .with(1_000, Hosts(&[0, 1, 2, 3, 4]), Wipe, Some(500))
+            .with(1_000, Hosts(&[5]), Wipe, None)
+            .with(5_000, All, SignOffHighest, None)
+    });
+}
