@@ -50,7 +50,25 @@ impl Announcement {
 #[derive(Default)]
 pub(super) struct Register {
     on_disk: Generations,
-    writes: BTreeMap<GatewayId, Every>,
+    writes: BTreeMap<GatewayId, Writes>,
+}
+
+/// The writes that one gateway has caused in this run.
+#[derive(Default)]
+struct Writes {
+    /// A repeat of this number causes none, or a slow disk would never be done.
+    number: u64,
+    pace: Every,
+}
+
+impl Writes {
+    fn admit(&mut self, ctx: &Context, number: u64) -> bool {
+        let is_due = number > self.number && self.pace.due(ctx.now, REPEAT_EVERY);
+        if is_due {
+            self.number = number;
+        }
+        is_due
+    }
 }
 
 impl Register {
@@ -60,7 +78,9 @@ impl Register {
         }
         match self.on_disk.get(&generation.key).filter(|noted| noted.number >= generation.number) {
             Some(noted) => acknowledge(ctx, noted),
-            None if self.writes.entry(from).or_default().due(ctx.now, REPEAT_EVERY) => ctx.note_generation(generation),
+            None if self.writes.entry(from).or_default().admit(ctx, generation.number) => {
+                ctx.note_generation(generation)
+            }
             None => {}
         }
     }

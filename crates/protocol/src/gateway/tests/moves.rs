@@ -163,3 +163,16 @@ fn a_wish_that_was_never_announced_raises_no_horizon() {
     voter.wish(&mut base.ctx, Slot(9));
     assert_eq!(horizon_given(&mut rig), Some(Slot(7)));
 }
+
+/// Each write would put off the answer, for ever on a disk that is slower than the repeats.
+#[test]
+fn a_generation_is_written_once_however_often_it_is_repeated() {
+    let mut rig = Rig::voting();
+    for number in [1, 1, 1, 2, 2, 1] {
+        let generation = Generation::sign(rig.base.ctx.schedule.chain(), &key(rig.leader), number);
+        rig.hear(rig.leader, Message::Generation(generation));
+        rig.base.ctx.now += 250 * MS;
+    }
+    let writes = rig.base.ctx.outputs().iter().filter(|output| matches!(output, Output::Errand(Errand::Keep(_))));
+    assert_eq!(writes.count(), 2);
+}
