@@ -34,6 +34,8 @@ pub struct Claims {
     pub lost: BTreeSet<(Ticket, Slot)>,
     /// The transaction and slot of each promise that lost.
     payable: BTreeSet<(Hash, Slot)>,
+    /// What claims for signed promises were paid. One that is then raised to a saved promise keeps that, and waits for the rest.
+    paid_as_signed: BTreeMap<(Hash, Slot), u64>,
 }
 
 impl World<'_> {
@@ -112,6 +114,8 @@ impl World<'_> {
 
     /// Lets the gateways claim, and then the users that have no gateway to rely on.
     pub fn claim(&mut self) {
+        let signed = self.ledger.state.claims().filter(|claim| !claim.saved);
+        self.claims.paid_as_signed.extend(signed.filter_map(|claim| Some(((claim.id, claim.slot), claim.paid?))));
         self.let_gateways_claim();
         let Some(block) = self.ledger.state.block().copied() else { return };
         self.claims.overdue = None;
@@ -190,18 +194,21 @@ impl World<'_> {
         let undue = state.claims().filter(|claim| !self.claims.payable.contains(&(claim.id, claim.slot)));
         let undue = undue.filter(|claim| !self.is_for_a_lost_saved_entry(claim));
         found.extend(undue.map(|claim| format!("no promise has lost for {claim:?}")));
+        let got = |claim: &ClaimRecord| claim.paid.or(self.claims.paid_as_signed.get(&(claim.id, claim.slot)).copied());
         for user in self.users.iter().map(|user| user.public()) {
-            let paid: u64 = state.claims().filter(|claim| claim.sender == user).filter_map(|claim| claim.paid).sum();
+            let paid: u64 = state.claims().filter(|claim| claim.sender == user).filter_map(got).sum();
             if paid != state.balance(&user) {
                 found.push(format!("a user was paid {paid} and has {}", state.balance(&user)));
             }
         }
         let payments: Vec<_> = state.claims().filter(|claim| claim.paid.is_some_and(|amount| amount > 0)).collect();
-        let received: u64 = payments.iter().filter_map(|claim| claim.paid).sum();
+        let received: u64 = state.claims().filter_map(got).sum();
         let spent = state.slashings().map(|s| s.paid).chain(state.charges().map(|charge| charge.paid)).sum::<u64>();
         if spent != received {
             found.push(format!("stakes paid {spent} and claims got {received}"));
         }
+        let raised = state.claims().filter(|claim| claim.paid.is_none() && got(claim).is_some()).count();
+        self.oracle.add("paid claim raised and waiting", raised as u64);
         let saved = payments.iter().filter(|claim| claim.saved).count();
         let late = state.claims().filter(|claim| claim.paid.is_none()).count();
         let claimed: BTreeSet<_> = state.claims().map(|claim| (claim.id, claim.slot)).collect();

@@ -26,6 +26,8 @@ const REPAIR_LEGS: u64 = 3;
 pub struct Obstacles {
     /// The slots whose leaders have left transactions out.
     spoilt: BTreeSet<Slot>,
+    /// The slots that ended when their leaders signed two branches. They count only for as long as they ran.
+    cut_short: BTreeSet<Slot>,
     /// When a liar was sending nothing, and so did not forward its own users' transactions.
     silences: Vec<(usize, Range<u64>)>,
     /// The pieces that the network has lost on their way to a leader, each with its sender and the time.
@@ -57,6 +59,9 @@ impl World<'_> {
             // A forker takes its own log to have what its fork lacks.
             Lie::Fork | Lie::Censor | Lie::CensorOneGateway | Lie::Dawdle => {
                 self.oracle.obstacles.spoilt.insert(deed.slot);
+            }
+            Lie::Equivocate | Lie::EquivocateOnce | Lie::EquivocateSaved => {
+                self.oracle.obstacles.cut_short.insert(deed.slot);
             }
             Lie::Withhold | Lie::CloseEarly => {
                 let action = Action::Lie(deed.lie);
@@ -94,7 +99,7 @@ impl World<'_> {
 
     /// Whether nothing stood between the transaction and the leader of `slot` at any time in `span`.
     fn way_was_clear(&self, Chance { host, id, .. }: &Chance, slot: Slot, span: &Range<u64>) -> bool {
-        let Obstacles { spoilt, silences, lost } = &self.oracle.obstacles;
+        let Obstacles { spoilt, silences, lost, .. } = &self.oracle.obstacles;
         let meets = |from: &usize, bad: Range<u64>| from == host && bad.start.max(span.start) < bad.end.min(span.end);
         let has_it = |letter: &Letter| matches!(&letter.message, Message::Forward { slot: to, entries, .. } if *to == slot && entries.ids().contains(id));
         let repair = PROBE_WAIT + REPAIR_LEGS * self.plan.leg();
@@ -127,7 +132,9 @@ impl World<'_> {
             let can_save = |duty: &Duty| {
                 duty.witnesses.iter().filter(|id| self.is_well(self.host_of(**id), &span)).count() >= duty.rule.receipts
             };
-            self.way_was_clear(chance, slot, &span) && self.ledger.schedule.duty(slot).is_ok_and(can_save)
+            !self.oracle.obstacles.cut_short.contains(&slot)
+                && self.way_was_clear(chance, slot, &span)
+                && self.ledger.schedule.duty(slot).is_ok_and(can_save)
         })
     }
 }
@@ -212,6 +219,23 @@ mod tests {
             assert_eq!(lose((leader + 2) % 10), [true, true], "a witness's copy is no excuse");
             assert_eq!(lose(leader), [had, true]);
         }
+    }
+
+    /// The only slot that opens before the transaction expires is slot 4, whose leader is convicted 51 ms later.
+    #[test]
+    fn a_slot_that_its_leaders_lie_cuts_short_is_no_whole_slot() {
+        let plan = Plan::of(1_100_001_953, crate::Mix::Liars);
+        assert_eq!(crate::run(&plan, false).violations, Vec::<String>::new());
+    }
+
+    #[test]
+    fn an_equivocators_slot_is_a_chance_if_the_log_has_grown_in_it_for_long_enough() {
+        let plan = plan(0);
+        let mut world = played(&plan);
+        let deed = Deed { lie: super::Lie::EquivocateSaved, slot: Slot(2), unix_ms: 0, signed: Vec::new() };
+        world.note_obstacle(leader(&world, 2), &deed);
+        assert!(!world.had_a_whole_slot(&chance(0, 2..3)) && world.had(&chance(0, 2..3)));
+        assert!(world.had_a_whole_slot(&chance(0, 2..4)));
     }
 
     #[test]

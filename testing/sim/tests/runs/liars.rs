@@ -194,3 +194,19 @@ fn successors_that_lie_in_a_row_stop_saving_for_under_ten_seconds() {
     assert!(outcome.violations.iter().all(|found| found.contains("saving stopped")), "{outcome:?}");
     assert!(outcome.longest_gap_ms < 10_000, "the liars have stopped saving for {} ms", outcome.longest_gap_ms);
 }
+
+/// Expected to fail. Seven of eight gateways are convicted, and the eighth has used up its slots of the next 32 s.
+#[test]
+#[should_panic(expected = "saving has not resumed")]
+fn saving_resumes_within_ten_seconds_when_only_one_leader_is_not_convicted() {
+    each_seed(1, |seed| {
+        let plan = Plan { heal_ms: 17_000, ..busy(seed, 8) };
+        let plan = (1..=7).fold(plan, |plan, n| plan.with(1_000 * n, Leader, Lie(L::EquivocateOnce), Some(500)));
+        [9_000, 16_500].into_iter().fold(plan, |plan, at_ms| plan.with(at_ms, Leader, PowerLoss, Some(100))).with(
+            10_500,
+            Leader,
+            PowerLoss,
+            Some(100),
+        )
+    });
+}
