@@ -157,6 +157,7 @@ impl Accuser {
             | Message::Epoch(_)
             | Message::Generation(_)
             | Message::Noted { .. }
+            | Message::Missed(_)
             | Message::Starting(_) => {}
         }
         self.judge(ctx, found);

@@ -236,6 +236,8 @@ pub enum Message {
     Noted {
         number: u64,
     },
+    /// Gateway to gateways, while a takeover drags on: those that it has not heard lately.
+    Missed(Vec<GatewayId>),
 }
 
 impl Message {
@@ -332,6 +334,7 @@ impl Verify for Message {
                 self.placed_backing().collect(header, schedule, batch)
             }
             Message::Receipts(receipts) => bounded(receipts.len() <= MAX_POOLED_RECEIPTS),
+            Message::Missed(gateways) => bounded(gateways.len() <= MAX_GATEWAYS),
             Message::Lacking { shares, .. } => bounded(shares.len() <= MAX_GATEWAYS),
             Message::Supply { shares, entries: supplied, .. } => {
                 bounded(shares.len() <= MAX_GATEWAYS && supplied.bytes().len() <= MAX_FRAGMENT_BYTES)?;

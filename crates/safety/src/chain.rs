@@ -10,7 +10,7 @@ use std::{
 
 use foldhash::HashMap;
 use tidewater_rules::{
-    ArmVote, Basis, Certificate, Fragment, FragmentId, Hash, Header, Position, Record, Slot, VoteKind,
+    ArmVote, Basis, Bench, Certificate, Fragment, FragmentId, Hash, Header, Position, Record, Slot, VoteKind,
     fork_choice::{Step, next_saved, supersedes},
 };
 use tidewater_time::Moment;
@@ -72,6 +72,8 @@ pub struct Chain {
     pub(crate) best: Arc<Certificate>,
     /// When `best` last rose.
     pub progress_at: Moment,
+    /// Whom the last opening that the log has taken in this run benches.
+    pub(crate) benched: Option<(Slot, Bench)>,
     pub changes: Vec<Change>,
     root: FragmentId,
     links: HashMap<Hash, Link>,
@@ -98,6 +100,7 @@ impl Chain {
             best: checkpoint.clone(),
             checkpoint,
             progress_at: now,
+            benched: None,
             changes: Vec::new(),
             links: HashMap::default(),
             orphans: HashMap::default(),
@@ -422,9 +425,10 @@ impl Chain {
         }
     }
 
-    fn announce_handoff(&self, core: &mut Core, fragment: &Fragment) {
+    fn announce_handoff(&mut self, core: &mut Core, fragment: &Fragment) {
         let slot = fragment.header().slot;
         let (Some(opening), Some(leader)) = (fragment.opening(), core.leader(slot)) else { return };
+        self.benched = opening.bench(slot, &core.schedule).ok().flatten().map(|bench| (slot, bench));
         let previous = self.log.back().map_or(self.root, |last| last.id()).position.slot;
         let floor = match &opening.basis {
             Basis::Closing(_) => None,

@@ -20,8 +20,6 @@ use crate::{
 pub const MAX_REPORTS: usize = 2;
 /// The same for the slots that it has armed. A walk could pass so many only if they were void, and those are left out.
 pub const MAX_ARMED: usize = 512;
-/// It remembers the benches of this many slots. To forget one only makes a takeover wait for more witnesses.
-const MAX_BENCHES: usize = 8;
 
 pub struct Voter {
     me: GatewayId,
@@ -38,6 +36,8 @@ pub struct Voter {
     arm_vote: Option<ArmVote>,
     /// Whom its arming votes have benched in this run.
     benches: BTreeMap<Slot, Bench>,
+    /// Whom the log's last opening benches.
+    benched_by_others: Option<(Slot, Bench)>,
     /// The last slot that it has opened as a leader.
     opened: Slot,
 }
@@ -59,6 +59,7 @@ impl Voter {
             forgot_below: Slot(0),
             arm_vote: None,
             benches: BTreeMap::new(),
+            benched_by_others: None,
             opened: Slot(0),
         };
         core.disk.begin_run(voter.fit_from);
@@ -139,16 +140,16 @@ impl Voter {
             let bench = bench.filter(|_| allows_benches(core, slot));
             self.arm_vote = Some(ArmVote::benching(core.schedule.chain(), &core.key, self.me, slot, previous, bench));
             self.benches.extend(bench.map(|bench| (slot, bench)));
-            if self.benches.len() > MAX_BENCHES {
-                self.benches.pop_first();
-            }
+            self.benches.retain(|slot, _| self.votes.armed.binary_search(slot).is_ok());
         }
         is_new
     }
 
-    /// Whom its seals say that it has benched in `slot`.
+    /// The witnesses of `slot` that its seals help to do without. If it did not arm the slot, those are all that the others benched.
     pub fn bench(&self, slot: Slot) -> Option<Bench> {
-        self.benches.get(&slot).copied()
+        let is_unarmed = slot >= self.votes.covers_from && self.votes.armed.binary_search(&slot).is_err();
+        let by_others = self.benched_by_others.filter(|(of, _)| *of == slot).map(|(_, bench)| bench);
+        if is_unarmed { by_others } else { self.benches.get(&slot).copied() }
     }
 
     pub fn seal(&mut self, core: &mut Core, agreed: Agreed) {
@@ -225,6 +226,7 @@ impl Voter {
 
     /// Forgets the armed slots that the final log has passed.
     pub fn follow(&mut self, chain: &Chain) {
+        self.benched_by_others = chain.benched;
         let last_armed = self.votes.armed.last().copied();
         self.votes.armed.retain(|slot| *slot >= chain.root().position.slot || Some(*slot) == last_armed);
     }

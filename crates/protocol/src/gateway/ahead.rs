@@ -21,6 +21,8 @@ const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
 pub(super) struct HeadStart {
     pub slots: u64,
     pub signed_off_below: Slot,
+    /// The highest that this gateway has made, or may have.
+    pub own_wish: Slot,
     /// The slot that was due at the last update.
     due: Slot,
 }
@@ -29,14 +31,16 @@ impl HeadStart {
     pub fn update(&mut self, ctx: &Context, roster: &Roster, epoch: &Epoch, running: Slot, due: Slot) {
         // No slot comes due before the genesis time, so the slots that failures use up until then must not count.
         let is_before_genesis = roster.clock_ms(ctx) < ctx.schedule.genesis().time_ms;
-        // Slots that a gateway sits out for a sign-off, or for want of a record, show no lead. The chain waits for their time.
+        // Slots that a gateway sits out for a sign-off show no lead. The chain waits for their time.
         let sat_out = |said: &Presence| {
-            let is_lead = is_before_genesis || said.arms_from > said.covers_from.max(self.signed_off_below);
+            let is_lead = is_before_genesis || said.arms_from > self.signed_off_below;
             if is_lead { said.arms_from.saturating_sub(1) } else { Slot(0) }
         };
         let reached = roster.ranked(ctx, epoch, |said| said.bound.max(sat_out(said)));
         let by_an_honest_one = reached.get(MAX_LIARS).map_or(running, |slot| running.max(*slot));
-        let ahead = by_an_honest_one.min(ctx.schedule.end_slot()).since(due);
+        // A single gateway that sits slots out can be the one that a quorum lacks. Its word is good as far as this one has wished too.
+        let borne_out = roster.ranked(ctx, epoch, sat_out).first().map_or(running, |slot| self.own_wish.min(*slot));
+        let ahead = by_an_honest_one.max(borne_out).min(ctx.schedule.end_slot()).since(due);
         // Another gateway's slot can be due a moment before this one's.
         let has_leapt = ahead > self.slots + MAX_EARLY_SLOTS + 1;
         // If it has seen the clocks go back, it knows which part of the lead is theirs and which is the takeovers'.

@@ -199,21 +199,26 @@ impl Detector {
         self.overdue_since.get_or_insert(ctx.now);
     }
 
-    /// Why the running slot has failed, if it has.
-    pub fn failure(&self, Base { ctx, chain, accuser, .. }: &Base, health: &Health) -> Option<&'static str> {
-        let limit = self.stall_limit(ctx);
-        // A leader that starts with a small window needs a few trips more to serve every gateway.
-        let serving_limit = if self.is_struggling { limit + GRACE } else { limit };
+    /// Why the running slot can save nothing more that users could rely on, if so.
+    pub fn death(&self, Base { ctx, chain, accuser, .. }: &Base) -> Option<&'static str> {
         if ctx.now >= self.silent_at() {
             Some("its leader is silent")
         } else if ctx.leader(self.running).is_some_and(|leader| accuser.is_convicted(leader)) {
             Some("its leader is convicted")
-        } else if health.passed_over {
+        } else {
+            (ctx.since(chain.progress_at) > self.stall_limit(ctx)).then_some("saving has stopped")
+        }
+    }
+
+    /// Why another leader should take over from one that still saves, if any can.
+    pub fn complaint(&self, ctx: &Context, health: &Health) -> Option<&'static str> {
+        let limit = self.stall_limit(ctx);
+        // A leader that starts with a small window needs a few trips more to serve every gateway.
+        let serving_limit = if self.is_struggling { limit + GRACE } else { limit };
+        if health.passed_over {
             Some("a transaction is being left out")
         } else if self.inclusion.is_overdue(ctx) {
             Some("the ledger's messages are being left out")
-        } else if ctx.since(chain.progress_at) > limit {
-            Some("saving has stopped")
         } else if health.starved_for.min(self.age(ctx)) > serving_limit {
             Some("transactions are not being ordered")
         } else {
@@ -233,7 +238,6 @@ impl Detector {
         }
     }
 
-    /// The slot whose takeover it has last sealed for.
     /// The present attempt's time has yet to begin.
     pub fn hold_attempt(&mut self, ctx: &Context) {
         if let Some(attempt) = &mut self.attempt {
@@ -241,6 +245,7 @@ impl Detector {
         }
     }
 
+    /// The slot whose takeover it has last sealed for.
     pub fn attempted(&self) -> Option<Slot> {
         self.attempt.map(|attempt| attempt.slot)
     }

@@ -10,11 +10,15 @@
 //! | `roll_call` | who is up |
 //! | `ahead` | how far wrong clocks have put the chain ahead |
 //! | `succession` | which slot to wish for |
+//! | `benching` | which witnesses to do without |
 //! | this file | that wish to the others, and when to vote |
 
-use tidewater_rules::Slot;
+mod benching;
+
+use tidewater_rules::{BENCH_RULES, Slot};
 use tidewater_safety::{Agreed, Voter};
 
+use self::benching::Benching;
 use super::{
     ahead::{self, HeadStart},
     detector::{Detector, Health},
@@ -42,6 +46,7 @@ const REPORTED_SLOTS: u64 = 64;
 #[derive(Default)]
 pub(super) struct Pacemaker {
     pub detector: Detector,
+    pub benching: Benching,
     roll_call: RollCall,
     head_start: HeadStart,
     running: Slot,
@@ -49,6 +54,8 @@ pub(super) struct Pacemaker {
     started_at: Option<Moment>,
     /// It has given up on the running slot.
     failed: bool,
+    /// That slot saves nothing more, so to seal it costs nothing.
+    is_dead: bool,
     /// The running slot has a saved closing.
     closed: bool,
     /// Its leader has declined. That stands, or a liar could have all gateways change their wishes again and again.
@@ -131,14 +138,18 @@ impl Pacemaker {
     }
 
     fn detect(&mut self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
-        self.detector.wake(&base.ctx, self.failed);
+        self.detector.wake(&base.ctx, self.is_dead);
         let is_sat_out = ahead::is_sat_out(&base.ctx, roster, self.running, self.detector.age(&base.ctx));
-        let failure = self.detector.failure(base, health).or(is_sat_out.then_some("restarted gateways sit it out"));
+        let death = self.detector.death(base);
+        let failure = death
+            .or_else(|| self.detector.complaint(&base.ctx, health))
+            .or(is_sat_out.then_some("restarted gateways sit it out"));
         if let Some(reason) = failure.filter(|_| !self.failed) {
             base.ctx.event(Event::GaveUp { slot: self.running, reason });
         }
         // A seal cannot be taken back, so news of an old fragment does not count as progress after one.
-        self.failed = failure.is_some() || voter.votes().sealed > self.running;
+        self.is_dead = death.is_some() || voter.votes().sealed > self.running;
+        self.failed = failure.is_some() || self.is_dead;
     }
 
     fn choose(&mut self, base: &Base, roster: &Roster, voter: &Voter) -> Option<Wishes> {
@@ -149,6 +160,7 @@ impl Pacemaker {
         let lead_ms = if self.failed { ARMING_LEAD_MS } else { own_lead_ms(ctx) };
         let due = roster.due(ctx, self.running, lead_ms);
         self.head_start.signed_off_below = voter.votes().signed_off_below.max(ctx.ordered_below());
+        self.head_start.own_wish = voter.votes().wished;
         self.head_start.update(ctx, roster, epoch, self.running, due);
         let lag = self.detector.attempted().map_or(Span::ZERO, |slot| roster.lag_of_duty(ctx, slot));
         let awaits_board = self.failed && impasse::awaits_board(base, roster, voter);
@@ -163,6 +175,7 @@ impl Pacemaker {
             age: self.detector.age(ctx),
             head_start_slots: self.head_start.slots,
             failed: self.failed,
+            is_dead: self.is_dead,
             awaits_board,
             is_declined: self.declined,
             attempted: self.detector.attempted(),
@@ -219,7 +232,11 @@ impl Pacemaker {
 
     /// Gives the binding votes that a quorum's wishes allow.
     fn vote(&mut self, base: &mut Base, roster: &Roster, voter: &mut VoteSender, own_wish: Slot) {
-        let Base { ctx, accuser, .. } = base;
+        let Base { ctx, chain, accuser, .. } = base;
+        let sealed = voter.votes().sealed;
+        if sealed > self.running && ctx.schedule.rules(sealed).is_ok_and(|rules| rules >= BENCH_RULES) {
+            self.benching.tell(ctx, roster, ctx.since(chain.progress_at));
+        }
         if let Some(agreed) = self.agreed(ctx, roster, |presence| presence.wish.min(presence.give_up)) {
             voter.seal(ctx, agreed);
             self.detector.begin_attempt(ctx, agreed.slot());
@@ -232,10 +249,7 @@ impl Pacemaker {
             && ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
             && roster.can_run(ctx, slot, self.fresh_since(ctx))
         {
-            // Votes that bench different witnesses can keep a slot from opening, so the next attempt benches none.
-            let is_first_attempt = voter.last_armed().is_none_or(|last| last <= self.running);
-            let has_listened = self.started_at.is_some_and(|at| ctx.since(at.max(ctx.pause.end)) > ALIVE_FOR);
-            let bench = roster.dead_witnesses(ctx, slot).filter(|_| is_first_attempt && has_listened);
+            let bench = self.benching.choose(ctx, roster, slot);
             voter.arm(ctx, agreed, bench);
         }
     }

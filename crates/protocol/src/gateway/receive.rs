@@ -165,6 +165,7 @@ impl Gateway {
                 ctx.note_wish(from, presence.arms_from, presence.wish.min(chain.running() + 1));
                 self.stirred |= news && (presence.wish > chain.running() || presence.declines);
             }
+            Message::Missed(gateways) => self.pacemaker.benching.hear(ctx, from, gateways),
             Message::Arm(vote) => {
                 self.candidate.vote(ctx, vote);
                 self.stirred = true;

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_rules::{Bench, Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved};
+use tidewater_rules::{
+    BENCH_RULES, Bench, Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved,
+};
 use tidewater_safety::ranked;
 
 use super::clock::{Clock, Reading};
@@ -47,6 +49,14 @@ fn waited_ms(ctx: &Context, age_ms: u64) -> u64 {
 fn usable_end(ctx: &Context, unix_ms: u64, end: Slot) -> Slot {
     let genesis = ctx.schedule.genesis();
     if unix_ms < genesis.time_ms { end - (genesis.lookahead_slots / 8).min(2 + MAX_EARLY_SLOTS) } else { end }
+}
+
+/// Whether a takeover could pass `slot` with the seals of `speakers`, if a quorum has left out those on the `bench`.
+pub(super) fn has_witnesses(ctx: &Context, slot: Slot, speakers: &BTreeSet<GatewayId>, bench: Option<Bench>) -> bool {
+    let (Some(duty), Ok(rules)) = (ctx.duty(slot), ctx.schedule.rules(slot)) else { return false };
+    let benched = Bench::witnesses(bench.filter(|_| rules >= BENCH_RULES), &duty).filter(|id| !speakers.contains(id));
+    let speaking = duty.witnesses.iter().filter(|id| speakers.contains(id));
+    speaking.count() + benched.count().min(duty.rule.spare()) >= duty.rule.seals
 }
 
 #[derive(Default)]
@@ -251,10 +261,10 @@ impl Roster {
         free(&duty.leader).is_some_and(fit) && witnesses().filter(|peer| fit(peer)).count() >= duty.rule.receipts
     }
 
-    /// The witnesses of `slot` that are neither voting nor starting.
-    pub fn dead_witnesses(&self, ctx: &Context, slot: Slot) -> Option<Bench> {
-        let last_word = |id| self.last_heard(id).map(|(at, _)| at).max(self.last_asked(id));
-        Bench::of(&ctx.duty(slot)?, |id| last_word(id).is_none_or(|at| ctx.since(at) > ALIVE_FOR))
+    /// How long it has listened in vain for a gateway, voting or starting. One that it has never heard may have died at any time.
+    pub fn silence(&self, ctx: &Context, gateway: GatewayId) -> Span {
+        let last_word = self.last_heard(gateway).map(|(at, _)| at).max(self.last_asked(gateway));
+        last_word.map_or(Span::MAX, |at| ctx.pause.start.since(at) + ctx.since(at.max(ctx.pause.end)))
     }
 
     /// Whether each set from `running`'s to `slot`'s has a quorum that has not passed `slot`, and does not sit it out after
@@ -283,7 +293,8 @@ impl Roster {
         posted: BTreeSet<GatewayId>,
         benched: Option<Bench>,
     ) -> Option<Unresolved> {
-        let (epoch, duty, mut speakers) = (ctx.schedule.epoch(slot).ok()?, ctx.duty(slot)?, posted);
+        ctx.duty(slot)?;
+        let (epoch, mut speakers) = (ctx.schedule.epoch(slot).ok()?, posted);
         for (id, said) in self.alive(ctx.now) {
             if said.covers_from <= slot && said.bound <= target {
                 speakers.insert(id);
@@ -292,12 +303,10 @@ impl Roster {
             }
         }
         speakers.retain(|id| epoch.member(*id).is_some());
-        let is_benched = |id: GatewayId| Bench::witnesses(benched, &duty).any(|benched| benched == id);
-        let witnesses = duty.witnesses.iter().filter(|id| speakers.contains(id) || is_benched(**id));
         if speakers.len() < epoch.quorum() {
             Some(Unresolved::Quorum(slot))
         } else {
-            (armed && witnesses.count() < duty.rule.seals).then_some(Unresolved::Witnesses(slot))
+            (armed && !has_witnesses(ctx, slot, &speakers, benched)).then_some(Unresolved::Witnesses(slot))
         }
     }
 

@@ -1,9 +1,13 @@
 //! Chooses the slot that a gateway wishes to run next. It only reads, and has no timer of its own.
 
-use tidewater_rules::{Bench, MAX_EARLY_SLOTS, Slot};
+use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
 use tidewater_safety::Voter;
 
-use super::{ahead, impasse, roll_call::blocking, roster::Roster};
+use super::{
+    ahead, impasse,
+    roll_call::blocking,
+    roster::{Roster, has_witnesses},
+};
 use crate::{Moment, Span, node::Base};
 
 /// A slot may start this many slots early after a clean handoff. Its leader then keeps the log for that much longer, and a
@@ -36,6 +40,8 @@ pub(super) struct Succession<'a> {
     pub head_start_slots: u64,
     /// It has given up on the running slot.
     pub failed: bool,
+    /// That slot saves nothing more.
+    pub is_dead: bool,
     /// The takeover that it has sealed for needs more from the ledger's board.
     pub awaits_board: bool,
     /// The running slot's leader has asked to be relieved.
@@ -83,7 +89,7 @@ impl Succession<'_> {
         let next = committed.max(running + 1).max(if is_blocked { given_up } else { Slot(0) });
         // That slot would run, so it waits for the clock like any other.
         let is_in_time = next <= committed.max(given_up).max(due + self.head_start_slots + MAX_EARLY_SLOTS);
-        let seals = failed && is_in_time && next < roster.end_slot(ctx);
+        let seals = (self.is_dead || is_blocked) && is_in_time && next < roster.end_slot(ctx);
         Some(if seals { Wishes { wish: next, give_up: next } } else { content })
     }
 
@@ -114,12 +120,9 @@ impl Succession<'_> {
     fn is_blocked(&self) -> bool {
         let Base { ctx, chain, .. } = self.base;
         let running = chain.running();
-        let has_too_few = ctx.duty(running).is_none_or(|duty| {
-            let mut heard = ctx.board.speakers(running, running);
-            heard.extend(self.roster.heard_since(self.dead_before_for(running)).map(|(id, _)| id));
-            heard.extend(Bench::witnesses(self.voter.bench(running), &duty));
-            heard.iter().filter(|id| duty.witnesses.contains(id)).count() < duty.rule.seals
-        });
+        let mut heard = ctx.board.speakers(running, running);
+        heard.extend(self.roster.heard_since(self.dead_before_for(running)).map(|(id, _)| id));
+        let has_too_few = !has_witnesses(ctx, running, &heard, self.voter.bench(running));
         let needs_witnesses = !chain.best().header.closing && running >= self.voter.votes().signed_off_below;
         self.awaits_board || impasse::is_bereft(self.base, self.roster) || (has_too_few && needs_witnesses)
     }

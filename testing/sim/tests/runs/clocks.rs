@@ -190,3 +190,9 @@ fn a_restart_of_all_adds_nothing_to_the_head_start_of_a_chain_that_started_on_fa
         censor(censor(plan, 38_000).with(45_500, All, PowerLoss, Some(500)), 48_000)
     });
 }
+
+/// All have wished for slot 142 on fast clocks. Three restart and sit out every slot up to it, one of them with no record.
+#[test]
+fn an_emptied_gateway_counts_among_those_that_show_a_lead() {
+    each_seed(1, |_| Plan { version: 5, ..Plan::of(2_270_109_285, Mix::Liars) });
+}

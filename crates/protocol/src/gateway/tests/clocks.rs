@@ -250,3 +250,32 @@ fn a_slot_is_not_ended_for_a_gateway_without_whose_record_no_takeover_can_pass_i
         assert!(!ahead::is_sat_out(&rig.base.ctx, &rig.gateway.roster, running, 7_000 * MS));
     }
 }
+
+/// Two of eight sit out the slots below 143, and a third is dead. No slot before that can be armed.
+#[test]
+fn fewer_than_three_gateways_show_a_lead_as_far_as_this_one_has_wished_itself() {
+    let mut rig = Rig::voting();
+    for id in 0..7 {
+        let arms_from = Slot(if id < 2 { 143 } else { 0 });
+        rig.hear(id, Message::Presence(Presence { serial: 1, arms_from, ..Presence::default() }));
+    }
+    let (ctx, roster) = (&rig.base.ctx, &rig.gateway.roster);
+    for (own_wish, signed_off_below, expected) in [(142, 0, 139), (100, 0, 97), (4, 0, 0), (142, 143, 0)] {
+        let mut head_start = ahead::HeadStart::default();
+        (head_start.own_wish, head_start.signed_off_below) = (Slot(own_wish), Slot(signed_off_below));
+        head_start.update(ctx, roster, ctx.schedule.epoch(Slot(0)).unwrap(), Slot(3), Slot(3));
+        assert_eq!(head_start.slots, expected, "{own_wish}, {signed_off_below}");
+    }
+}
+
+#[test]
+fn gateways_show_a_lead_whether_or_not_they_have_a_record() {
+    let mut rig = Rig::voting();
+    for id in 0..3 {
+        let (arms_from, covers_from) = (Slot(143), Slot(if id == 0 { 143 } else { 0 }));
+        rig.hear(id, Message::Presence(Presence { serial: 1, arms_from, covers_from, ..Presence::default() }));
+    }
+    let (ctx, mut head_start) = (&rig.base.ctx, ahead::HeadStart::default());
+    head_start.update(ctx, &rig.gateway.roster, ctx.schedule.epoch(Slot(0)).unwrap(), Slot(3), Slot(3));
+    assert_eq!(head_start.slots, 139);
+}

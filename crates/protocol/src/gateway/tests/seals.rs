@@ -1,5 +1,7 @@
 //! Seals stay small, and say all that a takeover needs.
 
+mod benches;
+
 use tidewater_rules::{
     ArmVote, MAX_REPORT_HEADERS, Position, Seal, SignedSeal, Statement, Verify, Vote, encode, walk::walk,
 };

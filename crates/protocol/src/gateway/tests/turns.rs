@@ -301,3 +301,28 @@ fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it
         assert!(!base.ctx.outputs().is_empty(), "nothing is repeated at {:?}", base.ctx.now);
     }
 }
+
+/// With `has_successors`, coming slots can run. Otherwise their leaders and witnesses are up, but unfit.
+#[test]
+fn a_waiting_message_ends_a_working_leaders_turn_only_if_another_can_follow() {
+    for (has_successors, is_leader_heard, seals) in [(true, true, true), (false, true, false), (false, false, true)] {
+        let mut rig = Rig::starting();
+        let (zero, tip) = (tidewater_rules::Hash::ZERO, rig.base.chain.held_id());
+        let value = tidewater_rules::Block {
+            height: 1,
+            time_ms: 0,
+            parent: zero,
+            tip,
+            settled: 0,
+            fragment_count: 0,
+            fragments_root: zero,
+            state_root: zero,
+            queue: Some(tidewater_rules::Queue { count: 1, hash: zero }),
+        };
+        rig.base.ctx.block = Some(Arc::new(tidewater_rules::SignedBlock { value, signatures: Vec::new() }));
+        let fit_from = if has_successors { Slot(0) } else { Slot::MAX };
+        let peer = |_, said| Presence { fit_from, ..said };
+        assert!(gives_up(&rig.live(START_MS..8_000, peer, |_| is_leader_heard)));
+        assert_eq!(rig.gateway.pacemaker.said().give_up > Slot(1), seals, "{has_successors}, {is_leader_heard}");
+    }
+}
