@@ -12,7 +12,7 @@ use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
     Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
 };
-use tidewater_rules::{Certificate, Errand, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot};
+use tidewater_rules::{Certificate, Errand, Generations, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot};
 use tidewater_runtime::{Priority, Work};
 
 use self::fetching::Fetching;
@@ -72,8 +72,10 @@ pub struct Driver {
     lasting: Lasting,
     /// The latest, for a machine that begins after a skip ahead.
     notes: Notes,
-    /// The machine has been told that they are on disk.
-    are_notes_kept: bool,
+    /// How many it has given out to keep.
+    notes_given: u64,
+    /// The next that the machine will be told of, with their number. To wait for the latest could take for ever on a slow disk.
+    awaited_notes: Option<(u64, Generations)>,
     /// Each machine numbers its syncs anew, so the store's numbers are the machine's plus `sync_base`.
     sync_base: u64,
     last_sync: u64,
@@ -111,8 +113,9 @@ impl Driver {
             builder,
             outlets,
             lasting: Lasting::default(),
+            notes_given: 0,
+            awaited_notes: Some((0, notes.generations.clone())),
             notes,
-            are_notes_kept: false,
             sync_base: 0,
             last_sync: 0,
             opened: None,
@@ -198,7 +201,8 @@ impl Driver {
 
     fn carry_out(&mut self, now: Now, output: Output) {
         if let Output::Errand(Errand::Keep(notes)) = &output {
-            (self.notes, self.are_notes_kept) = (notes.clone(), false);
+            (self.notes, self.notes_given) = (notes.clone(), self.notes_given + 1);
+            self.awaited_notes.get_or_insert_with(|| (self.notes_given, notes.generations.clone()));
         }
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
@@ -295,9 +299,11 @@ impl Turns for Driver {
         let started = self.shared.clocks.now();
         if self.shared.gateway && started.at.micros() >= self.backlog_at {
             self.backlog_at = started.at.micros() + BACKLOG_MICROS;
-            if !self.are_notes_kept && self.outlets.audience.are_notes_written() {
-                self.are_notes_kept = true;
-                self.machine.handle(started, Input::Kept(self.notes.generations.clone()));
+            let written = self.outlets.audience.notes_written();
+            if let Some((number, kept)) = self.awaited_notes.take_if(|(number, _)| *number <= written) {
+                self.awaited_notes =
+                    (number < self.notes_given).then(|| (self.notes_given, self.notes.generations.clone()));
+                self.machine.handle(started, Input::Kept(kept));
             }
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
             self.machine.handle(

@@ -50,9 +50,9 @@ pub trait Audience: Send {
         false
     }
 
-    /// Whether the last notes that it was given to keep are on disk.
-    fn are_notes_written(&self) -> bool {
-        true
+    /// How many of the notes that it was given to keep are on disk, or replaced there by later ones.
+    fn notes_written(&self) -> u64 {
+        u64::MAX
     }
 
     fn deliver(&self, answer: Output);
@@ -120,8 +120,8 @@ impl Audience for ApiAndLedger {
         self.settler.needs_the_line()
     }
 
-    fn are_notes_written(&self) -> bool {
-        self.settler.are_notes_written()
+    fn notes_written(&self) -> u64 {
+        self.settler.notes_written()
     }
 
     fn deliver(&self, answer: Output) {

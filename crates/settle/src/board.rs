@@ -27,8 +27,9 @@ impl Settler {
         self.0.notes_file.read().unwrap_or_default()
     }
 
-    pub fn are_notes_written(&self) -> bool {
-        self.0.notes_file.is_written()
+    /// How many of the notes that it was given to keep are on disk, or replaced there by later ones.
+    pub fn notes_written(&self) -> u64 {
+        self.0.notes_file.count_written()
     }
 
     /// Queues an errand, and returns at once.

@@ -19,13 +19,21 @@ const RETRY: Duration = Duration::from_secs(1);
 pub struct File {
     disk: Arc<dyn Disk>,
     path: PathBuf,
+    progress: watch::Sender<Progress>,
+}
+
+#[derive(Clone, Default)]
+struct Progress {
+    /// How many contents were put, and how many of those had been when the last finished write began.
+    put: u64,
+    written: u64,
     /// The latest contents, until they are on disk.
-    unwritten: watch::Sender<Option<Arc<Vec<u8>>>>,
+    unwritten: Option<Arc<Vec<u8>>>,
 }
 
 impl File {
     pub fn new(disk: Arc<dyn Disk>, path: PathBuf) -> File {
-        File { disk, path, unwritten: watch::Sender::default() }
+        File { disk, path, progress: watch::Sender::default() }
     }
 
     /// What [`File::put`] has left. `None` if the file is missing or damaged.
@@ -40,20 +48,27 @@ impl File {
     }
 
     pub fn put_bytes(&self, bytes: Vec<u8>) {
-        self.unwritten.send_replace(Some(Arc::new(bytes)));
+        self.progress.send_modify(|now| (now.put, now.unwritten) = (now.put + 1, Some(Arc::new(bytes))));
     }
 
     pub fn is_written(&self) -> bool {
-        self.unwritten.borrow().is_none()
+        self.progress.borrow().unwritten.is_none()
     }
 
+    /// How many of the contents that were put are on disk, or replaced there by later ones.
+    pub fn count_written(&self) -> u64 {
+        self.progress.borrow().written
+    }
+
+    /// Waits for what has been put so far. Later contents may keep a slow disk busy for ever.
     pub async fn written(&self) {
-        self.unwritten.subscribe().wait_for(Option::is_none).await.ok();
+        let put = self.progress.borrow().put;
+        self.progress.subscribe().wait_for(|now| now.written >= put).await.ok();
     }
 
     /// Writes whatever is put, until the disk takes it.
     pub async fn keep(&self) {
-        let (mut unwritten, mut failing, file) = (self.unwritten.subscribe(), false, self.path.display());
+        let (mut progress, mut failing, file) = (self.progress.subscribe(), false, self.path.display());
         let mut warn = |cause: Option<String>| {
             if !std::mem::replace(&mut failing, cause.is_some())
                 && let Some(cause) = cause
@@ -61,7 +76,9 @@ impl File {
                 tracing::warn!(%file, cause, "cannot write, so a restart would lack the latest from the ledger");
             }
         };
-        while let Some(bytes) = unwritten.wait_for(Option::is_some).await.ok().and_then(|bytes| bytes.clone()) {
+        while let Ok(Progress { put, unwritten: Some(bytes), .. }) =
+            progress.wait_for(|now| now.unwritten.is_some()).await.map(|now| now.clone())
+        {
             let (disk, path, copy) = (self.disk.clone(), self.path.clone(), bytes.clone());
             let mut write = spawn_blocking(move || disk.replace(&path, &copy));
             let outcome = loop {
@@ -72,11 +89,40 @@ impl File {
             };
             warn(outcome.as_ref().err().map(ToString::to_string));
             if outcome.is_ok() {
-                self.unwritten
-                    .send_if_modified(|latest| latest.take_if(|latest| Arc::ptr_eq(latest, &bytes)).is_some());
+                self.progress.send_modify(|now| {
+                    now.written = put;
+                    now.unwritten.take_if(|_| now.put == put);
+                });
             } else {
                 sleep(RETRY).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_faultdisk::FaultDisk;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn contents_count_as_written_though_later_ones_keep_the_disk_busy() {
+        let (folder, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+        disk.set_sync_time(Duration::from_millis(200));
+        let file = File::new(disk, folder.path().join("notes"));
+        file.put(&1_u64);
+        let put_more = async {
+            for number in 2..10_000_u64 {
+                sleep(Duration::from_millis(5)).await;
+                file.put(&number);
+            }
+        };
+        tokio::select! {
+            () = file.keep() => unreachable!(),
+            () = put_more => panic!("the first contents never counted as written"),
+            () = file.written() => {}
+        }
+        assert!((1..=file.read::<u64>().unwrap()).contains(&file.count_written()));
     }
 }
