@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, ChainId, Fragment, FragmentId, GatewayId, Generations, Hash, Slot};
+use crate::{Bench, Certificate, ChainId, Fragment, FragmentId, GatewayId, Generations, Hash, Slot};
 
 /// What a gateway must remember of its part in handoffs. Each record replaces the one before.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Votes {
     /// The highest slot that it has ever asked for. Restarted peers learn from it how far they may have voted.
     pub wished: Slot,
@@ -19,7 +19,11 @@ pub struct Votes {
     pub covers_from: Slot,
     /// Its operator has signed off the slots below this one.
     pub signed_off_below: Slot,
+    /// Whom its votes for the `armed` slots benched, from version 6 of the rules on.
+    pub benched: Option<Vec<(Slot, Bench)>>,
 }
+
+crate::marked_layout!(Votes { wished, armed, sealed, covers_from, signed_off_below } + benched);
 
 impl Votes {
     /// False for those that only say that the disk is out of date.

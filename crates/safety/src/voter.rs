@@ -20,6 +20,8 @@ use crate::{
 pub const MAX_REPORTS: usize = 2;
 /// The same for the slots that it has armed. A walk could pass so many only if they were void, and those are left out.
 pub const MAX_ARMED: usize = 512;
+/// The first version of the rules whose benches go into the journal. Before that a node may go back to a release that could not read them.
+const STORED_BENCH_RULES: u32 = 6;
 
 pub struct Voter {
     me: GatewayId,
@@ -34,7 +36,7 @@ pub struct Voter {
     /// What the journal was last given.
     stored: Votes,
     arm_vote: Option<ArmVote>,
-    /// Whom its arming votes have benched in this run.
+    /// Whom its arming votes have benched, as far as it remembers.
     benches: BTreeMap<Slot, Bench>,
     /// Whom the log's last opening benches.
     benched_by_others: Option<(Slot, Bench)>,
@@ -52,13 +54,13 @@ impl Voter {
         let mut voter = Voter {
             me,
             stored: votes.clone(),
+            benches: votes.benched.iter().flatten().copied().collect(),
             votes,
             fit_from: horizon + 1,
             ordered_below: core.ordered_below(),
             void: BTreeSet::new(),
             forgot_below: Slot(0),
             arm_vote: None,
-            benches: BTreeMap::new(),
             benched_by_others: None,
             opened: Slot(0),
         };
@@ -89,6 +91,10 @@ impl Voter {
 
     /// A gateway that went back on a vote could be slashed, so it stops instead.
     fn store(&mut self, core: &mut Core) {
+        self.benches.retain(|slot, _| self.votes.armed.binary_search(slot).is_ok());
+        let is_stored = |slot: Slot| core.schedule.rules(slot).is_ok_and(|rules| rules >= STORED_BENCH_RULES);
+        let benched = Vec::from_iter(self.benches.clone().into_iter().filter(|(slot, _)| is_stored(*slot)));
+        self.votes.benched = (!benched.is_empty()).then_some(benched);
         let (old, new) = (&self.stored, &self.votes);
         assert!(new.armed.is_sorted_by(|a, b| a < b), "slots are armed in order: {new:?}");
         assert!(
@@ -136,11 +142,10 @@ impl Voter {
         let is_new = slot > previous && self.may_sign_in(slot);
         if is_new {
             self.votes.armed.push(slot);
-            self.store(core);
             let bench = bench.filter(|_| allows_benches(core, slot));
             self.arm_vote = Some(ArmVote::benching(core.schedule.chain(), &core.key, self.me, slot, previous, bench));
             self.benches.extend(bench.map(|bench| (slot, bench)));
-            self.benches.retain(|slot, _| self.votes.armed.binary_search(slot).is_ok());
+            self.store(core);
         }
         is_new
     }

@@ -14,6 +14,8 @@ use crate::{COPIES, Cluster, LIARS, UNCHECKED};
 #[derive(Clone, Copy, Debug)]
 enum Memory {
     Whole,
+    /// It has restarted, and its journal has the bench.
+    Journalled,
     /// It knows that it armed the slot, and not whom it benched.
     Restarted,
     Lost,
@@ -57,13 +59,14 @@ impl Cluster {
             let Some(benched) = self.opens(self.order.iter().zip(0..).map(|(id, place)| (*id, vote(place)))) else {
                 continue;
             };
-            let memories = [Memory::Whole, Memory::Restarted, Memory::Lost];
+            let memories = [Memory::Whole, Memory::Journalled, Memory::Restarted, Memory::Lost];
             for (of_admitting, of_benching) in memories.into_iter().flat_map(|a| memories.map(|b| (a, b))) {
                 let seal = |place: usize| {
                     let honest = self.benching_seal(self.order[place], vote(place));
                     match if place < admitting { of_admitting } else { of_benching } {
                         _ if place >= gateways - liars => Seal { armed: Vec::new(), ..honest },
                         Memory::Whole => honest,
+                        Memory::Journalled => Seal { restarted_below: Slot(2), ..honest },
                         Memory::Restarted => Seal { restarted_below: Slot(2), benched: None, ..honest },
                         Memory::Lost => Seal { covers_from: Slot(2), armed: Vec::new(), benched: None, ..honest },
                     }
@@ -107,6 +110,36 @@ fn each_benched_witness_spares_one_seal_if_a_quorum_remembers_it() {
         let borne = (0..=rule.witnesses).rfind(|dead| cluster.passes(&seals[*dead..]));
         let spared = if remembering == 34 && benched <= rule.spare() { benched } else { 0 };
         assert_eq!(borne, Some(rule.witnesses - rule.seals + spared), "{benched}, {remembering}");
+    }
+}
+
+/// Slot 2 was a failed attempt, whose votes bench the first witnesses of its own draw. Only the bench of slot 1 spares seals there.
+#[test]
+fn the_bench_of_a_failed_attempt_counts_for_its_own_slot_alone() {
+    let cluster = Cluster::new(BENCH_RULES, 64);
+    let (rule, second) = (cluster.duty.rule, *cluster.schedule.duty(Slot(2)).unwrap());
+    let counts = || 0..=rule.spare();
+    for (in_first, in_second) in counts().flat_map(|first| counts().map(move |second| (first, second))) {
+        let benches = [(Slot(1), in_first), (Slot(2), in_second)].into_iter();
+        let benched = Vec::from_iter(benches.filter_map(|(slot, count)| Some((slot, cluster.bench(count)?))));
+        let seal = |id: &GatewayId| Seal {
+            slot: Slot(3),
+            armed: vec![Slot(1), Slot(2)],
+            benched: Some(benched.clone()).filter(|benched| !benched.is_empty()),
+            ..cluster.seal(*id)
+        };
+        for (first_dead, second_dead) in (0..=8).flat_map(|first| (0..=8).map(move |second| (first, second))) {
+            let dead = [&cluster.duty.witnesses[..first_dead], &second.witnesses[..second_dead]].concat();
+            let seals = Vec::from_iter(cluster.order.iter().filter(|id| !dead.contains(id)).map(seal));
+            let is_heard = |admitted: &[GatewayId]| {
+                admitted.iter().filter(|id| dead.contains(id)).count() <= rule.witnesses - rule.seals
+            };
+            assert_eq!(
+                walk(&cluster.schedule, Slot(3), &cluster.genesis().header, &Vec::from_iter(&seals)).is_ok(),
+                is_heard(&cluster.duty.witnesses[in_first..]) && is_heard(&second.witnesses[in_second..]),
+                "{in_first} and {in_second} benched, {first_dead} and {second_dead} dead"
+            );
+        }
     }
 }
 
