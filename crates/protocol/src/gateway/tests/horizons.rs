@@ -2,6 +2,8 @@
 //!
 //! Six of eight gateways armed that slot: this one, the leader, two liars and two holders. The other two heard nothing of it.
 
+mod forgotten;
+
 use std::collections::BTreeMap;
 
 use tidewater_rules::{Generation, Invalid, Seal, walk};
