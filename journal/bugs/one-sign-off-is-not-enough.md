@@ -9,8 +9,12 @@ Within two seconds the statuses name a higher one, since a quorum may have forgo
 
 Nothing was lost in 1100007462. Its fragment 162 lay above the floor because it had no certificate, and it settles once the chain goes on.
 
-**Fix.** A gateway raises its own operator's order to the slot that it has needed for 2.4 s. It does so only if a quorum has ordered, if it saw that order come, and below the first slot that it has armed since.
-So an order never reaches a later failure. This needs no new rule, and serves every version.
+**Fix.** Once a quorum has said for 2.4 s that it has no record, a gateway raises its own operator's order to the end of the schedule. It does so only if a quorum has ordered, if it saw its operator's order come, and if it has armed no slot above that.
+This needs no new rule, and serves every version.
+
+**The first fix lost promises** (`ee79556f`). It raised an order to any slot that the gateway waited for, below the first that it had armed *since* the order. But the takeover that waits for a sign-off is armed before the order, and opens after it.
+The tester `b-signoff`, a model, cut that slot's holders off, and the gateways signed it off with no operator. The case is `gateways-sign-off-a-slot-that-ran-after-the-order`, and the test
+`gateways_raise_no_order_over_a_slot_whose_witnesses_are_merely_missing`.
 
 Halts that name a slot were the first idea. They would need new rules, and a halt can leave before the partition's end is felt.
 
@@ -18,4 +22,4 @@ Halts that name a slot were the first idea. They would need new rules, and a hal
 A gateway that restarts after the order raises nothing either.
 
 **Tests.** `one_order_is_enough_in_the_seeds_that_needed_two` and `one_order_is_enough_though_a_partition_hid_the_lost_disks`. The checker demanded a quorum of operators' orders for the very slot.
-It now also counts a raised one, and fails any raise beyond the bounds above.
+It now also counts a raised one, and fails a raise with no operator's order, with no quorum of lost records, or to a slot armed since the order.

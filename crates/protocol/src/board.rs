@@ -21,13 +21,17 @@ impl Base {
         true
     }
 
-    /// Tells a sign-off how far its log goes. That is small on any line, and binds the node to nothing.
-    fn show_evidence(&mut self, board: &Board) {
-        let Base { ctx, chain, .. } = self;
-        let has_older_rules = |slot| ctx.schedule.rules(slot).is_ok_and(|rules| rules < EVIDENCE_RULES);
+    pub(crate) fn is_asked_for_evidence(&self, board: &Board) -> bool {
+        let has_older_rules = |slot| self.ctx.schedule.rules(slot).is_ok_and(|rules| rules < EVIDENCE_RULES);
         let is_asked = board.orders.iter().any(|(_, slot)| !has_older_rules(*slot));
         // A single operator must not have every node of a running chain write to the ledger.
-        if board.ordered.is_some() || (is_asked && ctx.since(chain.progress_at) > BEHIND) {
+        board.ordered.is_some() || (is_asked && self.ctx.since(self.chain.progress_at) > BEHIND)
+    }
+
+    /// Tells a sign-off how far its log goes. That is small on any line, and binds the node to nothing.
+    fn show_evidence(&mut self, board: &Board) {
+        if self.is_asked_for_evidence(board) {
+            let Base { ctx, chain, .. } = self;
             let notices =
                 Vec::from_iter([chain.held(), chain.checkpoint()].into_iter().filter_map(|end| board.notice(end)));
             ctx.outputs().extend((!notices.is_empty()).then_some(Output::Errand(Errand::Post(notices))));

@@ -178,7 +178,7 @@ impl Board {
             }
         }
         let is_news = anchor.tip().is_some_and(|tip| !self.noticed.contains(&tip));
-        let notice = (!runs.is_empty() && is_news && self.ordered.is_some()).then(|| Post::Notice(anchor.clone()));
+        let notice = (!runs.is_empty() && is_news).then(|| Post::Notice(anchor.clone()));
         if runs.is_empty() && !is_known {
             runs.push(Vec::new());
         }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    Anchor, Basis, Bench, Fragment, FragmentId, Header, MAX_REPORT_HEADERS, Position, Record, Seal, Slot, VoteKind,
-    walk::walk,
+    Anchor, Basis, Bench, Fragment, FragmentId, Header, MAX_REPORT_HEADERS, Position, Post, Record, Seal, Slot,
+    VoteKind, walk::walk,
 };
 
 use crate::{Chain, Core, Loser, Losses, Seen, Statement, Unsynced, Validity, Voter, dropped};
@@ -109,7 +109,8 @@ impl Witness {
         let is_unsaved = |id: &FragmentId| id.position.slot == tip.position.slot && id.position > chain.held.position();
         let ids = [tip].into_iter().chain(below.take_while(is_unsaved)).take(MAX_REPORT_HEADERS);
         let receipts = ids.map(|id| core.sign_vote(me, VoteKind::Receipt, id));
-        let posts = core.board.posts(Anchor::Receipts(receipts.collect()), chain.tail(&tip.hash));
+        let mut posts = core.board.posts(Anchor::Receipts(receipts.collect()), chain.tail(&tip.hash));
+        posts.retain(|post| core.board.is_open() || matches!(post, Post::Notice(_)));
         (!posts.is_empty()).then(|| core.hold(Statement::Posts(posts)))
     }
 

@@ -59,9 +59,19 @@ impl World<'_> {
     }
 
     /// A gateway may raise only an order of its own operator's, and to no slot that it has armed since, or beyond.
+    /// A quorum must really have lost its records.
     fn judge_raise(&mut self, host: usize, slot: Slot) {
         let has_armed_none = |before: &Slot| self.armed_by(host).all(|armed| armed <= *before || armed > slot);
-        if self.visits.first_ordered_at.is_some() && self.visits.armed_at_order.get(&host).is_some_and(has_armed_none) {
+        let lost = self
+            .hosts
+            .iter()
+            .filter(|host| host.troubles.iter().any(|(did, _)| did.loses_record()) || host.lied)
+            .count();
+        let is_needed = self.ledger.schedule.epochs().any(|set| lost >= set.quorum());
+        if is_needed
+            && self.visits.first_ordered_at.is_some()
+            && self.visits.armed_at_order.get(&host).is_some_and(has_armed_none)
+        {
             self.visits.raised.entry(host).and_modify(|raised| *raised = slot.max(*raised)).or_insert(slot);
         } else if !self.hosts[host].lied {
             self.oracle.violation(format!("node {host} ordered a sign-off of slot {slot} without its operator"));

@@ -21,6 +21,9 @@ impl Gateway {
             let receipts = self.receipts.witness.posted_receipts(&mut base.ctx, &base.chain);
             let halt = if has_log { base.ctx.halt() } else { None };
             receipts.into_iter().chain(halt).for_each(|posts| base.ctx.when_synced(posts));
+        } else if base.is_asked_for_evidence(&board) {
+            let receipts = self.receipts.witness.posted_receipts(&mut base.ctx, &base.chain);
+            receipts.into_iter().for_each(|posts| base.ctx.when_synced(posts));
         }
         let Standing::Voting(voter) = &self.standing else { return };
         let (running, sealed) = (base.chain.running(), voter.votes().sealed);

@@ -48,14 +48,6 @@ pub(super) fn awaits_board(base: &Base, roster: &Roster, voter: &Voter) -> bool 
         && (unresolved(base, roster, voter, sealed - 1, sealed, true).is_some() || awaits_holder())
 }
 
-/// The slot to sign off, if no takeover can succeed without that.
-pub(super) fn slot(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<Slot> {
-    match unresolved(base, roster, voter, top, Slot(0), false) {
-        Some(Unresolved::Quorum(slot) | Unresolved::Witnesses(slot)) => Some(slot),
-        None => (!is_held(base, roster)).then(|| base.chain.running()),
-    }
-}
-
 /// What is missing, in words that end on the slot to sign off.
 pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<String> {
     let Base { ctx, chain, .. } = base;
@@ -64,7 +56,7 @@ pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Op
     if is_held(base, roster) || (unresolved.is_none() && ctx.since(chain.progress_at) <= 3 * BEHIND) {
         return unresolved.map(|why| why.to_string());
     }
-    let slot = slot(base, roster, voter, top)?;
+    let slot = unresolved.map_or(chain.running(), |(Unresolved::Quorum(slot) | Unresolved::Witnesses(slot))| slot);
     Some(format!("a gateway that holds the last saved fragment, or a sign-off of slot {slot}"))
 }
 

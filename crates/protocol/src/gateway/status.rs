@@ -98,13 +98,9 @@ impl Gateway {
         }
     }
 
-    /// The slot that a sign-off has to reach for the gateways that are up to go on.
-    pub(super) fn slot_to_sign_off(&self, base: &Base) -> Option<Slot> {
-        let top = self.highest_wish(base);
-        match self.voter().filter(|_| self.hears_quorum) {
-            Some(voter) => impasse::slot(base, &self.roster, voter, top),
-            None => self.forgotten_up_to(base, top, false),
-        }
+    /// If a quorum says that it has no record, the slot that a sign-off has to reach.
+    pub(super) fn forgotten_by_a_quorum(&self, base: &Base) -> Option<Slot> {
+        self.forgotten_up_to(base, self.highest_wish(base), false)
     }
 
     pub fn describe(&self, base: &Base, status: &mut Status) {

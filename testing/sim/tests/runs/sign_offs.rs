@@ -340,3 +340,15 @@ fn one_order_is_enough_though_the_lost_disks_are_a_quorum_only_with_one_out_of_r
             .with(5_000, All, SignOffHighest, None)
     });
 }
+
+/// Slot 2 was armed before the order for slot 1. Its holders are only cut off, and its fate is for the operators to decide.
+#[test]
+fn gateways_raise_no_order_over_a_slot_whose_witnesses_are_merely_missing() {
+    let outcomes = each_seed(2, |seed| {
+        Plan { version: LATEST_RULES, heal_ms: 22_000, ..Plan::calm(seed, 24) }
+            .with(4_100, Savers, Isolate, Some(17_000))
+            .with(7_000, All, SignOffSlot(1), None)
+    });
+    assert!(outcomes.iter().all(|run| run.grace_ms > 0));
+    assert_eq!([count(&outcomes, "order raised"), count(&outcomes, "saved fragment signed off")], [0, 0]);
+}

@@ -586,3 +586,23 @@ fn a_node_gives_notice_only_of_a_tail_that_it_can_bring_whole() {
         assert_eq!(posts.iter().any(|post| matches!(post, Post::Notice(_))), is_whole);
     }
 }
+
+/// Its upload may still be under way when a sign-off is ordered.
+#[test]
+fn a_witness_gives_notice_of_its_tail_before_a_quorum_has_ordered_anything() {
+    use tidewater_rules::{Anchor, Errand, Post};
+    let announced = Board { announced: Some(Slot(2)), ..Board::default() };
+    for board in [announced, Board { orders: vec![(0, Slot(1))], ..Board::default() }] {
+        let mut rig = Rig::rejoining();
+        let (tail, _) = rig.saved(&rig.base.chain.held().header, &[]);
+        rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), true);
+        rig.gateway.receipts.witness = tidewater_safety::Witness::new(vec![tail.id()]);
+        rig.base.ctx.now += 2_000 * MS;
+        rig.read(board.clone());
+        rig.base.ctx.synced(u64::MAX);
+        let posts = |output| if let Output::Errand(Errand::Post(posts)) = output { posts } else { Vec::new() };
+        let posts = Vec::from_iter(rig.base.ctx.outputs().drain(..).flat_map(posts));
+        assert!(matches!(posts.first(), Some(Post::Notice(Anchor::Receipts(_)))), "{posts:?}");
+        assert_eq!(posts.len(), if board.is_open() { 2 } else { 1 });
+    }
+}
