@@ -172,9 +172,7 @@ impl Journal {
     /// How long a write takes. One that has hung says nothing of the next.
     pub fn sync_time(&self) -> Duration {
         let [last, before] = *self.write_times.ended.lock();
-        // The one under way counts already, since Raft stands again in the very moment that its vote is synced.
-        let under_way = self.write_times.began.lock().map_or(Duration::ZERO, |began| began.elapsed());
-        last.min(before.max(under_way))
+        last.min(before)
     }
 
     pub fn idle_time(&self) -> Duration {
@@ -480,15 +478,5 @@ mod tests {
                 assert_eq!(reread(&whole[..at]), Some(Vote::new(2, 0)));
             }
         }
-    }
-
-    #[test]
-    fn a_disk_counts_as_slow_before_its_second_slow_write_has_ended() {
-        let (dir, slow) = (tempfile::tempdir().unwrap(), Duration::from_secs(1));
-        let journal = Journal::open(FaultDisk::new(), dir.path().join("raft"), ()).unwrap();
-        *journal.write_times.began.lock() = Some(Instant::now() - slow);
-        assert_eq!(journal.sync_time(), Duration::ZERO);
-        journal.note_write(slow);
-        assert_eq!(journal.sync_time(), slow);
     }
 }
