@@ -126,6 +126,21 @@ async fn a_replica_that_was_voted_out_stands_in_for_one_that_has_stopped_in_orde
     tokio::join!(stand_in(3), stand_in(5));
 }
 
+/// A known issue: the price of letting the two restart while the third is dead.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it does not stand in"]
+async fn a_replica_that_was_voted_out_stands_in_for_one_that_has_crashed() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, crashed, silent] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.cut(silent, true);
+    until(|| [leader, crashed].iter().all(|&n| !cluster.status(n).voted_out.is_empty())).await;
+    cluster.stop(crashed).await;
+    cluster.cut(silent, false);
+    let height = cluster.status(leader).height;
+    sleep(2 * SEVERAL_ELECTIONS).await;
+    assert!(cluster.status(leader).height > height + 5, "it does not stand in");
+}
+
 /// A block is on three of five. One of those falls silent and two forget it, so the four that answer know nothing of it.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_old_disks_of_five_undo_no_block_while_its_third_holder_is_silent() {
