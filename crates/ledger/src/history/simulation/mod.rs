@@ -211,7 +211,7 @@ fn under_random_faults_no_last_copy_is_deleted_and_every_job_goes_on() {
 }
 
 async fn run_with_faults(seed: u64) {
-    let mut ledger = Ledger::new(seed, if seed % 5 == 0 { 1 } else { 3 }, 1 + seed as usize % 2);
+    let mut ledger = Ledger::new(seed, if seed.is_multiple_of(5) { 1 } else { 3 }, 1 + seed as usize % 2);
     for _ in 0..[5, 20, 80][seed as usize % 3] {
         let (blocks, ms) = {
             let rng = &mut ledger.world().rng;
