@@ -11,6 +11,7 @@ mod follow;
 mod post;
 mod repair;
 mod report;
+mod salvage;
 mod slashings;
 mod time;
 
@@ -71,7 +72,7 @@ pub struct Config {
     pub settings: Settings,
 }
 
-/// What the node has to act on, in this order. Everything in it has been verified.
+/// What the node has to act on, in this order. All but [`Update::Salvaged`] has been verified.
 #[derive(Debug)]
 pub enum Update {
     /// It names the slashed gateways too, and comes before anything that needs its new epochs.
@@ -93,6 +94,8 @@ pub enum Update {
     Posted(Vec<Arc<Fragment>>),
     /// The node should ask `peer` for this fragment, and give the answer to [`Log::offer_copy`].
     Damaged { fragment: FragmentId, peer: PublicKey },
+    /// Part of what a start has cut off the journal. The node treats it as it would a peer's.
+    Salvaged(Segment),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -331,6 +334,7 @@ impl Settler {
             () = tasks.updates.closed() => {}
             () = tasks.follow() => {}
             () = tasks.catch_up() => {}
+            () = tasks.salvage() => {}
             () = tasks.report() => {}
             () = tasks.watch_board() => {}
             () = tasks.pass_on_offered_epochs() => {}

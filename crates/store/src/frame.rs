@@ -132,6 +132,11 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// For a file that has the frames of segment `name` under another path.
+    pub fn of(name: Name, file: Arc<dyn DiskFile>) -> Reader {
+        Reader { file: Some((name, file)), ..Reader::default() }
+    }
+
     fn bytes(&mut self, folder: &Folder, name: Name, offset: usize, length: usize) -> io::Result<Option<&[u8]>> {
         if self.file.as_ref().is_none_or(|(open, _)| *open != name) {
             let mode = if self.cached { Mode::Read } else { Mode::ReadDirect };

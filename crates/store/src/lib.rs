@@ -25,6 +25,7 @@ mod recover;
 mod repair;
 mod retention;
 mod runs;
+mod salvage;
 mod stretch;
 mod tail;
 mod types;
@@ -51,6 +52,7 @@ pub use crate::{
     log::{Log, Share},
     moving::TenureFile,
     runs::runs_note_of,
+    salvage::Salvage,
     stretch::{Ends, Stretch},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };

@@ -1,7 +1,7 @@
 //! Rebuilds the state from a data folder.
 //!
 //! Any prefix of the journal is a state that the node was once in. So recovery has one answer to damage that it
-//! can neither mend nor do without: cut the journal there, and try again.
+//! can neither mend nor do without: cut the journal there, and try again. What it cuts off is kept as [`crate::Salvage`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -137,12 +137,18 @@ impl Recovery<'_> {
         Some(Note { disk: &*self.folder.disk, path: self.options.runs_note.as_ref()?, owner: self.owner.hash() })
     }
 
-    fn cut(&self, segments: &BTreeMap<u32, Name>, at: Address) -> Result<(), Error> {
+    fn cut(&self, segments: &BTreeMap<u32, Name>, mut at: Address) -> Result<(), Error> {
         let folder = self.folder;
         let file = segments.get(&at.segment).map_or(folder.dir.clone(), |name| folder.segment(*name));
         tracing::warn!(file = %file.display(), at.offset, "the journal has lost a synced record, and is cut there");
         // First, so that a crash in between cannot hide the loss.
         folder.mark_unknown_votes()?;
+        // Without room for a copy of its end, the segment is set aside whole.
+        if let Some(name) = segments.get(&at.segment).filter(|_| at.offset > 0)
+            && !folder.copy_aside(*name, at.offset)?
+        {
+            at.offset = 0;
+        }
         for (_, name) in segments.range(at.segment..).rev() {
             if name.number == at.segment && at.offset > 0 {
                 folder.remove_index(*name)?;
@@ -154,7 +160,7 @@ impl Recovery<'_> {
                     outcome => outcome?,
                 }
             } else {
-                folder.remove_segment(*name)?;
+                folder.set_aside(*name)?;
             }
         }
         if let Some((_, name)) = segments.range(..at.segment).next_back().filter(|_| at.offset == 0) {

@@ -87,3 +87,25 @@ fn damaged_fragments_are_replaced_by_their_copies_for_good() {
     assert!(model.matches(&recovered) && recovered.votes == model.votes);
     assert_eq!(served(&rig, &model, 0), Ok(ids(&model, 0..60)));
 }
+
+#[test]
+fn a_start_that_cuts_the_journal_keeps_every_whole_record_behind_the_damage() {
+    for is_full in [false, true] {
+        let (dir, rig, model) = unsettled();
+        drop(rig);
+        [33, 34, 47].into_iter().for_each(|number| harm(&dir, &model.log[number], 100));
+        let disk = tidewater_faultdisk::FaultDisk::new();
+        disk.set_full(is_full);
+        disk.set_in_place(true);
+        let (rig, recovered) = Rig::open_on(dir.path(), &uncached(), disk);
+        assert!(recovered.votes.is_none() && rig.lengths()[0] <= model.log[33].header().first_index);
+
+        let salvage = rig.log.salvage().unwrap().unwrap();
+        let (segments, end) = salvage.read_after(model.header(33).position(), usize::MAX);
+        let runs = segments.iter().map(|run| Vec::from_iter(run.fragments.iter().map(|fragment| fragment.id())));
+        assert_eq!(Vec::from_iter(runs), [ids(&model, 35..47), ids(&model, 48..60)], "{is_full}");
+        assert_eq!((end, segments[1].certificates.last()), (salvage.end(), Some(&model.checkpoint)));
+        salvage.delete().unwrap();
+        assert!(rig.log.salvage().unwrap().is_none());
+    }
+}

@@ -124,3 +124,34 @@ async fn gateways_that_each_have_another_damaged_fragment_repair_it_and_settle()
     replicas.into_iter().for_each(|name| bench.restart(name));
     assert_settles(&sender, &promises).await;
 }
+
+#[tokio::test]
+async fn final_entries_outlast_a_restart_of_all_gateways_with_damage_before_them() {
+    let mut bench = Bench::start(8, 0).await;
+    let (sender, mut promises) = (gateways(&bench.cluster), Vec::new());
+    let names = |role| Vec::from_iter(bench.cluster.with_role(role).map(|node| node.name.clone()));
+    let (replicas, members) = (names(Role::Ledger), names(Role::Gateway));
+    for name in &replicas {
+        bench.stop(name, Signal::KILL).await;
+    }
+    let payload = |number: usize| format!("the entry with number {number}");
+    for number in 0..10 {
+        promises.push(sender.send(&keys::generate(), 0, payload(number).as_bytes(), Level::Final).await.unwrap().1);
+    }
+    for name in &members {
+        in_journal(&bench.node(name).data_dir, &payload(9)).await;
+    }
+    for (number, name) in members.iter().enumerate() {
+        bench.stop(name, Signal::KILL).await;
+        let (file, at) = in_journal(&bench.node(name).data_dir, &payload(number)).await;
+        // A recent record can have a second copy this far on.
+        for at in [at, at + (256 << 10)] {
+            let mut found = vec![0; payload(number).len()];
+            if file.read_exact_at(&mut found, at).is_ok() && found == payload(number).as_bytes() {
+                file.write_all_at(b"?", at).unwrap();
+            }
+        }
+    }
+    replicas.iter().chain(&members).for_each(|name| bench.restart(name));
+    assert_settles(&sender, &promises).await;
+}
