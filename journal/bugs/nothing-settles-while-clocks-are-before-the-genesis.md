@@ -1,13 +1,13 @@
-# Nothing settled while the clocks were before the genesis
+# Nothing settled while all clocks were before the genesis
 
-**Found by** the tester `record`, a model.
+**Found by** the tester `t-record`, a model, in 0.4.0.
 
-**How it showed.** All clocks of a young chain were set back by an hour. Saving and posting went on, and no block was sealed.
+**How it showed.** All clocks of a running chain went back to before its genesis time. Saving and posting went on, and no block was sealed until the clocks were right again.
 
-**Cause.** A block is due when the count of block times since the genesis changes, and that count stopped at zero.
+**Cause.** Ledger time followed them. Blocks are due by periods that count from the genesis time, so none is due before it.
 
-**Fix.** Under version 6, a chain that has had a block after its genesis time goes on counting before it. Every replica checks whether a block is due, so version 5 stays as it was.
+**Fix.** Ledger time that has passed the genesis follows no step to before it, running or at a start, and keeps its course. Making blocks due there would have changed a rule of the ledger's state.
 
-**Cost.** None. A chain that is started ahead of its genesis time still waits for that.
+**Cost.** A ledger that wrong clocks have taken past a genesis that is still to come stays ahead until that time has really come.
 
-**Tests.** `blocks_keep_their_pace_while_the_clock_is_set_back_to_before_the_genesis` in `crates/inbox/tests/ledger/batches.rs`, and the case of this file's name.
+**Test.** `it_never_goes_back_to_before_the_genesis`. The case is `nothing-settles-while-clocks-are-before-the-genesis`.

@@ -20,7 +20,5 @@ would refuse postings that they take today.
 
 **Cost.** None. The shifted turns work once the leading replica has this fix.
 
-**What stays.** No block is due while the ledger's time lies before the genesis.
-
 **Tests.** `a_log_that_wrong_clocks_have_taken_a_day_ahead_goes_on_settling_once_they_are_right` and `a_piece_that_was_offered_before_the_time_went_back_is_taken_by_the_next_posting`. The case is
 `settlement-stops-once-clocks-an-hour-ahead-are-set-right`.

@@ -27,11 +27,24 @@ pub struct LedgerClock {
     /// The time of the last block before the start, or of the genesis.
     last_block_ms: u64,
     disputed_since: Option<Instant>,
+    genesis_ms: u64,
 }
 
 impl LedgerClock {
     pub fn new(replicas: usize, origin: Instant, last_block_ms: u64) -> LedgerClock {
-        LedgerClock { origin, walls: vec![None; replicas], offset: None, last_block_ms, disputed_since: None }
+        LedgerClock {
+            origin,
+            walls: vec![None; replicas],
+            offset: None,
+            last_block_ms,
+            disputed_since: None,
+            genesis_ms: 0,
+        }
+    }
+
+    /// Once past the genesis time, it follows no step to before that, since no block is due there.
+    pub fn with_genesis(self, genesis_ms: u64) -> LedgerClock {
+        LedgerClock { genesis_ms, ..self }
     }
 
     fn elapsed_ms(&self, now: Instant) -> i64 {
@@ -70,7 +83,7 @@ impl LedgerClock {
             (Some(current), Some(agreed)) if close(current, agreed) => self.set(agreed),
             (Some(current), Some(agreed)) => {
                 if self.disputed_for(now) >= STEP_AFTER {
-                    self.set(step(current, agreed, gateways));
+                    self.step_from(now, current, step(current, agreed, gateways));
                 }
             }
             (Some(_), None) => self.disputed_since = None,
@@ -79,10 +92,15 @@ impl LedgerClock {
 
     fn start(&mut self, now: Instant, last_block: i64, walls: i64, gateways: Option<i64>) {
         if walls.abs_diff(last_block) <= LONG_GAP_MS {
-            self.set(walls);
+            self.step_from(now, last_block, walls);
         } else if gateways.is_some() || self.disputed_for(now) >= GATEWAY_WAIT {
-            self.set(step(last_block, walls, gateways));
+            self.step_from(now, last_block, step(last_block, walls, gateways));
         }
+    }
+
+    fn step_from(&mut self, now: Instant, current: i64, target: i64) {
+        let genesis = (self.genesis_ms as i64).saturating_sub(self.elapsed_ms(now));
+        self.set(if target < genesis && genesis < current { current } else { target });
     }
 
     fn disputed_for(&mut self, now: Instant) -> Duration {
@@ -151,6 +169,22 @@ mod tests {
         assert_eq!(error_after(&[(1, right), (20, ahead), (1, right), (20, ahead)]), Some(0));
         assert_eq!(error_after(&[(1, right), (32, ahead)]), Some(HOUR));
         assert_eq!(error_after(&[(1, right), (1, [Some(40), Some(50), Some(-900)])]), Some(40));
+    }
+
+    #[test]
+    fn it_never_goes_back_to_before_the_genesis() {
+        let time_after = |last_block_ms: u64, first_wall_ms: u64| {
+            let origin = Instant::now();
+            let mut clock = LedgerClock::new(1, origin, last_block_ms).with_genesis(START);
+            clock.observe(origin, 0, first_wall_ms, Times::default());
+            for ms in (1_000..=100_000).step_by(1_000) {
+                clock.observe(origin + Duration::from_millis(ms), 0, START + ms - HOUR as u64, Times::default());
+            }
+            clock.read(origin + Duration::from_secs(100)).unwrap()
+        };
+        assert_eq!(time_after(START + 9_000, START + 9_000), START + 109_000);
+        assert!(time_after(START + 9_000, START - HOUR as u64) > START + 100_000, "after a restart");
+        assert_eq!(time_after(START, START - HOUR as u64), START + 100_000 - HOUR as u64, "before the launch");
     }
 
     #[test]

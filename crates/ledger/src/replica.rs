@@ -320,7 +320,8 @@ impl Shared {
         let history = History::open(&settings, &base, me, &files)?;
         let found_height = files.highest_block().max(history.floor().height);
         let head: Option<Arc<Record>> = files.decode(Key::Block(found_height));
-        let last_block_ms = head.as_ref().map_or(genesis.time_ms, |head| head.block().time_ms);
+        let genesis_ms = genesis.time_ms;
+        let last_block_ms = head.as_ref().map_or(genesis_ms, |head| head.block().time_ms);
         Ok(Shared {
             peers: Arc::new(Peers::new(base.clone(), key.clone(), me, gate.clone(), names)),
             views: Views::new(&genesis, head),
@@ -330,7 +331,7 @@ impl Shared {
             healing: Healing::new(history.floor().extent()),
             archives,
             history,
-            clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
+            clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms).with_genesis(genesis_ms)),
             gateway_clocks: Mutex::default(),
             started: Instant::now(),
             stuck: false.into(),
