@@ -241,7 +241,7 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
     sheet.gauge("settled_entries", "Length of the settled log", lengths.settled);
     sheet.gauge("first_index", "The oldest entry on this node's disk", log.first_index());
     sheet.gauge("lag_entries", "Saved entries heard of and not held yet", status.known.saturating_sub(status.held));
-    sheet.gauge("backlog_bytes", "Bytes that are saved and not settled", log.backlog_bytes());
+    sheet.gauge("backlog_bytes", "Bytes that are saved and not settled", log.recent_backlog_bytes());
     let settled_ms = genesis.slot_start_ms(log.settled_position().slot);
     let left_ms = genesis.slot_start_ms(schedule.end_slot()).saturating_sub(now_ms);
     for (name, help, ms) in [

@@ -96,6 +96,15 @@ impl State {
         self.view.saved.bytes - self.view.settled.bytes
     }
 
+    /// The same, or the size of the finished segments that only the backlog keeps on disk, if that is more. Under a light load
+    /// votes and padding take several times as much as the entries.
+    pub fn backlog_weight(&self) -> u64 {
+        let view = &self.view;
+        let finished = view.indexed.iter().chain(&view.unindexed).rev();
+        let unsettled = finished.take_while(|span| span.from.rows > view.settled.rows);
+        self.backlog_bytes().max(unsettled.map(|span| u64::from(span.length)).sum())
+    }
+
     pub fn recent_from(&self, address: Address) -> impl Iterator<Item = &Recent> {
         self.recent.range(self.recent.partition_point(|recent| recent.address < address)..)
     }
@@ -206,7 +215,7 @@ impl Journal {
             ends: watch::Sender::new(Ends::of(&state.view)),
             requests,
             outrun: false.into(),
-            backlog_bytes: state.backlog_bytes().into(),
+            backlog_bytes: state.backlog_weight().into(),
             state: Mutex::new(state),
             wake_writer: Signal::default(),
             wake_upkeep: Condvar::new(),
@@ -286,7 +295,7 @@ impl Journal {
     }
 
     pub fn publish(&self, state: &State) {
-        self.backlog_bytes.store(state.backlog_bytes(), Relaxed);
+        self.backlog_bytes.store(state.backlog_weight(), Relaxed);
         let lengths = state.view.lengths();
         self.lengths.send_if_modified(|published| std::mem::replace(published, lengths) != lengths);
         let ends = Ends::of(&state.view);

@@ -103,7 +103,7 @@ impl Log {
         self.journal.current().backlog_bytes()
     }
 
-    /// The same without a lock, and so perhaps without the last few records.
+    /// The same, or the room that it takes on disk if that is more. It takes no lock, and so may lack the last few records.
     pub fn recent_backlog_bytes(&self) -> u64 {
         self.journal.backlog_bytes.load(Relaxed)
     }

@@ -1,5 +1,6 @@
 //! The store against a model, under crashes, corruption and failing disks.
 
+mod backlog;
 mod copies;
 mod faults;
 mod folder;
