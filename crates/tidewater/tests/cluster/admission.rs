@@ -76,6 +76,7 @@ async fn an_application_decides_what_a_gateway_takes_and_nothing_of_its_duties()
         eventually("it is not ready", async || get(api, "/readyz").await.filter(names_it)).await;
         assert!(!Rpc::new(api).unwrap().status().await.unwrap().ready);
         assert!(get(api, "/metrics").await.unwrap().contains("tidewater_api_admission_fails 1\n"));
+        assert!(get(api, "/metrics").await.unwrap().contains("\ntidewater_ready 0\n"));
     }
     let (mut promises, last) = (vec![promise], all.verifier().genesis().gateways[7].id);
     eventually("one of them leads", async || {
