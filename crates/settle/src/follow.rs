@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
-use tidewater_rules::{Block, Certificate, GatewayId, Position, Slot, VALIDITY_SLOTS};
+use tidewater_rules::{Block, Certificate, GatewayId, Header, Position, Slot, VALIDITY_SLOTS};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -94,8 +94,11 @@ impl Tasks<'_> {
         let slashings = self.learn_slashings(&head).await;
         if let Some(start) = start {
             let own = self.log.checkpoint().header.header;
-            let page = self.shared.client.read(Cursor::after(own.position())).await?.ok_or_else(denied)?;
-            self.require_continuation(&own, &page).await?;
+            // Every log continues the genesis, and the archives may have lost its first page.
+            if own != Header::genesis(self.shared.schedule().chain()) {
+                let page = self.shared.client.read(Cursor::after(own.position())).await?.ok_or_else(denied)?;
+                self.require_continuation(&own, &page).await?;
+            }
             tracing::info!(slot = start.position().slot.0, "far behind the ledger, so skipping ahead");
             progress.proved.clear();
             self.send(Update::StartFrom(start.clone())).await;

@@ -12,7 +12,10 @@ mod memory;
 use std::{
     path::{Path, PathBuf},
     pin::Pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -236,6 +239,42 @@ async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger
         let schedule = settler(&cluster, 21, &dir, Settings::default()).schedule();
         assert!(schedule.epochs().all(|epoch| restarted.schedule().epoch(epoch.first_slot) == Ok(epoch)));
     }
+}
+
+/// Counts the bytes that come from the ledger.
+#[derive(Default)]
+struct Received(AtomicUsize);
+
+impl Gate for Received {
+    fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(async {})
+    }
+
+    fn carry(
+        &self,
+        _: Option<PublicKey>,
+        way: Direction,
+        bytes: usize,
+    ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        self.0.fetch_add(if way == Direction::In { bytes } else { 0 }, Relaxed);
+        Box::pin(async {})
+    }
+}
+
+/// The archives may have lost it.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_skips_ahead_without_reading_the_start_of_the_log() {
+    let mut cluster = Cluster::plan(1, 120, |_| {}).started().await;
+    for (slot, fragments) in [(5, 20), (80, 1), (120, 1)] {
+        let batch = cluster.chain.extend(Slot(slot), vec![cluster.chain.entries(1, 50_000); fragments]);
+        cluster.chain.post(&cluster.client, &batch).await;
+        cluster.settled().await;
+    }
+    let received = Arc::new(Received::default());
+    cluster.client = Client::new(cluster.genesis.clone()).with_gate(key(20).public(), Some(received.clone()));
+    let empty = node(&cluster, 20, Settings { max_catch_up_slots: 50, ..Settings::default() });
+    settles(&cluster, &empty).await;
+    assert!(received.0.load(Relaxed) < 20 * 50_000, "it has read the first page");
 }
 
 /// The node compares what it is given with what it holds, so that is how it comes by a proof.
