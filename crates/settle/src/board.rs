@@ -1,6 +1,6 @@
 //! Reading the ledger's board while the chain waits, and bringing it what the node holds.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
@@ -70,14 +70,40 @@ impl Tasks<'_> {
         }
     }
 
-    /// Says whether anything has moved.
-    async fn visit_board(&self, board: &mut Arc<Board>) -> Result<bool, Error> {
+    /// Gives the node's answer.
+    async fn read_board(&self, board: &mut Arc<Board>) -> Result<Vec<Errand>, Error> {
         if let Some(newer) = self.shared.client.board_after(board.version, self.shared.config.gateway).await? {
             *board = Arc::new(newer);
         }
         self.send(Update::Board(board.clone())).await;
         sleep(ANSWER_WAIT).await;
-        let mut errands = std::mem::take(&mut *self.shared.errands.lock());
+        Ok(std::mem::take(&mut *self.shared.errands.lock()))
+    }
+
+    /// Says whether anything has moved.
+    async fn visit_board(&self, board: &mut Arc<Board>) -> Result<bool, Error> {
+        let errands = self.read_board(board).await?;
+        tokio::select! {
+            outcome = self.run_errands(board.clone(), errands) => outcome,
+            never = self.keep_giving_notice(board) => match never {},
+        }
+    }
+
+    /// A transfer can take minutes, and a sign-off that is ordered meanwhile must hear of all that the node holds.
+    /// Its other errands come up again once the transfer has ended.
+    async fn keep_giving_notice(&self, board: &mut Arc<Board>) -> Infallible {
+        loop {
+            scatter(800..1_600).await;
+            for errand in self.read_board(board).await.unwrap_or_default() {
+                let Errand::Post(posts) = errand else { continue };
+                for notice in posts.into_iter().filter(|post| matches!(post, Post::Notice(_))) {
+                    _ = self.post_on_board(vec![notice]).await;
+                }
+            }
+        }
+    }
+
+    async fn run_errands(&self, board: Arc<Board>, mut errands: Vec<Errand>) -> Result<bool, Error> {
         if board.ordered.is_some() && self.log.checkpoint().position() > board.finalized {
             let (log, board) = (self.log.clone(), board.clone());
             match spawn_blocking(move || board.final_posts(|after| log.intact_after(after, POST_BYTES))).await {
@@ -117,7 +143,7 @@ impl Tasks<'_> {
         Ok(true)
     }
 
-    async fn repeat_notice(&self, anchor: Option<Anchor>) -> std::convert::Infallible {
+    async fn repeat_notice(&self, anchor: Option<Anchor>) -> Infallible {
         let Some(anchor) = anchor else { return std::future::pending().await };
         let notice = Request::Stall(StallRequest::Post(Post::Notice(anchor)));
         loop {
