@@ -356,14 +356,15 @@ mod tests {
     #[test]
     fn a_wait_for_a_core_is_not_taken_for_a_queue() {
         let mut now = Instant::now();
-        let mut window = Window::new(now);
-        for wait_ms in [0, 40, 25, 80, 30, 60].repeat(20) {
+        let (began, mut window) = (now, Window::new(now));
+        for wait_ms in [0, 40, 25, 80, 30, 60].map(|ms| [ms; ROUND_ACKS as usize]).concat().repeat(20) {
             let sent = now;
             now += Duration::from_millis(wait_ms);
             window.acknowledge(now, sent, window.bytes, 0, true);
             now += QUEUE;
         }
         assert!(window.bytes >= FIRST_WINDOW, "{}", window.bytes);
+        assert_eq!(window.cut_at, began, "it has cut its window");
     }
 
     #[test]
