@@ -6,6 +6,9 @@ use tidewater_rules::{LATEST_RULES, SLOT_MS};
 
 use crate::{scenes, spells};
 
+/// These were played when version 5 was the newest. The journal names some, so they keep their plans.
+const SEEDS_OF_VERSION_5: std::ops::Range<u64> = 1_000_000_000..2_280_000_000;
+
 /// The kinds of fault that random plans are made of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mix {
@@ -230,10 +233,10 @@ impl Plan {
     /// The plan that a campaign plays. Two in three have the newest rules.
     pub fn of(seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
-        // A new version takes its plans from the one before it, so that older seeds keep theirs.
+        let is_recorded = SEEDS_OF_VERSION_5.contains(&seed);
         let version = match rng.u32(..4) {
             0 => rng.u32(2..5),
-            _ if rng.u32(..10) == 0 => 5,
+            _ if !is_recorded && rng.u32(..10) == 0 => 5,
             _ => LATEST_RULES,
         };
         let plan = spells::add_partition(
@@ -243,7 +246,8 @@ impl Plan {
             )),
             mix,
         );
-        crate::absences::add(plan, mix)
+        let plan = crate::absences::add(plan, mix);
+        if is_recorded { Plan { version: plan.version.min(5), ..plan } } else { plan }
     }
 
     /// The plan that a seed gave before version 5 of the rules. Tests and the journal name such seeds.
