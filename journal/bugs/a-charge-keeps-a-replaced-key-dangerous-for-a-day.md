@@ -12,3 +12,9 @@ Removing the id was dropped on paper: slashings, refunds and later proofs for th
 **Cost.** A charged liar can escape a late proof by replacing its key, as any other liar can by leaving.
 
 **Tests.** `a_charge_holds_the_stake_and_does_not_keep_a_replaced_key_dangerous` in `crates/inbox/tests/ledger/retiring.rs`, and the case of this file's name.
+
+## A key that was charged before the adoption
+
+The tester `ballots`, a model, had a key charged and replaced under version 5, and then adopted version 6. The day's lock stayed, and a lie took the whole stake.
+Under version 6 each block now cuts a replaced key's lock to its usual length. `retiring::a_lock_that_a_charge_has_lengthened_under_version_5_…` failed before that.
+The case is `replaced-key-stays-dangerous-if-charged-before-version-6`.

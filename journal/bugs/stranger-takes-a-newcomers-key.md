@@ -22,7 +22,10 @@ The old key starts to leave with the order, as before.
 | The last owner to name a key gets it | A thief with a gateway could undo each replacement. |
 | **A placeholder, and a consent that names the gateway** | Chosen. It needs no new layout of the state, and readers of the registry need no change. |
 
-Under version 5 the registered key is in each block's state, so it has to stay. There the ledger's leader refuses a new key that has a balance. That covers the case, but not a key that has become known in another way, nor a leader that runs 0.4.0.
+Under version 5 the registered key is in each block's state, so it has to stay. The bug is open there, and `under_version_5_nobody_takes_a_newcomers_key` is expected to fail.
+
+For a while the ledger's leader refused a new key that had a balance, which covered the case. The tester `ballots`, a model, then paid each new key a little, and so kept an old one from being replaced
+(`stranger-blocks-a-replacement-by-paying-the-new-key`). A thief could have done that, which is worse than a newcomer having to make another key. So that refusal is gone.
 
 ## Cost
 

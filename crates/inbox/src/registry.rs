@@ -8,6 +8,7 @@ use tidewater_rules::{FIRST_NAMED_RULES, GatewayId, Genesis, MAX_GATEWAYS, Membe
 
 use crate::{
     BatchSummary, Rejection, adoption::Lagging, doubt::Doubt, history::TermsHistory, owners::Owners, rejection::ensure,
+    replacement::RETIRING_RULES,
 };
 
 /// The most registrations: a full set, and room for those that are joining or leaving.
@@ -175,10 +176,16 @@ impl Registry {
 
     /// Starts the last wait of each gateway whose duties all lie before the settled checkpoint in slot `settled`.
     pub fn start_unlocking(&mut self, genesis: &Genesis, history: &TermsHistory, settled: Slot, height: u64) {
+        let retires_keys = history.at(genesis, Slot::MAX).rules >= RETIRING_RULES;
         for gateway in self.gateways.values_mut() {
             if gateway.standing != Standing::Active && gateway.end_slot <= settled {
                 let last_duty = history.at(genesis, gateway.end_slot.saturating_sub(1));
-                gateway.unlock_height.get_or_insert(height + LOCKED_WINDOWS * last_duty.claim_blocks);
+                let full_wait = height + LOCKED_WINDOWS * last_duty.claim_blocks;
+                let unlock_height = gateway.unlock_height.get_or_insert(full_wait);
+                // Under earlier rules, a charge may have lengthened a replaced key's wait.
+                if retires_keys && self.stakers.contains_key(&gateway.member.id) {
+                    *unlock_height = full_wait.min(*unlock_height);
+                }
             }
         }
     }

@@ -6,7 +6,6 @@ use super::State;
 use crate::{
     Action, Command, Consent, NamedOrder, Order, OrderKind, Outcome, OwnerAction, OwnerOrder, Ownership, Rejection,
     Standing, VOTE_RULES,
-    consent::CONSENT_RULES,
     rejection::{ensure, valid},
 };
 
@@ -33,11 +32,6 @@ impl State {
             | Command::OwnerOrder(OwnerOrder { action: OwnerAction::Adopt(terms), .. }) => valid(
                 rules < VOTE_RULES || *terms == self.adoption.coming_terms(&self.schedule),
                 "the vote does not say which change it is about; make it anew, with a program that has the chain's rules",
-            ),
-            // These rules ask for no consent. A newcomer's key becomes public by being paid, and a successor needs no money.
-            Command::OwnerOrder(OwnerOrder { action: OwnerAction::ReplaceKey { key, .. }, .. }) => valid(
-                rules >= CONSENT_RULES || self.balance(key) == 0,
-                "the new key has a balance, so it may be another's; use a key that has none",
             ),
             _ => Ok(()),
         }

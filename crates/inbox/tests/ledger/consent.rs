@@ -65,13 +65,22 @@ fn a_named_key_that_has_become_the_owner_cannot_be_the_nodes_too() {
 }
 
 #[test]
-fn under_version_5_the_leader_takes_no_order_for_a_funded_key_and_no_consent() {
+fn under_version_5_no_payment_to_the_new_key_blocks_a_replacement_and_no_consent_is_taken() {
     let mut world = World::owned(5, 8);
     let order = Command::OwnerOrder(world.draft(3, replacement(NEWCOMER)));
     assert_eq!(world.state.screen_outdated(&order), Ok(()));
     world.order(TREASURY, Action::Transfer { to: public(NEWCOMER), amount: STAKE }).unwrap();
-    assert!(says(world.state.screen_outdated(&order), "has a balance"));
+    assert_eq!(world.state.screen_outdated(&order), Ok(()));
     assert!(says(world.consent(NEWCOMER, "g3"), "needs version 6"));
+}
+
+/// Expected to fail: the registered key is part of what replicas of version 5 agree on.
+#[test]
+#[should_panic(expected = "the key is taken")]
+fn under_version_5_nobody_takes_a_newcomers_key() {
+    let mut world = World::owned(5, 8);
+    _ = world.decide(3, replacement(NEWCOMER));
+    assert!(world.state.gateways().all(|gateway| gateway.member.key != public(NEWCOMER)), "the key is taken");
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! A replaced key goes in time, though its thief keeps it at work and other gateways are down.
 
 use tidewater_inbox::{Action, OrderKind, OwnerAction, Rejection, Request};
-use tidewater_rules::{GatewayId, LATEST_RULES, Slot, quorum};
+use tidewater_rules::{GatewayId, LATEST_RULES, Slot, Terms, quorum};
 
 use crate::{
     charges::SignOff,
     membership::{join, newest_set},
     owners::{THIEF, TWO_EPOCHS, replacement},
-    world::{STAKE, World, key, public},
+    world::{REPLICA, STAKE, World, key, public},
 };
 
 impl World {
@@ -161,4 +161,20 @@ fn a_replaced_key_is_listed_among_the_nodes_only_while_it_has_duties() {
         world.run(1);
     }
     assert!(!is_listed(&world));
+}
+
+#[test]
+fn a_lock_that_a_charge_has_lengthened_under_version_5_ends_soon_after_the_adoption() {
+    let mut case = SignOff::in_world(World::owned(5, 24), 7).claimed(7);
+    let (old, world) = (case.absent[0], &mut case.world);
+    let proof = world.false_arms(old, Slot(1));
+    world.replace(old, 24);
+    world.run_until(|world| world.entry(old).unwrap().unlock_height.is_some());
+    let terms = Terms { rules: LATEST_RULES, ..world.schedule().newest_terms() };
+    let members = newest_set(world);
+    members.iter().for_each(|id| _ = world.decide(*id, OwnerAction::Adopt(terms.clone())).unwrap());
+    world.clone().report(&proof, THIEF).unwrap();
+    world.run_answering(&[&members[..], &[REPLICA]].concat(), 4 * TWO_EPOCHS);
+    assert_eq!(world.schedule().newest_terms(), terms);
+    assert_eq!(world.report(&proof, THIEF), Err(Rejection::NotRegistered));
 }
