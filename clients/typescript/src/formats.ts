@@ -238,6 +238,7 @@ export const Lengths = struct(lengths, "ignore");
 export const Status = struct(
   {
     name: text,
+    role: defaulted(text, "gateway"),
     chain: bytes32,
     ready: bool,
     slot: u64,

@@ -15,7 +15,9 @@ export class Lag {
   #ends: (Progress & { askedMs: number })[] = [];
   #own = { slot: 0, saved: 0, atMs: -Infinity };
 
-  noteEnd({ slot, saved }: Progress, askedMs: number) {
+  /** A follower that is not ready may be far behind itself. A gateway counts anyway: it is not ready until its admission works. */
+  noteEnd({ slot, saved, role, ready }: Progress & { role?: string; ready?: boolean }, askedMs: number) {
+    if (role === "follower" && !ready) return;
     this.#ends = [...this.#recentEnds(askedMs), { slot, saved, askedMs }];
   }
 

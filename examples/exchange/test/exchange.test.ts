@@ -207,3 +207,12 @@ test("a copy is current while one slot runs on, and not while it is behind or it
   lag.noteEnd({ slot: 7, saved: 40 }, 51_000);
   assert(!lag.isCurrent(51_000));
 });
+
+test("a copy that keeps up with a follower is current only if that is ready", () => {
+  for (const ready of [false, true]) {
+    const lag = new Lag();
+    lag.noteEnd({ slot: 7, saved: 1, role: "follower", ready }, 0);
+    lag.noteExecuted({ slot: 7, saved: 1 }, 0);
+    assert.equal(lag.isCurrent(0), ready);
+  }
+});
