@@ -24,6 +24,8 @@ Seed 78 found one in the checker, which took an unreadable object for a sound on
 
 Six of seven wrong variants were caught. The seventh ends a round of deletions at its first error. That only delays the rest, since the next round has another order.
 
+Seeds 0 to 999 pass on the final code, and so do those three.
+
 ## What it costs
 
 - Each replica reads each new file from each archive once more, since its scrub follows the mark.
@@ -33,6 +35,6 @@ Six of seven wrong variants were caught. The seventh ends a round of deletions a
 
 ## What is left
 
-- If the only archive keeps refusing one new file, later ones are copied but none is pruned. The fault names the file.
+- If the only archive keeps refusing a file that it lacks, later ones are copied but none is pruned. The fault names the file.
 - Two archives that have each lost different files are mended from each other, but the pieces of a block whose own file is lost everywhere are not.
-- Going back to 0.4.0 deletes unread whatever is still below the floor.
+- Going back to 0.4.0 deletes unread whatever is still below the floor. That can be a last copy only after a skip, where 0.4.0 would have deleted it too.

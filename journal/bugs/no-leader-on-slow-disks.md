@@ -41,6 +41,10 @@ The tests are `a_piece_is_kept_however_long_the_disks_take` and `no_pile_of_bloc
 The wait of eight syncs was the attempt. It counts only once two writes have been slow, so the first terms still end each other. An election that comes by chance also fails the case above, as it did one run of its control.
 `testing/cases/ledger/ledger-election-takes-minutes-on-very-slow-disks` is expected to fail.
 
+A later attempt (`4df8902e`, undone) counted a sync that is still under way, since a candidate seemed to stand again the moment that its vote was synced. In five runs each, side by side on four shared cores, a block came after
+118 and 147 s and three times not within 170 s. Without it, one came after 127, 127, 128 and 149 s, and once not. With no election a block took 69 s, so even the quickest run missed the case's 110 s.
+Going by one slow sync was not tried: it would hold up every election after a passing hang.
+
 **Tests.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
 `the_wait_doubles_with_each_failed_term_and_ends_with_a_second_commit` checks the waits on a made-up clock.
 

@@ -2,8 +2,9 @@
 //!
 //! `None` means that the head known here has not reached it.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_client::{
@@ -11,10 +12,11 @@ use tidewater_ledger_client::{
     link::invalid,
     wire::{PAGES_AHEAD, PageHead},
 };
-use tidewater_rules::{Hash, Position, SignedEpoch, Slot, merkle::Tree};
+use tidewater_rules::{Hash, Header, Position, Segment, SignedEpoch, Slot, merkle::Tree};
 
 use crate::{
     files::{Key, Record, blocking},
+    history::Search,
     replica::Shared,
 };
 
@@ -28,12 +30,6 @@ pub struct Trees(Mutex<VecDeque<(Arc<Record>, Arc<Tree>)>>);
 
 fn has(record: &Record, cursor: Cursor) -> bool {
     cursor.is_within(record.block().tip.position, record.block().settled)
-}
-
-/// The roundest number of `low..end`. Unlike their middle it stays the same as the chain grows, so a cache has it.
-fn pivot(low: u64, end: u64) -> u64 {
-    let differing = (low - 1) ^ (end - 1);
-    (end - 1) >> differing.ilog2() << differing.ilog2()
 }
 
 impl Shared {
@@ -54,15 +50,54 @@ impl Shared {
     pub async fn block_for(&self, cursor: Cursor) -> io::Result<Option<Arc<Record>>> {
         let Some(head) = self.head().filter(|head| has(head, cursor)) else { return Ok(None) };
         let floor = self.history.floor();
-        let (mut low, mut high) = match cursor.is_within(floor.tip, floor.settled) {
-            true => (1, floor.height),
-            false => (floor.height + 1, head.block().height),
-        };
-        while low < high {
-            let middle = pivot(low, high);
-            if has(&self.decoded(Key::Block(middle)).await?, cursor) { high = middle } else { low = middle + 1 }
+        // The block at the end of the numbers has the fragment or a later one, and the block before them does not.
+        let mut search = Search::new(match cursor.is_within(floor.tip, floor.settled) {
+            true => 1..floor.height,
+            false => floor.height + 1..head.block().height,
+        });
+        let (mut loss, mut examined) = (None, 0);
+        while let Some(middle) = search.next_to_read() {
+            match self.decoded(Key::Block(middle)).await {
+                Ok(record) if has(&record, cursor) => search.numbers.end = middle,
+                Ok(_) => search.numbers.start = middle + 1,
+                Err(error) if self.history.may_have_lost(Key::Block(middle)) => {
+                    search.lost.insert(middle);
+                    loss = Some(error);
+                }
+                Err(error) => return Err(error),
+            }
+            // The block after a gap has to show by itself that the fragment is no earlier.
+            let end = search.numbers.end;
+            if search.lost.contains(&(end - 1)) && std::mem::replace(&mut examined, end) != end {
+                let is_no_later = |first: Header| match cursor {
+                    Cursor::Index(index) => first.first_index <= index,
+                    Cursor::At(position) => first.position() <= position,
+                };
+                if self.first_header(end).await.is_some_and(is_no_later) {
+                    return self.block(end).await;
+                }
+            }
         }
-        self.block(high).await
+        match loss {
+            Some(error) if !search.numbers.is_empty() && !self.are_empty(search.numbers.clone()).await => Err(error),
+            _ => self.block(search.numbers.end).await,
+        }
+    }
+
+    /// Of the first fragment that a block settles.
+    async fn first_header(&self, height: u64) -> Option<Header> {
+        let piece = self.block(height).await.ok()??.pieces.first()?.id;
+        let bytes = self.file(Key::Piece(piece)).await.ok()?;
+        blocking(move || Some(Segment::try_from_slice(&bytes).ok()?.fragments.first()?.header().header)).await
+    }
+
+    /// Whether their neighbours show that these blocks settle nothing.
+    async fn are_empty(&self, heights: Range<u64>) -> bool {
+        let tip = match self.block(heights.start - 1).await {
+            Ok(before) => before.map_or(Header::genesis(self.base.chain()).id(), |before| before.block().tip),
+            Err(_) => return false,
+        };
+        self.first_header(heights.end).await.is_some_and(|first| first.parent == tip.hash)
     }
 
     pub async fn epoch(&self, number: u64) -> io::Result<Option<SignedEpoch>> {
@@ -74,16 +109,21 @@ impl Shared {
 
     pub async fn epoch_at(&self, slot: Slot) -> io::Result<Option<SignedEpoch>> {
         let (floor, newest) = (self.history.floor(), self.head().map_or(0, |head| head.head.epoch));
-        let mut numbers = if slot < floor.epochs_end { 1..floor.epoch + 1 } else { floor.epoch + 1..newest + 1 };
-        while !numbers.is_empty() {
-            let middle = pivot(numbers.start, numbers.end);
-            match self.decoded::<SignedEpoch>(Key::Epoch(middle)).await? {
-                epoch if slot < epoch.value.first_slot => numbers.end = middle,
-                epoch if slot >= epoch.value.end_slot => numbers.start = middle + 1,
-                epoch => return Ok(Some(epoch)),
+        let numbers = if slot < floor.epochs_end { 1..floor.epoch + 1 } else { floor.epoch + 1..newest + 1 };
+        let (mut search, mut loss) = (Search::new(numbers), None);
+        while let Some(middle) = search.next_to_read() {
+            match self.decoded::<SignedEpoch>(Key::Epoch(middle)).await {
+                Ok(epoch) if slot < epoch.value.first_slot => search.numbers.end = middle,
+                Ok(epoch) if slot >= epoch.value.end_slot => search.numbers.start = middle + 1,
+                Ok(epoch) => return Ok(Some(epoch)),
+                Err(error) if self.history.may_have_lost(Key::Epoch(middle)) => {
+                    search.lost.insert(middle);
+                    loss = Some(error);
+                }
+                Err(error) => return Err(error),
             }
         }
-        Ok(None)
+        loss.filter(|_| !search.numbers.is_empty()).map_or(Ok(None), Err)
     }
 
     async fn tree_for(&self, cursor: Cursor) -> io::Result<Option<(Arc<Record>, Arc<Tree>)>> {

@@ -25,7 +25,7 @@ use tokio::{
 use self::census::Census;
 use crate::{
     files::{Extent, Files, Key, Record, blocking},
-    history::{archived, may_skip, skip_archived},
+    history::{Stores, archived, may_skip, skip_archived},
     peer::{Message, Refusal},
     raft::replay::Mismatch,
     replica::Shared,
@@ -143,7 +143,7 @@ impl Shared {
         match self.own_file(key).await {
             Some(bytes) => Ok(bytes),
             None if self.history.floor().has(key) => match archived(self, key).await {
-                Err(error) => self.ask_others(key, |_| true).await.map_err(|_| error),
+                Err(error) => self.ask_replicas(key).await.map_err(|_| error),
                 bytes => bytes,
             },
             None => Ok(self.fetch(key).await?.0),

@@ -18,6 +18,7 @@ mod prune;
 mod read;
 mod release;
 mod scrub;
+mod search;
 #[cfg(test)]
 mod simulation;
 mod skip;
@@ -43,6 +44,7 @@ use self::watched::{Lacking, Watched};
 pub use self::{
     mark::Mark,
     read::archived,
+    search::Search,
     skip::{may_skip, skip_archived},
     stores::Stores,
 };
@@ -123,6 +125,11 @@ impl History {
 
     pub fn floor(&self) -> Mark {
         *self.floor.lock()
+    }
+
+    /// Whether a file that could not be read may be lost by itself. In an outage, others would fail too.
+    pub fn may_have_lost(&self, key: Key) -> bool {
+        self.floor().has(key) && self.archives.iter().any(|watched| watched.lock().is_up())
     }
 
     fn watched(&self, archive: usize) -> MutexGuard<'_, Watched> {

@@ -89,7 +89,7 @@ impl Tally {
         keys.extend((floor.epoch + 1..=mark.epoch).map(Key::Epoch));
         let found = read_back(stores, keys).await.ok()?;
         // New disks trust a floor as they do a mark, so it passes a failed file only where a mark has passed it already.
-        if !found.has_all() && (mark.height > marked || found.was_all_refused()) {
+        if !found.has_all() && (mark.height > marked || found.holds_the_floor()) {
             return None;
         }
         raise_floor(stores, mark).await;

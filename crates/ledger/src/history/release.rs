@@ -22,6 +22,8 @@ pub struct ReadBack {
     safe: Vec<Key>,
     /// How many of this disk's files some archive does not take.
     refused: usize,
+    /// Whether one of those is in no archive at all.
+    has_last_copy: bool,
     /// How many neither this disk nor some archive can give.
     lacking: usize,
 }
@@ -40,12 +42,13 @@ pub async fn read_back(stores: &impl Stores, keys: Vec<Key>) -> io::Result<ReadB
             // A damaged piece may be in no block, so its absence from an archive is not noted as a loss.
             Ok(matches!(read(stores, archive, key).await?, Object::Found(_)))
         };
-        io::Result::Ok((key, is_here, !try_join_all((0..archives.len()).map(is_in)).await?.contains(&false)))
+        io::Result::Ok((key, is_here, try_join_all((0..archives.len()).map(is_in)).await?))
     };
     let (mut outcomes, mut found) =
         (stream::iter(keys).map(each).buffer_unordered(PARALLEL_FILES), ReadBack::default());
-    while let Some((key, is_here, is_in_all)) = outcomes.try_next().await? {
-        match (is_in_all, is_here) {
+    while let Some((key, is_here, is_in)) = outcomes.try_next().await? {
+        found.has_last_copy |= is_here && !is_in.contains(&true);
+        match (!is_in.contains(&false), is_here) {
             (true, _) => found.safe.push(key),
             (false, true) => found.refused += 1,
             (false, false) => found.lacking += 1,
@@ -59,9 +62,9 @@ impl ReadBack {
         self.refused + self.lacking == 0
     }
 
-    /// That is a fault of the archive, and not of single files.
-    pub fn was_all_refused(&self) -> bool {
-        self.safe.is_empty() && self.refused > 0
+    /// The replicas must keep mending a file that no archive has. And an archive that refuses every file has failed as a whole.
+    pub fn holds_the_floor(&self) -> bool {
+        self.has_last_copy || self.safe.is_empty() && self.refused > 0
     }
 
     /// Gives the files that are gone now. One that cannot be removed stays for [`run`] to try again.

@@ -143,3 +143,58 @@ async fn a_reader_is_served_from_one_archive_while_the_other_hangs() {
     }
     cluster.check().await;
 }
+
+/// Below its floor a replica mends nothing, and release 0.4.0 deletes all.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_stays_below_a_piece_that_no_archive_takes() {
+    let ([dir], archives) = folders();
+    let mut cluster = Cluster::stopped_before_pruning(&archives).await;
+    let lost = cluster.objects(dir.path()).join("pieces");
+    fs::remove_dir_all(&lost).and_then(|()| fs::write(&lost, [])).unwrap();
+    cluster.set_archives(&archives, 0);
+    cluster.start(0).await;
+    let height = cluster.top();
+    cluster.until_archives(|archive| archive.fault.is_some() && archive.copied_height > height + 10).await;
+    let first = cluster.client.block_for(Cursor::Index(0)).await.unwrap().unwrap();
+    assert!(cluster.history(0).pruned_height < first.value.height);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_blocks_hide_no_entry_of_another_and_are_not_passed_over() {
+    let ([dir], archives) = folders();
+    let mut cluster = with_archives(1, &archives, u64::MAX).await;
+    let (client, mut blocks) = (cluster.client.clone().with_timeout(Duration::from_secs(60)), Vec::new());
+    // Two more, each after some empty blocks.
+    for _ in 0..2 {
+        let height = cluster.top();
+        until(|| cluster.top() > height + 2).await;
+        cluster.settle().await;
+    }
+    for index in [10, 15, 20] {
+        blocks.push(client.block_for(Cursor::Index(index)).await.unwrap().unwrap().value);
+    }
+    let [before, lost, after] = blocks[..] else { unreachable!() };
+    cluster.set_archives(&archives, 0);
+    cluster.restart(0).await;
+    cluster.until_all(|history| history.pruned_height > after.height + SNAPSHOT_BLOCKS).await;
+    let mut lose = async |heights: Vec<u64>| {
+        cluster.stop(0).await;
+        let folder = cluster.objects(dir.path()).join("blocks/0");
+        heights.iter().for_each(|height| fs::remove_file(folder.join(height.to_string())).unwrap());
+        cluster.start(0).await;
+        cluster.all_ready().await;
+    };
+    let height_for = async |cursor| client.block_for(cursor).await.unwrap().unwrap().value.height;
+    lose(vec![lost.height - 1, after.height - 1]).await;
+    assert_eq!(height_for(Cursor::after(before.tip.position)).await, lost.height);
+    lose(vec![lost.height]).await;
+    assert_eq!(
+        (height_for(Cursor::Index(14)).await, height_for(Cursor::Index(20)).await),
+        (before.height, after.height)
+    );
+    lose((lost.height + 1..after.height - 1).collect()).await;
+    assert_eq!(height_for(Cursor::Index(20)).await, after.height);
+    for cursor in [Cursor::Index(19), Cursor::after(before.tip.position)] {
+        assert!(client.clone().with_timeout(Duration::ZERO).block_for(cursor).await.is_err());
+    }
+}
