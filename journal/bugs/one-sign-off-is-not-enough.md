@@ -9,17 +9,15 @@ Within two seconds the statuses name a higher one, since a quorum may have forgo
 
 Nothing was lost in 1100007462. Its fragment 162 lay above the floor because it had no certificate, and it settles once the chain goes on.
 
-**Fix.** Once a quorum has said for 2.4 s that it has no record, a gateway raises its own operator's order to the end of the schedule. It does so only if a quorum has ordered, if it saw its operator's order come, and if it has armed no slot above that.
-This needs no new rule, and serves every version.
+**Not fixed.** A second order resumes the chain. Two attempts had each gateway raise its own operator's order, and both made the three seeds pass under version 5.
 
-**The first fix lost promises** (`ee79556f`). It raised an order to any slot that the gateway waited for, below the first that it had armed *since* the order. But the takeover that waits for a sign-off is armed before the order, and opens after it.
-The tester `b-signoff`, a model, cut that slot's holders off, and the gateways signed it off with no operator. The case is `gateways-sign-off-a-slot-that-ran-after-the-order`, and the test
-`gateways_raise_no_order_over_a_slot_whose_witnesses_are_merely_missing`.
+| Attempt | Why it went |
+| --- | --- |
+| Raise it to any slot that the gateway waits for, below the first that it has armed since the order (`ee79556f`) | **It lost promises.** The takeover that waits for a sign-off is armed before the order, and opens after it. The tester `mandates`, a model, cut that slot's holders off, and the gateways signed it off with no operator. |
+| Raise it only if a quorum says that it has no record, and the gateway has armed nothing above the order (`ebdbb9e8`) | That passed the tester's case. But in a large set, a leader and seven witnesses can be outside that quorum, cut off, and still saving in a slot that the others have forgotten. This was argued, and not run. |
 
-Halts that name a slot were the first idea. They would need new rules, and a halt can leave before the partition's end is felt.
+Halts that name a slot would have the second fault too. No node in reach can tell those holders from destroyed ones, so giving their slots up is a decision for operators.
+What is left to try is an order in which they make that decision beforehand.
 
-**What is left.** If the emptied gateways are a quorum only together with some that are out of reach, the higher slot costs up to six minutes, and the return of one gateway costs nothing. That choice stays with the operators.
-A gateway that restarts after the order raises nothing either.
-
-**Tests.** `one_order_is_enough_in_the_seeds_that_needed_two` and `one_order_is_enough_though_a_partition_hid_the_lost_disks`. The checker demanded a quorum of operators' orders for the very slot.
-It now also counts a raised one, and fails a raise with no operator's order, with no quorum of lost records, or to a slot armed since the order.
+**Tests.** `one_order_is_enough_though_a_partition_hid_the_lost_disks` is expected to fail, and `a_second_order_resumes_the_chain_after_one_that_was_too_low` passes. The first attempt fails
+`a_sign_off_reaches_no_later_slot_whose_witnesses_are_merely_missing`, and the case `gateways-sign-off-a-slot-that-ran-after-the-order`.

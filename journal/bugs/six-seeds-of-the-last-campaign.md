@@ -17,7 +17,7 @@ No slot opens afterwards, and saved fragments are unsettled when the run ends. G
 
 This matches the known issue of a sign-off that is too low. The plans order only one, so they do not show that a second resumes the chain.
 In the first two, the sign-off's floor is the highest saved fragment. In the third it is sequence 161, and 162 was saved.
-These three [have since been traced and fixed](one-sign-off-is-not-enough.md).
+These three [have since been traced](one-sign-off-is-not-enough.md).
 
 ## Liars in a row stop saving for 14.6 s: `liars` 1100008229
 

@@ -1,6 +1,6 @@
 # An upload that began before the order is not waited for
 
-**Found by** the tester `b-signoff`, a model, in a test of [version 6's sign-off](../sign-off-evidence-first.md). Older versions had it too.
+**Found by** the tester `mandates`, a model, in a test of [version 6's sign-off](../sign-off-evidence-first.md). Older versions had it too.
 
 **How it showed.** A witness that was cut off from its peers began to upload its tail for an ordinary takeover, at 64 or 128 kbit/s. Operators then signed off, and saved entries that were on their way were dropped.
 The case is `sign-off-drops-a-saved-entry-that-a-witness-is-uploading`.

@@ -227,8 +227,6 @@ pub enum Errand {
     Fetch(Vec<Hash>),
     /// Keep these on disk, also while the ledger is down. No later [`Post::Halt`] may leave until they are there.
     Keep(Notes),
-    /// Raise the order of this gateway's operator to `slot`.
-    Order { slot: Slot, round: u64 },
 }
 
 impl Errand {

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
-use tidewater_rules::{Anchor, Board, Errand, Notes, POST_BYTES, Post, Slot, Verify};
+use tidewater_rules::{Anchor, Board, Errand, Notes, POST_BYTES, Post, Verify};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
@@ -117,7 +117,6 @@ impl Tasks<'_> {
             has_worked |= match errand {
                 Errand::Post(posts) => self.post_on_board(posts).await?,
                 Errand::Keep(_) => false,
-                Errand::Order { slot, round } => self.raise_order(slot, round).await?,
                 Errand::Fetch(wanted) => {
                     let (mut fragments, schedule) = (self.shared.client.posted(wanted).await?, self.shared.schedule());
                     fragments.retain(|fragment| {
@@ -131,16 +130,6 @@ impl Tasks<'_> {
             };
         }
         Ok(has_worked)
-    }
-
-    async fn raise_order(&self, slot: Slot, round: u64) -> Result<bool, Error> {
-        let order = StallRequest::sign_off(self.shared.schedule().chain(), &self.shared.config.key, slot, round);
-        match self.shared.client.submit(&Request::Stall(order)).await {
-            Ok(_) => tracing::warn!(slot = slot.0, "raised the operator's order for a sign-off, which was too low"),
-            Err(Error::Rejected(_)) => return Ok(false),
-            Err(error) => return Err(error),
-        }
-        Ok(true)
     }
 
     async fn repeat_notice(&self, anchor: Option<Anchor>) -> Infallible {

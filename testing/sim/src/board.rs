@@ -12,6 +12,7 @@ use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Epoch, Errand, Position, Po
 
 use crate::{
     Action, Lie,
+    host::Host,
     world::{Happening, ROUND, SECOND, World},
 };
 
@@ -26,10 +27,6 @@ pub struct Visits {
     orders: Vec<(usize, Slot)>,
     /// The highest slot that each host's operator has ever ordered.
     given: BTreeMap<usize, Slot>,
-    /// The highest slot that each of those hosts had armed at its operator's last order.
-    armed_at_order: BTreeMap<usize, Slot>,
-    /// The highest slot to which each has raised that order, as far as it had the right to.
-    raised: BTreeMap<usize, Slot>,
     /// The position and the log's length of each certificate that the board has taken since the last sign-off.
     shown: BTreeSet<(Position, u64)>,
     /// The end of what the pending sign-off lacks, and since when.
@@ -50,31 +47,16 @@ impl World<'_> {
         let Some(slot) = slot else { return };
         self.visits.orders.push((host, slot));
         self.visits.given.entry(host).and_modify(|given| *given = slot.max(*given)).or_insert(slot);
-        self.visits.armed_at_order.insert(host, self.armed_by(host).max().unwrap_or_default());
         self.hand_in_orders();
     }
 
-    fn armed_by(&self, host: usize) -> impl Iterator<Item = Slot> {
-        self.oracle.handoffs.armed_by.iter().filter(move |(_, by)| *by == host).map(|(slot, _)| *slot)
-    }
-
-    /// A gateway may raise only an order of its own operator's, and to no slot that it has armed since, or beyond.
-    /// A quorum must really have lost its records.
-    fn judge_raise(&mut self, host: usize, slot: Slot) {
-        let has_armed_none = |before: &Slot| self.armed_by(host).all(|armed| armed <= *before || armed > slot);
-        let lost = self
-            .hosts
-            .iter()
-            .filter(|host| host.troubles.iter().any(|(did, _)| did.loses_record()) || host.lied)
-            .count();
-        let is_needed = self.ledger.schedule.epochs().any(|set| lost >= set.quorum());
-        if is_needed
-            && self.visits.first_ordered_at.is_some()
-            && self.visits.armed_at_order.get(&host).is_some_and(has_armed_none)
-        {
-            self.visits.raised.entry(host).and_modify(|raised| *raised = slot.max(*raised)).or_insert(slot);
-        } else if !self.hosts[host].lied {
-            self.oracle.violation(format!("node {host} ordered a sign-off of slot {slot} without its operator"));
+    /// Operators must not have to give up a fragment that an honest node in reach of the ledger has in its log.
+    fn judge_need_to_give_up(&mut self, end: Position, since: u64) {
+        let is_in_reach = |host: &Host| host.process.is_some() && host.reached_ledger_through(since..self.time);
+        let has_it = |host: &Host| host.disk.end().slot == end.slot && host.disk.end() >= end;
+        if let Some(index) = self.hosts.iter().position(|host| !host.lied && is_in_reach(host) && has_it(host)) {
+            self.oracle
+                .violation(format!("the sign-off waited for orders to give up {end:?}, which node {index} holds"));
         }
     }
 
@@ -85,6 +67,7 @@ impl World<'_> {
         let Some(missing) = missing else { return };
         let (end, since) = *self.visits.missing.get_or_insert((missing.end, self.time));
         if self.time >= since + self.plan.patience_ms * 1_000 {
+            self.judge_need_to_give_up(end, since);
             for host in Vec::from_iter(self.visits.given.keys().copied()) {
                 if self.ask(StallRequest::give_up(self.ledger.schedule.chain(), &self.hosts[host].key, end, round)) {
                     self.trace(format_args!("operator {host} gives up {missing}"));
@@ -129,9 +112,6 @@ impl World<'_> {
     }
 
     pub fn queue_errand(&mut self, index: usize, mut errand: Errand) {
-        if let Errand::Order { slot, .. } = errand {
-            self.judge_raise(index, slot);
-        }
         let host = &mut self.hosts[index];
         if let Errand::Keep(notes) = errand {
             host.disk.folder.keep(self.time, notes.clone());
@@ -179,13 +159,6 @@ impl World<'_> {
                 }
             }
             Errand::Keep(_) => {}
-            Errand::Order { slot, round } => {
-                if self.ask(StallRequest::sign_off(self.ledger.schedule.chain(), &self.hosts[index].key, slot, round)) {
-                    self.trace(format_args!("node {index} raises its order to slot {slot}"));
-                    self.oracle.count("order raised");
-                    self.visits.ordered_at = self.visits.ordered_at.or(self.board().ordered.map(|_| self.time));
-                }
-            }
             Errand::Fetch(wanted) => {
                 self.oracle.count("tail from the board");
                 self.happen(Happening::Input(index, Input::Posted(self.ledger.state.posted(&wanted)).into()));
@@ -238,8 +211,7 @@ impl World<'_> {
             Vec::from_iter(board.holders().map(|vote| vote.signer))
         ));
         let last = sign_off.below - 1;
-        let Visits { given, raised, .. } = &self.visits;
-        let has_ordered = |id| given.get(&self.host_of(id)).max(raised.get(&self.host_of(id))) >= Some(&last);
+        let has_ordered = |id| self.visits.given.get(&self.host_of(id)).is_some_and(|given| *given >= last);
         let is_ordered =
             |set: &Epoch| set.members.iter().filter(|member| has_ordered(member.id)).count() >= set.quorum();
         if !self.ledger.schedule.epoch(last).is_ok_and(is_ordered) {

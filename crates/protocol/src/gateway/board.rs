@@ -13,7 +13,6 @@ use crate::{
 impl Gateway {
     pub fn read_board(&mut self, base: &mut Base) {
         self.obey_board(base);
-        self.raise_order(base);
         let board = base.ctx.board.clone();
         // Its peers fetch from it what they need for an ordinary takeover.
         if board.ordered.is_some() || (board.is_open() && !self.hears_quorum) {

@@ -17,7 +17,6 @@ mod generations;
 mod impasse;
 mod inquest;
 mod lagging;
-mod mandate;
 mod outbox;
 mod overdue;
 mod pacemaker;
@@ -102,7 +101,6 @@ pub(crate) struct Gateway {
     receipts: ReceiptSender,
     candidate: Candidate,
     inquest: Inquest,
-    mandate: mandate::Mandate,
     register: generations::Register,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
@@ -149,7 +147,6 @@ impl Gateway {
             receipts: ReceiptSender::new(witnessed),
             candidate: Candidate::default(),
             inquest: Inquest::default(),
-            mandate: mandate::Mandate::default(),
             register: generations::Register::default(),
             logged: Fading::default(),
             arrears: Arrears::default(),

@@ -28,9 +28,7 @@ impl Gateway {
     }
 
     /// If so many gateways are starting without a record that only the schedule bounds their votes, the slot to sign off.
-    ///
-    /// Only operators may decide that those it does not hear are gone too, so only for them does it `guess` that.
-    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base, highest_wish: Slot, guess: bool) -> Option<Slot> {
+    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base, highest_wish: Slot) -> Option<Slot> {
         let slots = || chain.running()..=highest_wish;
         let (is_remembered, own, signed_off_below) = match &self.standing {
             Standing::Voting(voter) => {
@@ -53,7 +51,7 @@ impl Gateway {
             if Some(id) == ctx.me { own.is_some() } else { self.roster.has_record(ctx, id, Slot::MAX) == Some(false) }
         };
         ctx.schedule.epoch(chain.running()).ok()?;
-        let is_sure = (guess && signed_off_below > chain.running())
+        let is_sure = signed_off_below > chain.running()
             || rejoin::sets(ctx, slots())
                 .any(|set| set.members.iter().filter(|member| has_none(member.id)).count() >= set.quorum());
         let furthest = own.max(self.roster.forgotten()).filter(|_| is_sure && !is_remembered)?;
@@ -98,16 +96,11 @@ impl Gateway {
         }
     }
 
-    /// If a quorum says that it has no record, the slot that a sign-off has to reach.
-    pub(super) fn forgotten_by_a_quorum(&self, base: &Base) -> Option<Slot> {
-        self.forgotten_up_to(base, self.highest_wish(base), false)
-    }
-
     pub fn describe(&self, base: &Base, status: &mut Status) {
         let (ctx, running) = (&base.ctx, base.chain.running());
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         let highest_wish = self.highest_wish(base);
-        status.highest_wish = highest_wish.max(self.forgotten_up_to(base, highest_wish, true).unwrap_or_default());
+        status.highest_wish = highest_wish.max(self.forgotten_up_to(base, highest_wish).unwrap_or_default());
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting();

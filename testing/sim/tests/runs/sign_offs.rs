@@ -1,7 +1,7 @@
 //! What a sign-off must keep.
 
 use tidewater_rules::LATEST_RULES;
-use tidewater_sim::{Action::*, Lie as L, Mix, Plan, Target::*, run};
+use tidewater_sim::{Action::*, Lie as L, Plan, Target::*, run};
 
 use crate::{CHAINS, count, each_seed};
 
@@ -254,25 +254,25 @@ fn statuses_count_the_lost_disks_soon_after_a_partition_has_ended() {
     });
 }
 
-/// A quorum has lost its disks, and the operators look before the partition that hides this has ended. It ends before or after
-/// their sign-off takes effect.
-#[test]
-fn one_order_is_enough_though_a_partition_hid_the_lost_disks() {
-    let outcomes = each_seed(4, |seed| {
-        let (version, for_ms) = ([5, LATEST_RULES][seed as usize % 2], [3_100, 10_000][seed as usize / 2]);
-        Plan { version, lookahead_slots: 12, epoch_slots: 4, bursts_per_s: 1, heal_ms: 11_000, ..Plan::calm(seed, 10) }
-            .with(900, Hosts(&[0, 1]), Partition, Some(for_ms))
-            .with(1_000, Hosts(&[0, 1, 2, 3, 4, 5, 6]), Wipe, Some(500))
-            .with(3_990, All, SignOffHighest, None)
-    });
-    assert!(outcomes.iter().all(|run| run.counts["order raised"] >= 7));
+/// A quorum has lost its disks, and the operators look before the partition that hides this has ended.
+fn ordered_too_low(seed: u64) -> Plan {
+    let plan = Plan { lookahead_slots: 12, epoch_slots: 4, bursts_per_s: 1, ..Plan::calm(seed, 10) };
+    Plan { version: LATEST_RULES, heal_ms: 13_000, ..plan }
+        .with(900, Hosts(&[0, 1]), Partition, Some(3_100))
+        .with(1_000, Hosts(&[0, 1, 2, 3, 4, 5, 6]), Wipe, Some(500))
+        .with(3_990, All, SignOffHighest, None)
 }
 
-/// Campaigns found these, in which the order comes just as a partition ends.
+/// Expected to fail. A gateway that raised the order by itself could sign off a slot whose holders are only cut off.
 #[test]
-fn one_order_is_enough_in_the_seeds_that_needed_two() {
-    let seeds = [1_100_007_462, 1_100_002_151, 1_100_004_874];
-    each_seed(3, |place| Plan { version: 5, ..Plan::of(seeds[place as usize], Mix::Losses) });
+#[should_panic = "has not resumed"]
+fn one_order_is_enough_though_a_partition_hid_the_lost_disks() {
+    each_seed(1, ordered_too_low);
+}
+
+#[test]
+fn a_second_order_resumes_the_chain_after_one_that_was_too_low() {
+    each_seed(2, |seed| ordered_too_low(seed).with(12_000, All, SignOffIfHigher, None));
 }
 
 /// Only a follower has the last final entries. It crashes after the first operator's order, and is back long after the last one's.
@@ -328,27 +328,14 @@ fn a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record() {
     each_seed(1, no_witness_has_a_record);
 }
 
-/// Expected to fail. The higher slot costs a wait that the sixth gateway's return would spare, so gateways leave it to their operators.
-#[test]
-#[should_panic = "has not resumed"]
-fn one_order_is_enough_though_the_lost_disks_are_a_quorum_only_with_one_out_of_reach() {
-    each_seed(1, |seed| {
-        let plan = Plan { lookahead_slots: 12, epoch_slots: 4, bursts_per_s: 1, ..Plan::calm(seed, 8) };
-        Plan { version: LATEST_RULES, heal_ms: 9_000, ..plan }
-            .with(1_000, Hosts(&[0, 1, 2, 3, 4]), Wipe, Some(500))
-            .with(1_000, Hosts(&[5]), Wipe, None)
-            .with(5_000, All, SignOffHighest, None)
-    });
-}
-
 /// Slot 2 was armed before the order for slot 1. Its holders are only cut off, and its fate is for the operators to decide.
 #[test]
-fn gateways_raise_no_order_over_a_slot_whose_witnesses_are_merely_missing() {
+fn a_sign_off_reaches_no_later_slot_whose_witnesses_are_merely_missing() {
     let outcomes = each_seed(2, |seed| {
         Plan { version: LATEST_RULES, heal_ms: 22_000, ..Plan::calm(seed, 24) }
             .with(4_100, Savers, Isolate, Some(17_000))
             .with(7_000, All, SignOffSlot(1), None)
     });
     assert!(outcomes.iter().all(|run| run.grace_ms > 0));
-    assert_eq!([count(&outcomes, "order raised"), count(&outcomes, "saved fragment signed off")], [0, 0]);
+    assert_eq!(count(&outcomes, "saved fragment signed off"), 0);
 }
