@@ -10,4 +10,4 @@
 
 **Cost.** A returning replica reads its old files back before its disk is free of them. A new disk fetches more while an archive is behind.
 
-**Test.** `a_replica_that_skips_ahead_gives_the_archive_its_last_copies` and `a_new_disk_skips_nothing_that_one_archive_has_never_had` fail without the fix. The second passed at first: on so young a chain Raft replayed block 1, and nothing was skipped. The case is `returning-replica-deletes-history-that-no-archive-has`.
+**Test.** `a_replica_that_skips_ahead_gives_the_archive_its_last_copies` fails without the fix, and `a_new_disk_skips_nothing_that_one_archive_has_never_had` when a skip goes by one archive's mark. The second passed at first: on so young a chain Raft replayed block 1, and nothing was skipped. The case is `returning-replica-deletes-history-that-no-archive-has`.
