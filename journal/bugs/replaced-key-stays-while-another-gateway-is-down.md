@@ -51,3 +51,11 @@ I saw that a charged key still convicted until the charge ended, and left it, si
 ## Tests
 
 `crates/inbox/tests/ledger/retiring.rs`, above all `a_replaced_key_gives_up_its_seat_however_many_are_down_while_the_chain_runs`, and the case `replaced-key-stays-while-another-gateway-is-down`.
+
+## A bug in the fix
+
+The tester `ballots`, a model, had the new node and two other gateways die between the order and the next epoch. The two had signed after the order, so the ledger counted them,
+swapped the live old key for the dead new one, and the chain stopped (`dead-new-key-takes-the-seat-that-the-quorum-needs`). A member that has missed a turn no longer counts there.
+A death that the ledger has not seen yet still does.
+
+My first test had the deaths before the new key's consent, and passed without the fix. `a_new_key_whose_node_has_died_…` has them after it, and failed.

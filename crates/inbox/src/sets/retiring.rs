@@ -15,7 +15,7 @@ impl<'a> Set<'a> {
             let Some(successor) = successor.filter(|gateway| gateway.standing != Standing::Slashed) else { continue };
             let at = self.seat_of(old).expect("only earlier keys have gone");
             let wants_seat = self.lagging.treats_as(successor) == Standing::Active;
-            if !wants_seat && self.members.len() > MIN_GATEWAYS && self.bears(Some(at), None) {
+            if !wants_seat && self.members.len() > MIN_GATEWAYS && self.can_spare(at, None) {
                 self.change(Some(at), None);
             } else if self.can_seat(registry, at, successor) {
                 // A leaver's new key gets here too, if the set cannot do without its seat.
@@ -30,7 +30,14 @@ impl<'a> Set<'a> {
         let untried = self.members.iter().filter(|gateway| registry.is_untried_successor(gateway)).count();
         untried < MAX_LIARS
             && !self.lagging.has(successor)
-            && (self.bears(Some(at), Some(successor)) || self.bears_by_roll_call(registry, at, successor))
+            && (self.can_spare(at, Some(successor)) || self.bears_by_roll_call(registry, at, successor))
+    }
+
+    /// Whether the others are a quorum by themselves. One that has missed a turn does not count, though it signed after the order.
+    fn can_spare(&self, at: usize, successor: Option<&Gateway>) -> bool {
+        let others = self.members.iter().enumerate().filter(|(seat, gateway)| *seat != at && gateway.is_live());
+        others.count() >= quorum(self.members.len() - usize::from(successor.is_none()))
+            && self.bears(Some(at), successor)
     }
 
     /// A key can sign nothing in the log before it has a seat. So where the quorum needs the seat, a new key counts while its

@@ -178,3 +178,27 @@ fn a_lock_that_a_charge_has_lengthened_under_version_5_ends_soon_after_the_adopt
     assert_eq!(world.schedule().newest_terms(), terms);
     assert_eq!(world.report(&proof, THIEF), Err(Rejection::NotRegistered));
 }
+
+#[test]
+fn a_new_key_whose_node_has_died_takes_no_seat_that_later_deaths_have_made_needed() {
+    let mut shown = 0;
+    for dead in [[0, 1], [2, 4], [5, 6], [1, 7], [0, 5], [6, 7]] {
+        let mut world = World::short_of(8, 0);
+        let end = world.schedule().end_slot();
+        world.run_until(|world| world.schedule().end_slot() > end);
+        let end = world.schedule().end_slot();
+        world.replace(3, 8);
+        world.run(6);
+        world.down.extend(dead);
+        let mut are_known = false;
+        while world.schedule().end_slot() == end {
+            are_known = dead.iter().all(|id| world.entry(*id).unwrap().missed_turns > 0);
+            world.run(1);
+        }
+        if are_known {
+            assert_eq!(newest_set(&world), Vec::from_iter(0..8));
+            shown += 1;
+        }
+    }
+    assert!(shown > 0);
+}
