@@ -28,6 +28,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [forced-inclusion](forced-inclusion.md) | What keeps leaders from holding the ledger's messages back? | |
 | [benched-witnesses](benched-witnesses.md) | Can a takeover do without witnesses that are known to be dead? | |
 | [third-false-answer](third-false-answer.md) | What does an emptied gateway do about a third false answer? | |
+| [sign-off-evidence-first](sign-off-evidence-first.md) | Who decides what a sign-off drops? | |
+| [emptied-gateway-waits](emptied-gateway-waits.md) | Can an emptied gateway wait until it is sure? | |
 
 ## Saving and overload
 
@@ -109,6 +111,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [owners](owners.md) | How does an offline key own a gateway, and replace its key? | |
 | [lookahead](lookahead.md) | What does a lookahead of an hour cost? | |
 | [idle-ledger-links](idle-ledger-links.md) | What do idle links to the ledger cost? | |
+| [history-jobs](history-jobs.md) | How do the archive's jobs never lose a file, and never stop? | |
+| [jitter-on-the-ledgers-links](jitter-on-the-ledgers-links.md) | How does the transport tell jitter from a queue? | |
+| [ledger-fixes-and-versions](ledger-fixes-and-versions.md) | Which fixes of the ledger need a new version? | |
 
 ## Clients
 
@@ -170,6 +175,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [where-the-wait-goes](where-the-wait-goes.md) | Where does the wait go on 64 machines, and what does each setting gain? | |
 | [lighter-leader-on-64-machines](lighter-leader-on-64-machines.md) | What do the chosen settings give there, and with 200 followers? | |
 | [busy-gateways](busy-gateways.md) | What holds up the busiest gateways? | |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since 0.4.0 cost? | |
 
 ## Bugs
 
@@ -474,3 +480,94 @@ The last column names later entries that have changed or replaced the fix.
 | [A wait never noticed a promise that lost on a quiet chain](bugs/wait-misses-a-vacant-index.md) | Fixed | |
 | [A node that withheld a final entry could have a kept promise called lost](bugs/withheld-entry-makes-a-promise-lost.md) | Fixed | |
 | [A lying witness gets a sound leader taken for a censor](bugs/witness-gets-a-leader-taken-for-a-censor.md) | Fixed | |
+
+### Shown on 0.4.0 by independent tests, or in its fixes
+
+| Bug | State | Later |
+| --- | --- | --- |
+| [A charge kept a replaced key dangerous for a day](bugs/a-charge-keeps-a-replaced-key-dangerous-for-a-day.md) | Fixed in version 6 | |
+| [A higher stake raised the charges of older gateways](bugs/a-higher-stake-raises-the-charges-of-older-gateways.md) | Fixed in version 6 | |
+| [A start deleted sound final entries behind one bad bit](bugs/a-start-deletes-final-entries-behind-damage.md) | **Open in part** | |
+| [An ordered send that is aborted gives no bytes](bugs/aborted-ordered-send-gives-no-bytes.md) | Fixed | |
+| [The Ethereum adapter answered while it was behind](bugs/adapter-answers-while-behind.md) | Fixed | |
+| [An archive that lacked thousands of files was called whole](bugs/archive-called-whole.md) | Fixed | |
+| [A folder archive was read-only under the shipped unit](bugs/archive-read-only-under-systemd.md) | Fixed | |
+| [Archiving stopped for good at a lost file](bugs/archiving-stops-at-a-gap.md) | Fixed | |
+| [`balance` fails with a fast clock on a chain with admission](bugs/balance-fails-with-a-fast-clock-and-admission.md) | **Open** | |
+| [A bucket on a slow line could never get a large piece](bugs/bucket-transfers-end-after-30-s.md) | Fixed | |
+| [The chain waits out a clock error that is over](bugs/chain-waits-out-a-clock-error.md) | Fixed | |
+| [Cut files and sign-offs](bugs/cut-files-and-sign-offs.md) | **Open** | |
+| [Dead witnesses are not benched after a failed handoff](bugs/dead-witnesses-are-not-benched-after-a-failed-handoff.md) | Fixed | |
+| [Declared gas took all of an idle adapter's room](bugs/declared-gas-fills-the-adapter.md) | Fixed | |
+| [A deposit stops a chain that skips slots](bugs/deposit-stops-a-chain-that-skips-slots.md) | Fixed | |
+| [`doctor` advised starting a key that ran elsewhere](bugs/doctor-advises-a-second-process.md) | Fixed | |
+| [`doctor` counts a gateway that only its own node hears](bugs/doctor-counts-a-gateway-that-only-it-hears.md) | **Open** | |
+| [A gateway with a full disk counted as up](bugs/doctor-counts-a-gateway-with-a-full-disk-as-up.md) | Fixed | |
+| [`doctor` found nothing wrong while nothing settled](bugs/doctor-finds-nothing-wrong-while-nothing-settles.md) | Fixed | |
+| [`doctor` gave the quorum of an epoch that had not begun](bugs/doctor-gives-the-quorum-of-an-epoch-that-has-not-begun.md) | Fixed | |
+| [`doctor` killed a node that was starting](bugs/doctor-kills-a-node-that-is-starting.md) | Fixed | |
+| [`doctor` passed a half-copied folder](bugs/doctor-passes-a-half-copied-folder.md) | Fixed | |
+| [An emptied gateway never rejoins beside slow disks](bugs/emptied-gateway-never-rejoins-beside-slow-disks.md) | Fixed | |
+| [A kill or a disk fault stopped the Ethereum engine for good](bugs/engine-does-not-outlast-a-fault.md) | Fixed | |
+| [Two errors print a URL's secrets](bugs/errors-print-a-urls-secrets.md) | Fixed | |
+| [A deposit on an Ethereum chain was credited to nobody](bugs/ethereum-deposit-goes-to-nobody.md) | Fixed in version 6 | |
+| [A log filter gave an event twice](bugs/ethereum-filter-repeats-events.md) | Fixed | |
+| [Ethereum reads answered for another block](bugs/ethereum-reads-give-another-block.md) | Fixed | |
+| [Overlapping sends from ethers failed with "nonce too high"](bugs/ethers-burst-gets-nonce-too-high.md) | Fixed in version 6 | |
+| [The exchange drops a deposit past 2^53](bugs/exchange-drops-a-large-deposit.md) | Fixed in version 6 | |
+| [The exchange refuses a payment that its predecessor funds](bugs/exchange-refuses-a-funded-successor.md) | **Open** | |
+| [The exchange's admission takes the feed's time for its own lag](bugs/exchange-takes-the-feeds-time-for-lag.md) | Fixed | |
+| [`feed` prints nothing, and succeeds, behind a load balancer](bugs/feed-ends-early-behind-a-load-balancer.md) | Fixed | |
+| [The feed never passes a full block of messages on a slow line](bugs/feed-times-out-on-a-block-of-messages.md) | Fixed | |
+| [The floor passed files that no archive had](bugs/floor-passes-a-last-copy.md) | Fixed | |
+| [A gateway's folder outgrew `max_backlog_bytes`](bugs/folder-outgrows-the-backlogs-limit.md) | Fixed | |
+| [A follower was ready while far behind](bugs/follower-is-ready-while-far-behind.md) | Fixed | |
+| [A full disk leaves an empty key that cannot be made again](bugs/full-disk-leaves-an-empty-key.md) | Fixed | |
+| [A ledger whose disks had filled never pruned again](bugs/full-disks-never-pruned.md) | Fixed | |
+| [A restarted gateway denies its own saved answer](bugs/gateway-denies-its-answer-after-a-restart.md) | **Open** | |
+| [Jitter on the ledger's links stalled settlement](bugs/jitter-on-the-ledgers-links-stalls-settlement.md) | **Open in part** | |
+| [Votes to keep undid a change once a gateway had left](bugs/keep-votes-undo-a-change-once-a-gateway-leaves.md) | Fixed in version 6 | |
+| [A leader that is killed forgets what it has just saved](bugs/killed-leader-forgets-what-it-saved.md) | Fixed | |
+| [A late proof of a false seal was called invalid](bugs/late-proof-of-a-false-seal-is-called-invalid.md) | Fixed | |
+| [A liar diluted the claims of a newcomer's users](bugs/liar-dilutes-the-claims-of-a-newcomers-users.md) | Fixed | |
+| [One lost block file hid the entries of other blocks](bugs/lost-block-hides-others.md) | Fixed | |
+| [`tw_messages` denies a queued message](bugs/messages-are-denied-beyond-the-last-block.md) | Fixed | |
+| [A new follower never started once the archive had a gap](bugs/new-follower-reads-the-start-of-the-log-before-it-skips.md) | **Open in part** | |
+| [Nothing is saved on links with a delay of one second](bugs/nothing-is-saved-on-very-long-links.md) | **Open** | |
+| [Nothing settled while all clocks were before the genesis](bugs/nothing-settles-while-clocks-are-before-the-genesis.md) | Fixed | |
+| [`offences` failed once a newcomer had signed a false seal](bugs/offences-fails-once-a-newcomer-has-signed-a-false-seal.md) | Fixed | |
+| [Before version 5, a sign-off loses a tail if every witness is on a copied folder](bugs/old-rules-lose-a-tail-on-copied-folders.md) | **Open** | |
+| [One bad byte on each gateway stopped settlement for good](bugs/one-bad-byte-on-each-gateway-stops-settlement.md) | Fixed | |
+| [A sign-off that is ordered as a partition ends is too low](bugs/one-sign-off-is-not-enough.md) | **Open** | |
+| [`owner show` denied the owner after a key was replaced](bugs/owner-show-denies-the-owner-after-a-key-is-replaced.md) | Fixed | |
+| [`owner show` took a name for another gateway's key](bugs/owner-show-takes-a-name-for-another-gateways-key.md) | Fixed | |
+| [Owners' late votes to keep undid a scheduled change](bugs/owners-late-keep-undoes-a-scheduled-change.md) | Fixed in version 6 | |
+| [An owner's order that had run was called refused](bugs/owners-order-that-ran-is-called-refused.md) | Fixed | |
+| [The retry that `enqueue` printed was another command](bugs/printed-retry-of-enqueue-is-another-command.md) | Fixed | |
+| [A prompt claim waited a day beside an earlier slashing](bugs/prompt-claim-waits-a-day-beside-an-earlier-slashing.md) | Fixed | |
+| [A quiet subscription starves the others on its connection](bugs/quiet-subscription-starves-the-others.md) | Fixed | |
+| [Readers never get on under a low read limit](bugs/readers-stick-under-a-low-read-limit.md) | Fixed | |
+| [The gauge `ready` was 1 while `/readyz` failed](bugs/ready-gauge-ignores-admission.md) | Fixed | |
+| [A repeated `join --stake` failed once the stake had been raised](bugs/repeated-join-fails-after-the-stake-is-raised.md) | Fixed | |
+| [A replaced key hid its owner's last order, and stayed in `rules show`](bugs/replaced-key-in-what-operators-see.md) | Fixed | |
+| [A replaced key kept its seat while another gateway was down](bugs/replaced-key-stays-while-another-gateway-is-down.md) | Fixed in version 6 | |
+| [Restarted gateways forget whom they benched](bugs/restarted-gateways-forget-whom-they-benched.md) | Fixed in version 6 | |
+| [A returning replica deleted history that no archive had](bugs/returning-replica-deletes-history.md) | Fixed | |
+| [A reporter's reward could go to the deposits' account](bugs/reward-goes-to-the-deposits.md) | Fixed | |
+| [A second vote undid an ordered setting that it left out](bugs/second-vote-undoes-an-ordered-setting-that-it-left-out.md) | Fixed | |
+| [`send` signs by a wrong clock after a pause of its gateway](bugs/send-signs-by-the-local-clock.md) | Fixed | |
+| [Settlement falls behind on far links with heavy loss (open)](bugs/settlement-falls-behind-on-far-links-with-heavy-loss.md) | **Open** | |
+| [Settlement stopped once clocks that were an hour ahead were set right](bugs/settlement-stops-once-clocks-are-set-right.md) | Fixed | |
+| [A sign-off misses a follower that has just restarted](bugs/sign-off-misses-a-restarted-follower.md) | Fixed | |
+| [A skipped transaction's preconfirmation turned null](bugs/skipped-transaction-loses-its-preconfirmation.md) | Fixed | |
+| [A slow first archive hid a sound second one](bugs/slow-archive-hides-a-sound-one.md) | Fixed | |
+| [A sound node stays unready after the chain's time goes back](bugs/sound-node-stays-unready-after-time-goes-back.md) | **Open** | |
+| [A steady, slow subscriber is cut off as stalled](bugs/steady-slow-reader-is-cut-off.md) | Fixed | |
+| [A stranger took a newcomer's key](bugs/stranger-takes-a-newcomers-key.md) | Fixed in version 6 | |
+| [Successors are refused falsely, overtaken or dropped](bugs/successors-wait-in-too-many-places.md) | **Open** | |
+| [The test of a leader on a thin line passes by its draw](bugs/thin-line-test-passes-by-its-draw.md) | **Open** | |
+| [Three failing seeds with liars](bugs/three-seeds-with-liars.md) | **Open in part** | |
+| [A timer drops entries that the ledger knows of](bugs/timer-drops-entries-that-the-ledger-knows-of.md) | Fixed in version 6 | |
+| [TypeScript's `query` gives an item twice across pages](bugs/typescript-query-repeats-an-item.md) | Fixed | |
+| [One unreadable object stopped all pruning](bugs/unreadable-object-stops-pruning.md) | Fixed | |
+| [An upload that began before the order is not waited for](bugs/upload-hides-the-order-from-its-sender.md) | Fixed | |

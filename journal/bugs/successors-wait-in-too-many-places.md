@@ -14,3 +14,6 @@
 Eight tests that failed before it pass. But it also makes the simulator's check of order stricter, and two runs fail that: seed 734000019 of `backups::a_short_campaign_…`,
 probably because the check does not follow a successor's descendants, and seed 4 of `hostile::successors_that_expire_…`, which is not traced.
 It loosens `slow_answers` to 550 ms behind a waiting successor, which nobody else has read. No case was run on it.
+
+The tester `queues`, a model, read the patch. It found two tests weaker in it, and expects two further cases to fail on it: `successor-is-overtaken-when-its-predecessor-comes-on-another-stream`,
+which fails today too, and `idle-gateway-calls-itself-overloaded-when-two-streams-cross`, which does not.

@@ -1,0 +1,34 @@
+# What the fixes since 0.4.0 cost, and what their readers said
+
+## `lan`
+
+`8f72f07f` and `1b70a252` ran in turn on an otherwise idle 32-thread AMD EPYC:
+
+```sh
+target/release/tidewater-lab run scenarios/lan.toml --set duration=10 --set genesis.block_ms=2000 --seed 11501 --out /tmp/lan
+```
+
+| | 0.4.0 | With the fixes |
+| --- | --- | --- |
+| p50, ms | 7.5, 5.8, 6.0 | 8.0, 5.9, 5.9 |
+| p99, ms | 49.5, 40.4, 25.0 | 36.9, 22.6, 30.3 |
+| Processor seconds | 248, 235, 230 | 253, 235, 235 |
+
+All was saved and settled in each run, with no violation. The first pair waited 7 s for its host. No difference lies outside the spread.
+Three fixes touch the saving path, and were timed only together: the leader's write of each fragment, the check for a late log, and the backlog's room on disk.
+
+## Changed tests
+
+Six testers, all models, each read changes that they had not written. They found these less strict. The other changes that they read were as strict or stricter.
+
+| Change | Since then |
+| --- | --- |
+| `Plan::of` gave recorded seeds version 6 | Those seeds have version 5 again. |
+| The simulator counted orders that gateways had raised | That went with the raising. |
+| Simulated operators give up missing entries unasked | A check that this was needed was added. Nobody else has read it. |
+| `a_wait_for_a_core_is_not_taken_for_a_queue` passed without its guard | It fails without it again. Nobody else has read that. |
+| `benches_outlast_a_restart`, a new test, had its limit raised from 2 s to 3 s after it took 2.1 s | **Still so** |
+| The check that a lost transaction is ordered again excuses any equivocator's slot from one of its rules | **Still so** |
+| `doctor`'s test lost "calls arrive", with that check | **Still so** |
+| No test has the refusal of an early Ethereum nonce before version 6 | **Still so** |
+| `vectors/charges.json` has no `claimed` verdict in a slashing's late window | **Still so** |
