@@ -522,6 +522,7 @@ The last column names later entries that have changed or replaced the fix.
 | [The floor passed files that no archive had](bugs/floor-passes-a-last-copy.md) | Fixed | |
 | [A gateway's folder outgrew `max_backlog_bytes`](bugs/folder-outgrows-the-backlogs-limit.md) | Fixed | |
 | [A follower was ready while far behind](bugs/follower-is-ready-while-far-behind.md) | Fixed | |
+| [A flood pauses saving for over 300 ms](bugs/flood-pauses-saving.md) | **Open** | |
 | [A full disk leaves an empty key that cannot be made again](bugs/full-disk-leaves-an-empty-key.md) | Fixed | |
 | [A ledger whose disks had filled never pruned again](bugs/full-disks-never-pruned.md) | Fixed | |
 | [A restarted gateway denies its own saved answer](bugs/gateway-denies-its-answer-after-a-restart.md) | **Open** | |
