@@ -224,6 +224,10 @@ async fn the_scrub_finds_what_an_archive_has_lost_or_swapped_and_mends_it_from_a
     cluster.set_archives(&both, 0);
     cluster.restart(0).await;
     cluster.pruned().await;
+    // Pruning does not wait for that.
+    let height = cluster.top();
+    cluster.until_archives(|archive| archive.height >= height).await;
+    assert_eq!(pieces(&cluster.objects(dirs[1].path())).len(), 3);
     let paths = pieces(&cluster.objects(dirs[0].path()));
     let contents = || Vec::from_iter(paths.iter().map(|path| fs::read(path).ok()));
     let sound = contents();
