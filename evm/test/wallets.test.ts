@@ -157,6 +157,15 @@ const checks: Record<string, () => Promise<void>> = {
     await send(await payment(wallet.account, to, 200));
     assert.equal(await wallet.getTransactionCount({ address: wallet.account.address, blockTag: "pending" }), 202);
     await until("both payments", async () => (await wallet.getBalance({ address: to })) === 202n, PATIENCE_MS);
+
+    // The account can pay for these two, but not at both fee caps. The early one keeps its nonce all the same.
+    const [balance, maxFeePerGas] = [await wallet.getBalance({ address: wallet.account.address }), 10n ** 12n];
+    const value = balance - 21_000n * maxFeePerGas - 10n ** 16n;
+    const sweep = await payment(wallet.account, to, 203, { value, maxFeePerGas });
+    await post(devnet.url, JSON.stringify([{ ...mixed[0], params: [sweep] }, mixed[1]]));
+    await send(await payment(wallet.account, to, 202, { maxFeePerGas }));
+    assert.equal(await wallet.getTransactionCount({ address: wallet.account.address, blockTag: "pending" }), 204);
+    await until("the sweep", async () => (await wallet.getBalance({ address: to })) === 203n + value, PATIENCE_MS);
   },
 
   async "a hash has a preconfirmation, before and after its block, and a repeat runs once"() {

@@ -11,11 +11,13 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Pending, Pool, Submission};
+use super::{Pending, Pool, Submission, states::State};
 use crate::{
+    block::Block,
     carry::{WAITING_RULES, waiting_nonce},
     driver::RETRY_PAUSE,
     error::RpcError,
+    reader::PATIENCE,
 };
 
 /// How long the pool knows such a transaction, which is well beyond the blocks that it waits in.
@@ -73,10 +75,18 @@ impl Pool {
         let deadline = Instant::now() + KNOWN_TIME;
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
             match self.send_in_turn(submission, left).await {
-                Err(error) if error.code != RpcError::REFUSED => sleep(RETRY_PAUSE).await,
-                sent => return sent.ok(),
+                Ok(again) => return Some(again),
+                Err(_) if self.is_nonce_used(submission).await => return None,
+                // No other refusal stops the first entry from running.
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
         None
+    }
+
+    async fn is_nonce_used(&self, Submission { from, claim, .. }: &Submission) -> bool {
+        let is_used = |_: &Block, state: &State| state.nonce > claim.nonce;
+        let (mut heads, deadline) = (self.head.clone(), Instant::now() + PATIENCE);
+        self.at_head(*from, &mut heads, &mut None, deadline, is_used).await.unwrap_or(false)
     }
 }
