@@ -127,6 +127,8 @@ const checks: Record<string, () => Promise<void>> = {
     for (const value of [2, 3, 4]) await transfer(value);
     await until("the last event", () => heard.includes(4n), PATIENCE_MS);
     await provider.removeAllListeners();
+    // Otherwise a poll that was under way could wait for a block after the devnet has stopped.
+    provider.pause();
     assert.deepEqual(heard.slice(heard.indexOf(2n)), [2n, 3n, 4n]);
   },
 

@@ -34,6 +34,8 @@ test("viem and ethers follow events through a rewind", async (t) => {
   t.after(async () => {
     unwatch();
     ethers.destroy();
+    // A poll that was under way subscribes again, and its timer would keep the process alive.
+    ethers.pause();
     await engine.stop();
   });
   let isWatching = false;
