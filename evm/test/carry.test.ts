@@ -29,10 +29,27 @@ test("what blocks hand on is the same after any restart", async (t) => {
     await copy.ready();
   };
   const [named, signer, late] = [unfunded().address, unfunded(), unfunded().address];
+
+  // This one waits out its blocks while the other checks run.
+  const height = async () => BigInt(await call<Hex>(calm.url, "eth_blockNumber"));
+  const stalePayee = unfunded().address;
+  const stale = await payment(funded(2), stalePayee, 1);
+  const sendStale = async () => {
+    const mixed = [
+      { id: 1, method: "eth_sendRawTransaction", params: [stale] },
+      { id: 2, method: "eth_gasPrice" },
+    ];
+    const [sent] = await post<Answer[]>(calm.url, JSON.stringify(mixed));
+    assert.equal(sent?.error ?? sent?.result, keccak256(stale));
+  };
+  await sendStale();
+  const staleSince = await height();
+
   copy.forgetsDeposits = true;
   await devnet.enqueue(100, "deposit");
   const order = ["enqueue", "--genesis", devnet.genesisPath, "--key", devnet.fundedKeyPath, "--amount", "20", "--hex"];
-  await promisify(execFile)(TIDEWATER, [...order, (await payment(signer, named, 0)).slice(2)]);
+  const forced = await payment(signer, named, 0);
+  await promisify(execFile)(TIDEWATER, [...order, forced.slice(2)]);
   await devnet.enqueue(3, named);
 
   await t.test("a transaction that was saved before its turn runs after its adapter's death", async () => {
@@ -74,6 +91,20 @@ test("what blocks hand on is the same after any restart", async (t) => {
     await devnet.enqueue(1, last);
     await paid(last);
     assert.equal(await balance(claimer), parseGwei("100"));
+  });
+
+  await t.test("a forced transaction has no preconfirmation", async () => {
+    assert.equal(await call(copy.url, "tw_getPreconfirmation", keccak256(forced)), null);
+  });
+
+  await t.test("an early nonce that is sent again after its ten blocks waits anew", async () => {
+    await until("ten blocks", async () => (await height()) > staleSince + 12n, PATIENCE_MS);
+    await sendStale();
+    await calm.adapter.stop();
+    await call(copy.url, "eth_sendRawTransaction", await payment(funded(2), stalePayee, 0));
+    await calm.startAdapter();
+    await calm.ready();
+    assert.equal(await paid(stalePayee), 2n);
   });
 
   const safe = await call<Block>(copy.url, "eth_getBlockByNumber", "safe", false);

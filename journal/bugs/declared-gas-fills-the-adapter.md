@@ -10,3 +10,5 @@ The send does not wait for that. Counting only plain transfers as cheap would ha
 **Cost.** A transaction can use far more in its place than at the head. Enough of those can overfill a slot, whose last entries are then skipped.
 
 **Test.** `room_goes_by_the_gas_that_is_used`, with transfers, calls that revert, and calls that burn all. It fails with the trial taken out.
+
+**Since replaced.** That cost [showed in plain use](trial-runs-overfill-a-block.md). Now only transfers count as cheap, and the bug is open for calls of code.

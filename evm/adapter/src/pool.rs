@@ -50,7 +50,8 @@ pub struct Pool {
     /// An account lives as long as a call or a pending transaction holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
     pending: Mutex<HashMap<B256, Held>>,
-    ahead: Mutex<HashMap<B256, Arc<Pending>>>,
+    /// The entries of each transaction that is saved before its turn, oldest first.
+    ahead: Mutex<HashMap<B256, Vec<Arc<Pending>>>>,
     ahead_room: Arc<Semaphore>,
 }
 
@@ -81,7 +82,7 @@ struct Turn {
 struct Held {
     pending: Arc<Pending>,
     account: Arc<Account>,
-    room: Option<Share>,
+    room: Share,
 }
 
 pub struct Pending {
@@ -120,7 +121,7 @@ impl Pool {
     }
 
     pub fn get(&self, hash: &B256) -> Option<Arc<Pending>> {
-        let ahead = self.ahead.lock().get(hash).cloned();
+        let ahead = self.ahead.lock().get(hash).and_then(|entries| entries.first().cloned());
         ahead.or_else(|| self.sent_in_turn(hash))
     }
 
@@ -133,10 +134,15 @@ impl Pool {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
         let (hash, claim) = (*transaction.tx_hash(), Claim::of(&transaction, from));
-        if let Some(repeated) = self.get(&hash) {
+        if let Some(repeated) = self.sent_in_turn(&hash) {
             return Ok(repeated);
         }
         let submission = Submission { raw: raw.clone(), transaction, hash, from, claim, account: self.account(from) };
+        // Its earlier entry may have waited out its blocks, so the hash must stand for a new one.
+        if self.ahead.lock().contains_key(&hash) {
+            let again = self.send_ahead(&submission).await?;
+            return again.ok_or_else(|| RpcError::unavailable("not saved again, but it may run; send it again"));
+        }
         let mut gap_wait = if holds_up_reads { SHORT_GAP_WAIT } else { PATIENCE };
         loop {
             let gap = match self.send_in_turn(&submission, gap_wait).await {
@@ -172,21 +178,21 @@ impl Pool {
             let judge = |head: &Block, state: &State| {
                 check_limits(transaction, head).map_err(refused)?;
                 account.queue.lock().check_free(claim.nonce, hash)?;
-                account.queue.lock().judge(claim, state).map(|verdict| (verdict, head.gas_limit))
+                account.queue.lock().judge(claim, state).map(|verdict| (verdict, head.number, head.gas_limit))
             };
             match self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await?? {
-                (Verdict::Next, block_gas) => {
-                    let room = timeout_at(deadline, self.room.take(transaction, from, block_gas)).await;
+                (Verdict::Next, head_number, block_gas) => {
+                    let room = timeout_at(deadline, self.room.take(transaction, head_number, block_gas)).await;
                     let room = room.map_err(|_| RpcError::overloaded("txpool is full"))?;
                     // A transaction that is sent again after it was skipped must be a new entry.
                     let (pending, sent) = self.send(&mut turn.sender, unix_ms(), submission).await?;
                     account.queue.lock().insert(claim);
-                    let held = Held { pending: pending.clone(), account: account.clone(), room: Some(room) };
+                    let held = Held { pending: pending.clone(), account: account.clone(), room };
                     self.pending.lock().insert(hash, held);
                     tokio::spawn(self.clone().await_promise(pending.clone(), sent));
                     return Ok(pending);
                 }
-                (Verdict::Early { next, turn: mut earlier }, _) => {
+                (Verdict::Early { next, turn: mut earlier }, ..) => {
                     drop(turn);
                     let gap_deadline = *gap_deadline.get_or_insert(Instant::now() + gap_wait);
                     tokio::select! {
@@ -210,7 +216,7 @@ impl Pool {
     pub fn make_room(&self, block: &Draft) {
         let entries = block.entries();
         for held in self.pending.lock().values_mut().filter(|held| entries.contains(&held.pending.entry.id())) {
-            held.room = None;
+            held.room.free_room();
         }
     }
 

@@ -32,15 +32,15 @@ impl Pool {
         let Submission { raw, hash, claim, account, .. } = submission;
         let can_wait = self.has_waiting().await;
         let mut turn = account.turn.lock().await;
-        if let Some(repeated) = self.get(hash) {
+        if let Some(repeated) = self.sent_in_turn(hash) {
             return Ok(Some(repeated));
         }
         let room = self.ahead_room.clone().try_acquire_many_owned(raw.len() as u32);
         let (true, Ok(room)) = (can_wait, room) else { return Ok(None) };
         account.queue.lock().check_free(claim.nonce, *hash)?;
         let (pending, sent) = self.send(&mut turn.sender, waiting_nonce(unix_ms()), submission).await?;
+        self.ahead.lock().entry(*hash).or_default().push(pending.clone());
         account.queue.lock().ahead.insert(claim.nonce, (*hash, *claim));
-        self.ahead.lock().insert(*hash, pending.clone());
         tokio::spawn(self.clone().see_through(submission.clone(), pending.clone(), sent, room));
         Ok(Some(pending))
     }
@@ -65,8 +65,13 @@ impl Pool {
             drop(room);
             again.has_left.wait().await;
         }
-        submission.account.queue.lock().ahead.remove(&submission.claim.nonce);
-        self.ahead.lock().remove(&submission.hash);
+        let mut all = self.ahead.lock();
+        let entries = all.entry(submission.hash).or_default();
+        entries.retain(|other| !Arc::ptr_eq(other, &ahead));
+        if entries.is_empty() {
+            submission.account.queue.lock().ahead.remove(&submission.claim.nonce);
+            all.remove(&submission.hash);
+        }
         _ = ahead.has_left.set(());
     }
 

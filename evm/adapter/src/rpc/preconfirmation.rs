@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, keccak256};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Event, FeedOptions, Level, Preconfirmation, Transaction};
 use tokio::{sync::Semaphore, time::timeout};
 
@@ -18,6 +18,12 @@ pub struct Preconfirmations {
     client: Client,
     reader: Arc<Reader>,
     searches: Semaphore,
+}
+
+enum Carrier {
+    Entry(u64, Transaction),
+    /// It was forced in, so nobody has promised it a place.
+    Message,
 }
 
 impl Preconfirmations {
@@ -44,30 +50,37 @@ impl Preconfirmations {
             return Ok(None);
         };
         let _turn = self.searches.acquire().await?;
+        let mut is_forced = false;
         for blocks in [1, WAITING_BLOCKS] {
-            if let Some(found) = self.search_blocks(hash, number.saturating_sub(blocks), number).await? {
-                return Ok(Some(found));
+            match self.search_blocks(hash, number.saturating_sub(blocks), number).await? {
+                Some(Carrier::Entry(index, entry)) => return Ok(Some((index, entry))),
+                Some(Carrier::Message) => is_forced = true,
+                None => {}
             }
         }
-        bail!("its place has changed; ask again")
+        ensure!(is_forced, "its place has changed; ask again");
+        Ok(None)
     }
 
-    async fn search_blocks(&self, hash: B256, mut after: u64, last: u64) -> Result<Option<(u64, Transaction)>> {
+    async fn search_blocks(&self, hash: B256, mut after: u64, last: u64) -> Result<Option<Carrier>> {
+        let mut forced = None;
         let parent = self.reader.engine.block(after.into()).await?;
         let mut feed = self.client.feed(FeedOptions { after: parent.closed()?, ..FeedOptions::default() });
         while let Some((_, event)) = feed.next().await.transpose()? {
             match event {
                 Event::Fragment { first_index, entries, .. } => {
                     let mut placed = (first_index..).zip(entries.transactions());
-                    if let Some(found) = placed.find(|(_, entry)| keccak256(entry.fields().payload()) == hash) {
-                        return Ok(Some(found));
+                    if let Some((index, entry)) = placed.find(|(_, entry)| keccak256(entry.fields().payload()) == hash)
+                    {
+                        return Ok(Some(Carrier::Entry(index, entry)));
                     }
                 }
+                Event::Message(message) if keccak256(&message.payload) == hash => forced = Some(Carrier::Message),
                 Event::SlotClosed { .. } if after + 1 >= last => break,
                 Event::SlotClosed { .. } => after += 1,
                 _ => {}
             }
         }
-        Ok(None)
+        Ok(forced)
     }
 }
