@@ -498,7 +498,7 @@ The last column names later entries that have changed or replaced the fix.
 | [The chain waits out a clock error that is over](bugs/chain-waits-out-a-clock-error.md) | Fixed | |
 | [Cut files and sign-offs](bugs/cut-files-and-sign-offs.md) | **Open** | |
 | [Dead witnesses are not benched after a failed handoff](bugs/dead-witnesses-are-not-benched-after-a-failed-handoff.md) | Fixed | |
-| [Declared gas took all of an idle adapter's room](bugs/declared-gas-fills-the-adapter.md) | Fixed | |
+| [Declared gas took all of an idle adapter's room](bugs/declared-gas-fills-the-adapter.md) | **Open in part** | |
 | [A deposit stops a chain that skips slots](bugs/deposit-stops-a-chain-that-skips-slots.md) | Fixed | |
 | [`doctor` advised starting a key that ran elsewhere](bugs/doctor-advises-a-second-process.md) | Fixed | |
 | [`doctor` counts a gateway that only its own node hears](bugs/doctor-counts-a-gateway-that-only-it-hears.md) | **Open** | |
@@ -572,3 +572,8 @@ The last column names later entries that have changed or replaced the fix.
 | [TypeScript's `query` gives an item twice across pages](bugs/typescript-query-repeats-an-item.md) | Fixed | |
 | [One unreadable object stopped all pruning](bugs/unreadable-object-stops-pruning.md) | Fixed | |
 | [An upload that began before the order is not waited for](bugs/upload-hides-the-order-from-its-sender.md) | Fixed | |
+| [The adapter forgets an early nonce that still waits in the log](bugs/adapter-forgets-an-early-nonce.md) | Fixed | |
+| [A forced transaction's preconfirmation says "ask again" for ever](bugs/forced-transaction-says-ask-again.md) | Fixed | |
+| [An early nonce that is sent again gets a hash, and is not sent](bugs/resent-early-nonce-is-not-sent.md) | Fixed | |
+| [Trial runs overfill a block](bugs/trial-runs-overfill-a-block.md) | Fixed | |
+| [The watchers' test passes, and now and then never ends](bugs/watchers-test-never-ends.md) | Fixed | |

@@ -19,7 +19,7 @@ Three fixes touch the saving path, and were timed only together: the leader's wr
 
 ## Changed tests
 
-Six testers, all models, each read changes that they had not written. They found these less strict. The other changes that they read were as strict or stricter.
+Six testers and a reader, all models, each read changes that they had not written. They found these less strict. The other changes that they read were as strict or stricter.
 
 | Change | Since then |
 | --- | --- |
@@ -29,6 +29,7 @@ Six testers, all models, each read changes that they had not written. They found
 | `a_wait_for_a_core_is_not_taken_for_a_queue` passed without its guard | It fails without it again. Nobody else has read that. |
 | `benches_outlast_a_restart`, a new test, had its limit raised from 2 s to 3 s after it took 2.1 s | **Still so** |
 | The check that a lost transaction is ordered again excuses any equivocator's slot from one of its rules | **Still so** |
+| [The flood's gap](bugs/flood-pauses-saving.md) is held to 400 ms, and its 300 is expected to fail | **Still so** |
 | `doctor`'s test lost "calls arrive", with that check | **Still so** |
 | No test has the refusal of an early Ethereum nonce before version 6 | **Still so** |
 | `vectors/charges.json` has no `claimed` verdict in a slashing's late window | **Still so** |

@@ -13,5 +13,5 @@ So 0.4.0 has the fault too, and passed by its draw. Six seeds cannot show whethe
 
 **Open.** The cause is not traced, and no fix was tried. The long gaps come 0.4 to 1.2 s after [the flooded handoff](../flooded-handoff.md).
 
-**Test.** The run, its seed and its three limits are unchanged. The limit on the gap is now a test of its own, `a_flood_never_stops_saving`, and is expected to fail. So CI no longer holds the gap to 300 ms.
+**Test.** The run, its seed and its three limits are unchanged. The limit on the gap is now a test of its own, `a_flood_never_stops_saving`, and is expected to fail. So CI holds the gap only to 400 ms, a ceiling that a second reader asked for. That is weaker.
 If it passes again, that may be another draw. A fix has to hold on many seeds.

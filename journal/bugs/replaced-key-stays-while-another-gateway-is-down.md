@@ -59,3 +59,5 @@ swapped the live old key for the dead new one, and the chain stopped (`dead-new-
 A death that the ledger has not seen yet still does.
 
 My first test had the deaths before the new key's consent, and passed without the fix. `a_new_key_whose_node_has_died_…` has them after it, and failed.
+
+A reader then saw that the live members and those that had signed were counted apart, so each count could include another dead one. They are one count now, which has no test of its own.

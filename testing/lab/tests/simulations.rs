@@ -157,7 +157,7 @@ static FLOOD: LazyLock<[f64; 3]> = LazyLock::new(|| {
 
 #[test]
 fn a_flood_deposes_nobody_and_its_backlog_clears_at_the_pace_of_the_lines() {
-    assert!(FLOOD[1] <= 6.0 && FLOOD[2] == 0.0, "{:?}", *FLOOD);
+    assert!(FLOOD[0] <= 400.0 && FLOOD[1] <= 6.0 && FLOOD[2] == 0.0, "{:?}", *FLOOD);
 }
 
 /// Expected to fail: see journal/bugs/flood-pauses-saving.md.

@@ -35,7 +35,11 @@ impl<'a> Set<'a> {
 
     /// Whether the others are a quorum by themselves. One that has missed a turn does not count, though it signed after the order.
     fn can_spare(&self, at: usize, successor: Option<&Gateway>) -> bool {
-        let others = self.members.iter().enumerate().filter(|(seat, gateway)| *seat != at && gateway.is_live());
+        let since = self.date_of(Some(at), successor);
+        let is_up = |gateway: &Gateway| {
+            gateway.is_live() && since.is_none_or(|since| self.doubt.has_signed_after(gateway.member.id, since))
+        };
+        let others = self.members.iter().enumerate().filter(|(seat, gateway)| *seat != at && is_up(gateway));
         others.count() >= quorum(self.members.len() - usize::from(successor.is_none()))
             && self.bears(Some(at), successor)
     }
