@@ -1,6 +1,6 @@
 //! Giving an archive the files that it lacks. One that fails holds up no other.
 
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{future::ready, io, ops::RangeInclusive, sync::Arc};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_rules::encode;
@@ -52,11 +52,22 @@ pub async fn secure(stores: &impl Stores, archive: usize, key: Key) -> io::Resul
             },
         }
     };
-    Ok(outcome.inspect(|_| watched().note_held(key)))
+    if outcome.is_ok() && !matches!(key, Key::Block(_)) {
+        watched().note_held(key);
+    }
+    Ok(outcome)
 }
 
-async fn secure_all(stores: &impl Stores, archive: usize, keys: Vec<Key>) -> io::Result<Vec<Outcome>> {
-    stream::iter(keys).map(|key| secure(stores, archive, key)).buffered(PARALLEL_FILES).try_collect().await
+/// A lost block stands for its other files too, since only it names them. So it stays listed until they have been looked for.
+async fn retry(stores: &impl Stores, archive: usize, key: Key) -> io::Result<Outcome> {
+    let outcome = secure(stores, archive, key).await?;
+    if let (Key::Block(height), Ok(_)) = (key, &outcome) {
+        let files = secure_blocks(stores, archive, height..=height).await?;
+        let mut watched = stores.history().watched(archive);
+        watched.note_held(key);
+        files.iter().filter(|file| file.outcome.is_err()).for_each(|file| watched.note_lacking(file.key));
+    }
+    Ok(outcome)
 }
 
 pub struct Secured {
@@ -93,7 +104,8 @@ pub async fn secure_blocks(
         files.extend(keys.into_iter().map(|key| (height, key)));
     }
     drop(records);
-    let outcomes = secure_all(stores, archive, files.iter().map(|(_, key)| *key).collect()).await?;
+    let outcomes = stream::iter(files.clone()).map(|(_, key)| secure(stores, archive, key));
+    let outcomes: Vec<Outcome> = outcomes.buffered(PARALLEL_FILES).try_collect().await?;
     let judge = |((height, key), outcome): ((u64, Key), Outcome)| match outcome {
         Ok(_) if unlisted.contains(&key) => Err(io::Error::other(format!("{} was out of reach just now", key.name()))),
         outcome => Ok(Secured { height, key, outcome }),
@@ -107,7 +119,8 @@ pub async fn run(stores: Arc<impl Stores>, archive: usize) {
     loop {
         let keys = Vec::from_iter(history.watched(archive).listed_after(last).take(RETRIED_FILES));
         last = keys.last().copied().unwrap_or(last);
-        let outcomes = secure_all(&*stores, archive, keys).await.unwrap_or_default();
+        let outcomes = stream::iter(keys).map(|key| retry(&*stores, archive, key)).buffered(PARALLEL_FILES);
+        let outcomes: Vec<Outcome> = outcomes.filter_map(|outcome| ready(outcome.ok())).collect().await;
         let refusal = outcomes.iter().find_map(|outcome| match outcome {
             Err(Failure::Refused(error)) => Some(error),
             _ => None,

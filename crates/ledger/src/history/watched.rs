@@ -160,7 +160,7 @@ impl Watched {
     }
 
     pub fn note_held(&mut self, key: Key) {
-        // Only a block's own file names its others, so nobody has looked for those.
+        // Without a block, nobody could tell which epochs the next one has added.
         if self.lacking.listed.remove(&key) && matches!(key, Key::Block(_)) {
             self.doubt();
         }

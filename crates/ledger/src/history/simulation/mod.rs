@@ -27,13 +27,14 @@ struct Ledger {
     world: Arc<Mutex<World>>,
     jobs: Vec<JoinSet<()>>,
     backups: Vec<BTreeMap<Key, Bytes>>,
+    scrub_bytes_per_s: u64,
 }
 
 impl Ledger {
     fn new(seed: u64, replicas: usize, archives: usize) -> Ledger {
         let world = Arc::new(Mutex::new(World::new(seed, replicas, archives)));
         let (jobs, backups) = ((0..replicas).map(|_| JoinSet::new()).collect(), vec![BTreeMap::new(); archives]);
-        let mut ledger = Ledger { world, jobs, backups };
+        let mut ledger = Ledger { world, jobs, backups, scrub_bytes_per_s: 1 << 28 };
         ledger.restart_all();
         ledger
     }
@@ -50,8 +51,8 @@ impl Ledger {
     fn restart(&mut self, me: usize) {
         self.kill(me);
         let (mut world, replicas, keep_bytes) = (self.world.lock(), self.jobs.len(), KEPT_FILES << 16);
-        let setup =
-            Setup { chain: CHAIN, me, replicas, block_time: BLOCK_TIME, keep_bytes, scrub_bytes_per_s: 1 << 28 };
+        let scrub_bytes_per_s = self.scrub_bytes_per_s;
+        let setup = Setup { chain: CHAIN, me, replicas, block_time: BLOCK_TIME, keep_bytes, scrub_bytes_per_s };
         let (files, names) = (&world.machines[me].files, (0..world.buckets.len()).map(|n| n.to_string()).collect());
         let floor = files.get(&Key::Floor).map(|bytes| borsh::from_slice(bytes).unwrap());
         let lacking = files.get(&Key::Lacking).map(|bytes| borsh::from_slice(bytes).unwrap());
@@ -286,6 +287,36 @@ async fn an_emptied_archive_is_used_again_while_a_replica_is_dead_and_gets_that_
     ledger.run(30, 2).await;
     ledger.assert_all_is_mended_or_reported();
     assert!(ledger.world().buckets[0].objects.contains_key(&Key::Block(1)));
+}
+
+/// The scrub is too slow to help, as it is with years of history.
+#[tokio::test(start_paused = true)]
+async fn lost_pieces_are_reported_as_soon_as_the_lost_blocks_that_name_them_are_back() {
+    let mut ledger = Ledger::new(1, 1, 1);
+    ledger.run(60, 2).await;
+    ledger.scrub_bytes_per_s = 1;
+    let backup = ledger.world().buckets[0].objects.clone();
+    ledger.world().buckets[0].lose(|_| true);
+    ledger.restart_all();
+    ledger.run(10, 0).await;
+    ledger.world().buckets[0].objects.extend(backup.into_iter().filter(|(key, _)| matches!(key, Key::Block(_))));
+    for _ in 0..20 {
+        ledger.run(1, 0).await;
+        assert!(ledger.reports(0)[0].lacking_files > 0);
+    }
+    let (report, world) = (ledger.reports(0).remove(0), ledger.world());
+    let lost = world.settled.keys().filter(|key| !world.buckets[0].objects.contains_key(key));
+    assert_eq!(report.lacking_files, lost.filter(|key| !world.machines[0].files.contains_key(key)).count() as u64);
+}
+
+/// Expected to fail: new disks trust the floor, so it cannot pass a file that only the replicas have.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Block(21)")]
+async fn one_file_that_the_only_archive_refuses_holds_up_no_other() {
+    let mut ledger = Ledger::new(1, 3, 1);
+    ledger.world().buckets[0].unwritable.insert(Key::Block(20));
+    ledger.run(200, 0).await;
+    ledger.assert_disks_are_bounded();
 }
 
 #[tokio::test(start_paused = true)]
