@@ -50,6 +50,10 @@ pub(crate) enum Reply {
     Refused(u32, Refusal),
     /// With the application's reason.
     NotAdmitted(u32, String),
+    /// It was not taken, but the node has the same bytes from an earlier submission.
+    Unknown(u32),
+    /// It was not taken, but an earlier process may have answered the same bytes as saved.
+    NotCaughtUp,
 }
 
 /// Where a session's replies go.
@@ -117,6 +121,11 @@ fn session_of(ticket: Ticket) -> u32 {
 }
 
 impl Answers {
+    /// For a gateway, which does not know at its start what it has answered before.
+    pub fn of_gateway() -> Answers {
+        Answers { recent: Arc::new(Recent::at_start()), ..Answers::default() }
+    }
+
     /// Takes `Saved`, `Signed`, `Found` and `Refused`, and ignores other outputs.
     pub fn deliver(&self, output: Output) {
         match output {
@@ -127,6 +136,9 @@ impl Answers {
                 self.place(tickets, Placement { fragment: header, backing: Backing::None, tree });
             }
             Output::Found { ticket, index } => self.dismiss(ticket, Reply::Found(ticket as u32, index)),
+            Output::Refused { ticket, refusal: Refusal::Unavailable } if self.recent.has_gap() => {
+                self.dismiss(ticket, Reply::NotCaughtUp);
+            }
             Output::Refused { ticket, refusal } => {
                 if refusal.retry_after_ms().is_some() {
                     self.note_pressure();

@@ -21,6 +21,7 @@ mod listener;
 mod messages;
 mod methods;
 mod metrics;
+mod novelty;
 mod outcome;
 pub mod page;
 mod quota;

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use tidewater_client::wire::{At, Cause, Finding, OutcomeOf, Progress, RpcError, Stage};
 use tidewater_rules::{Certificate, Hash, Header, Level, Promise, Refusal, Slot, first_valid_slot};
 
-use crate::{listener::Peer, quota::HEAVY_CALL_BYTES, submit::unknown};
+use crate::{
+    listener::Peer,
+    quota::HEAVY_CALL_BYTES,
+    submit::{not_caught_up, unknown},
+};
 
 /// How long the evidence for a repeat may take to reach the store.
 pub(crate) const REPEAT_WAIT_MS: u64 = 10_000;
@@ -93,7 +97,16 @@ impl Peer {
 
     /// The strongest promise for a transaction that the node holds.
     pub async fn lookup(&self, id: Hash) -> Result<Option<Promise>, RpcError> {
-        Ok(self.search(id).await?.found.ok())
+        let has_gap = self.answers.recent.still_has_gap(&*self.backend);
+        match self.search(id).await?.found {
+            Ok(promise) => Ok(Some(promise)),
+            Err(Miss::After(_)) if has_gap => Err(not_caught_up()),
+            Err(Miss::After(_)) => Ok(None),
+            Err(Miss::Unreadable) => Err(RpcError::new(
+                Cause::Unknown,
+                "outcome unknown: this node cannot read a part of its log; try another",
+            )),
+        }
     }
 
     pub async fn outcome(&self, OutcomeOf { id, expiry }: OutcomeOf) -> Result<Progress, RpcError> {

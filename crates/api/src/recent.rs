@@ -5,17 +5,23 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use rustc_hash::FxHashSet;
 use tidewater_client::wire::{Stage, StageTime};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Hash, Lengths, Level, Promise, Slot};
+use tidewater_rules::{Hash, Lengths, Level, Promise, Slot, VALIDITY_SLOTS};
 use tidewater_store::Log;
 
-use crate::answers::{Placement, unix_us};
+use crate::{
+    Backend,
+    answers::{Placement, unix_us},
+};
 
 /// A transaction takes two notes of 64 bytes, so these 8 MiB last 100 s at a gateway's even share of the peak.
 const MAX_CHUNKS: usize = 128;
@@ -62,6 +68,7 @@ pub(crate) struct Recent {
     notes: Mutex<Notes>,
     placements: Mutex<VecDeque<Arc<Placement>>>,
     milestones: Mutex<VecDeque<Milestone>>,
+    has_gap: AtomicBool,
 }
 
 /// What the notes have on one transaction.
@@ -73,6 +80,34 @@ pub(crate) struct Submission {
 }
 
 impl Recent {
+    pub fn at_start() -> Recent {
+        Recent { has_gap: true.into(), ..Recent::default() }
+    }
+
+    /// Whether an earlier process may have given answers that the log lacks. A power cut can take every record of those,
+    /// so that holds until the gateway has caught up.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap.load(SeqCst)
+    }
+
+    /// The same, by the node's present state. The protocol's own thread must not ask for that.
+    pub fn still_has_gap(&self, node: &dyn Backend) -> bool {
+        if self.has_gap() && node.status().ready {
+            self.has_gap.store(false, SeqCst);
+        }
+        self.has_gap()
+    }
+
+    /// Sees the gap close even if no client asks meanwhile. A gateway with no duties is never ready, so it also closes once
+    /// the final log has passed every expiry that an earlier process can have taken.
+    pub async fn watch_gap(&self, node: &dyn Backend) {
+        let last_expiry = node.schedule().genesis().slot_at(node.unix_ms()) + VALIDITY_SLOTS;
+        while self.still_has_gap(node) && node.log().checkpoint().header.slot <= last_expiry {
+            tokio::time::sleep(LOG_PAUSE).await;
+        }
+        self.has_gap.store(false, SeqCst);
+    }
+
     fn note(&self, steps: impl IntoIterator<Item = (Ticket, Step)>) {
         let unix_us = unix_us();
         let notes = &mut *self.notes.lock().unwrap();

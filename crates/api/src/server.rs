@@ -55,8 +55,8 @@ impl Server {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let readers = (cores / 4).clamp(1, READERS);
         if identity.gateway {
-            let (recent, log) = (answers.recent.clone(), backend.log().clone());
-            tokio::spawn(async move { recent.follow(&log).await });
+            let (recent, node) = (answers.recent.clone(), backend.clone());
+            tokio::spawn(async move { tokio::join!(recent.follow(node.log()), recent.watch_gap(&*node)) });
         }
         let messages = Arc::<KeptMessages>::default();
         let (kept, node) = (messages.clone(), backend.clone());

@@ -32,6 +32,7 @@ use crate::{
     buffer::{Charge, FREE_BYTES},
     http_socket::PROBE_EVERY,
     listener::Peer,
+    novelty::{Novelty, novelty},
     quota::Lease,
     repeats::{Found, MAX_REPEATS, Repeat},
     server::Server,
@@ -228,28 +229,43 @@ impl Stream {
         }
         let (quota, input) = (&self.peer.quota, &mut *self.input.lock().unwrap());
         let (server, mut tags, mut parsed, mut refused) = (&self.peer.server, Vec::new(), Vec::new(), Vec::new());
+        let mut over_limit = Vec::new();
         input.feed(&buffer[..length], |Submission { tag, transaction }| {
-            let allowed = transaction.and_then(|bytes| {
-                let admitted = quota.admit_request().and_then(|()| quota.admit_submission(bytes.len()));
-                admitted.or(Err(Refusal::Overloaded)).and(Ok(bytes))
-            });
-            match allowed.and_then(|bytes| server.parse(bytes)) {
+            let is_over = transaction
+                .as_ref()
+                .is_ok_and(|bytes| quota.admit_request().and_then(|()| quota.admit_submission(bytes.len())).is_err());
+            match transaction.and_then(|bytes| server.parse(bytes)) {
+                Ok(transaction) if is_over => over_limit.push((tag, transaction)),
                 Ok(transaction) => {
                     tags.push(tag);
                     parsed.push(transaction);
                 }
-                Err(refusal) => refused.push((tag, refusal)),
+                Err(refusal) => refused.push((tag, if is_over { Refusal::Overloaded } else { refusal })),
             }
         });
         refused.extend(server.screen(self.peer.client(), &mut tags, &mut parsed));
-        self.peer.quota.refusals.spend(refused.len() as u64);
-        let pestering = !refused.is_empty() && self.peer.quota.refusals.delay().is_some();
-        let state = &mut *self.state.lock().unwrap();
+        let untaken = refused.len() + over_limit.len();
+        self.peer.quota.refusals.spend(untaken as u64);
+        let pestering = untaken > 0 && self.peer.quota.refusals.delay().is_some();
+        let mut state = self.state.lock().unwrap();
         refused.into_iter().for_each(|(tag, refusal)| state.fail(tag, Cause::Refused(refusal)));
         for (tag, transaction) in tags.into_iter().zip(parsed) {
             if let Some(number) = state.admit(tag, &transaction) {
                 tickets.push(self.session.ticket(number));
                 transactions.push(transaction);
+            } else {
+                over_limit.push((tag, transaction));
+            }
+        }
+        drop(state);
+        let novelties =
+            novelty(over_limit.iter().map(|(_, transaction)| transaction), &*server.backend, &server.answers);
+        let state = &mut *self.state.lock().unwrap();
+        for ((tag, _), novelty) in over_limit.into_iter().zip(novelties) {
+            match novelty {
+                Novelty::New => state.fail(tag, Cause::Refused(Refusal::Overloaded)),
+                Novelty::Repeat => state.fail(tag, Cause::Unknown),
+                Novelty::Uncertain => state.reply(Reply::NotCaughtUp),
             }
         }
         if state.blocked_at.is_some() {
@@ -376,11 +392,10 @@ impl State {
         self.flow != Flow::Reading || !self.output.is_empty() || !self.repeats.is_empty() || !self.searches.is_empty()
     }
 
-    /// Gives the submission its number, or refuses it if the client has too much waiting.
+    /// Gives the submission its number, unless the client has too much waiting.
     fn admit(&mut self, tag: u64, transaction: &Transaction) -> Option<u32> {
         let (length, number) = (transaction.bytes().len(), self.next);
-        let held = self.lease.hold_submission(length, Level::Saved);
-        held.inspect_err(|_| self.fail(tag, Cause::Refused(Refusal::Overloaded))).ok()?;
+        self.lease.hold_submission(length, Level::Saved).ok()?;
         let expiry = transaction.fields().last_slot();
         let (id, bytes) = (transaction.id(), length as u32);
         self.pending.insert(number, Pending { expiry, tag, id, bytes, sweeps: 0, is_astray: false });
@@ -412,6 +427,9 @@ impl State {
             }
             Reply::Refused(number, Refusal::Expired) => self.searches.push_back((number, Search::Expired)),
             Reply::Refused(number, refusal) => self.conclude(number, Err(Cause::Refused(refusal))),
+            Reply::Unknown(number) => self.conclude(number, Err(Cause::Unknown)),
+            // Clients take a stream's `unknown` as a reason to stop sending and search the log. A lost connection sends them on.
+            Reply::NotCaughtUp => self.flow = Flow::Broken(ErrorKind::ConnectionAborted),
             Reply::NotAdmitted(number, reason) => {
                 let Some(tag) = self.finish(number) else { return };
                 self.server.metrics.error(Cause::NotAdmitted);

@@ -11,10 +11,12 @@ use tokio::{
 };
 
 use crate::{
+    admission::{Verdict, act_on},
     answers::{Reply, Session, Sink},
     jsonrpc::{Message, Work, to_json},
     listener::Peer,
     methods::Call,
+    novelty::turn_away,
     reads::{MAX_WAIT_MS, wait_time},
     server::Server,
 };
@@ -38,7 +40,7 @@ fn take_out<T>(items: &mut Vec<T>, refused: &[(usize, Refusal)]) -> impl Iterato
 }
 
 impl Server {
-    /// Hands the transactions that passed their check to the node, and gives the place and cause of each refusal.
+    /// Hands the transactions that passed their check to the node, and gives the place and fault of each other one.
     pub fn hand_over<'a>(
         &self,
         peer_at: impl Fn(usize) -> &'a Peer,
@@ -57,22 +59,21 @@ impl Server {
         }
         self.metrics.submitted(passed.len());
         self.answers.recent.received(&passed);
-        let tickets: Vec<Ticket> = passed.iter().map(|submission| submission.ticket).collect();
-        if !passed.is_empty()
-            && let Err(refusal) = self.submit(passed)
-        {
-            self.answers.recent.dismissed(tickets);
-            let own =
-                |place| refused.binary_search_by_key(&place, |(place, _)| *place).map_or(refusal, |at| refused[at].1);
-            return (0..count).map(|place| (place, own(place))).collect();
+        if !passed.is_empty() {
+            self.submit(passed);
         }
         refused
     }
 
-    fn submit(&self, submissions: Vec<Submission>) -> Result<(), Refusal> {
-        match &self.admission {
-            Some(admission) => admission.offer(submissions),
-            None => self.backend.submit(submissions),
+    fn submit(&self, submissions: Vec<Submission>) {
+        let (backend, answers) = (&*self.backend, &self.answers);
+        if let Some(admission) = &self.admission {
+            if let Err(refusal) = admission.offer(submissions.clone()) {
+                let unjudged = submissions.into_iter().map(|submission| (submission, Verdict::Refused(refusal)));
+                act_on(unjudged.collect(), backend, answers);
+            }
+        } else if let Err(refusal) = backend.submit(submissions.clone()) {
+            turn_away(&submissions, refusal, backend, answers);
         }
     }
 
@@ -83,7 +84,7 @@ impl Server {
         owners: &mut Vec<T>,
         transactions: &mut Vec<Transaction>,
     ) -> Vec<(T, Refusal)> {
-        if transactions.is_empty() || !self.answers.is_pressed() {
+        if transactions.is_empty() || !self.answers.is_pressed() || self.answers.recent.has_gap() {
             return Vec::new();
         }
         let refused = self.backend.screen(client, transactions);
@@ -147,6 +148,13 @@ pub(crate) fn unknown(why: impl std::fmt::Display) -> RpcError {
     RpcError::new(Cause::Unknown, format!("outcome unknown: {why}; ask for its outcome, or send the same bytes again"))
 }
 
+pub(crate) fn not_caught_up() -> RpcError {
+    let message = "outcome unknown: the gateway has not caught up since its start; try another";
+    let mut error = RpcError::new(Cause::Unknown, message);
+    error.data.retry_after_ms = Refusal::Unavailable.retry_after_ms();
+    error
+}
+
 impl Waiting {
     /// The promise as JSON.
     pub async fn finish(mut self, peer: &Peer) -> Result<Vec<u8>, RpcError> {
@@ -165,6 +173,8 @@ impl Waiting {
             }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),
+            Some(Reply::Unknown(_)) => return Err(unknown("the gateway has no room for this repeat")),
+            Some(Reply::NotCaughtUp) => return Err(not_caught_up()),
             None => return Err(unknown("the node is stopping")),
         };
         if promise.level() >= self.level {

@@ -116,7 +116,7 @@ fn start(
     let settings = config.settlement.clone();
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
-    let answers = Answers::default();
+    let answers = if gateway { Answers::of_gateway() } else { Answers::default() };
     let clients = answers.clone();
     let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| clients.deliver(answer)));
     let changed_addresses = names.changes();

@@ -191,7 +191,16 @@ impl Node {
     }
 
     pub fn with(world: &Arc<World>, log: Log, limits: Limits) -> Node {
-        let (answers, conduct, clock_ms) = <(Answers, _, _)>::default();
+        Node::launch(world, log, limits, Answers::default(), Conduct::Honest)
+    }
+
+    /// A gateway that has not been ready since its start.
+    pub fn restarted(world: &Arc<World>, log: Log) -> Node {
+        Node::launch(world, log, Limits::default(), Answers::of_gateway(), Conduct::Refusing(Refusal::Unavailable))
+    }
+
+    fn launch(world: &Arc<World>, log: Log, limits: Limits, answers: Answers, conduct: Conduct) -> Node {
+        let (conduct, clock_ms) = (Mutex::new(conduct), Mutex::default());
         let backend = Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, clock_ms });
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let listener = (runtime.enter(), tidewater_api::bind(own_address()).unwrap()).1;

@@ -161,6 +161,55 @@ async fn the_client_waits_for_finality_or_expiry_and_believes_no_early_refusal()
 }
 
 #[tokio::test]
+async fn a_restarted_gateway_denies_and_refuses_nothing_until_it_has_caught_up() {
+    let world = World::new();
+    let [answered, unsent] = [1, 2].map(|nonce| payment(&world, nonce, Slot(30)));
+    offer(&Node::start(&world).rpc(), &answered, 20_000).await.unwrap();
+    let (_writer, log, _folder) = open_store(&world.chain);
+    let node = Node::restarted(&world, log);
+    let rpc = node.rpc();
+    let lookup = async |sought: &Transaction| rpc.call::<Option<Promise>>("tw_lookup", [sought.id()]).await;
+    for answer in [lookup(&answered).await, offer(&rpc, &answered, 20_000).await.map(Some)] {
+        let Err(Error::Rpc(error)) = answer else { panic!("it claims to know: {answer:?}") };
+        assert_eq!((error.cause(), error.data.retry_after_ms), (Cause::Unknown, Some(250)));
+    }
+    let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+    sender.push(7, answered.bytes());
+    sender.flush().await.unwrap();
+    assert!(!matches!(answers.next().await, Ok(Some(_))), "the stream ends with no verdict");
+
+    for conduct in [Conduct::Honest, Conduct::Refusing(Refusal::Unavailable)] {
+        node.set_conduct(conduct);
+        assert_eq!(lookup(&unsent).await.unwrap(), None);
+    }
+    assert!(matches!(offer(&rpc, &unsent, 20_000).await, Err(Error::Refused(Refusal::Unavailable))));
+}
+
+#[tokio::test]
+async fn a_gateway_at_a_limit_refuses_only_what_is_new() {
+    let world = World::new();
+    let [saved, new] = [1, 2].map(|nonce| payment(&world, nonce, Slot(30)));
+    world.save(std::slice::from_ref(&saved));
+    let full = Node::start(&world).acting(Conduct::Refusing(Refusal::Overloaded));
+    let Err(Error::Rpc(error)) = offer(&full.rpc(), &saved, 20_000).await else { panic!("the repeat has a verdict") };
+    assert_eq!(error.cause(), Cause::Unknown);
+
+    let limits = Limits { client_submit_bytes_per_s: 1, trusted: Vec::new(), ..Limits::default() };
+    for node in [full, Node::with(&world, world.log.clone(), limits)] {
+        let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+        let mut verdict = async |bytes: &[u8]| {
+            sender.push(7, bytes);
+            sender.flush().await.unwrap();
+            answers.next().await.unwrap().unwrap()
+        };
+        // This uses up the rate.
+        verdict(&[0; 10_000]).await;
+        assert_eq!(verdict(new.bytes()).await, stream::Answer::Refused { tag: 7, refusal: Refusal::Overloaded });
+        assert_eq!(verdict(saved.bytes()).await, stream::Answer::Unknown { tag: 7 });
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_stands_by_its_own_answer_until_the_final_log_has_passed_it() {
     let world = World::new();
     let (first, _) = world.save(&world.transactions(1, 0));

@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex};
 use axum::{Router, routing::post};
 use serde_json::{Value, json};
 use tidewater_client::{
-    Level, Rpc, keys,
+    Level, Promise, Rpc, keys,
     stream::{self, Answer},
+    wire::{Hex, Submit},
 };
 use tidewater_node::Role;
 use tokio::net::TcpListener;
@@ -78,6 +79,9 @@ async fn an_application_decides_what_a_gateway_takes_and_nothing_of_its_duties()
         assert!(get(api, "/metrics").await.unwrap().contains("tidewater_api_admission_fails 1\n"));
         assert!(get(api, "/metrics").await.unwrap().contains("\ntidewater_ready 0\n"));
     }
+    let repeat = Submit { transaction: Hex(payment.bytes().clone()), wait: Level::Saved, timeout_ms: None };
+    let answer: Promise = Rpc::new(apis[0]).unwrap().call("tw_submit", repeat).await.unwrap();
+    assert_eq!(answer.index, promise.index, "a repeat needs no application");
     let (mut promises, last) = (vec![promise], all.verifier().genesis().gateways[7].id);
     eventually("one of them leads", async || {
         promises.push(save(&all, "pay").await);
