@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tidewater_rules::Position;
 use tokio::time::sleep;
 
 use super::{
@@ -14,7 +15,7 @@ use super::{
     prune::weigh,
     read::{Object, read},
 };
-use crate::files::Key;
+use crate::files::{Extent, Key};
 
 #[derive(Default)]
 pub struct ReadBack {
@@ -83,6 +84,13 @@ impl ReadBack {
     }
 }
 
+/// Pieces come before their blocks, and can leave a disk no room for those. The floor would never reach them.
+/// Gives the end of this replica's blocks, and of the pieces that all archives have.
+fn stranded_pieces(stores: &impl Stores) -> Option<(Extent, Position)> {
+    let own = stores.newest().filter(|_| stores.is_stalled())?;
+    Some((Extent::of(&own), stores.history().archives.iter().map(|watched| watched.lock().mark.tip).min()?))
+}
+
 /// Goes round the files that are left below the floor: by a skip, by a crash, or because they have failed before.
 pub async fn run(stores: Arc<impl Stores>) {
     let (stores, history) = (&*stores, stores.history());
@@ -90,15 +98,18 @@ pub async fn run(stores: Arc<impl Stores>) {
         // The wait leaves the pruner time to delete what it has read back already.
         let floor = history.floor().extent();
         sleep(history.setup.block_time).await;
-        let (mut after, mut bytes) = (None, 0);
+        let (counted, marked) = stranded_pieces(stores).unwrap_or_default();
+        let (extent, mut after, mut bytes) = (Extent { tip: floor.tip.max(marked), ..floor }, None, 0);
         loop {
-            let mut keys = stores.list(floor, after, ROUND_FILES).await;
+            let mut keys = stores.list(extent, after, ROUND_FILES).await;
             let Some(&last) = keys.last() else { break };
+            keys.retain(|key| floor.has(*key) || !counted.has(*key));
             let gone = read_back(stores, keys.clone()).await.unwrap_or_default().delete(stores).await;
             keys.retain(|key| !gone.contains(key));
+            let is_blocked = gone.is_empty() && !keys.is_empty();
             (after, bytes) = (Some(last), bytes + weigh(stores, keys).await);
             history.leftover_bytes.fetch_max(bytes, Relaxed);
-            if gone.is_empty() {
+            if is_blocked {
                 sleep(history.setup.block_time).await;
             }
         }

@@ -28,6 +28,8 @@ pub trait Stores {
     fn history(&self) -> &History;
     fn newest(&self) -> Option<Arc<Record>>;
     fn progress(&self) -> Progress;
+    /// Whether it has stopped following the others, as it does on a full disk.
+    fn is_stalled(&self) -> bool;
     /// Ends the counting and fetching of files up to `floor`.
     fn stop_counting(&self, floor: Extent);
     /// The last epoch that ends by `slot` and that no proof or claim can need, and the slot after it.
@@ -75,6 +77,10 @@ impl Stores for Shared {
     fn progress(&self) -> Progress {
         let census = self.healing.census.lock();
         Progress { whole: census.whole(), stuck_at: census.stuck_at() }
+    }
+
+    fn is_stalled(&self) -> bool {
+        !self.takes_part()
     }
 
     fn stop_counting(&self, floor: Extent) {

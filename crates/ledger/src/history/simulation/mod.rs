@@ -309,6 +309,19 @@ async fn lost_pieces_are_reported_as_soon_as_the_lost_blocks_that_name_them_are_
     assert_eq!(report.lacking_files, lost.filter(|key| !world.machines[0].files.contains_key(key)).count() as u64);
 }
 
+/// The leader sends pieces before their blocks, and the disk has no room left for those.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_full_of_pieces_beyond_its_last_block_is_freed_once_they_are_archived() {
+    let mut ledger = Ledger::new(1, 3, 2);
+    ledger.run(30, 2).await;
+    ledger.world().machines[0].is_full = true;
+    ledger.run(60, 2).await;
+    let sent = ledger.world().settled.clone().into_iter().filter(|(key, it)| matches!(key, Key::Piece(_)) && it.0 > 30);
+    ledger.world().machines[0].files.extend(sent.map(|(key, (_, bytes))| (key, bytes)));
+    ledger.run(20, 0).await;
+    ledger.assert_disks_are_bounded();
+}
+
 /// Expected to fail: new disks trust the floor, so it cannot pass a file that only the replicas have.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "Block(21)")]

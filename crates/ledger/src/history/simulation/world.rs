@@ -213,6 +213,10 @@ impl Stores for Process {
         *self.progress.lock()
     }
 
+    fn is_stalled(&self) -> bool {
+        self.machine(|machine| machine.is_full)
+    }
+
     fn stop_counting(&self, floor: Extent) {
         let mut progress = self.progress.lock();
         progress.whole = progress.whole.max(floor.height);
