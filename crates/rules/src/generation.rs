@@ -1,7 +1,7 @@
 //! How peers tell a gateway's folders apart while the ledger is down.
 //!
-//! A gateway numbers the records that it begins, and begins none until a quorum has the number on disk. Those who answer any later
-//! start include three of that quorum. The number is signed, so one of them is enough to refute a folder with a lower one.
+//! A gateway numbers the records that it begins, and begins none until a quorum of others has the number on disk. Those who answer any later
+//! start include four of that quorum. The number is signed, so one of them is enough to refute a folder with a lower one.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Batch, ChainId, Hash, Invalid, PublicKey, Purpose, Schedule, SecretKey, Signature, Verify};
 
 /// "All my folders with a lower number are out of date." A key's first folder has the number zero, which nobody signs.
+///
+/// A gateway takes a number above every slot that those folders can have wished for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Generation {
     pub key: PublicKey,

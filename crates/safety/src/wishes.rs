@@ -60,17 +60,10 @@ pub fn horizon(core: &Core, running: Slot, answers: &BTreeMap<GatewayId, Slot>) 
 
 /// The same for a gateway that has no record to stand against false answers. Its own may have come from the folder that it gave up.
 ///
-/// A slot's leader may deny that slot beside two liars, so this allows for three, unless that gives no `credible` slot. To wait
-/// for another answer would stop a chain that needs this gateway for its quorum. See `journal/third-false-answer.md`.
-pub fn horizon_without_record(
-    core: &Core,
-    running: Slot,
-    mut answers: BTreeMap<GatewayId, Slot>,
-    credible: Slot,
-) -> Option<Slot> {
+/// A slot's leader may deny that slot beside two liars, so this allows for three.
+pub fn horizon_without_record(core: &Core, running: Slot, mut answers: BTreeMap<GatewayId, Slot>) -> Option<Slot> {
     answers.retain(|id, _| Some(*id) != core.me);
-    let horizons = [MAX_LIARS + 1, MAX_LIARS].map(|liars| horizon_despite(liars, core, running, &answers));
-    horizons.into_iter().flatten().map(|(horizon, _)| horizon).find(|horizon| *horizon <= credible)
+    horizon_despite(MAX_LIARS + 1, core, running, &answers).map(|(horizon, _)| horizon)
 }
 
 fn horizon_despite(

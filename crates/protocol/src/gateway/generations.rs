@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_rules::{GatewayId, Generation, Generations, Slot};
+use tidewater_rules::{Epoch, GatewayId, Generation, Generations, Slot};
 
 use super::roster::Roster;
 use crate::{
@@ -28,21 +28,28 @@ impl Announcement {
         self.noted_by.extend((Some(number) == self.number).then_some(from));
     }
 
-    /// Whether its own disk and a quorum of the set at `horizon` have the number.
-    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, horizon: Slot) -> bool {
+    /// Sends the number, which is at least `forgotten_below`, to those who have yet to store it.
+    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, forgotten_below: Slot) {
         // A start that was cut short can have left a higher number with a few peers, which would later refute this folder.
         let highest = self.shown.max(ctx.own_generation());
         if self.number.is_none_or(|number| number < highest) {
-            *self = Announcement { shown: self.shown, number: Some(highest.saturating_add(1)), ..Default::default() };
+            let number = Some(highest.saturating_add(1).max(forgotten_below.0));
+            *self = Announcement { shown: self.shown, number, ..Default::default() };
         }
         if let Some(number) = self.number.filter(|_| self.repeat.due(ctx.now, REPEAT_EVERY)) {
             let to = roster.audience.iter().copied().chain(ctx.me).filter(|id| !self.noted_by.contains(id)).collect();
             let generation = ctx.announce_generation(number);
             ctx.send_when_synced(to, Delivery::Urgent, generation);
         }
-        let Ok(set) = ctx.schedule.epoch(horizon) else { return false };
+    }
+
+    pub fn is_on_own_disk(&self, ctx: &Context) -> bool {
         ctx.me.is_some_and(|me| self.noted_by.contains(&me))
-            && self.noted_by.iter().filter(|id| set.member(**id).is_some()).count() >= set.quorum()
+    }
+
+    /// How many other members of `set` have stored the number.
+    pub fn peers_noted(&self, ctx: &Context, set: &Epoch) -> usize {
+        self.noted_by.iter().filter(|id| Some(**id) != ctx.me && set.member(**id).is_some()).count()
     }
 }
 

@@ -13,6 +13,7 @@ mod contest;
 mod credit;
 mod detector;
 mod fitness;
+mod forgotten;
 mod generations;
 mod impasse;
 mod inquest;
@@ -44,6 +45,7 @@ use tidewater_safety::{Chain, Change, Losses, Seen, Voter};
 use self::{
     candidate::Candidate,
     detector::Health,
+    forgotten::PeerAnswers,
     inquest::Inquest,
     outbox::Outbox,
     pacemaker::Pacemaker,
@@ -90,6 +92,7 @@ enum Standing {
 
 pub(crate) struct Gateway {
     standing: Standing,
+    peer_answers: PeerAnswers,
     roster: Roster,
     pacemaker: Pacemaker,
     pulse: Pulse,
@@ -133,9 +136,11 @@ impl Gateway {
         votes: Option<Votes>,
         witnessed: Vec<FragmentId>,
     ) -> Self {
-        let nonce = ctx.random();
+        let peer_answers = PeerAnswers::new(ctx);
+        let rejoin = Rejoin::new(ctx, peer_answers.nonce);
         let mut gateway = Gateway {
-            standing: Standing::Rejoining { rejoin: Rejoin::new(ctx, nonce), votes, signed_off_below: Slot(0) },
+            standing: Standing::Rejoining { rejoin, votes, signed_off_below: Slot(0) },
+            peer_answers,
             roster: Roster::default(),
             pacemaker: Pacemaker::default(),
             pulse: Pulse::default(),
@@ -187,8 +192,9 @@ impl Gateway {
                 (votes.take().filter(|votes| !rejoin.exposes(ctx, votes.wished)), *signed_off_below)
             }
         };
-        let nonce = ctx.random();
-        self.standing = Standing::Rejoining { rejoin: Rejoin::new(ctx, nonce), votes, signed_off_below };
+        self.peer_answers = PeerAnswers::new(ctx);
+        let rejoin = Rejoin::new(ctx, self.peer_answers.nonce);
+        self.standing = Standing::Rejoining { rejoin, votes, signed_off_below };
     }
 
     /// The highest slot that it expects fragments of.
@@ -331,15 +337,15 @@ impl Gateway {
         }
         let is_signed_off = *signed_off_below > chain.running();
         let blank = stale || votes.is_none();
-        // After a sign-off, a bare quorum may need this gateway's seal for every later slot.
-        let horizon = if blank && !is_signed_off {
-            rejoin.horizon_without_record(ctx, &self.roster, chain.running())
-        } else {
-            Some(horizon)
+        let horizon = match (blank, is_signed_off) {
+            (false, _) => Some(horizon),
+            (true, false) => rejoin.horizon_without_record(ctx, &self.roster, chain.running()),
+            // The operators have chosen to do without the missing disks, so it does not wait for their answers.
+            (true, true) => Some(horizon.max(rejoin.highest_posted(ctx, &self.roster, chain.running()))),
         };
         let Some(horizon) = horizon else { return };
         let is_idle = blank && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon);
-        if is_idle || (blank && !rejoin.announcement.poll(ctx, &self.roster, horizon)) {
+        if is_idle || (blank && !rejoin.announce(ctx, &self.roster, horizon, is_signed_off)) {
             return;
         }
         let votes = votes.take().filter(|_| !stale);

@@ -182,6 +182,7 @@ impl Gateway {
             }
             Message::Starting(start) => self.roster.hear_start(ctx, from, start),
             Message::Horizon { nonce, wished, seen, noted, generation, .. } => {
+                self.peer_answers.hear(from, nonce, wished);
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.answer(from, nonce, wished, seen.max(noted));
                     rejoin.has_any_stayed_up |= seen > Slot(0);
@@ -240,6 +241,10 @@ impl Gateway {
         }
         // One that has lost its disk has lost the order for a sign-off too.
         if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
+            let is_idle = matches!(&self.standing, Standing::Rejoining { rejoin, signed_off_below, .. }
+                if rejoin.idle_horizon().is_some() && *signed_off_below <= chain.running());
+            let forgotten_below = if is_idle { Slot::MAX } else { Slot(ctx.own_generation()) };
+            let (nonce, wished) = self.peer_answers.answer(to, nonce, wished, forgotten_below);
             let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
             let generation = ctx.schedule.member(to).and_then(|asker| ctx.generation(&asker.key));
             ctx.send(

@@ -3,12 +3,16 @@
 //! It cannot tell from its disk whether the disk is current. But it signed nothing in a slot before a quorum had synced
 //! a wish for that slot or a later one, so enough peers' highest wishes bound everything that it may have forgotten.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
 use tidewater_safety::{Chain, horizon, horizon_without_record};
 
 use super::{
+    forgotten::unsure,
     generations::Announcement,
     roll_call::blocking,
     roster::{ALIVE_FOR, Roster},
@@ -69,6 +73,8 @@ pub(super) struct Rejoin {
     at_sign_off: Option<Slot>,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
+    /// The peers among those that may have [forgotten](super::forgotten) a wish on which this gateway voted.
+    unsure: BTreeSet<GatewayId>,
     /// Some peer has heard this gateway's last run, and has not restarted since.
     pub has_any_stayed_up: bool,
     /// Lower answers come from disks that are out of date.
@@ -88,6 +94,7 @@ impl Rejoin {
             started_at: ctx.now,
             at_sign_off: None,
             answers: BTreeMap::new(),
+            unsure: BTreeSet::new(),
             has_any_stayed_up: false,
             least_answer: Slot(0),
             enough_since: None,
@@ -100,8 +107,10 @@ impl Rejoin {
     }
 
     pub fn answer(&mut self, from: GatewayId, nonce: u64, wished: Slot, seen: Slot) {
-        if nonce == self.nonce && wished >= self.least_answer {
+        if [self.nonce, unsure(self.nonce)].contains(&nonce) && wished >= self.least_answer {
             self.answers.insert(from, (wished, seen));
+            self.unsure.remove(&from);
+            self.unsure.extend((nonce != self.nonce).then_some(from));
         }
     }
 
@@ -140,10 +149,9 @@ impl Rejoin {
         let count = |said| others().filter(|member| roster.has_record(ctx, member.id, unresolved) == said).count();
         let (with, without, unheard) = (count(Some(true)), count(Some(false)), count(None));
         // Those that it does not hear may be cut off, and seal on the ledger once a quorum has given up. Or they are starting too.
-        let completes_a_quorum = ctx.since(idle.since) >= ALIVE_FOR
-            && with + without + 1 >= epoch.quorum()
-            && with + unheard >= epoch.quorum();
-        !(chain.best().position() > idle.best || horizon < unresolved || with >= epoch.quorum() || completes_a_quorum)
+        let may_help_later =
+            ctx.since(idle.since) >= ALIVE_FOR && with + without >= epoch.quorum() && with + unheard >= epoch.quorum();
+        !(chain.best().position() > idle.best || horizon < unresolved || with >= epoch.quorum() || may_help_later)
     }
 
     /// It bounds the wishes that an idle gateway has forgotten, so others can take their horizons from it.
@@ -230,9 +238,33 @@ impl Rejoin {
         credible(ctx, roster, self.own_wishes().into_values().collect()).max(running)
     }
 
-    /// What a gateway without a record takes in place of the horizon that [`Self::poll`] gives.
+    /// What a gateway without a record takes in place of the horizon that [`Self::poll`] gives. It has none until it is sure.
     pub fn horizon_without_record(&self, ctx: &Context, roster: &Roster, running: Slot) -> Option<Slot> {
-        horizon_without_record(ctx, running, self.own_wishes(), self.highest_horizon(ctx, roster, running))
+        let mut answers = self.own_wishes();
+        answers.retain(|id, _| !self.unsure.contains(id));
+        // Otherwise two liars of eight could keep it out for good.
+        let is_past_all_votes = ctx.ledger.0.published_below.is_some_and(|end| running + 1 >= end);
+        horizon_without_record(ctx, running, answers)
+            .filter(|horizon| *horizon <= self.highest_horizon(ctx, roster, running))
+            .or(is_past_all_votes.then_some(running))
+    }
+
+    /// The last slot in which a witness has shown the ledger a receipt. That stands for the answer of a witness that is cut off.
+    pub fn highest_posted(&self, ctx: &Context, roster: &Roster, running: Slot) -> Slot {
+        let highest = self.highest_horizon(ctx, roster, running);
+        let slots = ctx.board.receipts.iter().map(|receipt| receipt.fragment.position.slot);
+        slots.filter(|slot| *slot <= highest).fold(running, Slot::max)
+    }
+
+    /// Whether a quorum has stored the number of its new record. That number also tells its later runs how far it may have forgotten
+    /// wishes. A sign-off gives those up, or the gateways that rejoined by it would keep a late one waiting for minutes.
+    pub fn announce(&mut self, ctx: &mut Context, roster: &Roster, horizon: Slot, is_signed_off: bool) -> bool {
+        let forgotten_below = if is_signed_off { Slot(0) } else { self.furthest(ctx, roster) + 1 };
+        self.announcement.poll(ctx, roster, forgotten_below);
+        // With a quorum of others, four of them answer any later start: one more than a leader and two liars.
+        let has_quorum =
+            |set: &Epoch| self.announcement.peers_noted(ctx, set) + usize::from(is_signed_off) >= set.quorum();
+        self.announcement.is_on_own_disk(ctx) && ctx.schedule.epoch(horizon).is_ok_and(has_quorum)
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.

@@ -6,7 +6,7 @@ mod forgotten;
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Generation, Invalid, Seal, walk};
+use tidewater_rules::{Generation, Invalid, Seal, Vote, walk};
 use tidewater_safety::{horizon, horizon_without_record};
 
 use super::*;
@@ -35,17 +35,21 @@ impl Rig {
         self.hear(from, Message::Horizon { nonce: NONCE, wished, seen, noted, generation, floor });
     }
 
-    /// The `deniers` say that they never wished for slot 1, and then seal for slot 2 with this gateway. Whether that passes slot 1 as empty.
-    fn hides_the_slot_with(&mut self, deniers: &[GatewayId], holders: &[GatewayId]) -> bool {
+    /// The `deniers` say that they never wished for slot 1, and then seal for slot 2 with this gateway. Whether that passes slot 1 as empty,
+    /// or `None` if it waits for more answers.
+    fn hides_the_slot_with(&mut self, deniers: &[GatewayId], holders: &[GatewayId]) -> Option<bool> {
         for serial in 1..6 {
             for &id in deniers.iter().chain(holders) {
                 self.hear_answer(id, Slot(holders.contains(&id).into()), None);
                 self.hear(id, Message::Presence(Presence { serial, ..Presence::default() }));
             }
             self.gateway.rejoin(&mut self.base);
-            (0..8).for_each(|id| (1..=2).for_each(|number| self.hear(id, Message::Noted { number })));
+            (0..8).for_each(|id| {
+                [1, self.next_generation()].into_iter().for_each(|number| self.hear(id, Message::Noted { number }))
+            });
             self.base.ctx.now += 1_000 * MS;
         }
+        self.gateway.voter()?;
         let (voter, Base { ctx, chain, .. }) = self.voter();
         let agreed = agreed(ctx, Slot(2));
         voter.seal(ctx, agreed);
@@ -55,24 +59,49 @@ impl Rig {
         let others = Vec::from_iter(deniers.iter().map(|id| Seal::blank(Slot(2), *id, chain.best().clone())));
         let seals = Vec::from_iter(others.iter().chain([&own.seal]));
         match walk::walk(&ctx.schedule, Slot(2), &chain.best().header, &seals) {
-            Ok(outcome) => outcome.parent.position.slot == Slot(0),
+            Ok(outcome) => Some(outcome.parent.position.slot == Slot(0)),
             Err(error) => {
                 assert_eq!(error, Invalid::from(walk::Unresolved::Quorum(Slot(1))));
-                false
+                Some(false)
             }
         }
     }
 }
 
-/// With no holder heard, these are the answers of a run in which all are honest and two are cut off, and it must go on.
 #[test]
-fn a_leader_and_two_liars_hide_no_slot_from_an_emptied_gateway_that_hears_more_than_a_bare_quorum() {
+fn a_leader_and_two_liars_hide_no_slot_from_an_emptied_gateway() {
     for holders_heard in 0..=2 {
         let (mut rig, cast) = restarted(None);
         let deniers = [&cast.unaware[..], &cast.liars, &[rig.leader]].concat();
         let is_hidden = rig.hides_the_slot_with(&deniers, &cast.holders[..holders_heard]);
-        assert_eq!(is_hidden, holders_heard == 0, "{holders_heard}");
+        assert_eq!(is_hidden, (holders_heard > 0).then_some(false), "{holders_heard}");
     }
+}
+
+/// Operators have signed off slot 0, and neither holder reaches this gateway.
+fn is_hidden_after_a_sign_off(reaches_the_ledger: bool) -> Option<bool> {
+    let (mut rig, cast) = restarted(None);
+    let (fragment, holder) = (rig.saved(&rig.base.chain.held().header, &[]).0.id(), cast.holders[0]);
+    let receipt = Vote::sign(rig.base.ctx.schedule.chain(), &key(holder), holder, VoteKind::Receipt, fragment);
+    rig.read(Board {
+        sign_offs: vec![SignOff { below: Slot(1), floor: rig.base.chain.held_id() }],
+        receipts: Vec::from_iter(reaches_the_ledger.then_some(receipt)),
+        ..Board::default()
+    });
+    let deniers = [&cast.unaware[..], &cast.liars, &[rig.leader]].concat();
+    rig.hides_the_slot_with(&deniers, &[])
+}
+
+#[test]
+fn after_a_sign_off_liars_hide_no_later_slot_whose_holder_reaches_the_ledger() {
+    assert_eq!(is_hidden_after_a_sign_off(true), Some(false));
+}
+
+/// Expected to fail. A sign-off that named this slot too would drop the same entries.
+#[test]
+#[should_panic(expected = "the slot is hidden")]
+fn after_a_sign_off_liars_hide_no_later_slot_whose_holders_reach_nobody() {
+    assert_ne!(is_hidden_after_a_sign_off(false), Some(true), "the slot is hidden");
 }
 
 #[test]
@@ -82,7 +111,7 @@ fn a_gateway_on_an_old_folder_does_not_count_the_answer_that_it_gave_itself() {
     rig.hear_answer(rig.me, Slot(0), None);
     rig.hear_answer(cast.holders[0], Slot(1), Some(newer));
     rig.hear(cast.holders[0], Message::Presence(Presence::default()));
-    for id in [cast.unaware, cast.liars].concat() {
+    for id in [&cast.unaware[..], &cast.liars, &[rig.leader]].concat() {
         rig.hear_answer(id, Slot(0), None);
     }
     for _ in 0..2 {
@@ -116,22 +145,34 @@ fn an_answer_covers_a_vote_that_was_given_on_the_wishes_of_others() {
 
 /// Each of seven peers is silent or names one of three slots. Any six gateways may be a quorum that has wished for more than the horizon.
 #[test]
-fn a_horizon_without_a_record_is_too_low_only_on_four_false_answers_or_on_three_of_five() {
+fn a_horizon_without_a_record_is_too_low_only_on_four_false_answers() {
     let (rig, _) = restarted(None);
     let ctx = &rig.base.ctx;
     for case in 0..4_u64.pow(7) {
         let said = |(id, place): (GatewayId, u64)| Some((id, Slot(((case >> (2 * place)) % 4).checked_sub(1)?)));
         let answers = BTreeMap::from_iter((0..8).filter(|id| *id != rig.me).zip(0..).filter_map(said));
-        let Some((least, _)) = horizon(ctx, Slot(0), &answers) else {
-            assert!(answers.len() < 5, "{answers:?}");
+        assert_eq!(horizon(ctx, Slot(0), &answers).is_some(), answers.len() >= 5, "{answers:?}");
+        let Some(taken) = horizon_without_record(ctx, Slot(0), answers.clone()) else {
+            assert!(answers.len() < 6, "{answers:?}");
             continue;
         };
-        let taken = |credible| horizon_without_record(ctx, Slot(0), answers.clone(), credible).unwrap();
-        assert_eq!(taken(least), least, "answers beyond belief keep it out: {answers:?}");
-        let taken = taken(Slot::MAX);
         for quorum in (0..=u8::MAX).filter(|quorum| quorum.count_ones() == 6) {
             let deniers = answers.iter().filter(|(id, wish)| quorum & (1 << **id) != 0 && **wish <= taken);
-            assert!(deniers.count() >= if answers.len() == 5 { 3 } else { 4 }, "{answers:?}");
+            assert!(deniers.count() >= 4, "{answers:?}");
         }
     }
+}
+
+/// They could be the two honest holders of a slot that far ahead.
+#[test]
+fn two_answers_beyond_belief_keep_an_emptied_gateway_of_eight_out_only_for_the_slots_that_were_published() {
+    let (mut rig, cast) = restarted(None);
+    for id in [&cast.unaware[..], &cast.holders, &cast.liars, &[rig.leader]].concat() {
+        rig.hear_answer(id, Slot(if cast.liars.contains(&id) { 149 } else { 1 }), None);
+    }
+    let ctx = &mut rig.base.ctx;
+    ctx.hear_ledger(crate::LedgerWord { published_below: Some(Slot(100)), ..Default::default() }, ctx.now);
+    let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { panic!("it votes") };
+    let horizon = |running| rejoin.horizon_without_record(ctx, &rig.gateway.roster, Slot(running));
+    assert_eq!([1, 98, 99].map(horizon), [None, None, Some(Slot(99))]);
 }

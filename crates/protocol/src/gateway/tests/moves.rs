@@ -30,6 +30,13 @@ fn started(has_ticket: bool, has_votes: bool, answers: usize) -> Rig {
     rig
 }
 
+impl Rig {
+    /// The number that it announces if it has no record, and no sign-off.
+    pub(super) fn next_generation(&self) -> u64 {
+        self.base.ctx.schedule.end_slot().0
+    }
+}
+
 /// Where its record begins if it votes after some seconds, in which the peers say so of their records.
 fn record_after(rig: &mut Rig, peers: &[Option<bool>]) -> Option<u64> {
     for serial in 1..6 {
@@ -42,7 +49,7 @@ fn record_after(rig: &mut Rig, peers: &[Option<bool>]) -> Option<u64> {
             }
         }
         rig.gateway.rejoin(&mut rig.base);
-        (0..8).for_each(|id| rig.hear(id, Message::Noted { number: 1 }));
+        (0..8).for_each(|id| rig.hear(id, Message::Noted { number: rig.next_generation() }));
         rig.gateway.rejoin(&mut rig.base);
         rig.base.ctx.now += Span::from_ms(1_000);
     }
@@ -103,12 +110,12 @@ fn an_empty_folder_begins_a_record_only_if_its_votes_can_help() {
     let (with, without) = (Some(true), Some(false));
     for (peers, begins) in [
         ([with, with, with, with, with, with, None], true),
-        ([with, with, with, with, with, None, None], true),
+        ([with, with, with, with, with, None, None], false),
         ([with, with, with, with, with, without, None], true),
         ([with, with, with, with, with, without, without], false),
         ([with, with, with, with, None, None, None], false),
     ] {
-        let mut rig = started(false, false, 5);
+        let mut rig = started(false, false, 6);
         assert_eq!(record_after(&mut rig, &peers).is_some(), begins, "{peers:?}");
         assert_eq!(horizon_given(&mut rig), Some(Slot(7)));
     }
@@ -120,21 +127,28 @@ fn no_run_begins_unless_five_of_the_other_seven_have_answered() {
 }
 
 #[test]
+fn no_record_begins_unless_six_of_the_other_seven_have_answered() {
+    let after = |answers| record_after(&mut started(false, false, answers), &[Some(true); 7]);
+    assert_eq!([5, 6].map(after), [None, Some(8)]);
+}
+
+#[test]
 fn one_peer_refutes_a_folder_and_the_next_record_waits_for_its_own_disk_and_a_quorums() {
-    for (notes_itself, others, begins) in [(true, 4, false), (false, 7, false), (true, 5, true)] {
+    for (notes_itself, others, begins) in [(true, 4, false), (false, 7, false), (true, 5, false), (true, 6, true)] {
         let mut rig = started(false, true, 7);
         let (me, floor) = (rig.me, rig.base.chain.best().clone());
-        let generation = Some(Generation::sign(rig.base.ctx.schedule.chain(), &key(me), 4));
+        let generation = Some(Generation::sign(rig.base.ctx.schedule.chain(), &key(me), 4_000));
         let answer = Message::Horizon { nonce: 9, wished: Slot(7), seen: Slot(0), noted: Slot(0), generation, floor };
         rig.hear(rig.leader, answer);
         assert_eq!(record_after(&mut rig, &[Some(true); 7]), None);
-        let announces =
-            |rig: &mut Rig| rig.sent().any(|sent| matches!(sent, Message::Generation(Generation { number: 5, .. })));
+        let announces = |rig: &mut Rig| {
+            rig.sent().any(|sent| matches!(sent, Message::Generation(Generation { number: 4_001, .. })))
+        };
         assert!(!announces(&mut rig), "the journal has yet to say that its record is out of date");
         rig.base.ctx.synced(u64::MAX);
         assert!(announces(&mut rig));
         for id in (0..8).filter(|id| *id != me).take(others).chain(notes_itself.then_some(me)) {
-            rig.hear(id, Message::Noted { number: 5 });
+            rig.hear(id, Message::Noted { number: 4_001 });
         }
         assert_eq!(record_after(&mut rig, &[Some(true); 7]), begins.then_some(8));
     }

@@ -9,6 +9,7 @@ const FORGETFUL: GatewayId = 1;
 const LATE: GatewayId = 2;
 const UNAWARE: [GatewayId; 2] = [3, 4];
 const LIARS: [GatewayId; 3] = [5, 6, 7];
+const NOBODY: GatewayId = 8;
 
 struct Eight(Vec<Rig>);
 
@@ -74,6 +75,10 @@ impl Eight {
     fn empty(&mut self, id: GatewayId, unreached: GatewayId) -> Slot {
         let version = self.get(id).base.ctx.schedule.genesis().version;
         *self.get(id) = Rig::emptied(id, version);
+        self.rejoin(id, unreached).expect("it has not rejoined")
+    }
+
+    fn rejoin(&mut self, id: GatewayId, unreached: GatewayId) -> Option<Slot> {
         for _ in 0..100 {
             let Rig { gateway, base, .. } = self.get(id);
             base.ctx.now += 20 * MS;
@@ -85,7 +90,17 @@ impl Eight {
                 }
             }
         }
-        self.get(id).gateway.voter().expect("it has not rejoined").fit_from()
+        self.get(id).gateway.voter().map(Voter::fit_from)
+    }
+
+    /// What `id` answers to the question of `asker`, if it is sure.
+    fn answer(&mut self, id: GatewayId, asker: GatewayId) -> Option<Slot> {
+        let question = self.get(asker).gateway.peer_answers.nonce;
+        let rig = self.get(id);
+        rig.flush();
+        rig.hear(asker, Message::Restarted { nonce: question });
+        let Some(Message::Horizon { nonce, wished, .. }) = rig.sent().next() else { panic!("it does not answer") };
+        (nonce == question).then_some(wished)
     }
 
     /// The victim hears these words of the forgetful one, and the wishes of the late one and the liars. Gives the slot that it votes for.
@@ -108,19 +123,18 @@ fn an_emptied_gateway_learns_of_its_seal(version: u32) {
     assert_eq!(eight.empty(FORGETFUL, VICTIM), Slot(1));
     let voted = eight.victims_vote(forgotten_wish);
     assert!(UNAWARE.into_iter().all(|id| eight.get(id).voter().0.votes().wished == Slot(0)));
-    assert!(eight.empty(VICTIM, LATE) > voted, "its seal is hidden");
+    assert_eq!(voted, Slot(1));
+    *eight.get(VICTIM) = Rig::emptied(VICTIM, version);
+    assert_eq!(eight.rejoin(VICTIM, LATE), None, "its seal is hidden");
+    assert_eq!(eight.rejoin(VICTIM, NOBODY), Some(voted + 1));
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "its seal is hidden")]
 fn a_forgotten_wish_hides_no_seal_under_version_five() {
     an_emptied_gateway_learns_of_its_seal(5);
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "its seal is hidden")]
 fn a_forgotten_wish_hides_no_seal() {
     an_emptied_gateway_learns_of_its_seal(tidewater_rules::LATEST_RULES);
 }
@@ -131,4 +145,47 @@ fn an_emptied_gateways_new_wish_completes_a_quorum() {
     eight.empty(FORGETFUL, VICTIM);
     let new_wish = eight.get(FORGETFUL).comes_to_wish();
     assert_eq!(eight.victims_vote(new_wish), Slot(1));
+}
+
+/// The victim's answer is the only high one, as a liar's could be, so it raises no horizon.
+#[test]
+fn an_emptied_gateway_gives_a_peer_its_own_answer_back() {
+    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    let (voter, base) = eight.get(VICTIM).voter();
+    let agreed = agreed(&base.ctx, Slot(1));
+    voter.seal(&mut base.ctx, agreed);
+    assert_eq!(eight.empty(FORGETFUL, NOBODY), Slot(1));
+    assert_eq!([VICTIM, LATE].map(|asker| eight.answer(FORGETFUL, asker)), [Some(Slot(1)), Some(Slot(0))]);
+}
+
+#[test]
+fn an_emptied_gateway_stays_unsure_across_a_restart_until_it_has_passed_the_slots_that_were_published() {
+    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    eight.empty(FORGETFUL, VICTIM);
+    assert_eq!([VICTIM, LATE].map(|asker| eight.answer(FORGETFUL, asker)), [None, Some(Slot(0))]);
+    let last = eight.get(FORGETFUL).base.ctx.schedule.end_slot() - 1;
+    for (wished, answer) in [(last - 1, None), (last, Some(last))] {
+        let Rig { gateway, base, .. } = eight.get(FORGETFUL);
+        let config = Config { key: key(FORGETFUL), gateway: true, seed: 0, max_backlog_bytes: u64::MAX };
+        let votes = Some(Votes { wished, ..Votes::default() });
+        *gateway = Gateway::new(&mut base.ctx, &base.chain, &config, votes, Vec::new());
+        assert_eq!(eight.answer(FORGETFUL, VICTIM), answer);
+    }
+}
+
+#[test]
+fn a_gateway_with_its_record_takes_an_unsure_answer_and_one_of_the_last_release_gets_none() {
+    let (mut rig, _) = restarted(Some(Votes::default()));
+    for peer in Vec::from_iter((0..8).filter(|id| *id != rig.me)) {
+        let (nonce, floor) = (crate::gateway::forgotten::unsure(NONCE), rig.base.chain.best().clone());
+        let [wished, seen, noted] = [Slot(0); 3];
+        rig.hear(peer, Message::Horizon { nonce, wished, seen, noted, generation: None, floor });
+    }
+    rig.gateway.rejoin(&mut rig.base);
+    assert!(rig.gateway.voter().is_some());
+
+    let mut eight = Eight::new(5);
+    eight.empty(FORGETFUL, VICTIM);
+    eight.get(FORGETFUL).hear(VICTIM, Message::Restarted { nonce: NONCE });
+    assert!(eight.get(FORGETFUL).sent().any(|sent| matches!(sent, Message::Horizon { nonce: NONCE, .. })));
 }

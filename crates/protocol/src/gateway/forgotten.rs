@@ -1,0 +1,51 @@
+//! Keeps a wish that was lost with a disk from deceiving the next gateway that loses its own.
+//!
+//! A peer may have counted that wish into a quorum, and voted on it. The peer stops counting it when it hears this gateway's question,
+//! and its answer covers all its votes until then. So this gateway gives that answer back if the peer ever asks in turn. To a peer
+//! that has not answered, it says that it is unsure.
+
+use std::collections::BTreeMap;
+
+use tidewater_rules::{GatewayId, Slot};
+
+use crate::context::Context;
+
+/// The top bits of the nonce of a gateway that understands an unsure answer. Release 0.4.0 does not, and would ignore a new kind of
+/// question.
+const MARK: u64 = 0x0074_6964;
+const RANDOM_BITS: u32 = 40;
+
+/// What an unsure answer has in place of the question's nonce.
+pub(super) fn unsure(nonce: u64) -> u64 {
+    !nonce
+}
+
+/// This run's question, and the highest slot that each peer has answered it with.
+pub(super) struct PeerAnswers {
+    pub nonce: u64,
+    highest: BTreeMap<GatewayId, Slot>,
+}
+
+impl PeerAnswers {
+    pub fn new(ctx: &mut Context) -> PeerAnswers {
+        PeerAnswers { nonce: MARK << RANDOM_BITS | ctx.random() >> (u64::BITS - RANDOM_BITS), highest: BTreeMap::new() }
+    }
+
+    /// An unsure answer covers its sender's own votes like any other.
+    pub fn hear(&mut self, from: GatewayId, nonce: u64, wished: Slot) {
+        if [self.nonce, unsure(self.nonce)].contains(&nonce) {
+            let highest = self.highest.entry(from).or_default();
+            *highest = wished.max(*highest);
+        }
+    }
+
+    /// The nonce and the slot of its answer, if it knows of wishes up to `wished` and may have forgotten some below `forgotten_below`.
+    pub fn answer(&self, to: GatewayId, nonce: u64, wished: Slot, forgotten_below: Slot) -> (u64, Slot) {
+        match self.highest.get(&to) {
+            _ if wished >= forgotten_below.saturating_sub(1) => (nonce, wished),
+            Some(voted) => (nonce, wished.max(*voted)),
+            None if nonce >> RANDOM_BITS == MARK => (unsure(nonce), wished),
+            None => (nonce, wished),
+        }
+    }
+}
