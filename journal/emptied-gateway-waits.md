@@ -1,43 +1,47 @@
-# An emptied gateway that waits until it is sure
+# An emptied gateway waits until it is sure
 
-**This is built, but not in the product.** [The patch](emptied-gateway-waits.patch) applies to `b3853e33`. It closes most of [the two gaps](third-false-answer.md) through which a leader and two liars deceive an emptied gateway.
-It was held back because it turns a case wrong, and no independent tester has tried it.
+A leader and two liars could deceive a gateway on an empty disk in [two ways](third-false-answer.md). `a306c5f7` closes both under every version of the rules, with no new message and no new stored layout.
+[The safety argument](../docs/internals/safety.md#the-horizon) has the rules, and [the bug's entry](bugs/liars-deceive-an-emptied-gateway.md) the tests and the costs.
 
-The second gap was only argued before. `a_forgotten_wish_hides_no_seal` now plays it with eight real gateways, and is expected to fail.
+## Too few answers
 
-## Design
+Six of 16 gateways are down, and a seventh gets a new disk. It hears nine peers. The same nine answers could come from three liars and six gateways that missed a slot, while the silent six hold it. So no rule on these answers keeps both the chain going and the promise.
+The gateway now waits for a tenth.
 
-- Under every version, a gateway without a record waits for N − Q + 4 answers, and does not fall back if the deciding one is beyond belief. It also rejoins once the chain has passed all that was published at its start.
-- From version 6 it asks its peers again once they have stored its generation. Wishes name the generations that their senders know, and a quorum has no wish that another of its members knows to be from a lost record.
-- Answers through the ledger were not built. They would shorten the wait beside peers that are cut off, but not beside dead ones.
+The same count was one short for generations. A quorum that included the gateway itself stored its number, so only three of those who answered a later start were sure to have it. It now takes a quorum of others.
 
-The patch has the argument, the lesser choices and their reasons.
+## Forgotten wishes
 
-## Runs
-
-| Run | Result |
+| Option | Verdict |
 | --- | --- |
-| The protocol's 279 unit tests and the simulator's 191 | All pass, with the tests of both gaps. The patch changes five tests that had an emptied gateway go on with five peers. |
-| 200 seeds of each mix, from 3,310,000,000 | No violation |
-| Eight cases with lost disks | Right |
-| `one-empty-disk-in-an-early-slot-needs-a-sign-off` | **Wrong** |
-| `emptied-disks-that-ran-once-bear-backups-out` | Cannot set up, since its emptied gateway does not vote beside two dead ones of eight |
-| `sign-off-counts-empty-voters-as-disks` | Stopped before its verdict |
+| Wishes name the generations that their senders know, and a quorum mixes no two runs of a gateway | Built, and kept as a patch in `143f1028`. It needed a new message and so version 6, a second round of questions, and rules against liars that name false generations. A third lost disk defeated it, since the peer that knew the generation could forget too. |
+| An emptied gateway answers with the end of the schedule for five minutes | Not built. Two such answers keep a third emptied gateway of eight out, so disks could not be replaced in turn. |
+| It waits until its old wishes have lapsed everywhere | Not built. It needs a bound on every peer's pauses. |
+| **It gives each peer that peer's own answer back** | Chosen. |
 
-Not run: clippy, the tests of real clusters and of the lab, and a mix with 0.4.0. The patch's `a_lying_leader_and_two_liars_lose_nothing_beside_lost_disks` has not even been compiled.
+The last rests on one observation: a forgotten wish can mislead only a gateway that counted it. That gateway stops counting it when it hears the question, and its answer covers what it has voted until then. So the matter is settled between each pair, and by induction any number of disks can be lost.
 
-## The case that it breaks
+| Detail | Why |
+| --- | --- |
+| With no answer from the asker, it says that it is unsure, and does not stay silent | A gateway with its record needs the answer after a power cut of all, and only the asker knows whether it has one. |
+| Both marks are in the nonce | 0.4.0 would ignore a new kind of question, and an emptied gateway needs its answers during an upgrade. |
+| The generation's number is the end of the published schedule | It tells later runs how far the doubt reaches, and is on disk before the record begins. A new field in `notes` would have barred going back. |
+| It asks again any voter that has not answered | Otherwise two lost questions could keep a later emptied gateway waiting for minutes. |
 
-Six of 16 gateways are down, which leaves a bare quorum, and one more gets a new disk. Today it rejoins and the chain goes on. With the patch the chain waits, and names a slot to sign off.
+It needs one assumption that the patch did not: no datagram of a gateway's lost run reaches a peer after the question of its next run. The network would have to hold one for longer than it takes to replace a disk and start a process.
+The transport does not enforce it, since it hears two processes with one key on purpose.
 
-The gateway hears nine peers. The same nine answers could come from three liars and six gateways that missed a slot, while the silent six hold it. So no rule on these answers keeps both that case and the promise.
+## Answers through the ledger
 
-## What stays open with it
+Without a sign-off they gain no safety: a gateway that lacks answers signs nothing. They would end the wait in one case, when a bare quorum is connected, one of it is emptied, and a further gateway reaches the ledger but not that one.
+That wait ends with the partition, or with a sign-off that keeps what the cut-off gateway holds. It would take three new kinds of ledger entry, for questions, answers and stored generations, so they were not built.
 
-After a sign-off of the running slot, an emptied gateway still goes by a bare quorum and asks once. A forgotten wish also still counts before version 6, and if a third disk is lost while the same wish is live.
+After a sign-off they do matter, since the gateway then stops waiting. The board already has the last receipt of every witness that reaches the ledger, so the horizon now covers those. One liar can use that to force a second sign-off, as it could by a high answer.
 
-## Next
+## What is left
 
-1. Replace both cases, and have another reader check that. The first should assert the wait, and that a returning gateway or a sign-off ends it. Neither ending has been tried in that case.
-2. Apply the patch, run what was not run, and give it to a tester.
-3. Add a campaign that combines a lying leader, two other liars and lost disks.
+After a sign-off, a leader and two liars can still hide a slot above the one that operators named, if no honest holder of it reaches the ledger. The emptied gateway then contradicts its own lost votes, and can be slashed with the liars.
+A gateway that has forgotten a wish or stands in for its lost disk counts as one of the three.
+
+No rule keeps those entries. With three honest gateways in the liars' place and the holders destroyed, everybody in reach sees the same, and the sign-off exists to go on in that run. The only sure course is to sign off the whole published schedule, which drops the same entries.
+That would spare the stake, at the price of up to six minutes' pause at every sign-off that leaves under a quorum of disks. It was not built. `after_a_sign_off_liars_hide_no_later_slot_whose_holders_reach_nobody` is expected to fail.

@@ -42,9 +42,9 @@ gateway among those that set P's horizon. That one either voted first, and told 
 
 The test shows only that answers cover votes. The whole run was argued, and not played.
 
-## What is left
+## What was left
 
-Both are known issues. We first took the first for a bound of any protocol, and the same reader refused that, rightly: the cut-off gateways could answer through the ledger.
+Both were known issues of 0.4.0. [The later fix](emptied-gateway-waits.md) takes the first option after all. We first took the first for a bound of any protocol, and the same reader refused that, rightly: the cut-off gateways could answer through the ledger.
 
 - **With no answer to spare, a leader counts among the two liars.** Answers through the ledger would let a gateway always wait for one more.
 - **Two forgotten wishes can still hide a receipt, and one can hide a seal**, beside two liars and a further lost disk. A wish would have to name the generations of its peers that its sender knows, so that a quorum never mixes a gateway's two runs.

@@ -1,0 +1,21 @@
+# A leader and two liars deceive an emptied gateway
+
+**Found by** a model that wrote out the safety argument. [Its entry](../third-false-answer.md) has the two gaps.
+
+**How it showed.** In tests of the real gateway, in a set of eight:
+
+1. A gateway that had given a receipt lost its disk, and heard five peers, three of them liars. It then sealed the slot as unarmed.
+2. A gateway wished for a slot, lost its disk, and rejoined knowing nothing of it. Another counted that wish into a quorum, sealed, and lost its disk too. The first told it in good faith that nobody had wished, and it rejoined below its seal.
+
+**Cause.** An emptied gateway did with the answers of a bare quorum, which bear only two liars. And it answered for wishes that it could no longer know of.
+
+**Fix.** It waits for a quorum of others. It gives a peer that peer's own answer back, or says that it is unsure. After a sign-off it goes by the receipts on the ledger too.
+[The design](../emptied-gateway-waits.md) has the reasons, an earlier attempt, and what is left.
+
+**Cost.** An emptied gateway cannot complete a bare quorum any more, so the chain then waits for another gateway or a sign-off. Two liars of eight can keep it out until the chain has passed the published schedule.
+So can two peers that were emptied just before, while it was down.
+
+**Tests.** `a_leader_and_two_liars_hide_no_slot_from_an_emptied_gateway` used to assert the first gap, and now asserts the wait. `a_forgotten_wish_hides_no_seal` and its twin for version 5 were expected to fail, and pass.
+The case `emptied-gateway-completes-a-bare-quorum` shows the wait on real processes, and that a return and a sign-off both end it.
+
+Two cases relied on the old rule. `one-empty-disk-in-an-early-slot-needs-a-sign-off` now has one more gateway up until the emptied one votes. `emptied-disks-that-ran-once-bear-backups-out` asserts the wait, and has the missing gateways return.
