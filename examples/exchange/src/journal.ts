@@ -6,6 +6,11 @@ export interface Change {
   old: unknown;
 }
 
+/** Takes back all changes but the first `length`. */
+export function undo(journal: Change[], length: number) {
+  for (const { table, key, old } of journal.splice(length).reverse()) table.put(key, old);
+}
+
 /** Values are never changed in place. */
 export class Table<V> {
   readonly rows = new Map<string, V>();

@@ -7,6 +7,7 @@ import { parseArgs } from "node:util";
 import { Client } from "@tidewater/client";
 
 import { admissionServer } from "./admission.js";
+import { Judge } from "./judge.js";
 import { Lag } from "./lag.js";
 import { isComplete, Replica, type Snapshot } from "./replica.js";
 
@@ -32,6 +33,7 @@ if (saved && (saved.chain !== chain || saved.issuer !== issuer))
 const resumed = saved && isComplete(saved, verifier.genesis) ? saved : undefined;
 const replica = new Replica(issuer, (slot) => verifier.epoch(slot).terms?.rules ?? verifier.genesis.version, resumed);
 const [{ exchange }, lag] = [replica, new Lag()];
+const judge = new Judge(exchange);
 const onError = (error: Error) => console.error(error.message);
 
 async function watchEnd() {
@@ -43,7 +45,7 @@ async function watchEnd() {
 }
 
 if (admit) {
-  admissionServer(exchange, () => lag.isCurrent(performance.now())).listen(Number(admit), "127.0.0.1");
+  admissionServer(judge, () => lag.isCurrent(performance.now())).listen(Number(admit), "127.0.0.1");
   void watchEnd();
 }
 
@@ -51,6 +53,7 @@ let saveAt = 0;
 for await (const event of client.feed({ after: resumed?.cursor, onError })) {
   replica.apply(event);
   if (event.event === "fragment") {
+    judge.noteExecuted(event.entries);
     lag.noteExecuted({ slot: event.slot, saved: replica.at.entries }, performance.now());
   } else if (event.event === "slot_closed") {
     const [{ entries, hash }, time_ms, trades] = [replica.at, exchange.total("timeMs"), exchange.total("trades")];

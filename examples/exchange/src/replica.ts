@@ -5,6 +5,7 @@ import type { FeedEvent, Genesis } from "@tidewater/client";
 
 import { parseCommand } from "./command.js";
 import { Exchange } from "./exchange.js";
+import { undo } from "./journal.js";
 
 /** Where a replica stood after one event. */
 export interface Point {
@@ -103,7 +104,7 @@ export class Replica {
     this.#points.length = this.#points.findLastIndex((point) => (point.cursor ?? cursor) === cursor) + 1;
     const point = this.#points.at(-1);
     assert(point?.entries === length, "a rewind never undoes what is final");
-    for (const { table, key, old } of this.exchange.journal.splice(point.changes).reverse()) table.put(key, old);
+    undo(this.exchange.journal, point.changes);
     this.at = { cursor, entries: point.entries, hash: point.hash };
   }
 

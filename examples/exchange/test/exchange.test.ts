@@ -5,6 +5,7 @@ import type { FeedEvent } from "@tidewater/client";
 import { seeded } from "@tidewater/testing";
 
 import { held } from "../src/exchange.js";
+import { Judge } from "../src/judge.js";
 import { Lag } from "../src/lag.js";
 import { isComplete, Replica, type Snapshot } from "../src/replica.js";
 import { funding, traffic } from "./traffic.js";
@@ -93,6 +94,32 @@ test("a message deposits its amount, and then acts for a sender whom admission r
   assert.equal(bench.replica.exchange.objection(carl, pay), "too little TIDE");
   bench.give({ event: "message", number: 1, sender: carl, amount: 10n, payload: bytes(pay) });
   assert.deepEqual([bench.funds(carl)[0], bench.funds(bob)[0]], [7, 1003]);
+});
+
+test("admission takes what a predecessor will fund, and leaves the state as it was", () => {
+  const [bench, carl] = [new Bench(), hash(0xa3)];
+  const { exchange } = bench.replica;
+  const [judge, changes] = [new Judge(exchange), exchange.journal.length];
+  const shown = (id: number, after: number | undefined, [sender, command]: Step) => ({
+    id: hash(id),
+    after: after === undefined ? undefined : hash(after),
+    sender,
+    payload: bytes(command).toString("hex"),
+  });
+  const issue: Step = [issuer, { op: "issue", to: carl, amount: 900 }];
+  const pay = (amount: number, sender = carl): Step => [sender, { op: "pay", to: bob, asset: "USD", amount }];
+  assert.deepEqual(judge.verdicts([shown(4, undefined, issue), shown(5, 4, pay(600))]), [true, true]);
+  const later = [shown(6, 5, pay(300)), shown(7, 5, pay(301)), shown(8, undefined, pay(1)), shown(9, 7, pay(1))];
+  assert.deepEqual(judge.verdicts(later), [true, "too little USD", "too little USD", "too little USD"]);
+
+  const run = Array.from({ length: 900 }, (_, place) => shown(1000 + place, place ? 999 + place : 4, pay(1)));
+  const verdicts = judge.verdicts([...run, shown(10, 1899, pay(1, hash(0xa4)))]);
+  assert.deepEqual(verdicts, [...run.map(() => true), "too little USD"], "a long run lets no stranger in");
+  assert.deepEqual([exchange.journal.length, exchange.balance(carl, "USD")], [changes, 0]);
+
+  bench.fragment(2, issue, pay(600));
+  judge.noteExecuted([{ id: hash(4) }, { id: hash(5) }]);
+  assert.deepEqual(judge.verdicts([shown(11, 5, pay(301))]), ["too little USD"], "nothing counts twice");
 });
 
 test("through rewinds and restarts, random traffic gives the state of a plain run, and creates no money", () => {

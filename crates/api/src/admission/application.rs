@@ -32,6 +32,9 @@ struct Shown {
     /// As text, since many parsers round a large number.
     nonce: String,
     expiry: Slot,
+    /// The id of its predecessor.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    after: Option<Hash>,
     payload: Hex,
 }
 
@@ -39,7 +42,8 @@ impl Shown {
     fn of(Submission { transaction, .. }: &Submission) -> Shown {
         let fields = transaction.fields();
         let (nonce, payload) = (fields.nonce().to_string(), Hex(transaction.bytes().slice_ref(fields.payload())));
-        Shown { id: transaction.id(), sender: fields.sender(), nonce, expiry: fields.expiry(), payload }
+        let after = fields.after().map(|predecessor| predecessor.id);
+        Shown { id: transaction.id(), sender: fields.sender(), nonce, expiry: fields.expiry(), after, payload }
     }
 }
 

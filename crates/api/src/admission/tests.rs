@@ -76,6 +76,15 @@ async fn the_application_sees_each_transaction_and_gives_its_reason() {
 }
 
 #[tokio::test]
+async fn the_application_sees_a_predecessor() {
+    let mut rig = Rig::start(10_000).await;
+    let (chain, key, first) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]), rig.transaction.clone());
+    rig.transaction = Transaction::sign_after(&chain, &key, 0, Slot(20), Some((&first).into()), b"pay").unwrap();
+    rig.offer(0, 0..1).unwrap();
+    assert_eq!(rig.questions.recv().await.unwrap().0[0]["after"], json!(first.id()));
+}
+
+#[tokio::test]
 async fn a_flood_keeps_its_order_fills_half_of_the_room_and_holds_up_nobody_else() {
     let (mut rig, half) = (Rig::start(10_000).await, (queue::ROOM_BYTES / queue::LEAST_BYTES / 2) as u64);
     rig.offer(0, 0..1).unwrap();

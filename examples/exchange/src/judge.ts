@@ -1,0 +1,75 @@
+/** Which transactions are worth ordering: those that the exchange would carry out now, or once their predecessors have run. */
+
+import { type Command, parseCommand } from "./command.js";
+import type { Exchange } from "./exchange.js";
+import { undo } from "./journal.js";
+
+const MAX_ADMITTED = 50_000;
+/** How many commands and changed rows one batch may rehearse, since a gateway waits only 250 ms for its verdicts. */
+const MAX_STEPS = 20_000;
+
+/** A transaction, as a gateway shows it. */
+export interface Shown {
+  id: string;
+  sender: string;
+  after?: string | undefined;
+  payload: string;
+}
+
+type Step = Omit<Shown, "payload"> & { command: Command | undefined };
+
+export class Judge {
+  /** What it has admitted and the exchange has not run, by id and oldest first. */
+  readonly #admitted = new Map<string | undefined, Step>();
+  #stepsLeft = 0;
+
+  constructor(private readonly exchange: Exchange) {}
+
+  noteExecuted(entries: { id: string }[]) {
+    if (this.#admitted.size > 0) for (const { id } of entries) this.#admitted.delete(id);
+  }
+
+  verdicts(transactions: Shown[]): (true | string)[] {
+    this.#stepsLeft = MAX_STEPS;
+    const verdicts = transactions.map(({ id, sender, after, payload }) => {
+      const step = { id, sender, after, command: parseCommand(Buffer.from(payload, "hex")) };
+      const objection = this.#objection(step);
+      if (!objection) this.#admitted.set(id, step);
+      return objection ?? true;
+    });
+    for (const id of this.#admitted.keys()) {
+      if (this.#admitted.size <= MAX_ADMITTED) break;
+      this.#admitted.delete(id);
+    }
+    return verdicts;
+  }
+
+  #objection({ sender, after, command }: Step): string | undefined {
+    const [objection, predecessor] = [this.exchange.objection(sender, command), this.#admitted.get(after)];
+    if (!objection || !command || !predecessor) return objection;
+    const { journal } = this.exchange;
+    const { length } = journal;
+    try {
+      if (this.#rehearse(predecessor)) return this.exchange.objection(sender, command);
+      // It cannot tell, so it goes by the sender's last command.
+      return predecessor.sender === sender ? undefined : objection;
+    } finally {
+      undo(journal, length);
+    }
+  }
+
+  /** Runs `last` behind those of its ancestors that have not run. False if that takes too many steps. */
+  #rehearse(last: Step): boolean {
+    const [ancestors, { journal }] = [new Array<Step>(), this.exchange];
+    for (let step: Step | undefined = last; step; step = this.#admitted.get(step.after)) {
+      if (--this.#stepsLeft < 0) return false;
+      ancestors.push(step);
+    }
+    return ancestors.reverse().every(({ id, sender, command }) => {
+      const before = journal.length;
+      this.exchange.execute(id, sender, command);
+      this.#stepsLeft -= journal.length - before;
+      return this.#stepsLeft >= 0;
+    });
+  }
+}
