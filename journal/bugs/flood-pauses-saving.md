@@ -11,7 +11,10 @@
 
 So 0.4.0 has the fault too, and passed by its draw. Six seeds cannot show whether the fixes have made it likelier.
 
-**Open.** The cause is not traced, and no fix was tried. The long gaps come 0.4 to 1.2 s after [the flooded handoff](../flooded-handoff.md).
+**Cause,** from a trace of every message with seed 1. The leader after [the flooded handoff](../flooded-handoff.md) opens 553 ms late, with a full intake, and has never measured its line.
+In 100 ms it signs its first window and sends 3.8 MB, most of it as whole copies to each witness. The witnesses fetch what has not come, which adds 3.5 MB. Its line carries 3.1 MB in 100 ms, and the witnesses' lines are still full of the old slot.
+
+**Open.** No fix was tried. A smaller first window or fewer copies would slow every handoff on fast lines.
 
 **Test.** The run, its seed and its three limits are unchanged. The limit on the gap is now a test of its own, `a_flood_never_stops_saving`, and is expected to fail. So CI holds the gap only to 400 ms, a ceiling that a second reader asked for. That is weaker.
 If it passes again, that may be another draw. A fix has to hold on many seeds.
