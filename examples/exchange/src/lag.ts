@@ -12,13 +12,13 @@ export interface Progress {
 /** All times are readings of one steady clock. */
 export class Lag {
   /** Where the nodes have lately said that the log ends. */
-  #ends: (Progress & { askedMs: number })[] = [];
+  #ends: (Progress & { askedMs: number; node: number })[] = [];
   #own = { slot: 0, saved: 0, atMs: -Infinity };
 
   /** A follower that is not ready may be far behind itself. A gateway counts anyway: it is not ready until its admission works. */
-  noteEnd({ slot, saved, role, ready }: Progress & { role?: string; ready?: boolean }, askedMs: number) {
+  noteEnd({ slot, saved, role, ready }: Progress & { role?: string; ready?: boolean }, askedMs: number, node = 0) {
     if (role === "follower" && !ready) return;
-    this.#ends = [...this.#recentEnds(askedMs), { slot, saved, askedMs }];
+    this.#ends = [...this.#recentEnds(askedMs), { slot, saved, askedMs, node }];
   }
 
   noteExecuted({ slot, saved }: Progress, atMs: number) {
@@ -28,7 +28,9 @@ export class Lag {
   /** Even an idle chain grows many times a second, so a feed that stands still is of a node that is cut off. */
   isCurrent(nowMs: number): boolean {
     const { slot, saved, atMs } = this.#own;
-    return nowMs - atMs <= MAX_LAG_MS && this.#recentEnds(nowMs).some((end) => slot >= end.slot && saved >= end.saved);
+    const ends = this.#recentEnds(nowMs);
+    const reached = new Set(ends.filter((end) => slot >= end.slot && saved >= end.saved).map(({ node }) => node));
+    return nowMs - atMs <= MAX_LAG_MS && reached.size > 0 && ends.every(({ node }) => reached.has(node));
   }
 
   #recentEnds(nowMs: number) {

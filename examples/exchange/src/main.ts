@@ -23,7 +23,8 @@ const options = { genesis: text, issuer: text, state: text, admit: text, node: {
 const { genesis, issuer = "", node, state, admit } = parseArgs({ options }).values;
 if (!genesis || !/^[0-9a-f]{64}$/.test(issuer)) fail(USAGE);
 
-const client = new Client(readFileSync(genesis, "utf8"), node);
+const genesisText = readFileSync(genesis, "utf8");
+const client = new Client(genesisText, node);
 const { verifier } = client;
 const { chain } = verifier;
 const saved =
@@ -36,17 +37,18 @@ const [{ exchange }, lag] = [replica, new Lag()];
 const judge = new Judge(exchange);
 const onError = (error: Error) => console.error(error.message);
 
-async function watchEnd() {
+async function watchEnd(asked: Client, place: number) {
   for (;;) {
     const askedMs = performance.now();
-    await client.status().then((end) => lag.noteEnd(end, askedMs), onError);
+    await asked.status().then((end) => lag.noteEnd(end, askedMs, place), onError);
     await sleep(1000);
   }
 }
 
 if (admit) {
   admissionServer(judge, () => lag.isCurrent(performance.now())).listen(Number(admit), "127.0.0.1");
-  void watchEnd();
+  // `status` takes the first node that answers, which may be one that the feed has left.
+  void Promise.all((node?.map((url) => new Client(genesisText, [url])) ?? [client]).map(watchEnd));
 }
 
 let saveAt = 0;

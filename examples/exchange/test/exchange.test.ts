@@ -243,3 +243,14 @@ test("a copy that keeps up with a follower is current only if that is ready", ()
     assert.equal(lag.isCurrent(0), ready);
   }
 });
+
+test("with several nodes, a copy is current once it keeps up with each that counts", () => {
+  const lag = new Lag();
+  lag.noteEnd({ slot: 3, saved: 1, role: "follower", ready: false }, 0, 0);
+  lag.noteEnd({ slot: 4, saved: 2, role: "gateway", ready: false }, 0, 1);
+  lag.noteEnd({ slot: 7, saved: 5, role: "follower", ready: true }, 0, 2);
+  lag.noteExecuted({ slot: 4, saved: 2 }, 0);
+  assert(!lag.isCurrent(0));
+  lag.noteExecuted({ slot: 7, saved: 5 }, 0);
+  assert(lag.isCurrent(0));
+});
