@@ -11,7 +11,7 @@ clock, counted from the header that came most promptly. So no wrong clock makes 
 
 Before version 5 headers have no time, and the slot's bounds stand in. The first attempt left followers of such a chain unready for hours once the gateways' clocks had gone back. There, a very long slot now starts the count anew.
 
-It misses a delay that was there from the node's start, and one that builds up within a single slot in overtime. Before version 5 it also misses a line with under half the stream's rate, until that loses something.
+It misses a delay that was there from the node's start, and one that builds up within a single slot in overtime. Before version 5 it also misses a line with under half the stream's rate, until that loses something. [Round trips](sound-node-stays-unready-after-time-goes-back.md) came later, and show those.
 
 **Cost.** After a break of a second within a slot in overtime, a node stays unready for up to 4.5 s more.
 

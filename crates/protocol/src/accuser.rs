@@ -143,6 +143,8 @@ impl Accuser {
             | Message::Supply { .. }
             | Message::Working { .. }
             | Message::Tail { .. }
+            | Message::WantEnd { .. }
+            | Message::End { .. }
             | Message::Ping { .. }
             | Message::Echo { .. }
             | Message::Behind { .. }

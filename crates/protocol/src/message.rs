@@ -238,6 +238,16 @@ pub enum Message {
     },
     /// Gateway to gateways, while a takeover drags on: those that it has not heard lately.
     Missed(Vec<GatewayId>),
+    /// Any node to a gateway, while its log looks old by the clock: where does your log end?
+    WantEnd {
+        sent_ms: u64,
+    },
+    /// The answer, with the question's time. A log that ends at `end` has all that was saved `age_ms` before it.
+    End {
+        sent_ms: u64,
+        end: Position,
+        age_ms: u32,
+    },
 }
 
 impl Message {
@@ -383,6 +393,8 @@ impl Verify for Message {
             | Message::Tail { .. }
             | Message::Testimony(_)
             | Message::WantEpoch { .. }
+            | Message::WantEnd { .. }
+            | Message::End { .. }
             | Message::Ping { .. }
             | Message::Echo { .. }
             | Message::Fetch { .. }

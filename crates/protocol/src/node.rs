@@ -97,7 +97,7 @@ impl Node {
     }
 
     fn receive(&mut self, from: PublicKey, message: Message) {
-        let Base { ctx, chain, repair, accuser, .. } = &mut self.base;
+        let Base { ctx, chain, repair, accuser, recency } = &mut self.base;
         accuser.observe(ctx, &from, &message);
         match &message {
             Message::Fetch { after, tip } => repair.serve(ctx, chain, from, *after, *tip),
@@ -124,6 +124,14 @@ impl Node {
             }
             Message::WantEpoch { slot } => self.epochs.serve(ctx, from, *slot),
             Message::Epoch(epoch) => Epochs::hear(ctx, epoch),
+            Message::WantEnd { sent_ms } => {
+                if let Some(gateway) = &self.gateway {
+                    recency.answer(ctx, from, *sent_ms, gateway.is_leading());
+                }
+            }
+            Message::End { sent_ms, end, age_ms } if ctx.schedule.id_of(&from).is_some() => {
+                recency.hear(ctx.now, *sent_ms, *end, *age_ms);
+            }
             Message::Receipts(receipts) if self.gateway.is_some() => {
                 let sender = ctx.schedule.id_of(&from);
                 if receipts.iter().all(|receipt| Some(receipt.signer) == sender) {
@@ -207,6 +215,7 @@ impl Machine for Node {
         let wall_ms = self.wall_ms(now);
         let Base { ctx, chain, repair, accuser, recency } = &mut self.base;
         recency.follow(ctx.schedule.genesis(), &chain.held().header, ctx.now, wall_ms);
+        recency.ask(ctx);
         let (gateway, sample) = (self.gateway.as_ref(), &self.sample);
         let or_others = |ctx: &Context, gateways: Option<Vec<PublicKey>>| {
             let anyone =

@@ -112,3 +112,17 @@ fn wrong_clocks_leave_a_follower_ready() {
             }
         });
 }
+
+#[test]
+fn sound_nodes_are_ready_again_after_most_gateways_restart_on_slow_clocks() {
+    [3, LATEST_RULES].into_par_iter().for_each(|version| {
+        let plan = Plan { version, followers: 1, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(1, 8) };
+        let restarted = Hosts(&HOSTS[1..8]);
+        let plan = plan.with(4_500, restarted, BackUp, Some(10_000)).with(5_000, restarted, ClockJump(-8), None);
+        let mut world = world_at(&plan, 30_000);
+        for _ in 0..10 {
+            world.run_for(1_000, |_| false);
+            assert_eq!([0, 8].map(|node| world.status_of(node).hindrance), [None; 2], "version {version}");
+        }
+    });
+}

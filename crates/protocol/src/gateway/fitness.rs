@@ -57,6 +57,10 @@ impl Gateway {
         }
     }
 
+    pub fn is_leading(&self) -> bool {
+        self.rounds.leader().is_some()
+    }
+
     /// Whether it hears a quorum, and no honest one of them has gone on to a later slot.
     pub fn is_level(&self, Base { ctx, chain, .. }: &Base) -> bool {
         let ahead = self.roster.alive(ctx.now).filter(|(_, said)| said.held.slot > chain.held().header.slot);
