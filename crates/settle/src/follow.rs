@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
-use tidewater_rules::{Block, Certificate, GatewayId, Header, Position, Slot, VALIDITY_SLOTS};
+use tidewater_rules::{Block, Certificate, FragmentId, GatewayId, Header, Position, SignedBlock, Slot, VALIDITY_SLOTS};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -20,6 +20,8 @@ const START_SLOTS: u64 = VALIDITY_SLOTS + 2;
 const OVERDUE: Duration = Duration::from_secs(5);
 /// Blocks that come faster are not all written to disk.
 const RECORD_EVERY: Duration = Duration::from_millis(900);
+/// The most blocks that are read back from the latest, towards one that the ledger has lost.
+const MAX_AFTER_GAP: usize = 1_024;
 
 #[derive(Default)]
 struct Progress {
@@ -151,14 +153,24 @@ impl Tasks<'_> {
     async fn accept(&self, block: Block) -> Result<(), Error> {
         let (client, held) = (&self.shared.client, *self.shared.block.lock());
         if let Some(held) = held.filter(|held| block.height > held.height + 1) {
-            client.block(held.height + 1).await?.ok_or_else(denied)?;
+            let next = client.block(held.height + 1).await;
             // Another replica may have answered in place of the one that gave the block.
             client.take_contradiction().map_or(Ok(()), |why| Err(self.refuse(why)))?;
+            match next {
+                // The archives may have lost it. A ledger that has settled more of this node's log is the one that the gateways use.
+                Err(_) if block.tip.position > held.tip.position && self.has_final(block.tip).await => {}
+                next => drop(next?.ok_or_else(denied)?),
+            }
         }
         client.hold(block);
         *self.shared.block.lock() = Some(block);
         self.shared.heads.send_replace(Some(block));
         Ok(())
+    }
+
+    async fn has_final(&self, fragment: FragmentId) -> bool {
+        let log = self.log.clone();
+        matches!(spawn_blocking(move || log.has_final(fragment)).await, Ok(Ok(true)))
     }
 
     /// Where to skip ahead to, if the node is far behind a settled log that ends in slot `tip`.
@@ -176,7 +188,10 @@ impl Tasks<'_> {
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
     pub async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
         let (shared, kept) = (self.shared, kept_slots(&self.shared.schedule()));
-        let (own, first_end) = (self.log.settled_position().slot, shared.client.genesis().first_epoch().end_slot);
+        // What its peers have given it and the ledger has settled needs no epochs any more, and the archives may have lost them.
+        let tip = shared.block.lock().map_or(Position::default(), |block| block.tip.position);
+        let own = self.log.settled_position().max(tip.min(self.log.checkpoint().position())).slot;
+        let first_end = shared.client.genesis().first_epoch().end_slot;
         let (mut slot, mut fetched) = (start.unwrap_or(own).saturating_sub(kept), Vec::new());
         loop {
             let known = shared.epochs.lock().schedule.epoch(slot).map(|epoch| (epoch.number, epoch.end_slot));
@@ -207,22 +222,53 @@ impl Tasks<'_> {
         let latest = &head.block.value;
         progress.settled = progress.settled.max(self.log.settled_position());
         while progress.settled < latest.tip.position {
-            let block = if latest.height == progress.height + 1 {
-                head.block.clone()
+            let blocks = if latest.height == progress.height + 1 {
+                vec![head.block.clone()]
             } else {
-                let block = self.shared.client.block_for(Cursor::after(progress.settled)).await?;
-                block.ok_or_else(denied)?
+                match self.shared.client.block_for(Cursor::after(progress.settled)).await {
+                    Ok(block) => vec![block.ok_or_else(denied)?],
+                    Err(error) => self.blocks_after_gap(latest.height, progress.settled, error).await?,
+                }
             };
-            let (log, tip) = (self.log.clone(), block.value.tip.position);
-            let outcome = spawn_blocking(move || log.settle(Arc::unwrap_or_clone(block))).await;
-            if let Ok(Err(tidewater_store::Error::Diverged(position))) = outcome {
-                self.send(Update::Diverged(position)).await;
+            for block in blocks {
+                let tip = block.value.tip.position;
+                self.record_settled(block).await?;
+                progress.settled = tip;
             }
-            let unrecorded = |error: String| Error::Unavailable(format!("a block could not be recorded: {error}"));
-            outcome.map_err(|error| unrecorded(error.to_string()))?.map_err(|error| unrecorded(error.to_string()))?;
-            progress.settled = tip;
         }
         Ok(())
+    }
+
+    /// The blocks up to `height` that follow the last which the ledger does not give, and end beyond `settled`. Any of them shows
+    /// that all before its tip has settled. The evidence for the entries of those left out has to come from the ledger.
+    async fn blocks_after_gap(
+        &self,
+        height: u64,
+        settled: Position,
+        error: Error,
+    ) -> Result<Vec<Arc<SignedBlock>>, Error> {
+        let mut blocks = Vec::new();
+        for height in (1..=height).rev().take(MAX_AFTER_GAP) {
+            match self.shared.client.block(height).await {
+                Ok(Some(block)) if block.value.tip.position > settled => blocks.push(block),
+                _ => break,
+            }
+        }
+        // A ledger that gives no block at all is down, and has lost nothing.
+        let Some(lowest) = blocks.last() else { return Err(error) };
+        tracing::warn!(%error, height = lowest.value.height, "the ledger does not give an earlier block, so going on from this one");
+        blocks.reverse();
+        Ok(blocks)
+    }
+
+    async fn record_settled(&self, block: Arc<SignedBlock>) -> Result<(), Error> {
+        let log = self.log.clone();
+        let outcome = spawn_blocking(move || log.settle(Arc::unwrap_or_clone(block))).await;
+        if let Ok(Err(tidewater_store::Error::Diverged(position))) = outcome {
+            self.send(Update::Diverged(position)).await;
+        }
+        let unrecorded = |error: String| Error::Unavailable(format!("a block could not be recorded: {error}"));
+        outcome.map_err(|error| unrecorded(error.to_string()))?.map_err(|error| unrecorded(error.to_string()))
     }
 
     /// A gateway that was dropped as absent asks to be scheduled again. One that hears no peers, or whose disk takes

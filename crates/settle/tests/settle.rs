@@ -6,6 +6,8 @@ mod board;
 mod clocks;
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
+#[path = "settle/gaps.rs"]
+mod gaps;
 #[path = "settle/memory.rs"]
 mod memory;
 
