@@ -6,7 +6,7 @@
 
 **Cause.** Ledger time followed them. Blocks are due by periods that count from the genesis time, so none is due before it.
 
-**Fix.** Ledger time that has passed the genesis follows no step to before it, running or at a start, and keeps its course. Making blocks due there would have changed a rule of the ledger's state.
+**Fix.** Ledger time that has passed the genesis follows no step to before it, running or at a start, and keeps its course. A rule of version 6 that made blocks due there was written at the same time. No command could reach it, so it was removed with its test.
 
 **Cost.** A ledger that wrong clocks have taken past a genesis that is still to come stays ahead until that time has really come.
 

@@ -34,8 +34,6 @@ use crate::{
 /// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 5 before the board. No release
 /// has written 3 or 4.
 const VERSION: u8 = 6;
-/// The first version of the rules under which blocks go on while the clock is set back to before the genesis.
-const SET_BACK_RULES: u32 = 6;
 
 /// The ledger's state. Its Borsh encoding is a snapshot.
 ///
@@ -100,7 +98,7 @@ impl State {
                 if self.period == 0 {
                     self.lead_slots = ahead;
                 }
-                let reached = now + if self.is_set_back(time_ms) { ahead } else { ahead.min(self.lead_slots) };
+                let reached = now + ahead.min(self.lead_slots);
                 Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, reached))))
             }
             Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
@@ -322,18 +320,8 @@ impl State {
         items
     }
 
-    /// Whether the clock has gone back to before the genesis time of a chain that has passed it.
-    fn is_set_back(&self, time_ms: u64) -> bool {
-        let genesis_ms = self.genesis().time_ms;
-        time_ms < genesis_ms
-            && self.block().is_some_and(|last| last.time_ms >= genesis_ms)
-            && self.schedule.newest_terms().rules >= SET_BACK_RULES
-    }
-
     fn period_at(&self, time_ms: u64) -> u64 {
-        // Only changes of the period matter, so such a clock may count from any time.
-        let start_ms = if self.is_set_back(time_ms) { 0 } else { self.genesis().time_ms };
-        time_ms.saturating_sub(start_ms) / self.genesis().block_ms
+        time_ms.saturating_sub(self.genesis().time_ms) / self.genesis().block_ms
     }
 
     /// Whether a [`Command::Seal`] is due: once in each block time, or when a clock that ran ahead is corrected.

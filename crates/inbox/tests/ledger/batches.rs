@@ -169,15 +169,3 @@ fn the_schedule_follows_a_chain_that_got_ahead_while_the_ledger_was_down() {
     let wanted = far.header().slot + world.state.genesis().lookahead_slots;
     assert!(world.schedule().end_slot() > wanted, "the lookahead is cut short");
 }
-
-#[test]
-fn blocks_keep_their_pace_while_the_clock_is_set_back_to_before_the_genesis() {
-    let mut world = World::of_version(tidewater_rules::LATEST_RULES, 8);
-    world.run(10);
-    let (right_ms, block_ms) = (world.time_ms(), world.state.genesis().block_ms);
-    for start_ms in [right_ms - 200 * block_ms, right_ms + 5 * block_ms] {
-        let seal = || tidewater_inbox::Command::Seal { entropy: tidewater_rules::Hash::ZERO };
-        let times = (start_ms..start_ms + 5 * block_ms).step_by(500);
-        assert_eq!(times.filter(|time_ms| world.state.apply(seal(), *time_ms).is_ok()).count(), 5);
-    }
-}
