@@ -54,10 +54,6 @@ pub(crate) struct Line {
     paused_until: Moment,
 }
 
-pub fn v(x: &str) -> bool {
-    static V: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("V").unwrap_or_default());
-    V.contains(x)
-}
 impl Line {
     /// The bytes that it carries in `span`. A line that has shown no limit sets none.
     pub fn bytes_in(&self, span: Span) -> usize {
@@ -90,10 +86,7 @@ impl Line {
 
     /// How long the largest transaction of late takes to cross it.
     pub fn crossing(&self) -> Span {
-        let is_unproven = v("A") && self.log_bytes_per_s < MODEST_BYTES_PER_S;
-        let assumed =
-            Span::from_micros(u64::from(is_unproven) * self.largest.0 as u64 * 1_000_000 / MODEST_BYTES_PER_S);
-        (self.time_for(self.largest.0).max(assumed) * if v("C") { 3 } else { 1 }).min(MAX_SLACK / CROSSINGS)
+        self.time_for(self.largest.0).min(MAX_SLACK / CROSSINGS)
     }
 
     /// How much longer that transaction takes to be saved on such lines. Short messages overtake it, so it seems lost

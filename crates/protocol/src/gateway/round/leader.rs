@@ -220,8 +220,6 @@ impl Leader {
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = grant.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
-        let room =
-            if crate::line::v("D") && ctx.line.slack() > Span::ZERO && unsaved_bytes > FULL_BYTES { 0 } else { room };
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
         if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {
             return;
@@ -352,9 +350,6 @@ impl Leader {
             let overdue = self.duty.witnesses.into_iter().filter(|id| !receipts.has_vote(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());
             let repeat = self.outliner.repeat(&fragment).unwrap_or(Message::Propose { fragment, origins });
-            if crate::line::v("B") && newest.fragment.size() > FULL_BYTES && ctx.line.slack() > Span::ZERO {
-                return send_to_witnesses(ctx, &self.duty, repeat);
-            }
             ctx.send(overdue, Delivery::Repeat, repeat);
         }
     }
