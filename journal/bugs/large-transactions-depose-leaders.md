@@ -33,3 +33,16 @@ A first version allowed for 128 KiB whatever the traffic. A takeover on overload
 
 **Left open.** Transactions that come at random times sometimes come three at once. At 10 Mbit/s that can still cost a turn, and the takeover's fetches the next one: 0, 1, 0 and 10 needless takeovers in 15 slots with a stated rate, and 2 to 11 without.
 At 6 Mbit/s little is saved. `bursts_of_large_transactions_on_slow_lines_depose_no_leader` is expected to fail.
+
+**A second attempt failed.** A trace of that test showed why. Most gateways never learn their line's rate, so one dealt transaction overflows the line's queue, and the failure detector allows no time for it.
+Then come whole fetches, appeals to all, and the leader's repeats of 1.3 MB, which fill the lines for seconds. `4c10551e` has four switches.
+
+| Variant, with the rate unstated | Takeovers with seeds 1 to 6 |
+| --- | --- |
+| None | 6, 4, 3, 5, 4, 5 |
+| A: on a quiet chain, all timers take an unmeasured line for 10 Mbit/s | 4, 0, 3, 6, 1, 2 |
+| A, and C: they allow for three large transactions | 5, 0, 1, 1, 0, 2 |
+| A, C, and B: repeats are dealt | 4, 0, 2, 1, 0, 1 |
+| A, B, C, and D: one large fragment at a time | 5, 0, 2, 4, 2, 1 |
+
+None ends the takeovers, and A slows real ones on every quiet chain that has seen a large transaction. So none was kept. A fix probably needs the transport to pace a long urgent message before it knows the line.
