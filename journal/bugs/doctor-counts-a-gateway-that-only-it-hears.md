@@ -1,9 +1,17 @@
-# `doctor` counts a gateway that only its own node hears
+# `doctor` counted a gateway that only its own node heard
 
 **Found by** the tester `queues`, a model. 0.4.0 has it too.
 
-**How it shows.** One of eight is down, and a firewall lets a second reach only one gateway. `doctor` there shows one to spare, and the stop that it allows halts the chain.
+**How it showed.** One of eight was down, and a firewall let a second reach only one gateway. `doctor` there showed one to spare, and the stop that it allowed halted the chain.
 
-**Cause.** It takes its own node's count, and a gateway that hears no quorum still calls itself fit.
+**Cause.** It took its own node's count. The second gateway hears everybody, so it has no reason to call itself unfit.
 
-**Open.** No fix was tried. The case is `doctor-counts-a-gateway-that-only-its-own-node-hears`.
+**Fix.** `doctor` asks up to twelve other gateways whom they hear, and counts only those that hear each other. Of each pair that does not, it leaves out the one in most such pairs, so a liar costs one.
+If no other gateway answers, the line is a note.
+
+The `inbound` line uses the same views. A node that answers its own machine, and that no gateway hears, is behind an outer firewall. One that they hear, and whose address is another machine's and does not answer from here,
+may be behind a NAT that turns no call back. That is now a note.
+
+**What stays.** The status and the metrics give one gateway's own count. A firewall further out that passes the answers to the node's own calls is still missed: only a caller outside can show it.
+
+**Tests.** `only_gateways_that_hear_each_other_are_counted` and `the_other_gateways_word_…` in `crates/tidewater/src/operator/doctor/`, and the case `doctor-counts-a-gateway-that-only-its-own-node-hears`.

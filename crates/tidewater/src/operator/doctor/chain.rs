@@ -6,31 +6,39 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tidewater_client::{
     Rpc,
-    wire::{Margin, PeerStatus, Status},
+    wire::{Margin, PeerState, PeerStatus, Status},
 };
-use tidewater_rules::Member;
+use tidewater_rules::{GatewayId, Member};
 
 use super::{Check, Finding, Ledger, Patient, Process, finding::listed};
 
-/// How many other gateways are asked, if this node has no view of its own.
+/// How many other gateways are asked for their view.
 const ASKED: usize = 12;
 /// A takeover takes less.
 const STILL_MS: u64 = 3_000;
 
-/// The node's own status, or else the best news of another gateway. No step that can lose anything rests on it.
-pub async fn view(patient: &Patient, process: &Process, ledger: &Ledger) -> Option<Status> {
-    let own = process.status().filter(|status| hears_peers(status)).cloned();
-    if own.as_ref().is_some_and(|own| own.margin.is_some() || own.waiting_for.is_some()) {
-        return own;
-    }
-    let views = own.into_iter().chain(ask_others(patient, ledger).await);
-    views.min_by_key(|status| {
-        (status.waiting_for.is_some(), status.idle_ms >= STILL_MS, status.margin.is_none(), !status.ready)
-    })
+/// No step that can lose anything rests on it.
+pub struct View {
+    /// The node's own, or else the best news of another gateway.
+    pub status: Status,
+    /// Those of the further gateways that have answered.
+    others: Vec<Status>,
 }
 
-pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&Status>) -> Finding {
-    let Some(status) = view else { return Check::Chain.note("unknown, since no gateway gives its status") };
+pub async fn view(patient: &Patient, process: &Process, ledger: &Ledger) -> Option<View> {
+    let own = process.status().filter(|status| hears_peers(status)).cloned();
+    let mut others = Vec::from_iter(own.into_iter().chain(ask_others(patient, ledger).await));
+    others.sort_by_key(|status| {
+        let own_tells = status.key == patient.key && (status.margin.is_some() || status.waiting_for.is_some());
+        (!own_tells, status.waiting_for.is_some(), status.idle_ms >= STILL_MS, status.margin.is_none(), !status.ready)
+    });
+    (!others.is_empty()).then(|| View { status: others.remove(0), others })
+}
+
+pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&View>) -> Finding {
+    let Some(View { status, others }) = view else {
+        return Check::Chain.note("unknown, since no gateway gives its status");
+    };
     let is_own = status.key == patient.key;
     let whose = if is_own { String::new() } else { format!(", says {}", status.name) };
     let Some(what) = &status.waiting_for else {
@@ -38,7 +46,17 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&Status>) -> Fin
             let found = format!("the log has not grown for {} s{whose}", status.idle_ms / 1_000);
             return Check::Chain.wrong(found, "Stop no gateway, and ask again in ten seconds.");
         }
-        return judge_margin(&format!("it is in slot {}", status.slot), status.margin, &whose);
+        let state = format!("it is in slot {}", status.slot);
+        let id_of = |other: &Status| {
+            ledger.gateways().iter().find(|gateway| gateway.key == other.key).map(|gateway| gateway.id)
+        };
+        let apart = out_of_touch(&status.peers, others.iter().filter_map(|other| Some((id_of(other)?, &*other.peers))));
+        let margin = status.margin.map(|margin| Margin { up: margin.up.saturating_sub(apart.len()), ..margin });
+        let remark = match &apart[..] {
+            [] => whose,
+            _ => format!("{whose}; not counted, as out of touch with some of the others: {}", listed(&apart)),
+        };
+        return judge_margin(&state, margin, &remark, !others.is_empty());
     };
     let missing =
         if status.missing.is_empty() { String::new() } else { format!("; missing: {}", listed(&status.missing)) };
@@ -55,7 +73,28 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&Status>) -> Fin
     Check::Chain.wrong(format!("it waits for {what}{missing}{whose}"), step)
 }
 
-fn judge_margin(state: &str, margin: Option<Margin>, whose: &str) -> Finding {
+/// The names of the fewest that it finds among those up in `peers` without which the rest all hear each other, going by the `views`
+/// of some of them. A gateway that says it hears nobody costs only itself.
+fn out_of_touch<'a>(
+    peers: &'a [PeerStatus],
+    views: impl Iterator<Item = (GatewayId, &'a [PeerStatus])>,
+) -> Vec<&'a str> {
+    let up = Vec::from_iter(peers.iter().filter(|peer| matches!(peer.state, PeerState::Up | PeerState::Declining)));
+    let silences =
+        views.flat_map(|(id, seen)| seen.iter().filter(|peer| peer.is_silent()).map(move |peer| [id, peer.id]));
+    let mut broken = Vec::from_iter(silences.filter(|pair| pair.iter().all(|id| up.iter().any(|peer| peer.id == *id))));
+    let mut apart = Vec::new();
+    while !broken.is_empty()
+        && let Some(worst) = up.iter().max_by_key(|peer| broken.iter().filter(|pair| pair.contains(&peer.id)).count())
+    {
+        broken.retain(|pair| !pair.contains(&worst.id));
+        apart.push(&*worst.name);
+    }
+    apart
+}
+
+/// `is_compared` if the count rests on the views of several gateways.
+fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, is_compared: bool) -> Finding {
     let Some(Margin { up, quorum, from_slot }) = margin else {
         return Check::Chain
             .note(format!("{state}{whose}; how many gateways it can spare is unknown, since none that was asked says"))
@@ -65,7 +104,10 @@ fn judge_margin(state: &str, margin: Option<Margin>, whose: &str) -> Finding {
     let found = format!("{state}, with {up} gateways up where a quorum is {quorum}{set}{whose}");
     let step = "Stop no gateway that is up. `tidewater status` shows which are not: have their operators mend them.";
     match up.cmp(&quorum) {
-        Ordering::Greater => Check::Chain.ok(found),
+        Ordering::Greater if is_compared => Check::Chain.ok(found),
+        Ordering::Greater => Check::Chain
+            .note(format!("{found}; whether they hear each other is unknown, since no other gives its status"))
+            .then("Before you stop one, see that another gateway's `tidewater status` shows as many as up."),
         Ordering::Equal => Check::Chain.note(found).then(step),
         Ordering::Less => Check::Chain.wrong(found, step),
     }
@@ -111,12 +153,36 @@ mod tests {
 
     #[test]
     fn the_chain_is_ok_only_with_a_gateway_to_spare() {
-        let verdict =
-            |up: Option<usize>| judge_margin("", up.map(|up| Margin { up, quorum: 6, from_slot: None }), "").verdict;
+        let verdict = |up: Option<usize>| {
+            judge_margin("", up.map(|up| Margin { up, quorum: 6, from_slot: None }), "", true).verdict
+        };
         assert_eq!(
             [Some(7), Some(6), Some(5), None].map(verdict),
             [Verdict::Ok, Verdict::Note, Verdict::Wrong, Verdict::Note]
         );
+    }
+
+    #[test]
+    fn only_gateways_that_hear_each_other_are_counted() {
+        let apart = |hears: fn(GatewayId, GatewayId) -> bool| {
+            let peer = |own, id| PeerStatus {
+                id,
+                name: id.to_string(),
+                zone: String::new(),
+                state: if id != 6 && hears(own, id) { PeerState::Up } else { PeerState::Down },
+                missing: false,
+                silent_ms: 0,
+                round_trip_ms: None,
+                loss: None,
+            };
+            let view = |own| Vec::from_iter((0..8).filter(|id| *id != own).map(|id| peer(own, id)));
+            let (own, others) = (view(0), [1, 2, 3, 4, 5, 7].map(|id| (id, view(id))));
+            out_of_touch(&own, others.iter().map(|(id, seen)| (*id, &**seen))).join(" ")
+        };
+        assert_eq!(apart(|_, _| true), "");
+        assert_eq!(apart(|own, id| id != 7 || own == 0), "7");
+        assert_eq!(apart(|own, id| own != 3 || id == 0), "3");
+        assert_eq!(apart(|own, id| own == 0 || id == 0 || (own < 3) == (id < 3)), "2 1");
     }
 
     #[test]

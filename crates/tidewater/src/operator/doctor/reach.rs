@@ -10,7 +10,7 @@ use tidewater_node::Role;
 use tidewater_rules::Member;
 use tokio::time::{sleep, timeout};
 
-use super::{Check, Finding, Ledger, Patient, Process, chain, finding::listed};
+use super::{Check, Finding, Ledger, Patient, Process, Verdict, chain, finding::listed};
 
 /// A handshake is tried several times in this time.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -79,17 +79,55 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                     None => place.is_some_and(|place| ledger.replicas[place].is_some()),
                 }
             };
-            let (answers, mut findings) = tokio::join!(answers, join_all(member.map(public_api)));
-            findings.push(match answers {
-                true => Check::Inbound.ok(format!("it answers a new caller at {address}")),
-                false => Check::Inbound.wrong(format!("it answers no call from here to {address}"), step),
-            });
+            let others = async {
+                let id = member?.id;
+                let views = chain::ask_others(patient, ledger).await;
+                let seen = views.iter().flat_map(|status| &status.peers).filter(|peer| peer.id == id);
+                seen.map(|peer| !peer.is_silent()).max()
+            };
+            let (answers, is_local, is_heard, mut findings) =
+                tokio::join!(answers, is_of_this_machine(address), others, join_all(member.map(public_api)));
+            let inbound = judge_inbound(address, step, answers, is_local, is_heard);
+            if inbound.verdict == Verdict::Note {
+                let unknown = |found: &str| {
+                    Check::Api
+                        .note(format!("unknown, since it may be behind the same NAT: {found}"))
+                        .then("Try `tidewater status --node URL` from outside.")
+                };
+                findings
+                    .iter_mut()
+                    .filter(|api| api.verdict == Verdict::Wrong)
+                    .for_each(|api| *api = unknown(&api.found));
+            }
+            findings.push(inbound);
             findings
         }
         // To listen in its place would keep it from starting.
         Process::Stopped => untried("the node is not running"),
         Process::Silent | Process::Other(_) => untried("the node does not answer"),
     }
+}
+
+/// A call from this machine passes no firewall further out, and some NATs do not turn it back. So it also counts whether any other
+/// gateway hears the node, if one has said.
+fn judge_inbound(address: &str, step: String, answers: bool, is_local: bool, is_heard: Option<bool>) -> Finding {
+    match (answers, is_heard) {
+        (true, Some(false)) => Check::Inbound
+            .wrong(format!("it answers this machine at {address}, but no gateway that was asked hears it"), step),
+        (true, _) => Check::Inbound.ok(format!("it answers a new caller at {address}, from this machine")),
+        (false, Some(true)) if !is_local => Check::Inbound
+            .note(format!(
+                "unknown: other gateways hear it, but a call from here to {address} fails, as behind some NATs"
+            ))
+            .then(format!("{step} Another operator's doctor lists it under `outbound` if it does not.")),
+        (false, _) => Check::Inbound.wrong(format!("it answers no call from here to {address}"), step),
+    }
+}
+
+/// True also for a name that does not resolve, which no NAT explains.
+async fn is_of_this_machine(address: &str) -> bool {
+    let Ok(Ok(found)) = timeout(PATIENCE, Names::default().resolve(address)).await else { return true };
+    found.iter().any(|address| std::net::UdpSocket::bind((address.ip(), 0)).is_ok())
 }
 
 /// What shows that a process has the key of a node that does not run on this folder.
@@ -115,5 +153,19 @@ async fn public_api(Member { api, key, .. }: &Member) -> Finding {
         Ok(status) if status.key == *key => Check::Api.ok(format!("it answers at {api}")),
         Ok(status) => Check::Api.wrong(format!("{} answers at {api} in its place", status.name), step),
         Err(error) => Check::Api.wrong(error.to_string(), step),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_other_gateways_word_shows_an_outer_firewall_and_excuses_a_nat() {
+        let verdict =
+            |answers, is_local, is_heard| judge_inbound("", String::new(), answers, is_local, is_heard).verdict;
+        assert_eq!([verdict(true, true, Some(true)), verdict(true, true, Some(false))], [Verdict::Ok, Verdict::Wrong]);
+        assert_eq!(verdict(false, false, Some(true)), Verdict::Note);
+        assert_eq!([verdict(false, true, Some(true)), verdict(false, false, None)], [Verdict::Wrong; 2]);
     }
 }
