@@ -55,6 +55,11 @@ pub trait Backend: Send + Sync + 'static {
         tokio::sync::watch::channel(None).1
     }
 
+    /// The URLs of the other gateways' APIs, for what the ledger does not give.
+    fn gateway_apis(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     fn registration(&self) -> Option<Registration> {
         None
     }

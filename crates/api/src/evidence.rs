@@ -141,14 +141,17 @@ impl Peer {
         let block = self.backend.ledger().block(None).await?;
         let winner = self.winner(promise.index, block.as_ref().map_or(0, |block| block.value.settled)).await?;
         let claim = Claim { promise, transaction: transaction.0.into(), winner };
-        // The ledger would take the claim, and pay it a day later. A proof may open a first window for it.
-        if let Some(block) = &block
-            && self.has_late_payer(&claim.promise).await?
-        {
-            self.hand_in_all(self.proofs(&claim, block.clone()).await?).await?;
+        let mut found = None;
+        if let Some(block) = &block {
+            // The ledger would take the claim, and pay it a day later. A proof may open a first window for it. If none can be
+            // had, a late payment is better than none.
+            if self.has_late_payer(&claim.promise, block).await.unwrap_or(false) {
+                found = self.proofs(&claim, block.clone()).await.ok();
+            }
+            self.hand_in_all(found.clone().unwrap_or_default()).await?;
         }
         let mut verdict = self.verdict(&claim).await?;
-        if let (Err(Rejection::NobodySlashed | Rejection::WindowClosed), Some(block)) = (&verdict, block) {
+        if let (Err(Rejection::NobodySlashed | Rejection::WindowClosed), Some(block), None) = (&verdict, block, found) {
             let proofs = self.proofs(&claim, block).await?;
             let any = !proofs.is_empty();
             if self.hand_in_all(proofs).await? {
@@ -168,9 +171,15 @@ impl Peer {
     }
 
     /// Whether a claim for this promise would go to a late window.
-    async fn has_late_payer(&self, promise: &Promise) -> Result<bool, RpcError> {
-        let (penalties, promise) = (self.backend.ledger().query(Query::PENALTIES).await?, promise.clone());
-        let page = penalties.answer.verify(&Query::PENALTIES, &penalties.block.value);
+    async fn has_late_payer(&self, promise: &Promise, latest: &SignedBlock) -> Result<bool, RpcError> {
+        let kept = self.penalties.lock().unwrap().clone().filter(|kept| kept.block.value.height >= latest.value.height);
+        let penalties = match kept {
+            Some(kept) => kept,
+            None => Arc::new(self.backend.ledger().query(Query::PENALTIES).await?),
+        };
+        *self.penalties.lock().unwrap() = Some(penalties.clone());
+        let promise = promise.clone();
+        let page = penalties.answer.clone().verify(&Query::PENALTIES, &penalties.block.value);
         let page = page.map_err(|why| RpcError::new(Cause::LedgerUnavailable, why))?;
         let payer = self.checked(move |schedule| page.payer_for(schedule, promise.fragment.slot, &promise.backing));
         Ok(payer.await?.is_some_and(|payer| payer.window == Some(Window::Late)))

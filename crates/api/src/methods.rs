@@ -102,7 +102,7 @@ impl Call {
         match self {
             Call::Lookup(Lookup { id }) => json(peer, peer.lookup(id).await?),
             Call::Outcome(asked) => json(peer, peer.outcome(asked).await?),
-            Call::Promise(at) => json(peer, peer.await_promise(at).await?),
+            Call::Promise(at) => json(peer, peer.promise_or_absent(at).await?),
             Call::Read(at) => peer.read(at, Format::Json).await,
             Call::Lengths(at) => json(peer, peer.await_lengths(at).await?),
             Call::Status(Nothing {}) => json(peer, peer.status()),

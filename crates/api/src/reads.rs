@@ -70,7 +70,7 @@ impl Peer {
     /// An optional page, encoded.
     pub async fn read(&self, read: Read, format: Format) -> Result<Leased, RpcError> {
         let Read { index, level, timeout_ms, linked } = read;
-        self.await_lengths(At { index, level, timeout_ms }).await?;
+        let lengths = self.await_lengths(At { index, level, timeout_ms }).await?;
         // Paid ahead, so that a burst of calls cannot all pass before the first is charged.
         self.quota.admit_read(HEAVY_CALL_BYTES)?;
         let write = move |page: Option<Page>| match format {
@@ -78,7 +78,28 @@ impl Peer {
             Format::Borsh => encode(&page),
         };
         let page = self.page(index, level, linked, format.page_bytes(), move |page| write(Some(page))).await?;
-        page.map_or_else(|| self.charge(write(None)), |(encoded, _)| Ok(encoded))
+        match page {
+            Some((encoded, _)) => Ok(encoded),
+            None => self.require_absent(index, level, lengths).and_then(|()| self.charge(write(None))),
+        }
+    }
+
+    /// The promise for an entry, or `None` only if the log has not reached it.
+    pub async fn promise_or_absent(&self, at: At) -> Result<Option<Promise>, RpcError> {
+        let lengths = self.await_lengths(at).await?;
+        match self.await_promise(At { timeout_ms: 0, ..at }).await? {
+            None => self.require_absent(at.index, at.level, lengths).map(|()| None),
+            promise => Ok(promise),
+        }
+    }
+
+    /// Null would say that the log ends before the entry. That is false of one that it had `before` a read, and still has.
+    fn require_absent(&self, index: u64, level: Level, before: Lengths) -> Result<(), RpcError> {
+        if index >= before.at(level).min(self.lengths().at(level)) {
+            return Ok(());
+        }
+        let why = format!("this node cannot read entry {index}, and the ledger does not give it; ask another node");
+        Err(RpcError::new(Cause::LedgerUnavailable, why))
     }
 }
 

@@ -1,7 +1,14 @@
 //! What all connections share.
 
-use std::{io, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    num::NonZero,
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
 
+use tidewater_client::wire::LedgerState;
 use tidewater_rules::{ChainId, Refusal, Transaction};
 use tidewater_store::Log;
 use tokio::sync::{Semaphore, oneshot};
@@ -35,6 +42,8 @@ pub(crate) struct Server {
     pub quotas: Quotas,
     pub connections: Connections,
     pub messages: Arc<KeptMessages>,
+    /// As the ledger last gave them. Thousands of claims can come within one block.
+    pub penalties: Mutex<Option<Arc<LedgerState>>>,
     pub metrics: Metrics,
     pub stall: Duration,
     ledger_readers: Semaphore,
@@ -75,6 +84,7 @@ impl Server {
             connections: Connections::new(stall),
             quotas: Quotas::new(limits),
             messages,
+            penalties: Mutex::default(),
             metrics: Metrics::default(),
             ledger_readers: Semaphore::new(READERS),
             disk_readers: Arc::new(Semaphore::new(readers)),

@@ -25,10 +25,12 @@ use crate::{
     Error,
     address::{Address, Connector, root_cause},
     allowance::Allowance,
-    wire::{At, Cause, Conviction, Evidence, Lengths, Page, Report, RpcError, Status},
+    wire::{At, Cause, Conviction, Evidence, Lengths, Messages, MessagesFrom, Page, Report, RpcError, Status},
 };
 
 pub(crate) const MAX_RESPONSE_BYTES: usize = 64 * 1024 * 1024;
+/// A block's messages take 0.6 MB as JSON. Nodes fetch them from each other, and must not hold much more for a liar.
+const MAX_MESSAGES_BYTES: usize = 1 << 20;
 /// How long a call that waits for nothing may take.
 pub(crate) const CALL_TIME: Duration = Duration::from_secs(5);
 /// Shorter than the time after which a node closes an idle connection.
@@ -72,6 +74,7 @@ pub struct Rpc {
     pub(crate) allowance: Allowance,
     /// How many bytes it has sent in all.
     pub(crate) received: Arc<AtomicUsize>,
+    max_response_bytes: usize,
     http: legacy::Client<Connector, Full<Bytes>>,
 }
 
@@ -85,6 +88,7 @@ impl Rpc {
             address,
             allowance: Allowance::default(),
             received: Arc::default(),
+            max_response_bytes: MAX_RESPONSE_BYTES,
         })
     }
 
@@ -224,6 +228,11 @@ impl Rpc {
         Ok((status, body.ok_or_else(|| self.too_slow())??))
     }
 
+    /// The messages of the block that has queued the one asked for.
+    pub async fn messages(&self, asked: MessagesFrom) -> Result<Option<Messages>, Error> {
+        Rpc { max_response_bytes: MAX_MESSAGES_BYTES, ..self.clone() }.download("tw_messages", asked, CALL_TIME).await
+    }
+
     /// Hands evidence to the node, which answers with a proof if it sees a contradiction at once.
     pub async fn report(&self, evidence: Evidence) -> Result<Option<Conviction>, Error> {
         self.call("tw_report", Report { evidence }).await
@@ -268,7 +277,7 @@ impl Rpc {
     }
 
     async fn receive(&self, body: Incoming) -> Result<Vec<u8>, Error> {
-        let (mut body, mut all) = (Limited::new(body, MAX_RESPONSE_BYTES), Vec::new());
+        let (mut body, mut all) = (Limited::new(body, self.max_response_bytes), Vec::new());
         while let Some(frame) = timeout(CALL_TIME, body.frame()).await.map_err(|_| self.silent(CALL_TIME))? {
             if let Some(bytes) = frame.map_err(|error| self.no_answer(error))?.data_ref() {
                 self.received.fetch_add(bytes.len(), Relaxed);

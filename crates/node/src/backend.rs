@@ -149,6 +149,16 @@ impl Backend for NodeBackend {
         self.settler.head()
     }
 
+    fn gateway_apis(&self) -> Vec<String> {
+        let (schedule, me) = (self.schedule(), self.core.shared.me);
+        let members = schedule.epochs().next_back().into_iter().flat_map(|epoch| &epoch.members);
+        let mut urls = Vec::from_iter(members.filter(|member| member.key != me).map(|member| member.api.clone()));
+        // Nodes begin at different gateways.
+        let first = usize::from(me.0[0]) % urls.len().max(1);
+        urls.rotate_left(first);
+        urls
+    }
+
     fn registration(&self) -> Option<Registration> {
         self.registration.get()
     }

@@ -165,3 +165,23 @@ async fn a_prompt_claim_is_paid_promptly_beside_an_earlier_slashing() {
     holder.pass_blocks(3);
     assert!(matches!(holder.fate().await, Fate::Paid { amount, .. } if amount == new_chain().stake / 100));
 }
+
+#[tokio::test]
+async fn a_late_claim_is_taken_though_the_search_for_proofs_fails() {
+    let mut holder = Holder::new();
+    holder.slash_leader();
+    holder.pass_blocks(3);
+    holder.world.quirks.lock().unwrap().gives_no_stretch = true;
+    assert!(holder.claim().await && holder.world.quirks.lock().unwrap().stretches == 1);
+    holder.pass_blocks(1);
+    assert!(matches!(holder.fate().await, Fate::Claimed { .. }));
+}
+
+#[tokio::test]
+async fn the_claims_within_one_block_share_a_query() {
+    let holder = Holder::new();
+    for _ in 0..3 {
+        holder.claim().await;
+    }
+    assert_eq!(holder.world.quirks.lock().unwrap().queries, 1);
+}

@@ -45,7 +45,7 @@ pub fn examples(world: &World) -> Vec<Value> {
         call("tw_schedule", json!({ "slot": 6, "count": 4 })),
         call("tw_epoch", json!({ "slot": 8 })),
         call("tw_block", json!({ "height": 1 })),
-        call("tw_messages", json!({ "number": 0, "height": 1 })),
+        call("tw_messages", json!({ "number": 0, "height": 1, "direct": true })),
         call("tw_ledger", json!({ "query": { "first": "totals", "last": { "account": user().public() } } })),
         call("tw_fate", json!({ "promise": lost })),
         call("tw_report", json!({ "evidence": { "promise": lost } })),

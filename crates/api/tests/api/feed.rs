@@ -6,7 +6,10 @@ use axum::{Router, extract::RawQuery, routing};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tidewater_api::Limits;
-use tidewater_client::{Client, Cursor, Error, Event, Feed, FeedOptions, Rpc, wire::FeedPage};
+use tidewater_client::{
+    Client, Cursor, Error, Event, Feed, FeedOptions, Rpc,
+    wire::{Cause, FeedPage, RpcError},
+};
 use tidewater_inbox::{Action, Request};
 use tidewater_rules::*;
 use tokio::{
@@ -17,7 +20,7 @@ use tokio::{
 
 use crate::{
     node::Node,
-    world::{World, gateway_key, genesis, open_store, user},
+    world::{Quirks, World, gateway_key, genesis, open_store, user},
 };
 
 type Events = Vec<(Cursor, Event)>;
@@ -375,6 +378,72 @@ async fn a_node_that_starts_late_finds_a_message_from_a_height_beyond_the_last_b
     let ask = async |number: u64| late.rpc().call::<Value>("tw_messages", json!([number, 1_000])).await.unwrap();
     assert_eq!(ask(0).await["messages"][0]["number"], 0);
     assert_eq!(ask(chain.queued).await, Value::Null);
+}
+
+#[tokio::test]
+async fn a_message_is_found_though_the_ledger_passes_the_height_during_the_search() {
+    let chain = Chain::usual();
+    for (number, found) in [(2, json!(2)), (3, Value::Null)] {
+        chain.world.quirks.lock().unwrap().unsealed = Some(2);
+        let answer: Value = chain.node.rpc().call("tw_messages", json!([number, 2])).await.unwrap();
+        assert_eq!(answer["block"]["value"]["height"], found);
+    }
+}
+
+#[tokio::test]
+async fn an_entry_that_neither_the_node_nor_the_ledger_can_read_is_not_called_absent() {
+    let chain = Chain::new();
+    chain.save(1, 2);
+    let (writer, log, _folder) = open_store(&chain.world.chain);
+    writer.start_from(chain.world.finalize()).unwrap();
+    let node = Node::with(&chain.world, log, Limits::default());
+    for method in ["tw_read", "tw_promise"] {
+        let ask = async |index: u64| node.rpc().call::<Value>(method, json!({ "index": index })).await;
+        assert!(ask(1).await.is_err() && ask(2).await.unwrap().is_null(), "{method}");
+    }
+}
+
+/// A gateway that knows no `direct`, and gives the answers of `node` after `change`.
+async fn older_gateway(node: &Node, change: fn(&mut Value)) -> String {
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.rpc());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = async move |body: String| {
+        let params = serde_json::from_str::<Value>(&body).unwrap()["params"].take();
+        if params.get("direct").is_some() {
+            return json!({ "id": 1, "error": RpcError::new(Cause::InvalidParams, "unknown field") }).to_string();
+        }
+        let mut result = node.call("tw_messages", params).await.unwrap();
+        change(&mut result);
+        json!({ "id": 1, "result": result }).to_string()
+    };
+    tokio::spawn(axum::serve(listener, Router::new().route("/", routing::post(answer))).into_future());
+    url
+}
+
+#[tokio::test]
+async fn a_node_without_the_ledger_has_the_whole_feed_from_an_honest_gateway_among_liars() {
+    let (chain, apart) = (Chain::usual(), Chain::new());
+    let node = Node::with(&apart.world, chain.world.log.clone(), Limits::default());
+    let gateway_apis = vec![
+        older_gateway(&chain.node, |found| *found = Value::Null).await,
+        older_gateway(&chain.node, |found| found["messages"][0]["amount"] = 99.into()).await,
+        // It has no ledger either.
+        apart.node.url.clone(),
+        older_gateway(&chain.node, |_| {}).await,
+    ];
+    *apart.world.quirks.lock().unwrap() = Quirks { gives_no_block: true, gateway_apis, ..Quirks::default() };
+
+    let (mut feed, mut events) = (chain.client(&[&node.url]).feed(FeedOptions::default()), Events::new());
+    let history = chain.history().await;
+    let read_all = async {
+        while standing(&events).last() != history.last() {
+            // On a loaded machine, a search can outlast the call that began it.
+            events.extend(next(&mut feed).await);
+        }
+    };
+    timeout(PATIENCE, read_all).await.expect("the feed has stopped");
+    assert_eq!(standing(&events), history);
+    assert!(node.rpc().call::<Value>("tw_messages", json!([chain.queued, 1_000])).await.is_err());
 }
 
 /// A line to `node` that needs six seconds for a block's messages.

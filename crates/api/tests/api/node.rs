@@ -150,6 +150,10 @@ impl Backend for StandIn {
         &*self.world
     }
 
+    fn gateway_apis(&self) -> Vec<String> {
+        self.world.quirks.lock().unwrap().gateway_apis.clone()
+    }
+
     fn report_header(&self, _: SignedHeader) {}
 
     fn report_offence(&self, offence: Arc<Offence>) {

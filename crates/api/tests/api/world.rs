@@ -71,6 +71,23 @@ struct Inner {
     messages: Vec<QueuedMessage>,
 }
 
+#[derive(Default)]
+pub struct Quirks {
+    /// It says once that it has no block at this height, as if that were sealed a moment later.
+    pub unsealed: Option<u64>,
+    pub gives_no_block: bool,
+    pub gives_no_stretch: bool,
+    /// Whom its nodes ask in its place.
+    pub gateway_apis: Vec<String>,
+    /// How many queries and stretches it was asked for.
+    pub queries: usize,
+    pub stretches: usize,
+}
+
+fn unavailable() -> RpcError {
+    RpcError::new(Cause::LedgerUnavailable, "no replica gives it")
+}
+
 pub struct World {
     pub chain: ChainId,
     pub log: Log,
@@ -84,6 +101,8 @@ pub struct World {
     pub arms_are_forgotten: Mutex<bool>,
     /// Whether their journal has the fragment that a takeover passes over.
     pub is_witness: Mutex<bool>,
+    /// How it behaves as a ledger.
+    pub quirks: Mutex<Quirks>,
     writer: Writer,
     inner: Mutex<Inner>,
     _folder: TempDir,
@@ -119,6 +138,7 @@ impl World {
             outage,
             arms_are_forgotten,
             is_witness,
+            quirks: Mutex::default(),
             writer,
             inner: Mutex::new(inner),
             _folder,
@@ -295,6 +315,12 @@ impl World {
 #[async_trait]
 impl Ledger for World {
     async fn block(&self, height: Option<u64>) -> Result<Option<Arc<SignedBlock>>, RpcError> {
+        if self.quirks.lock().unwrap().gives_no_block {
+            return Err(unavailable());
+        }
+        if self.quirks.lock().unwrap().unsealed.take_if(|unsealed| Some(*unsealed) == height).is_some() {
+            return Ok(None);
+        }
         let blocks = &self.inner.lock().unwrap().blocks;
         Ok(blocks.iter().rfind(|block| height.is_none_or(|height| height == block.value.height)).cloned())
     }
@@ -305,6 +331,7 @@ impl Ledger for World {
 
     async fn query(&self, query: Query) -> Result<LedgerState, RpcError> {
         drop(self.outage.read().await);
+        self.quirks.lock().unwrap().queries += 1;
         let inner = self.inner.lock().unwrap();
         let state = inner.blocks.last().cloned().zip(inner.state.answer(&query));
         state.map(|(block, answer)| LedgerState { block, answer }).ok_or(RpcError::new(Cause::NoBlockYet, "no block"))
@@ -337,6 +364,10 @@ impl Ledger for World {
     }
 
     async fn stretch(&self, from: Position, max_bytes: usize) -> Result<Option<Stretch>, RpcError> {
+        self.quirks.lock().unwrap().stretches += 1;
+        if self.quirks.lock().unwrap().gives_no_stretch {
+            return Err(unavailable());
+        }
         Ok(self.log.stretch(from.max(Position { slot: Slot(1), sequence: 0 }), max_bytes, Level::Settled).ok())
     }
 }

@@ -15,8 +15,7 @@ use super::{
 };
 use crate::{
     Client, Error, Rpc,
-    rpc::CALL_TIME,
-    wire::{FeedPage, FeedRead, Messages, MessagesFrom},
+    wire::{FeedPage, FeedRead, MessagesFrom},
 };
 
 /// No log gets this far, so a read from here brings only a checkpoint and a block.
@@ -138,10 +137,9 @@ impl Reader {
             self.track.begin(&part.fragment, &answer)?;
             while let Some(number) = self.track.due_message() {
                 self.flush().await;
-                let asked = MessagesFrom { number, height: part.fragment.ledger_height };
+                let asked = MessagesFrom { number, height: part.fragment.ledger_height, direct: false };
                 let withheld = || node.no_answer(format!("it withholds the ledger's message {number}"));
-                let queued =
-                    node.download::<Option<Messages>>("tw_messages", asked, CALL_TIME).await?.ok_or_else(withheld)?;
+                let queued = node.messages(asked).await?.ok_or_else(withheld)?;
                 self.client.verify(&queued).await?;
                 self.track.give_messages(queued.from(number).ok_or_else(withheld)?);
             }

@@ -83,6 +83,9 @@ impl Verify for FeedPage {
 pub struct MessagesFrom {
     pub number: u64,
     pub height: u64,
+    /// The node is to ask no other node. Nodes set it when they ask each other, so that no question goes in a circle.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub direct: bool,
 }
 
 /// All the messages that one block has queued.
