@@ -216,10 +216,7 @@ impl Core {
             Update::Board(board) => shared.give(Input::Board(board)),
             Update::Posted(fragments) => shared.give(Input::Posted(fragments)),
             Update::Damaged { fragment, peer } => shared.ask_for_copy(fragment, peer),
-            Update::Salvaged(segment) => {
-                let bytes = segment.size();
-                shared.admit_own(Message::Log(segment), bytes);
-            }
+            Update::Salvaged(run) => shared.give(Input::Settled(run.segment)),
             Update::StartFrom(checkpoint) => shared.protocol.give(Command::StartFrom(checkpoint)),
             Update::Offence(offence) => {
                 let checked = check(&shared.schedule(), &shared.me, vec![(shared.me, Message::Offence(offence))]);

@@ -1,6 +1,10 @@
 //! Reading the ledger's board while the chain waits, and bringing it what the node holds.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
@@ -75,9 +79,18 @@ impl Tasks<'_> {
         if let Some(newer) = self.shared.client.board_after(board.version, self.shared.config.gateway).await? {
             *board = Arc::new(newer);
         }
+        self.board.send_replace(Some(board.clone()));
+        let has_salvaged = self.has_salvaged.load(SeqCst);
         self.send(Update::Board(board.clone())).await;
         sleep(ANSWER_WAIT).await;
-        Ok(std::mem::take(&mut *self.shared.errands.lock()))
+        let mut errands = std::mem::take(&mut *self.shared.errands.lock());
+        // A halt says that the board has the node's log, and more of that may lie in files that are still being read.
+        for errand in errands.iter_mut().filter(|_| !has_salvaged) {
+            if let Errand::Post(posts) = errand {
+                posts.retain(|post| !matches!(post, Post::Halt { .. }));
+            }
+        }
+        Ok(errands)
     }
 
     /// Says whether anything has moved.

@@ -18,7 +18,7 @@ mod time;
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -30,7 +30,7 @@ use tidewater_rules::{
     Block, Board, Certificate, Errand, Fragment, FragmentId, GatewayId, Genesis, Offence, Position, PublicKey,
     Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, Slot,
 };
-use tidewater_store::{Disk, Log};
+use tidewater_store::{Disk, Log, Salvaged};
 use tokio::{
     sync::{Notify, mpsc, watch},
     time::{Instant, timeout},
@@ -72,7 +72,7 @@ pub struct Config {
     pub settings: Settings,
 }
 
-/// What the node has to act on, in this order. All but [`Update::Salvaged`] has been verified.
+/// What the node has to act on, in this order. All of it has been verified.
 #[derive(Debug)]
 pub enum Update {
     /// It names the slashed gateways too, and comes before anything that needs its new epochs.
@@ -94,8 +94,8 @@ pub enum Update {
     Posted(Vec<Arc<Fragment>>),
     /// The node should ask `peer` for this fragment, and give the answer to [`Log::offer_copy`].
     Damaged { fragment: FragmentId, peer: PublicKey },
-    /// Part of what a start has cut off the journal. The node treats it as it would a peer's.
-    Salvaged(Segment),
+    /// Part of what a start has cut off the journal.
+    Salvaged(Salvaged),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -189,6 +189,10 @@ struct Tasks<'a> {
     shared: &'a Shared,
     log: Log,
     updates: mpsc::Sender<Update>,
+    /// As it was last read.
+    board: watch::Sender<Option<Arc<Board>>>,
+    /// The node has been offered what a start had cut off its journal, if anything.
+    has_salvaged: AtomicBool,
 }
 
 impl Tasks<'_> {
@@ -329,7 +333,7 @@ impl Settler {
 
     /// Runs until it is dropped or `updates` is closed. A full channel holds it up.
     pub async fn run(self, log: Log, updates: mpsc::Sender<Update>) {
-        let tasks = Tasks { shared: &self.0, log, updates };
+        let tasks = Tasks { shared: &self.0, log, updates, board: Default::default(), has_salvaged: false.into() };
         tokio::select! {
             () = tasks.updates.closed() => {}
             () = tasks.follow() => {}

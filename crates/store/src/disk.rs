@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, OpenOptions},
     io,
-    ops::{Deref, DerefMut},
+    ops::{Deref, DerefMut, Range},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -66,6 +66,8 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Sets room aside beyond the end of a small file, if the file system can.
     fn reserve(&self);
+    /// Frees the whole blocks within `bytes`, if the file system can. They then read as zeros.
+    fn discard(&self, bytes: Range<u64>);
     fn identity(&self) -> io::Result<Identity>;
 
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -279,6 +281,18 @@ impl DiskFile for OsFile {
     fn reserve(&self) {
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, RESERVE_BYTES);
+    }
+
+    fn discard(&self, bytes: Range<u64>) {
+        let start = bytes.start.next_multiple_of(BLOCK_BYTES as u64);
+        let length = (bytes.end - bytes.end % BLOCK_BYTES as u64).saturating_sub(start);
+        if length > 0 {
+            #[cfg(target_os = "linux")]
+            {
+                use rustix::fs::{FallocateFlags, fallocate};
+                _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE, start, length);
+            }
+        }
     }
 
     fn identity(&self) -> io::Result<Identity> {

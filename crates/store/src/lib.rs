@@ -52,7 +52,7 @@ pub use crate::{
     log::{Log, Share},
     moving::TenureFile,
     runs::runs_note_of,
-    salvage::Salvage,
+    salvage::{Salvage, Salvaged},
     stretch::{Ends, Stretch},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };

@@ -85,6 +85,10 @@ impl DiskFile for CountingFile {
         self.file.reserve();
     }
 
+    fn discard(&self, bytes: std::ops::Range<u64>) {
+        self.file.discard(bytes);
+    }
+
     fn identity(&self) -> io::Result<Identity> {
         self.file.identity()
     }

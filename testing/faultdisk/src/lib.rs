@@ -305,6 +305,12 @@ impl DiskFile for FaultFile {
         self.file.reserve();
     }
 
+    fn discard(&self, bytes: Range<u64>) {
+        if self.switches.change().is_ok() {
+            self.file.discard(bytes);
+        }
+    }
+
     fn identity(&self) -> io::Result<Identity> {
         self.file.identity()
     }

@@ -66,3 +66,46 @@ async fn a_node_reads_the_board_and_gives_notice_while_an_upload_is_under_way() 
     })
     .await;
 }
+
+/// The follower has three batches behind a damaged one. The ledger has taken the log past the second on another branch.
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_salvaged_that_the_ledger_has_passed_over() {
+    use std::os::unix::fs::FileExt;
+
+    let mut cluster = Cluster::plan(1, 10, |_| {}).started().await;
+    let (chain, dir) = (cluster.genesis.chain(), folder(&cluster, 20));
+    let common = cluster.chain.small(Slot(1));
+    let (fork, dropped) = (cluster.chain.tip, cluster.chain.small(Slot(2)));
+    cluster.chain.tip = fork;
+    let (settled, last) = (cluster.chain.small(Slot(3)), cluster.chain.small(Slot(4)));
+    let order = StallRequest::sign_off(&chain, &key(0), Slot(2), 0);
+    cluster.client.submit(&Request::Stall(order)).await.unwrap();
+    for batch in [&common, &settled] {
+        cluster.chain.post(&cluster.client, batch).await;
+    }
+
+    let owner = Owner { chain, key: key(20).public() };
+    let open = || Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
+    let (writer, ..) = open();
+    [&common, &dropped, &last].into_iter().for_each(|batch| append(&writer, batch));
+    drop(writer);
+    let mut paths = std::fs::read_dir(&dir).unwrap().map(|file| file.unwrap().path());
+    let path = paths.find(|path| path.extension() == Some("log".as_ref())).unwrap();
+    let signature = common.fragments[0].header().signature.0;
+    let at = std::fs::read(&path).unwrap().windows(64).position(|bytes| bytes == signature).unwrap();
+    std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[!signature[0]], at as u64).unwrap();
+
+    let ((_writer, log, _), (sender, mut updates), mut tasks) = (open(), mpsc::channel(1), JoinSet::new());
+    tasks.spawn(settler(&cluster, 20, &dir, Settings::default()).run(log, sender));
+    within(async {
+        loop {
+            let Update::Salvaged(run) = updates.recv().await.unwrap() else { continue };
+            assert!(run.segment.certificates.iter().all(|found| found.header.slot == Slot(4)), "{run:?}");
+            assert!(run.segment.fragments.iter().all(|found| found.header().slot == Slot(4)), "{run:?}");
+            if run.segment.fragments.len() == last.fragments.len() {
+                break;
+            }
+        }
+    })
+    .await;
+}

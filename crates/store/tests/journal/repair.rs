@@ -1,12 +1,12 @@
 //! Damage to what has not settled.
 
 use std::{
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     time::{Duration, Instant},
 };
 
 use borsh::BorshSerialize;
-use tidewater_rules::{FragmentId, encode};
+use tidewater_rules::{Fragment, FragmentId, encode};
 use tidewater_store::BLOCK_BYTES;
 
 use super::*;
@@ -100,12 +100,81 @@ fn a_start_that_cuts_the_journal_keeps_every_whole_record_behind_the_damage() {
         let (rig, recovered) = Rig::open_on(dir.path(), &uncached(), disk);
         assert!(recovered.votes.is_none() && rig.lengths()[0] <= model.log[33].header().first_index);
 
-        let salvage = rig.log.salvage().unwrap().unwrap();
+        let salvage = rig.log.salvage().unwrap();
         let (segments, end) = salvage.read_after(model.header(33).position(), usize::MAX);
-        let runs = segments.iter().map(|run| Vec::from_iter(run.fragments.iter().map(|fragment| fragment.id())));
+        let runs =
+            segments.iter().map(|run| Vec::from_iter(run.segment.fragments.iter().map(|fragment| fragment.id())));
         assert_eq!(Vec::from_iter(runs), [ids(&model, 35..47), ids(&model, 48..60)], "{is_full}");
-        assert_eq!((end, segments[1].certificates.last()), (salvage.end(), Some(&model.checkpoint)));
+        assert_eq!((end, segments[1].segment.certificates.last()), (salvage.end(), Some(&model.checkpoint)));
         salvage.delete().unwrap();
-        assert!(rig.log.salvage().unwrap().is_none());
+        assert!(rig.log.salvage().unwrap().is_empty());
     }
+}
+
+fn salvaged_receipts(rig: &Rig) -> Vec<FragmentId> {
+    let mut ids =
+        Vec::from_iter(rig.log.salvage().unwrap().read_end(usize::MAX).into_iter().flat_map(|run| run.witnessed));
+    ids.dedup();
+    ids
+}
+
+/// Adds a fragment with the node's receipt and no certificate.
+fn witness_one_more(rig: &Rig, model: &mut Model) -> Arc<Fragment> {
+    let tail = fragment(&mut StdRng::seed_from_u64(1), &model.header(60), Slot(61), 9);
+    rig.apply(model, Step::Record(Record::Fragment(tail.clone())));
+    rig.apply(model, Step::Record(Record::Witnessed(tail.id())));
+    tail
+}
+
+#[test]
+fn a_receipt_behind_the_damage_is_salvaged_also_from_an_earlier_run() {
+    for restarts in 0..2 {
+        let (dir, rig, mut model) = unsettled();
+        let tail = witness_one_more(&rig, &mut model);
+        drop(rig);
+        (0..restarts).for_each(|_| drop(Rig::open(dir.path(), &uncached())));
+        harm(&dir, &model.log[47], 100);
+        assert_eq!(salvaged_receipts(&Rig::open(dir.path(), &uncached()).0), [tail.id()]);
+    }
+}
+
+#[test]
+fn what_was_cut_off_gives_back_its_room_as_the_journal_syncs_it_again() {
+    let (dir, rig, mut model, mut rng) = filled(&Options::default(), 0);
+    let mut pairs = Vec::new();
+    for n in 0..20 {
+        let new = fragment(&mut rng, &model.header(n), Slot(1 + n as u64), 200);
+        pairs.push([Record::Fragment(new.clone()), Record::Certificate(certificate(VoteKind::Checkpoint, &new))]);
+        pairs[n].iter().for_each(|record| rig.apply(&mut model, Step::Record(record.clone())));
+    }
+    drop(rig);
+    harm(&dir, &model.log[0], 100);
+    let disk = tidewater_faultdisk::FaultDisk::new();
+    let (rig, _) = Rig::open_on(dir.path(), &Options::default(), disk.clone());
+    let room = || files(&dir, "cut").iter().map(|path| path.metadata().unwrap().blocks()).sum::<u64>();
+    let (mut salvage, whole) = (rig.log.salvage().unwrap(), room());
+
+    disk.set_full(true);
+    pairs[..15].iter().flatten().for_each(|record| rig.writer.append(record.clone()));
+    assert_eq!(rig.log.checkpoint().position(), model.log[14].id().position);
+    salvage.release_through(rig.log.synced_checkpoint()).unwrap();
+    assert!(room() > whole * 3 / 4, "nothing is on disk again yet");
+
+    disk.set_full(false);
+    let release_through = |salvage: &mut tidewater_store::Salvage, last: usize| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while rig.log.synced_checkpoint() < model.log[last].id().position {
+            assert!(Instant::now() < deadline, "the journal is not synced");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        salvage.release_through(rig.log.synced_checkpoint()).unwrap();
+    };
+    release_through(&mut salvage, 14);
+    assert!(room() < whole / 3, "{} of {whole}", room());
+    let (runs, _) = rig.log.salvage().unwrap().read_after(model.log[14].id().position, usize::MAX);
+    assert_eq!(Vec::from_iter(runs[0].segment.fragments.iter().map(|fragment| fragment.id())), ids(&model, 15..20));
+
+    pairs[15..].iter().flatten().for_each(|record| rig.writer.append(record.clone()));
+    release_through(&mut salvage, 19);
+    assert!(salvage.is_empty() && files(&dir, "cut").is_empty());
 }
