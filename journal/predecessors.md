@@ -39,7 +39,7 @@ only behind its predecessor, or with that saved. All others wait in `gateway/suc
 | An appeal brings a successor | It is taken up only with its predecessor saved. |
 | A restart | The replay already covers 33 slots, and a predecessor that still counts is at most 32 back. |
 
-A waiting successor does not hold up its connection. Otherwise one user behind a proxy could stall all the others.
+A waiting successor did not hold up its connection, so that one user behind a proxy could not stall the others. That broke the order, and [has changed](where-successors-wait.md).
 
 My first look-up worked out the predecessor's index, from a length that trails the ids while a fragment is being filed. The unit tests had chains of two and passed.
 On real processes with overflow checks, witnesses panicked at the first chain of three.

@@ -27,7 +27,9 @@ fn main() {
         for sent in (0..COUNT as u32).step_by(together) {
             sleep((sent * GAP).saturating_sub(start.elapsed()));
             let (ticket, client) = (began.elapsed().as_nanos() as u64, Client::Trusted(0));
-            admission.offer(vec![Submission { ticket, client, transaction: transaction.clone() }; together]).unwrap();
+            admission
+                .offer(vec![Submission { ticket, client, connection: 0, transaction: transaction.clone() }; together])
+                .unwrap();
         }
         let waits = verdicts.iter().flat_map(|(at, all)| {
             all.into_iter().map(move |(submission, verdict)| {

@@ -62,7 +62,7 @@ pub(crate) struct Peer {
     pub quota: Arc<Quota>,
     pub connection: Arc<Connection>,
     /// The connection's own number as a client.
-    number: u64,
+    pub number: u64,
 }
 
 impl Peer {

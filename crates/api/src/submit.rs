@@ -50,7 +50,10 @@ impl Server {
         let mut passed = Vec::with_capacity(count);
         for (place, (ticket, (transaction, verdict))) in checked.enumerate() {
             match verdict {
-                Ok(()) => passed.push(Submission { ticket, client: peer_at(place).client(), transaction }),
+                Ok(()) => {
+                    let peer = peer_at(place);
+                    passed.push(Submission { ticket, client: peer.client(), connection: peer.number, transaction });
+                }
                 Err(refusal) => refused.push((place, refusal)),
             }
         }

@@ -31,6 +31,8 @@ pub enum Client {
 pub struct Submission {
     pub ticket: Ticket,
     pub client: Client,
+    /// Which of the client's connections it came on. A successor that waits for its predecessor holds up only that one.
+    pub connection: u64,
     pub transaction: Transaction,
 }
 

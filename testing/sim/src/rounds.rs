@@ -79,8 +79,12 @@ impl World<'_> {
             answer: None,
             answered_at: 0,
         }));
-        let submit =
-            |(ticket, transaction)| tidewater_protocol::Submission { ticket, client: Client::Trusted(0), transaction };
+        let submit = |(ticket, transaction)| tidewater_protocol::Submission {
+            ticket,
+            client: Client::Trusted(0),
+            connection: 0,
+            transaction,
+        };
         self.happen(Happening::Input(index, Input::Submit(tickets.into_iter().map(submit).collect()).into()));
     }
 

@@ -16,6 +16,8 @@ use crate::{
 const MS: u64 = SECOND / 1_000;
 /// What a step may take beyond its legs: a sync, and a wait for the next flush or cut.
 const SLACK: u64 = 8 * MS;
+/// Half a second, and the time until the gateway next looks.
+const PREDECESSOR_WAIT: u64 = 550 * MS;
 /// Checkpoints come once a second, and their votes are spread over a third of that.
 const FINAL_WITHIN: u64 = 2 * SECOND;
 /// An idle leader signs 80. One that has stopped batching signs thousands.
@@ -86,8 +88,14 @@ impl World<'_> {
         let mut sent: HashMap<Hash, usize> = HashMap::default();
         self.oracle.submissions.iter().for_each(|each| *sent.entry(each.transaction.id()).or_default() += 1);
         let (mut found, may_have_waited) = (Vec::new(), self.may_have_waited());
+        // A successor that waits for its predecessor holds up its connection until it is answered, and no longer than its wait.
+        let mut held_up_until: HashMap<(usize, u32), u64> = HashMap::default();
         for (ticket, submission) in self.oracle.submissions.iter().enumerate() {
             let id = submission.transaction.id();
+            let free_at = held_up_until.entry(submission.connection).or_default();
+            if may_have_waited.contains(&id) && submission.answer.is_some() {
+                *free_at = submission.answered_at.min(submission.at + PREDECESSOR_WAIT).max(*free_at);
+            }
             let (Some(Answer::Saved(..)), Some(fragment)) = (&submission.answer, fragment_of.get(&id)) else {
                 continue;
             };
@@ -100,7 +108,7 @@ impl World<'_> {
                 continue;
             }
             let saved_at = self.oracle.receipts.saved_at(fragment).unwrap_or(submission.answered_at);
-            let to_save = saved_at.saturating_sub(submission.at);
+            let to_save = saved_at.saturating_sub(submission.at.max(*free_at));
             let to_answer = submission.answered_at.saturating_sub(saved_at);
             if to_save > 6 * self.plan.leg() + 4 * SLACK || to_answer > 2 * self.plan.leg() + SLACK {
                 let (to_save_ms, to_answer_ms) = (to_save / MS, to_answer / MS);

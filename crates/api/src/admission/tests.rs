@@ -52,8 +52,11 @@ impl Rig {
 
     fn offer(&self, client: u64, tickets: std::ops::Range<u64>) -> Result<(), Refusal> {
         let (client, transaction) = (Client::Trusted(client), &self.transaction);
-        self.admission
-            .offer(tickets.map(|ticket| Submission { ticket, client, transaction: transaction.clone() }).collect())
+        self.admission.offer(
+            tickets
+                .map(|ticket| Submission { ticket, client, connection: 0, transaction: transaction.clone() })
+                .collect(),
+        )
     }
 }
 

@@ -1,11 +1,12 @@
 //! Which submissions a gateway takes.
 
+mod holding;
+
 use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::{
     Gateway,
     clients::{Service, Usage, Windows},
-    successors::{Limit, Successor},
 };
 use crate::{
     Client, Output, Placed, Span, Submission,
@@ -14,8 +15,6 @@ use crate::{
 
 /// With no new saved fragment for this long, the log stands still.
 const STALLED: Span = Span::from_ms(80);
-/// How long a new successor waits for its predecessor. A client leaves a gateway after a second, and should learn why by then.
-const PREDECESSOR_WAIT: Span = Span::from_ms(500);
 /// The last of this many parts of the backlog's limit is kept for small senders.
 const BACKLOG_PARTS: u64 = 8;
 /// Those that an earlier process has answered.
@@ -46,117 +45,15 @@ impl Gateway {
         self.release_held(base);
         let (conditions, nothing) = (self.conditions(base), Usage::default());
         for submission in submissions {
-            let Submission { ticket, client, ref transaction } = submission;
+            let Submission { ticket, client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
-                self.join_forwarded(base, submission);
+                self.outbox.join_or_push(&base.ctx, submission);
                 continue;
             }
             match self.judge(base, &conditions, client, transaction, &nothing) {
-                Verdict::Take => {
-                    self.submit(base, submission);
-                    self.release_successors(base);
-                }
+                Verdict::Take => self.take(base, submission),
                 Verdict::Found(index) => self.answer_found(base, submission, index),
                 Verdict::Refuse(refusal) => base.ctx.outputs().push(Output::Refused { ticket, refusal }),
-            }
-        }
-    }
-
-    /// Lets held submissions go as far as the credit covers them. One may have been saved or have expired meanwhile.
-    pub(super) fn release_held(&mut self, base: &mut Base) {
-        if base.ctx.since(base.chain.progress_at) >= STALLED {
-            self.stalled_at = base.ctx.now;
-        }
-        self.refuse_overdue(base);
-        self.review_successors(base);
-        while let Some(submission) = self.outbox.release_held(&base.ctx) {
-            if let Some(submission) = self.answer_if_decided(base, submission) {
-                self.enqueue(base, submission);
-                self.release_successors(base);
-            }
-        }
-    }
-
-    /// Takes an admitted submission, and holds it until the credit covers it.
-    pub(super) fn submit(&mut self, base: &mut Base, submission: Submission) {
-        if let Some(covered) = self.outbox.hold_unless_covered(&base.ctx, submission) {
-            self.enqueue(base, covered);
-        }
-    }
-
-    /// Queues a submission that the credit covers, unless it has to wait for its predecessor or to share that one's refusal.
-    fn enqueue(&mut self, base: &mut Base, Submission { ticket, client, transaction }: Submission) {
-        let missing =
-            transaction.fields().after().filter(|after| !self.outbox.leads_up_to(*after, &base.chain, &self.seen));
-        let Some(after) = missing else {
-            self.successors.wake(&transaction);
-            return self.outbox.push(&base.ctx, client, Some(ticket), transaction);
-        };
-        if self.refused.contains(&after.id) || !self.successors.has_room_for(client, &transaction) {
-            self.refused.insert(base.ctx.now, &transaction.id());
-            return base.ctx.outputs().push(Output::Refused { ticket, refusal: Refusal::PredecessorMissing });
-        }
-        let limit = Limit::Time(base.ctx.now + PREDECESSOR_WAIT);
-        self.successors.add(after, Successor { ticket: Some(ticket), client, transaction, limit });
-    }
-
-    /// Releases the successors whose predecessors the log has brought, and refuses those that have waited in vain.
-    fn review_successors(&mut self, base: &mut Base) {
-        if !self.successors.is_review_due(base.ctx.now, base.chain.saved_len()) {
-            return;
-        }
-        self.successors.wake_where(|after| self.outbox.leads_up_to(after, &base.chain, &self.seen));
-        self.release_successors(base);
-        for Successor { ticket, client, transaction, .. } in
-            self.successors.take_overdue(base.ctx.now, base.chain.root().position.slot)
-        {
-            let open =
-                ticket.and_then(|ticket| self.answer_if_decided(base, Submission { ticket, client, transaction }));
-            let refuse = |Submission { ticket, .. }| Output::Refused { ticket, refusal: Refusal::PredecessorMissing };
-            base.ctx.outputs().extend(open.map(refuse));
-        }
-    }
-
-    /// Queues the successors that have been woken, and theirs in turn.
-    fn release_successors(&mut self, base: &mut Base) {
-        while let Some((after, successor)) = self.successors.next_woken() {
-            if !self.outbox.leads_up_to(after, &base.chain, &self.seen) {
-                self.successors.add(after, successor);
-                continue;
-            }
-            let Successor { ticket, client, transaction, limit } = successor;
-            let is_open = match ticket {
-                Some(ticket) => self
-                    .answer_if_decided(base, Submission { ticket, client, transaction: transaction.clone() })
-                    .is_some(),
-                None => {
-                    !self.outbox.holds(&transaction.id())
-                        && matches!(self.judge_by_log(base, &transaction), Verdict::Take)
-                }
-            };
-            match (ticket, limit) {
-                (Some(ticket), Limit::Time(_)) if is_open => {
-                    self.submit(base, Submission { ticket, client, transaction })
-                }
-                // One that has been forwarded is not held, since it might then be refused.
-                _ => {
-                    self.successors.wake(&transaction);
-                    if is_open {
-                        self.outbox.push(&base.ctx, client, ticket, transaction);
-                    }
-                }
-            }
-        }
-    }
-
-    /// Refuses what has been held since before a turn that can no longer save it.
-    fn refuse_overdue(&mut self, base: &mut Base) {
-        let trip = self.outbox.credit.trip();
-        let Some(began_at) = self.turn.follow(base.chain.running(), base.chain.progress_at, trip) else { return };
-        for submission in self.outbox.clients.take_held_before(began_at) {
-            if let Some(Submission { ticket, transaction, .. }) = self.answer_if_decided(base, submission) {
-                self.refused.insert(base.ctx.now, &transaction.id());
-                base.ctx.outputs().push(Output::Refused { ticket, refusal: Refusal::Overloaded });
             }
         }
     }
@@ -164,7 +61,7 @@ impl Gateway {
     /// Gives a held submission back, unless its transaction is in flight already or the log decides it.
     fn answer_if_decided(&mut self, base: &mut Base, submission: Submission) -> Option<Submission> {
         if self.outbox.holds(&submission.transaction.id()) {
-            self.join_forwarded(base, submission);
+            self.outbox.join_or_push(&base.ctx, submission);
             return None;
         }
         let ticket = submission.ticket;
@@ -177,7 +74,12 @@ impl Gateway {
     }
 
     /// Its sender gets this gateway's promise, so the gateway must have it ordered again if that loses.
-    fn answer_found(&mut self, base: &mut Base, Submission { ticket, client, transaction }: Submission, index: u64) {
+    fn answer_found(
+        &mut self,
+        base: &mut Base,
+        Submission { ticket, client, transaction, .. }: Submission,
+        index: u64,
+    ) {
         if let Some(holder) = base.chain.unfinal_holder(index) {
             self.outbox.keep_saved(&base.ctx, client, transaction, holder, index);
         }
@@ -193,13 +95,6 @@ impl Gateway {
             }
         }
         self.outbox.recover_each(&base.ctx, &base.chain, &self.seen);
-    }
-
-    /// What is in flight cannot be refused. If it came with an appeal, the submission takes that one's room.
-    fn join_forwarded(&mut self, base: &Base, Submission { ticket, client, transaction }: Submission) {
-        if !self.outbox.join(ticket, &transaction.id()) {
-            self.outbox.push(&base.ctx, client, Some(ticket), transaction);
-        }
     }
 
     /// Takes up another gateway's appeal, for those of its transactions that the running leader is bound to order.

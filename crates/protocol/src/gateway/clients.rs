@@ -4,10 +4,10 @@
 //! (start-time fair queueing). A client within its even share is never held, so it does not wait behind another's bytes.
 //! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for a limited wait.
 
-use std::collections::{BTreeSet, VecDeque, hash_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
 
 use foldhash::HashMap;
-use tidewater_rules::{MAX_PAYLOAD_BYTES, PublicKey, Transaction};
+use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, PublicKey, Transaction};
 
 use super::allowance::{ADDRESS_BYTES_PER_S, Allowances};
 use crate::{Client, Moment, Span, Submission, context::MS};
@@ -130,6 +130,10 @@ pub(super) struct Clients {
     accounts: HashMap<Client, Account>,
     /// The clients that have something held, by their turns. One whose own window is full is out until it has room.
     turns: BTreeSet<(u64, Client)>,
+    /// How often each client has each transaction held.
+    names: BTreeMap<(Predecessor, Client), usize>,
+    /// The clients that must send nothing now, since it would overtake an orphan of theirs.
+    held_up: BTreeSet<Client>,
     /// The turn that was served last.
     turn: u64,
     /// How many clients have something held.
@@ -145,10 +149,27 @@ impl Clients {
     /// Gives their turns back to the addresses that have waited for their rate.
     pub fn follow_time(&mut self, now: Moment) {
         for client in self.allowances.advance(now) {
-            if let Some(account) = self.accounts.get(&client).filter(|account| !account.held.is_empty()) {
-                self.turns.insert((account.turn, client));
-            }
+            self.give_turn(client);
         }
+    }
+
+    fn give_turn(&mut self, client: Client) {
+        if let Some(account) = self.accounts.get(&client).filter(|account| !account.held.is_empty()) {
+            self.turns.insert((account.turn, client));
+        }
+    }
+
+    /// Stops the queues of these clients, and lets all others go on.
+    pub fn hold_up(&mut self, clients: BTreeSet<Client>) {
+        std::mem::replace(&mut self.held_up, clients).into_iter().for_each(|client| self.give_turn(client));
+    }
+
+    pub fn holds(&self, name: Predecessor) -> bool {
+        self.names.range((name, Client::Address(0))..).next().is_some_and(|((held, _), _)| *held == name)
+    }
+
+    pub fn holds_for(&self, client: Client, name: Predecessor) -> bool {
+        self.names.contains_key(&(name, client))
     }
 
     pub fn deadline(&self) -> Moment {
@@ -220,7 +241,9 @@ impl Clients {
 
     /// The last transaction may overhang, or the largest ones would use only half of the window.
     fn has_own_room(&self, client: Client, windows: Windows) -> bool {
-        self.in_flight_of(client) < windows.of(client) && self.allowances.allows(client)
+        self.in_flight_of(client) < windows.of(client)
+            && self.allowances.allows(client)
+            && !self.held_up.contains(&client)
     }
 
     fn fits_common_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
@@ -254,6 +277,7 @@ impl Clients {
         }
         account.waiting.add(&submission.transaction);
         self.waiting.add(&submission.transaction);
+        *self.names.entry(((&submission.transaction).into(), client)).or_default() += 1;
         account.held.push_back((now, submission));
         None
     }
@@ -276,7 +300,7 @@ impl Clients {
             let (_, submission) = account.held.pop_front()?;
             account.turn = self.turn + bytes as u64;
             self.holding -= usize::from(account.held.is_empty());
-            self.end_wait(client, &submission.transaction, 0);
+            self.end_hold(&submission);
             self.allowances.spend(client, bytes);
             return Some(submission);
         }
@@ -295,8 +319,15 @@ impl Clients {
         }
         // The map's order differs from run to run, and the answers' must not.
         taken.sort_by_key(|submission| submission.client);
-        taken.iter().for_each(|submission| self.end_wait(submission.client, &submission.transaction, 0));
+        taken.iter().for_each(|submission| self.end_hold(submission));
         taken
+    }
+
+    fn end_hold(&mut self, Submission { client, transaction, .. }: &Submission) {
+        let key = (transaction.into(), *client);
+        let left = self.names.remove(&key).map_or(0, |count| count - 1);
+        self.names.extend((left > 0).then_some((key, left)));
+        self.end_wait(*client, transaction, 0);
     }
 
     /// A transaction of `client` is in flight from now on.
@@ -307,6 +338,19 @@ impl Clients {
         self.in_flight_bytes += transaction.bytes().len();
         self.adopted_bytes += if is_appeal(client) { transaction.bytes().len() } else { 0 };
         self.waiting.add(transaction);
+    }
+
+    /// One that was in flight goes to no leader for now. It keeps its room, and takes no credit.
+    pub fn parked(&mut self, client: Client, transaction: &Transaction) {
+        let bytes = transaction.bytes().len();
+        self.accounts.entry(client).and_modify(|account| account.in_flight_bytes -= bytes);
+        self.in_flight_bytes -= bytes;
+        self.give_turn(client);
+    }
+
+    /// One that was parked waits no longer.
+    pub fn unparked(&mut self, client: Client, transaction: &Transaction) {
+        self.end_wait(client, transaction, 0);
     }
 
     /// One that was in flight has been saved or refused.

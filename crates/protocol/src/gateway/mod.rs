@@ -286,10 +286,7 @@ impl Gateway {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     for logged in fragments.iter().flat_map(|fragment| self.successors.take_logged(fragment)) {
-                        let id = logged.transaction.id();
-                        if !logged.ticket.map_or(self.outbox.holds(&id), |ticket| self.outbox.join(ticket, &id)) {
-                            self.outbox.push(ctx, logged.client, logged.ticket, logged.transaction);
-                        }
+                        self.outbox.join_or_push(ctx, logged);
                     }
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {
@@ -318,7 +315,7 @@ impl Gateway {
         }
         self.seen.include_log(chain);
         self.outbox.recover(ctx, chain, &self.seen);
-        self.outbox.take_orphans(chain, &self.seen, &mut self.successors);
+        self.outbox.review_orphans(ctx, chain, &self.seen);
         if finalized {
             self.outbox.finalize(ctx, chain.root().position);
         }

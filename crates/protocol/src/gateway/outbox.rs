@@ -18,12 +18,13 @@ use std::{
 
 use foldhash::HashMap;
 use tidewater_rules::{
-    Backing, Certificate, Fragment, FragmentId, Hash, Position, Refusal, SignedHeader, Slot, Transaction, merkle::Tree,
+    Backing, Certificate, Fragment, FragmentId, Hash, Position, Predecessor, Refusal, SignedHeader, Slot, Transaction,
+    merkle::Tree,
 };
 use tidewater_safety::{Chain, Seen};
 
 pub(super) use self::streams::WINDOW_BYTES;
-use self::{appeals::Appeals, streams::Stream};
+use self::{appeals::Appeals, orphans::Orphans, streams::Stream};
 use super::{
     carriage::Carriage,
     clients::{Clients, Windows},
@@ -62,6 +63,8 @@ enum State {
 struct Item {
     transaction: Transaction,
     state: State,
+    /// It waits, but goes to no leader: see [`orphans`].
+    is_parked: bool,
     client: Client,
     submitted_at: Moment,
     forwarded_at: Moment,
@@ -74,7 +77,11 @@ impl Item {
     }
 
     fn needs_leader(&self, running: Slot) -> bool {
-        matches!(self.state, State::Waiting { .. }) && self.transaction.fields().last_slot() >= running
+        self.is_in_flight() && self.transaction.fields().last_slot() >= running
+    }
+
+    fn is_in_flight(&self) -> bool {
+        matches!(self.state, State::Waiting { .. }) && !self.is_parked
     }
 }
 
@@ -137,8 +144,7 @@ pub(super) struct Outbox {
     pub credit: Credit,
     streams: BTreeMap<Slot, Stream>,
     appeals: Appeals,
-    /// Whether a predecessor may have expired or lost since the last look for orphans.
-    may_have_orphans: bool,
+    orphans: Orphans,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: Moment,
@@ -168,7 +174,7 @@ impl Outbox {
             credit: Credit::new(TERMS),
             streams: BTreeMap::new(),
             appeals: Appeals::default(),
-            may_have_orphans: false,
+            orphans: Orphans::default(),
             progress_at: Moment::START,
             save_time: 16 * MS,
             flushed_at: Moment::START,
@@ -189,7 +195,7 @@ impl Outbox {
 
     pub fn follow_slot(&mut self, running: Slot) {
         if std::mem::replace(&mut self.running, running) != running {
-            self.may_have_orphans = true;
+            self.orphans.may_be_new = true;
             let adopted =
                 self.waiting.iter().filter(|(_, offset)| self.queue[(**offset - self.front) as usize].is_adopted());
             for id in adopted.map(|(id, _)| *id).collect::<Vec<Hash>>() {
@@ -274,6 +280,13 @@ impl Outbox {
         self.clients.release(self.open_credit(ctx))
     }
 
+    /// For what is in flight or in the log, and so cannot be refused. If it came with an appeal, the submission takes that one's room.
+    pub fn join_or_push(&mut self, ctx: &Context, Submission { ticket, client, transaction, .. }: Submission) {
+        if !self.join(ticket, &transaction.id()) {
+            self.push(ctx, client, Some(ticket), transaction);
+        }
+    }
+
     pub fn push(&mut self, ctx: &Context, client: Client, ticket: Option<Ticket>, transaction: Transaction) {
         self.carriage.note(ctx.now, transaction.bytes().len());
         let item = self.wait(ctx, self.end(), client, ticket, transaction);
@@ -294,7 +307,14 @@ impl Outbox {
         place.insert((holder, index, transaction.fields().expiry()));
         self.rely_on(holder);
         let state = State::Saved(holder);
-        self.queue.push_back(Item { transaction, state, client, submitted_at: ctx.now, forwarded_at: Moment::START });
+        self.queue.push_back(Item {
+            transaction,
+            state,
+            is_parked: false,
+            client,
+            submitted_at: ctx.now,
+            forwarded_at: Moment::START,
+        });
         self.skip_what_no_leader_needs();
     }
 
@@ -314,7 +334,7 @@ impl Outbox {
         self.first_waiting = self.first_waiting.min(offset);
         self.clients.sent(client, &transaction);
         let state = State::Waiting { ticket, repeats: Vec::new() };
-        Item { transaction, state, client, submitted_at: ctx.now, forwarded_at: Moment::START }
+        Item { transaction, state, is_parked: false, client, submitted_at: ctx.now, forwarded_at: Moment::START }
     }
 
     fn rely_on(&mut self, fragment: FragmentId) {
@@ -327,7 +347,12 @@ impl Outbox {
         let mut tickets = (None, Vec::new());
         if let Some(offset) = self.waiting.remove(id) {
             let item = &mut self.queue[(offset - self.front) as usize];
-            self.clients.resolved(item.client, &item.transaction);
+            if std::mem::take(&mut item.is_parked) {
+                self.orphans.parked.remove(&offset);
+                self.clients.unparked(item.client, &item.transaction);
+            } else {
+                self.clients.resolved(item.client, &item.transaction);
+            }
             if let State::Waiting { ticket, repeats } = std::mem::replace(&mut item.state, state) {
                 self.further_repeats -= repeats.len().saturating_sub(SURE_REPEATS);
                 tickets = (ticket, repeats);
@@ -425,7 +450,7 @@ impl Outbox {
     /// The same, also if the items of one slot lie on several branches.
     pub fn recover_each(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
         let has_lost = |id: &FragmentId| has_lost(id, chain, seen);
-        self.may_have_orphans = true;
+        self.orphans.may_be_new = true;
         self.saved_in.clear();
         self.placed.retain(|_, (fragment, ..)| !has_lost(fragment));
         self.start_streams_again();
@@ -458,15 +483,19 @@ impl Outbox {
             match item.state {
                 State::Saved(id) if id.position <= root => item.state = State::Done,
                 State::Waiting { .. } if item.transaction.fields().last_slot() < root.slot => {
-                    expired.push(item.transaction.id())
+                    expired.push(Predecessor::from(&item.transaction))
                 }
                 _ => {}
             }
         }
-        for id in expired {
-            let tickets = self.resolve(&id, State::Done);
-            ctx.outputs().extend(tickets.map(|ticket| Output::Refused { ticket, refusal: Refusal::Expired }));
-        }
+        expired.iter().for_each(|name| self.refuse(ctx, &name.id, Refusal::Expired));
+        self.refuse_descendants(ctx, expired);
+    }
+
+    /// Only for what the final log has ruled out.
+    fn refuse(&mut self, ctx: &mut Context, id: &Hash, refusal: Refusal) {
+        let tickets = self.resolve(id, State::Done);
+        ctx.outputs().extend(tickets.map(|ticket| Output::Refused { ticket, refusal }));
     }
 
     /// Frees some of the items that are done with. A checkpoint ends a second's worth, and freeing 100,000 at once would
@@ -492,6 +521,7 @@ mod tests {
         let item = |n| Item {
             transaction: transaction.clone(),
             state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },
+            is_parked: false,
             client: Client::Trusted(0),
             submitted_at: Moment::START,
             forwarded_at: Moment::START,

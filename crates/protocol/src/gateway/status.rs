@@ -103,7 +103,7 @@ impl Gateway {
         status.highest_wish = highest_wish.max(self.forgotten_up_to(base, highest_wish).unwrap_or_default());
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
-        status.pending = self.outbox.clients.waiting();
+        status.pending = self.outbox.clients.waiting() + self.successors.len();
         status.stand_in_ms = self.roster.stand_in_ms(ctx);
         status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.margin(base, epoch).up);
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();

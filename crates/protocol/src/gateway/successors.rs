@@ -1,122 +1,196 @@
-//! Transactions that wait at their gateway for their predecessors.
+//! Submissions that wait at their gateway for their predecessors, or behind one that does.
 //!
-//! A leader skips a transaction whose predecessor it lacks, and that must not pass for censorship. So a gateway forwards
-//! a successor only behind its predecessor, or once that is saved. Until then the successor waits here.
+//! A leader skips a transaction whose predecessor it lacks, and that must not pass for censorship. So a successor joins its
+//! client's queue only behind its predecessor, or once that is saved. Until then it waits here, and what its connection
+//! sends later waits in line behind it. Nothing here has been forwarded, so all of it can be refused.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_rules::{Fragment, Predecessor, Slot, Transaction};
+use tidewater_rules::{Fragment, Predecessor, Transaction};
 
-use crate::{Client, Moment, Span, Ticket};
+use crate::{Client, Moment, Span, Submission};
 
-/// The room for all. Each review looks at every one of them.
+/// The room for all.
 const ROOM_BYTES: usize = 8 << 20;
-/// A transaction takes at least this much of it, so there are 4,096 at most.
-const LEAST_BYTES: usize = 2 << 10;
-/// While the log does not grow, limits are checked this often.
+/// A successor takes at least this much of it, so a review has at most 4,096 to look at.
+const LEAST_SUCCESSOR_BYTES: usize = 2 << 10;
+/// Any other transaction takes at least what keeping it costs.
+const LEAST_BYTES: usize = 256;
+/// Limits are checked this often.
 const REVIEW_EVERY: Span = Span::from_ms(50);
+/// A longer ring of connections that wait for each other is not found. Its submissions are refused once they are overdue.
+const LONGEST_RING: usize = 8;
 
-/// When a successor is refused.
-#[derive(Clone, Copy)]
-pub(super) enum Limit {
-    Time(Moment),
-    /// It has been forwarded, so only the final log can rule it out, by passing this slot.
-    Slot(Slot),
+/// A submission's place in the order of arrival.
+pub(super) type Number = u64;
+type Connection = (Client, u64);
+
+pub(super) struct Waiting {
+    pub came_at: Moment,
+    pub submission: Submission,
 }
 
-pub(super) struct Successor {
-    pub ticket: Option<Ticket>,
-    pub client: Client,
-    pub transaction: Transaction,
-    pub limit: Limit,
+fn connection_of(submission: &Submission) -> Connection {
+    (submission.client, submission.connection)
 }
 
 fn cost(transaction: &Transaction) -> usize {
-    transaction.bytes().len().max(LEAST_BYTES)
+    let least = if transaction.fields().after().is_some() { LEAST_SUCCESSOR_BYTES } else { LEAST_BYTES };
+    transaction.bytes().len().max(least)
+}
+
+/// The numbers that `set` has for `key`, lowest first.
+fn numbers<K: Ord + Copy>(set: &BTreeSet<(K, Number)>, key: K) -> impl Iterator<Item = Number> {
+    set.range((key, 0)..=(key, Number::MAX)).map(|(_, number)| *number)
 }
 
 #[derive(Default)]
 pub(super) struct Successors {
-    waiting: BTreeMap<Predecessor, Vec<Successor>>,
-    woken: VecDeque<(Predecessor, Successor)>,
-    /// What both take, in all and by client.
+    waiting: BTreeMap<Number, Waiting>,
+    arrivals: Number,
+    /// Each by the name that its own successors would give it.
+    names: BTreeSet<(Predecessor, Number)>,
+    /// All but those that have stepped out of their lines.
+    lines: BTreeSet<(Connection, Number)>,
+    /// Those with nobody ahead of them are either asleep, under their predecessors' names, or woken.
+    asleep: BTreeMap<Predecessor, BTreeSet<(Client, Number)>>,
+    woken: BTreeSet<Number>,
+    /// What they take of the room, in all and by client.
     bytes: usize,
     bytes_of: BTreeMap<Client, usize>,
-    /// When the last review was, and how long the saved log was then.
-    reviewed: (Moment, u64),
+    reviewed_at: Moment,
+    /// How long the saved log was at the last review.
+    saved_len: u64,
 }
 
 impl Successors {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn holds(&self, name: Predecessor) -> bool {
+        numbers(&self.names, name).next().is_some()
+    }
+
+    pub fn has_line_for(&self, submission: &Submission) -> bool {
+        !self.lines.is_empty() && numbers(&self.lines, connection_of(submission)).next().is_some()
+    }
+
     /// No client gets more of the room than stays free.
-    pub fn has_room_for(&self, client: Client, transaction: &Transaction) -> bool {
-        self.bytes + self.bytes_of.get(&client).unwrap_or(&0) + cost(transaction) <= ROOM_BYTES
+    pub fn has_room_for(&self, Submission { client, transaction, .. }: &Submission) -> bool {
+        self.bytes + self.bytes_of.get(client).unwrap_or(&0) + cost(transaction) <= ROOM_BYTES
     }
 
-    pub fn add(&mut self, after: Predecessor, successor: Successor) {
-        self.bytes += cost(&successor.transaction);
-        *self.bytes_of.entry(successor.client).or_default() += cost(&successor.transaction);
-        self.waiting.entry(after).or_default().push(successor);
+    pub fn add(&mut self, came_at: Moment, submission: Submission) {
+        self.arrivals += 1;
+        let (number, name) = (self.arrivals, Predecessor::from(&submission.transaction));
+        if !self.holds(name) {
+            // It may close a ring.
+            self.wake(&submission.transaction);
+        }
+        self.woken.extend((!self.has_line_for(&submission)).then_some(number));
+        self.names.insert((name, number));
+        self.lines.insert((connection_of(&submission), number));
+        self.bytes += cost(&submission.transaction);
+        *self.bytes_of.entry(submission.client).or_default() += cost(&submission.transaction);
+        self.waiting.insert(number, Waiting { came_at, submission });
     }
 
-    fn free(&mut self, Successor { client, transaction, .. }: &Successor) {
+    /// Takes one out, and wakes the next in its line if it was the first.
+    pub fn take(&mut self, number: Number) -> Submission {
+        let submission = self.waiting.remove(&number).expect("it waits").submission;
+        let (connection, Submission { client, transaction, .. }) = (connection_of(&submission), &submission);
+        self.names.remove(&(transaction.into(), number));
+        self.woken.remove(&number);
+        if let Some(sleepers) = transaction.fields().after().and_then(|after| self.asleep.get_mut(&after)) {
+            sleepers.remove(&(*client, number));
+        }
+        self.leave_line(connection, number);
         self.bytes -= cost(transaction);
         let left = self.bytes_of.remove(client).unwrap_or(0) - cost(transaction);
         self.bytes_of.extend((left > 0).then_some((*client, left)));
+        submission
+    }
+
+    fn leave_line(&mut self, connection: Connection, number: Number) {
+        if self.lines.remove(&(connection, number)) {
+            self.woken.extend(numbers(&self.lines, connection).next().filter(|first| *first > number));
+        }
     }
 
     /// Wakes those that name this transaction.
     pub fn wake(&mut self, predecessor: &Transaction) {
-        if let Some((after, successors)) = self.waiting.remove_entry(&predecessor.into()) {
-            self.woken.extend(successors.into_iter().map(|successor| (after, successor)));
+        if let Some(sleepers) = self.asleep.remove(&predecessor.into()) {
+            self.woken.extend(sleepers.into_iter().map(|(_, number)| number));
         }
     }
 
-    pub fn wake_where(&mut self, mut has_come: impl FnMut(Predecessor) -> bool) {
-        for (after, successors) in self.waiting.extract_if(.., |after, _| has_come(*after)) {
-            self.woken.extend(successors.into_iter().map(|successor| (after, successor)));
+    /// The same for those of its own client.
+    pub fn wake_own(&mut self, Submission { client, transaction, .. }: &Submission) {
+        if let Some(sleepers) = self.asleep.get_mut(&transaction.into()) {
+            let own = sleepers.extract_if((*client, 0)..=(*client, Number::MAX), |_| true);
+            self.woken.extend(own.map(|(_, number)| number));
         }
     }
 
-    pub fn next_woken(&mut self) -> Option<(Predecessor, Successor)> {
-        self.woken.pop_front().inspect(|(_, successor)| self.free(successor))
+    /// Wakes all if it is time to check their limits, and else those whose predecessors the log has brought.
+    pub fn review(&mut self, now: Moment, saved_len: u64, mut has_come: impl FnMut(Predecessor) -> bool) {
+        let is_time = now >= self.reviewed_at + REVIEW_EVERY;
+        if is_time {
+            self.reviewed_at = now;
+        }
+        if std::mem::replace(&mut self.saved_len, saved_len) != saved_len || is_time {
+            let woken = self.asleep.extract_if(.., |after, _| is_time || has_come(*after));
+            self.woken.extend(woken.flat_map(|(_, sleepers)| sleepers).map(|(_, number)| number));
+        }
+    }
+
+    /// The oldest that is woken. It stays so until it is taken out or put to sleep.
+    pub fn first_woken(&self) -> Option<(Number, &Waiting)> {
+        self.woken.first().map(|number| (*number, &self.waiting[number]))
+    }
+
+    /// Lets a woken one wait for its predecessor. If that in turn waits for what is in line behind this one, no order can keep
+    /// both the line and the name. The name is signed, so this one steps out of its line.
+    pub fn put_to_sleep(&mut self, number: Number, after: Predecessor) {
+        let connection = connection_of(&self.waiting[&number].submission);
+        self.woken.remove(&number);
+        self.asleep.entry(after).or_default().insert((connection.0, number));
+        if self.lines.contains(&(connection, number)) && self.waits_in(connection, after).is_some_and(|at| at != number)
+        {
+            self.leave_line(connection, number);
+        }
+    }
+
+    /// The submission of `connection` that is `name`, or that this waits for by way of other connections.
+    fn waits_in(&self, connection: Connection, mut name: Predecessor) -> Option<Number> {
+        for _ in 0..LONGEST_RING {
+            let mut number = numbers(&self.names, name).next()?;
+            let other = connection_of(&self.waiting[&number].submission);
+            if other == connection {
+                return Some(number);
+            }
+            if self.lines.contains(&(other, number)) {
+                number = numbers(&self.lines, other).next()?;
+            }
+            name = self.waiting[&number].submission.transaction.fields().after()?;
+        }
+        None
     }
 
     /// Takes out those that a fragment holds. A review could come too late, since the final log forgets ids as they expire.
-    pub fn take_logged(&mut self, fragment: &Fragment) -> Vec<Successor> {
-        let mut logged = Vec::new();
+    pub fn take_logged(&mut self, fragment: &Fragment) -> Vec<Submission> {
         if self.waiting.is_empty() {
-            return logged;
+            return Vec::new();
         }
-        for (id, entry) in fragment.entries().iter() {
-            if let Some(successors) = entry.after().and_then(|after| self.waiting.get_mut(&after)) {
-                logged.extend(successors.extract_if(.., |successor| successor.transaction.id() == *id));
-            }
-        }
-        logged.iter().for_each(|successor| self.free(successor));
-        logged
+        let names = fragment.entries().iter().map(|(id, entry)| Predecessor { id: *id, expiry: entry.expiry() });
+        let logged = Vec::from_iter(names.flat_map(|name| numbers(&self.names, name)));
+        logged.into_iter().map(|number| self.take(number)).collect()
     }
 
-    pub fn is_review_due(&mut self, now: Moment, saved_len: u64) -> bool {
-        let is_due =
-            !self.waiting.is_empty() && (saved_len != self.reviewed.1 || now >= self.reviewed.0 + REVIEW_EVERY);
-        if is_due {
-            self.reviewed = (now, saved_len);
-        }
-        is_due
-    }
-
-    /// Takes out those whose limits have passed, now that the final log ends in `final_slot`.
-    pub fn take_overdue(&mut self, now: Moment, final_slot: Slot) -> Vec<Successor> {
-        let is_overdue = |successor: &mut Successor| match successor.limit {
-            Limit::Time(end) => now >= end,
-            Limit::Slot(last) => final_slot > last,
-        };
-        let mut overdue = Vec::new();
-        self.waiting.retain(|_, successors| {
-            overdue.extend(successors.extract_if(.., is_overdue));
-            !successors.is_empty()
-        });
-        overdue.iter().for_each(|successor| self.free(successor));
-        overdue
+    /// Takes out all that came before `moment`.
+    pub fn take_before(&mut self, moment: Moment) -> Vec<Submission> {
+        let old = self.waiting.iter().take_while(|(_, waiting)| waiting.came_at < moment);
+        Vec::from_iter(old.map(|(number, _)| *number)).into_iter().map(|number| self.take(number)).collect()
     }
 }

@@ -174,8 +174,10 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
         chain.certify(ctx, later_receipts);
         repair.poll(ctx, chain, |_| Vec::new());
         ctx.now += lag;
-        rig.gateway
-            .admit(&mut rig.base, vec![Submission { ticket: 7, client: CLIENT, transaction: transactions[0].clone() }]);
+        rig.gateway.admit(
+            &mut rig.base,
+            vec![Submission { ticket: 7, client: CLIENT, connection: 0, transaction: transactions[0].clone() }],
+        );
         let answer = rig.base.ctx.outputs().pop();
         let answered = matches!(
             answer,

@@ -259,9 +259,12 @@ impl State {
         let mut passed = Vec::with_capacity(submissions.len());
         for ((ticket, _), verdict) in submissions.into_iter().zip(verdicts.into_iter().flatten().flatten()) {
             match verdict {
-                Ok(transaction) => {
-                    passed.push(Submission { ticket, client: self.session(ticket).client(), transaction })
-                }
+                Ok(transaction) => passed.push(Submission {
+                    ticket,
+                    client: self.session(ticket).client(),
+                    connection: 0,
+                    transaction,
+                }),
                 Err(refusal) => self.refuse(ticket, refusal),
             }
         }

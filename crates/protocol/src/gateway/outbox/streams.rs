@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range};
 
 use tidewater_rules::{Hash, Header, Position, Slot};
 
-use super::{Outbox, State};
+use super::Outbox;
 use crate::{
     Delivery, Message, Moment, Span,
     context::{Context, MS},
@@ -189,7 +189,7 @@ impl Outbox {
                 break;
             }
             to += 1;
-            if matches!(item.state, State::Waiting { .. }) && (slot == self.running || !item.is_adopted()) {
+            if item.is_in_flight() && (slot == self.running || !item.is_adopted()) {
                 has_adopted |= item.is_adopted();
                 if item.forwarded_at == Moment::START {
                     item.forwarded_at = ctx.now;

@@ -12,7 +12,7 @@ const TRIP: Span = Span::from_ms(25);
 fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submission {
     let chain = tidewater_rules::ChainId::new(tidewater_rules::Hash::ZERO);
     let transaction = Transaction::sign(&chain, &key(sender), 0, Slot(9), &vec![0; payload_bytes]).unwrap();
-    Submission { ticket: 0, client, transaction }
+    Submission { ticket: 0, client, connection: 0, transaction }
 }
 
 /// Says whether it is sent at once.
@@ -128,7 +128,7 @@ fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
 fn a_held_transaction_that_was_saved_through_another_gateway_is_answered() {
     let mut rig = Rig::voting();
     let all = rig.transactions(3, 100_000);
-    let submit = |(ticket, transaction)| Submission { ticket, client: Client::Address(0), transaction };
+    let submit = |(ticket, transaction)| Submission { ticket, client: Client::Address(0), connection: 0, transaction };
     rig.gateway.admit(&mut rig.base, (0..).zip(all.clone()).map(submit).collect());
     assert!(!rig.gateway.outbox.holds(&all[2].id()));
     let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
@@ -144,7 +144,7 @@ fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
     let mut rig = Rig::voting();
     for (ticket, transaction) in (0..).zip(rig.transactions(2_000, 1_000)) {
         rig.base.ctx.now += MS;
-        rig.gateway.admit(&mut rig.base, vec![Submission { ticket, client: CLIENT, transaction }]);
+        rig.gateway.admit(&mut rig.base, vec![Submission { ticket, client: CLIENT, connection: 0, transaction }]);
     }
     assert_eq!(rig.gateway.outbox.clients.waiting(), 2_000);
     assert!(rig.gateway.outbox.clients.in_flight_bytes() < 128 << 10);
@@ -157,7 +157,7 @@ fn what_was_refused_gets_only_spare_credit() {
     all[..2].iter().for_each(|transaction| rig.gateway.refused.insert(rig.base.ctx.now, &transaction.id()));
     rig.base.chain.progress_at = rig.base.ctx.now;
     for transaction in [0].into_iter().chain(2..200).chain([1, 200]).map(|n| all[n].clone()) {
-        rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 0, client: CLIENT, transaction }]);
+        rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 0, client: CLIENT, connection: 0, transaction }]);
     }
     assert_eq!([0, 1, 200].map(|n| rig.gateway.outbox.holds(&all[n].id())), [true, false, true]);
 }
@@ -178,7 +178,7 @@ fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
     let all = rig.transactions(110, 1_000);
     let submit = |rig: &mut Rig, some: &[Transaction]| {
         for transaction in some.iter().cloned() {
-            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, transaction });
+            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
         }
     };
     submit(&mut rig, &all[..100]);
@@ -204,7 +204,7 @@ fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
     rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
     let all = rig.transactions(100, 1_000);
     for transaction in all.iter().cloned() {
-        rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, transaction });
+        rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
     }
     grow(&mut rig, 1, 1);
     grow(&mut rig, 900, 1);
@@ -220,7 +220,7 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
         let mut rig = Rig::voting();
         rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
         for transaction in rig.transactions(100, 1_000) {
-            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, transaction });
+            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
         }
         let Context { core: Core { now, .. }, line, .. } = &mut rig.base.ctx;
         for _sample in 0..2 {
@@ -242,7 +242,10 @@ fn answers_when_closed(rig: &mut Rig, transaction: &Transaction) -> (Vec<(usize,
     rig.gateway.follow_chain(&mut rig.base);
     rig.base.ctx.outputs().clear();
     let screened = rig.gateway.screen(&rig.base, CLIENT, std::slice::from_ref(transaction));
-    rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 7, client: CLIENT, transaction: transaction.clone() }]);
+    rig.gateway.admit(
+        &mut rig.base,
+        vec![Submission { ticket: 7, client: CLIENT, connection: 0, transaction: transaction.clone() }],
+    );
     (screened, rig.base.ctx.outputs().pop())
 }
 
@@ -262,7 +265,10 @@ fn a_gateway_that_is_cut_off_answers_a_repeat_from_its_log() {
 fn a_gateway_stands_by_an_answer_that_its_log_lacks() {
     let mut rig = Rig::voting();
     let all = rig.transactions(2, 0);
-    rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 1, client: CLIENT, transaction: all[1].clone() }]);
+    rig.gateway.admit(
+        &mut rig.base,
+        vec![Submission { ticket: 1, client: CLIENT, connection: 0, transaction: all[1].clone() }],
+    );
     let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
     let placed = Message::Placed {
         header: *fragment.header(),

@@ -1,5 +1,7 @@
 //! Transactions that name a predecessor: at their gateway, at the leader and at a witness.
 
+mod holding;
+
 use tidewater_rules::{Epoch, Invalid, Predecessor};
 
 use super::*;
@@ -58,9 +60,19 @@ fn wait(rig: &mut Rig, ms: u64) {
 }
 
 fn submit(rig: &mut Rig, transactions: &[&Transaction]) {
-    let submission =
-        |transaction: &&Transaction| Submission { ticket: 0, client: CLIENT, transaction: (*transaction).clone() };
+    let submission = |transaction: &&Transaction| Submission {
+        ticket: 0,
+        client: CLIENT,
+        connection: 0,
+        transaction: (*transaction).clone(),
+    };
     rig.gateway.admit(&mut rig.base, transactions.iter().map(submission).collect());
+}
+
+fn submit_as(rig: &mut Rig, client: u64, transaction: &Transaction) {
+    let submission =
+        Submission { ticket: 0, client: Client::Trusted(client), connection: 0, transaction: transaction.clone() };
+    rig.gateway.admit(&mut rig.base, vec![submission]);
 }
 
 fn refusals(rig: &mut Rig) -> Vec<Refusal> {
@@ -128,7 +140,7 @@ fn one_client_cannot_take_all_the_room_for_successors() {
     let orphans = Vec::from_iter((1..=3_000).map(|nonce| sign(&rig, nonce, 9, Some((&a).into()))));
     submit(&mut rig, &Vec::from_iter(&orphans));
     assert_eq!(refusals(&mut rig).len(), 3_000 - 2_048);
-    rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 0, client: Client::Trusted(1), transaction: b }]);
+    submit_as(&mut rig, 1, &b);
     assert_eq!(refusals(&mut rig), []);
 }
 
@@ -157,7 +169,8 @@ fn a_successor_leaves_the_queue_while_its_predecessor_has_lost_its_place() {
     assert!(rig.gateway.outbox.holds(&b.id()));
     grow_from(&mut rig, parent, 2, &[]);
     wait(&mut rig, 1_500);
-    assert!(!rig.gateway.outbox.holds(&b.id()) && refusals(&mut rig).is_empty());
+    assert!(refusals(&mut rig).is_empty() && forwarded(&mut rig).is_empty());
+    assert_eq!(rig.gateway.outbox.neglected_for(&rig.base.ctx), Span::ZERO);
     grow(&mut rig, 2, &[a]);
     wait(&mut rig, 50);
     assert_eq!(forwarded(&mut rig), [b]);
