@@ -2,10 +2,14 @@
 
 **Found by** the tester `record`, a model, on 0.4.0.
 
-**How it shows.** After a kill, `tw_lookup` is null for promises that the gateway has just given, until it has caught up. After a power cut their repeats are refused.
+**How it showed.** After a kill, `tw_lookup` was null for promises that the gateway had just given, until it had caught up. After a power cut their repeats were refused as `unavailable`.
 
-**Cause,** by reading. The API looks in its memory and the log. The stored promises go only to the protocol.
+**Cause.** The API looks in its memory and the log. The stored promises go only to the protocol, and a power cut can take the newest of them.
 
-**Open.** [A patch](../where-successors-wait.patch) against `6040f9e7` has an attempt, with a journal entry of its own. A gateway there says `unknown` until it has been ready once. Its test was not seen to fail, and the case was not run on it.
+**Fix.** Until it has been ready once, a gateway says `unknown` in place of null or a refusal. One with no duties is never ready, so that also ends once its final log is 32 slots past its start.
 
-**Test.** The case `restarted-gateway-denies-its-own-saved-answer`.
+A first attempt said `unknown` on the binary stream too. Both clients of 0.4.0 read that as "expired": they would have stopped sending and searched the log, at every restart of a gateway. So the gateway closes the stream instead.
+
+**Cost.** A program that sends to a starting gateway has to connect again.
+
+**Tests.** `api::a_restarted_gateway_denies_and_refuses_nothing_until_it_has_caught_up`, and the case `restarted-gateway-denies-its-own-saved-answer`.
