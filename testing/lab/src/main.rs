@@ -94,7 +94,7 @@ enum Command {
     Rewinds(rewinds::Args),
     /// Run the nodes' logic under simulated time, network and disks, with random faults. Fails if a promise was broken.
     Sim {
-        /// The faults: `crashes`, `liars` for every lie among crashes, or `losses` for many lost disks and a sign-off.
+        /// The faults: `crashes`, `liars` for every lie among crashes, `losses` for many lost disks and a sign-off, or `denials` for liars beside lost disks.
         #[arg(long, value_name = "MIX", default_value = "crashes")]
         mix: Mix,
         /// The first seed.

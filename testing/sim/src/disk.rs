@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidewater_rules::{Certificate, ChainId, Fragment, Hash, Header, Position, Record, Recovered, Segment, Votes};
+use tidewater_rules::{
+    Certificate, ChainId, Fragment, Hash, Header, Position, Record, Recovered, Segment, Slot, Votes,
+};
 
 use crate::folders::Folder;
 
@@ -136,6 +138,18 @@ impl Disk {
         self.log.truncate(self.log.partition_point(|fragment| Some(fragment.id().position) <= root));
         self.index_fragments();
         self.synced = self.len();
+    }
+
+    /// Loses every record that tells of `slot` or a later one.
+    pub fn erase_from(&mut self, slot: Slot) {
+        self.journal.retain(|(_, record)| match record {
+            Record::Fragment(fragment) => fragment.header().slot < slot,
+            Record::Certificate(certificate) => certificate.header.slot < slot,
+            Record::Witnessed(id) => id.position.slot < slot,
+            Record::Votes(votes) => votes.wished.max(votes.bound()) < slot,
+        });
+        self.checkpoints.retain(|checkpoint| checkpoint.header.slot < slot);
+        self.truncate(self.len());
     }
 
     /// Forgets the synced records that no recovery would read. The final log stays.

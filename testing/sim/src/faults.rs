@@ -48,12 +48,32 @@ impl World<'_> {
             Target::Bystanders(count) => self
                 .rng
                 .choose_multiple((0..gateways).filter(|host| *host != leader && !witnesses.contains(host)), count),
+            Target::Dispensable => self.dispensable(running),
+            Target::Untouched => hosts.filter(|host| self.hosts[*host].faults.is_empty()).collect(),
             Target::Hosts(hosts) => hosts.to_vec(),
             Target::Gateways(count) => self.rng.choose_multiple(0..gateways, count),
             Target::Followers(count) => self.rng.choose_multiple(hosts.skip(gateways + self.plan.spares), count),
             Target::Zone => hosts.filter(|host| self.hosts[*host].zone == self.hosts[leader].zone).collect(),
             Target::All => hosts.collect(),
         }
+    }
+
+    fn dispensable(&mut self, running: Slot) -> Vec<usize> {
+        let set = self.ledger.schedule.epoch(running).expect("the slot has run");
+        let (mut members, spare) =
+            (Vec::from_iter(set.members.iter().map(|member| member.id)), set.members.len() - set.quorum());
+        let (duties, mut chosen) = ([self.duty(running), self.duty(running + 1)], Vec::new());
+        self.rng.shuffle(&mut members);
+        for id in members {
+            let can_spare = |duty: &Duty| {
+                let others = duty.witnesses.iter().filter(|witness| **witness != id && !chosen.contains(*witness));
+                duty.leader != id && others.count() >= duty.rule.receipts
+            };
+            if chosen.len() < spare && duties.iter().all(can_spare) {
+                chosen.push(id);
+            }
+        }
+        chosen.into_iter().map(|id| self.host_of(id)).collect()
     }
 
     pub fn inflict(&mut self, Fault { target, action, for_ms, .. }: Fault) {
@@ -109,6 +129,15 @@ impl World<'_> {
                 self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
                 hosts.iter().for_each(|host| self.corrupt(*host, action));
             }
+            Action::Deny => hosts.iter().for_each(|host| {
+                self.strike(*host, action, for_ms);
+                self.hosts[*host].disk.erase_from(self.oracle.highest_saved.slot);
+                self.hosts[*host].lied = true;
+                let id = self.ledger.schedule.id_of(&self.hosts[*host].key.public());
+                self.justice.suspects.extend(id);
+                self.justice.false_witnesses.extend(id);
+                self.oracle.count("slot denied");
+            }),
             _ => hosts.iter().for_each(|host| self.strike(*host, action, for_ms)),
         }
         if let Some(for_ms) = for_ms {

@@ -52,7 +52,7 @@ pub struct Host {
     /// The first slot that nobody had wished for when it last came back, and when it last did so without its votes.
     pub restarted_below: Slot,
     pub forgot_below: Slot,
-    /// Its disk was rolled back, this run has told its peers that it has no record, and it has yet to rejoin.
+    /// Its disk was rolled back or lacks its lies, this run has told its peers that it has no record, and it has yet to rejoin.
     has_found_old_disk: bool,
     /// What it has signed in all its lives.
     pub statements: Statements,
@@ -138,7 +138,7 @@ impl Host {
     pub fn note_record(&mut self, sent: &Message) {
         self.has_found_old_disk = match sent {
             Message::Starting(start) => {
-                start.forgotten.is_some() && self.troubles.iter().any(|(did, _)| did.is_old_disk())
+                start.forgotten.is_some() && (self.lied || self.troubles.iter().any(|(did, _)| did.is_old_disk()))
             }
             Message::Presence(_) => false,
             _ => return,

@@ -9,6 +9,7 @@ mod agenda;
 mod board;
 mod claimants;
 mod claims;
+mod denials;
 mod disk;
 mod faults;
 mod folders;
@@ -110,6 +111,9 @@ const LIARS_PATHS: &[&str] = &[
     "claim paid",
 ];
 
+/// All that a campaign of [`Mix::Denials`] owes.
+const DENIALS_PATHS: [&str; 5] = ["slot denied", "false seal", "withhold", "empty disk", "takeover on restarted seals"];
+
 /// What one run showed.
 #[derive(Debug, Default)]
 pub struct Outcome {
@@ -204,6 +208,9 @@ impl Campaign {
     }
 
     pub fn paths_never_run(&self, mix: Mix) -> Vec<&'static str> {
+        if mix == Mix::Denials {
+            return DENIALS_PATHS.into_iter().filter(|path| !self.counts.contains_key(path)).collect();
+        }
         let liars = LIARS_PATHS.iter().filter(|_| mix == Mix::Liars);
         // The plans with losses only wipe disks.
         let is_possible = |path: &&str| mix != Mix::Losses || !ROLLBACK_PATHS.contains(path);

@@ -17,6 +17,8 @@ pub enum Mix {
     Liars,
     /// More disks lost at once than the chain can bear by itself, and a sign-off.
     Losses,
+    /// A lying leader and two other liars, beside lost disks.
+    Denials,
 }
 
 impl std::str::FromStr for Mix {
@@ -27,7 +29,8 @@ impl std::str::FromStr for Mix {
             "crashes" => Ok(Mix::Crashes),
             "liars" => Ok(Mix::Liars),
             "losses" => Ok(Mix::Losses),
-            _ => Err("the mix is crashes, liars or losses"),
+            "denials" => Ok(Mix::Denials),
+            _ => Err("the mix is crashes, liars, losses or denials"),
         }
     }
 }
@@ -46,6 +49,10 @@ pub enum Target {
     Savers,
     /// Gateways that neither lead nor witness the running slot.
     Bystanders(usize),
+    /// As many gateways as the running slot and the next can do without.
+    Dispensable,
+    /// The hosts that are under no fault.
+    Untouched,
     /// These hosts. Random targets share their draws with the network, so any change to the traffic changes them.
     Hosts(&'static [usize]),
     Gateways(usize),
@@ -124,6 +131,8 @@ pub enum Action {
     Lie(Lie),
     /// A second process runs with the same key and a copy of the disk.
     Twin,
+    /// It lies by restarting with nothing of the running slot on its disk, and going on as if that slot had never been armed.
+    Deny,
 }
 
 impl Action {
@@ -136,7 +145,8 @@ impl Action {
     }
 
     pub(crate) fn is_crash(self) -> bool {
-        matches!(self, Action::PowerLoss | Action::BackUp | Action::Move | Action::Remount) || self.loses_record()
+        matches!(self, Action::PowerLoss | Action::BackUp | Action::Move | Action::Remount | Action::Deny)
+            || self.loses_record()
     }
 }
 
@@ -239,6 +249,9 @@ impl Plan {
             _ if !is_recorded && rng.u32(..10) == 0 => 5,
             _ => LATEST_RULES,
         };
+        if mix == Mix::Denials {
+            return Plan { version, ..Plan::drawn(seed, mix) };
+        }
         let plan = spells::add_partition(
             crate::folders::add_moves(crate::successors::add(
                 crate::adoption::add(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix),
@@ -262,6 +275,7 @@ impl Plan {
             Mix::Crashes => Plan::crashes(seed),
             Mix::Liars => crate::intrigue::plan(seed),
             Mix::Losses => Plan::losses(seed),
+            Mix::Denials => crate::denials::plan(seed),
         }
     }
 
