@@ -380,3 +380,16 @@ fn a_charge_for_the_old_keys_slot_is_paid_from_the_stake_and_locks_it() {
     case.world.decide(24, withdrawal()).unwrap();
     assert_eq!(case.world.state.balance(&public(OWNER)), STAKE - STAKE / 100);
 }
+
+/// Expected to fail. The victim's account is the thief's own, and nothing shows that.
+#[test]
+#[should_panic(expected = "the thief has collected")]
+fn a_thief_with_a_nodes_key_gains_nothing() {
+    let mut lie = Lie::in_world(World::owned(LATEST_RULES, 9), 1, 1);
+    lie.world.report(&lie.proof, THIEF).unwrap();
+    lie.world.run(3);
+    lie.claim(&lie.claims(false));
+    lie.world.run(4);
+    let collected = [lie.world.state.balance(&public(THIEF)), lie.paid_to(0)];
+    assert!(collected == [0, 0], "the thief has collected {collected:?}");
+}

@@ -1,0 +1,34 @@
+# A thief with a node's key
+
+A thief can sign a lie, have the stake slashed, and collect up to half of it: a twentieth as the reporter, and 45% as the victim. Promise 3 forces the slashing, and forces a profit. No rule was changed.
+`a_thief_with_a_nodes_key_gains_nothing` is expected to fail.
+
+Assume that the thief has whatever the node uses to sign, that the ledger sees only signed data and when it arrives, and that anybody can make an account.
+
+## The stake must go
+
+1. The operator signs two conflicting fragments. It then says that it was robbed, and its owner revokes the key.
+2. A thief signs the same two fragments. The operator says the same, and its owner does the same.
+
+The ledger gets the same input in both runs. Promise 3 demands a slashing in the first, so there is one in the second. A second signer or a signing device changes what must be stolen, and not this argument.
+
+Revoking cannot make the key harmless at once, either. A signature has no date, so one that the thief makes after the revocation, for an earlier slot, looks like an earlier lie whose proof comes late.
+If the ledger refused it, a liar would revoke its key as it lies. So the key must convict for as long as proofs may take.
+
+## The thief must profit
+
+1. The operator equivocates, and strangers hold the losing promises. Promise 3 demands that they are paid.
+2. The thief equivocates. It made the accounts that hold the losing promises, and sent their transactions through the same gateways as the strangers did.
+
+Again every honest node and the ledger see the same. So the thief gets exactly what the strangers would, for every run that one key can bring about, and it has put up no stake. Each coin that a rule denies to the thief it denies to real victims.
+
+## What could be made smaller
+
+| Change | The thief's most | Against it |
+| --- | --- | --- |
+| No reward for the reporter | 45% | The thief still profits, and nobody outside the set has a reason to bring a proof. |
+| A lower cap on payments for promises that were only signed | The cap, unless it also makes a saved promise lose | One equivocation can have 80,000 real victims of that kind, who already share the pool. |
+| Pay only claims that another gateway signs | 50%, but it must wait for the key's turn to lead, about two minutes | Victims whose gateway is the liar would get nothing. |
+| Pay only after a delay in which the owner can object | None | Every liar would object. |
+
+None of them spares the operator anything: the whole stake goes in each.
