@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{GatewayId, Slot};
 
-use crate::context::Context;
+use crate::{Delivery, Message, context::Context};
 
 /// The top bits of the nonce of a gateway that understands an unsure answer. Release 0.4.0 does not, and would ignore a new kind of
 /// question.
@@ -36,6 +36,13 @@ impl PeerAnswers {
         if [self.nonce, unsure(self.nonce)].contains(&nonce) {
             let highest = self.highest.entry(from).or_default();
             *highest = wished.max(*highest);
+        }
+    }
+
+    /// Asks a voting peer that has missed the question, which could otherwise wait for minutes if it lost its own disk.
+    pub fn ask_if_unanswered(&self, ctx: &mut Context, peer: GatewayId, running: Slot) {
+        if running.0 + 1 < ctx.own_generation() && Some(peer) != ctx.me && !self.highest.contains_key(&peer) {
+            ctx.send([peer], Delivery::Gossip, Message::Restarted { nonce: self.nonce });
         }
     }
 

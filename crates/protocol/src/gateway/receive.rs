@@ -161,6 +161,9 @@ impl Gateway {
             Message::Ping { sent_us, .. } => ctx.send([from], Delivery::Fleeting, Message::Echo { sent_us }),
             Message::Echo { sent_us } => self.strain.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {
+                if self.voter().is_some() {
+                    self.peer_answers.ask_if_unanswered(ctx, from, chain.running());
+                }
                 let news = self.roster.hear(ctx, from, presence);
                 ctx.note_wish(from, presence.arms_from, presence.wish.min(chain.running() + 1));
                 self.stirred |= news && (presence.wish > chain.running() || presence.declines);

@@ -189,3 +189,14 @@ fn a_gateway_with_its_record_takes_an_unsure_answer_and_one_of_the_last_release_
     eight.get(FORGETFUL).hear(VICTIM, Message::Restarted { nonce: NONCE });
     assert!(eight.get(FORGETFUL).sent().any(|sent| matches!(sent, Message::Horizon { nonce: NONCE, .. })));
 }
+
+#[test]
+fn an_emptied_gateway_asks_a_peer_that_was_away_once_it_hears_it() {
+    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    eight.empty(FORGETFUL, VICTIM);
+    eight.get(FORGETFUL).hear(VICTIM, Message::Presence(Presence::default()));
+    eight.rejoin(FORGETFUL, NOBODY);
+    assert_eq!(eight.answer(FORGETFUL, VICTIM), Some(Slot(0)));
+    eight.get(FORGETFUL).hear(VICTIM, Message::Presence(Presence::default()));
+    assert!(!eight.get(FORGETFUL).sent().any(|sent| matches!(sent, Message::Restarted { .. })));
+}
