@@ -18,4 +18,7 @@ So can two peers that were emptied just before, while it was down.
 **Tests.** `a_leader_and_two_liars_hide_no_slot_from_an_emptied_gateway` used to assert the first gap, and now asserts the wait. `a_forgotten_wish_hides_no_seal` and its twin for version 5 were expected to fail, and pass.
 The case `emptied-gateway-completes-a-bare-quorum` shows the wait on real processes, and that a return and a sign-off both end it.
 
+The simulator's mix `denials` plays the first gap on whole clusters. With the old rule, which `scripts/mutants` has as `emptied-gateway-completes-a-quorum`, 29 of seeds 1 to 300 failed: an honest gateway contradicted itself or
+the final log forked. With the fix, none of seeds 1 to 600 did. The mix does not aim at the second gap, which needs an exact order of messages.
+
 Two cases relied on the old rule. `one-empty-disk-in-an-early-slot-needs-a-sign-off` now has one more gateway up until the emptied one votes. `emptied-disks-that-ran-once-bear-backups-out` asserts the wait, and has the missing gateways return.

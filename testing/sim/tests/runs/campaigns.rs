@@ -25,3 +25,12 @@ fn a_short_campaign_of_each_mix_keeps_every_promise() {
         assert!(campaign.counts.contains_key("takeover across a change of rules"), "{mix:?}: {campaign}");
     }
 }
+
+#[test]
+fn a_lying_leader_and_two_liars_lose_nothing_beside_lost_disks() {
+    let campaign = Campaign::run(0..16, |seed| Plan::of(seed, Mix::Denials));
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    for path in ["slot denied", "false seal", "empty disk"] {
+        assert!(campaign.counts.contains_key(path), "{campaign}");
+    }
+}
