@@ -13,9 +13,13 @@ use crate::{
 
 /// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
 const RUNNABLE_SHARE: usize = 3;
+/// The first version of the rules whose trial counts only those that have signed since the changes were asked for.
+const DATED_TRIAL_RULES: u32 = 6;
 
 /// A possible next set.
+#[derive(Clone)]
 pub(crate) struct Set<'a> {
+    rules: u32,
     members: Vec<&'a Gateway>,
     /// The newcomers that enlarge it or replace a live key, and the live leavers that it lets go, both in order of id.
     added: Vec<GatewayId>,
@@ -37,11 +41,11 @@ pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot) -> Vec<Gat
         if changes.is_empty() {
             return set.ids();
         }
-        let mut everywhere = set.newcomers_everywhere(rules);
+        let mut everywhere = set.newcomers_everywhere();
         everywhere.retain(|id| registry.backed_by(*id).is_empty());
         if !everywhere.is_empty() {
             waiting.extend(everywhere);
-        } else if set.runs_often(&Trial::of(rules, zones::balanced(rules, set.in_order()))) {
+        } else if set.runs_often() {
             return set.ids();
         } else {
             // Each trial costs a draw, so the last quarter waits at once, with all who queue behind it.
@@ -65,7 +69,7 @@ pub(crate) fn by_quorum<'a>(
         registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
     let (added, released) = Default::default();
     let Registry { doubt, lagging, .. } = registry;
-    let mut set = Set { members, added, released, first_slot, doubt, lagging, asked_at: None };
+    let mut set = Set { rules, members, added, released, first_slot, doubt, lagging, asked_at: None };
     if rules >= RETIRING_RULES {
         set.retire_replaced_keys(registry);
         outside.retain(|gateway| set.seat_of(gateway.member.id).is_none());
@@ -157,18 +161,25 @@ impl<'a> Set<'a> {
     }
 
     /// Before version 4, the draw seats the members of a small zone in nearly every slot.
-    fn newcomers_everywhere(&self, rules: u32) -> Vec<GatewayId> {
-        if rules >= 4 {
+    fn newcomers_everywhere(&self) -> Vec<GatewayId> {
+        if self.rules >= 4 {
             return Vec::new();
         }
-        let trial = Trial::of(rules, self.in_order());
+        let trial = Trial::of(self.rules, self.in_order());
         // In a small set, every member has a duty in most slots.
         let is_small = 4 * (trial.rule().witnesses + 1) > 3 * self.members.len();
         self.added.iter().copied().filter(|id| !is_small && 10 * trial.duties_of(*id) > 9 * trial.slots()).collect()
     }
 
-    fn runs_often(&self, trial: &Trial) -> bool {
-        let live: BTreeSet<_> = self.live().collect();
+    fn trial(&self) -> Trial {
+        Trial::of(self.rules, zones::balanced(self.rules, self.in_order()))
+    }
+
+    fn runs_often(&self) -> bool {
+        // Those that died just before the order still count as live.
+        let since = self.asked_at.filter(|_| self.rules >= DATED_TRIAL_RULES);
+        let is_up = |id: &GatewayId| since.is_none_or(|since| self.doubt.has_signed_after(*id, since));
+        let (live, trial) = (BTreeSet::from_iter(self.live().filter(is_up)), self.trial());
         RUNNABLE_SHARE * trial.runs(|id| live.contains(&id)) >= trial.slots()
     }
 }

@@ -3,9 +3,11 @@
 //! Such a key may be stolen, and its thief decides whether it looks live. So it goes before any other change is made, and
 //! without the spare member that those need.
 
+use std::collections::BTreeSet;
+
 use tidewater_rules::{GatewayId, MAX_LIARS, MIN_GATEWAYS, quorum};
 
-use super::Set;
+use super::{RUNNABLE_SHARE, Set};
 use crate::{Gateway, Standing, registry::Registry};
 
 impl<'a> Set<'a> {
@@ -26,22 +28,28 @@ impl<'a> Set<'a> {
 
     /// As many new keys may be untried as there may be liars. Further ones enter at the pace of newcomers, so that a mistake
     /// in all of their settings shows before the quorum depends on them.
-    fn can_seat(&self, registry: &Registry, at: usize, successor: &Gateway) -> bool {
+    fn can_seat(&self, registry: &Registry, at: usize, successor: &'a Gateway) -> bool {
         let untried = self.members.iter().filter(|gateway| registry.is_untried_successor(gateway)).count();
         untried < MAX_LIARS
             && !self.lagging.has(successor)
             && (self.can_spare(at, Some(successor)) || self.bears_by_roll_call(registry, at, successor))
     }
 
-    /// Whether the others are a quorum by themselves. One that has missed a turn does not count, though it signed after the order.
-    fn can_spare(&self, at: usize, successor: Option<&Gateway>) -> bool {
+    /// Whether the others are a quorum by themselves, and have slots to run. One that has missed a turn does not count, though it
+    /// signed after the order.
+    fn can_spare(&self, at: usize, successor: Option<&'a Gateway>) -> bool {
         let since = self.date_of(Some(at), successor);
-        let is_up = |gateway: &Gateway| {
+        let is_up = |gateway: &&&Gateway| {
             gateway.is_live() && since.is_none_or(|since| self.doubt.has_signed_after(gateway.member.id, since))
         };
-        let others = self.members.iter().enumerate().filter(|(seat, gateway)| *seat != at && is_up(gateway));
-        others.count() >= quorum(self.members.len() - usize::from(successor.is_none()))
-            && self.bears(Some(at), successor)
+        let up = BTreeSet::from_iter(self.members.iter().filter(is_up).map(|gateway| gateway.member.id));
+        let mut changed = self.clone();
+        changed.change(Some(at), successor);
+        let has_quorum = changed.ids().iter().filter(|id| up.contains(id)).count() >= quorum(changed.members.len());
+        has_quorum && self.bears(Some(at), successor) && {
+            let (before, after) = (self.trial().runs(|id| up.contains(&id)), changed.trial());
+            after.runs(|id| up.contains(&id)) >= before.clamp(1, after.slots() / RUNNABLE_SHARE)
+        }
     }
 
     /// A key can sign nothing in the log before it has a seat. So where the quorum needs the seat, a new key counts while its

@@ -6,8 +6,9 @@ use tidewater_rules::{GatewayId, LATEST_RULES, Slot, Terms, quorum};
 use crate::{
     charges::SignOff,
     membership::{join, newest_set},
-    owners::{THIEF, TWO_EPOCHS, replacement},
+    owners::{OWNER, THIEF, TWO_EPOCHS, replacement},
     world::{REPLICA, STAKE, World, key, public},
+    zones::{founded, share_that_runs},
 };
 
 impl World {
@@ -90,6 +91,32 @@ fn a_replaced_key_needs_no_successor_to_go_if_the_rest_are_a_quorum() {
     world.decide(3, replacement(777)).unwrap();
     world.run(TWO_EPOCHS);
     assert_eq!(newest_set(&world), [0, 1, 2, 4, 5, 6, 7, 8]);
+}
+
+/// In zones of 6, 4, 3 and 3, the first two never have enough of a slot's witnesses.
+#[test]
+fn a_replaced_key_waits_for_its_successor_if_the_rest_could_run_no_slot() {
+    for (dead_slots, has_agreed) in [0, 10, 20, 30].into_iter().flat_map(|slots| [(slots, false), (slots, true)]) {
+        let mut world = founded(LATEST_RULES, &[7, 4, 3, 3]);
+        world.order(3, Action::NameOwner(Some(public(OWNER)))).unwrap();
+        world.run(2 * TWO_EPOCHS);
+        world.down.extend(11..18);
+        world.run(dead_slots);
+        world.decide(3, replacement(17)).unwrap();
+        if has_agreed {
+            world.start(17);
+        }
+        for _ in 0..TWO_EPOCHS {
+            world.run(1);
+            assert!(share_that_runs(&world) > 0.0, "{:?}", newest_set(&world));
+        }
+        world.down.remove(&17);
+        if !has_agreed {
+            world.start(17);
+        }
+        world.run_answering(&[17], TWO_EPOCHS);
+        assert!(!newest_set(&world).contains(&3));
+    }
 }
 
 /// Every batch then follows a wait, so the ledger is in doubt about everybody at each block.

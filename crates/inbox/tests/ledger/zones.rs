@@ -41,6 +41,11 @@ fn runs_without(down: &BTreeSet<GatewayId>, duty: &Duty) -> bool {
     !down.contains(&duty.leader) && duty.witnesses.iter().filter(|id| down.contains(id)).count() <= duty.rule.spare()
 }
 
+/// Of the newest set's slots.
+pub fn share_that_runs(world: &World) -> f64 {
+    share(&duties(world, 320), |duty| runs_without(&world.down, duty))
+}
+
 fn ids_of(sizes: &[usize], zone: usize) -> BTreeSet<GatewayId> {
     let first: usize = sizes[..zone].iter().sum();
     (first as u32..(first + sizes[zone]) as u32).collect()
