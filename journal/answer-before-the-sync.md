@@ -19,7 +19,7 @@ We wanted a crash of the process to lose nothing still. Three cases check that: 
 | Write on the protocol's thread | A buffered write updates the file's times, and so can wait for the file system's journal each time. |
 | **Copy it into a mapped file** (`3831af89`) | No system call and no wake-up, and the page cache outlives the process. |
 
-Only the last was built.
+Only the last was built. It [could kill the gateway](bugs/mapped-file-kills-a-gateway.md), so a form of the second has replaced it.
 
 A store to a mapped page calls the file system only if the page is clean. So another thread fills each file with zeros and touches every page, nobody syncs it, and it is deleted before the kernel's
 30 s are up. The durable copy goes to the slot's file as before, ten times a second. Something else can still have the file written out, such as `sync`, a freeze, or a flood of dirty pages. The next stores then

@@ -1,9 +1,11 @@
 //! Passes the protocol's answers on to the clients, and keeps what a claim for their promises would need.
 //!
-//! A saved promise leaves at once, since the holders of its fragment claim for it too. Its record first goes into a
-//! [mapped file](crate::promises::RecentFile), and another thread syncs it with the next batch.
+//! A saved promise waits for no sync, since the holders of its fragment claim for it too. Its record is first written to a
+//! [file that outlives the process](crate::promises::RecentFile), and is synced with the next batch.
 //!
 //! Nobody else knows of a signed promise. So that leaves only once its record is synced, or its fragment is saved.
+
+mod departures;
 
 use std::{
     collections::{BTreeSet, HashSet, VecDeque},
@@ -17,6 +19,8 @@ use tidewater_protocol::{Dropped, Output, Promised, Ticket};
 use tidewater_rules::{ArmVote, Level, SignedHeader, Slot, Vote};
 use tidewater_store::{Log, WritePause};
 
+use self::departures::Departures;
+pub use self::departures::WRITE_PATIENCE;
 use crate::promises::{Promises, RecentFile};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -30,7 +34,7 @@ pub struct AnswerQueue {
     state: Mutex<State>,
     has_work: Condvar,
     log: Log,
-    deliver: Box<dyn Fn(Output) + Send + Sync>,
+    pub departures: Departures,
 }
 
 #[derive(Default)]
@@ -45,8 +49,6 @@ struct State {
     signed_record: Option<Given>,
     /// Signed answers, each after the number of the batch that it waits for.
     signed: VecDeque<(u64, Output)>,
-    /// While the storing thread gives signed answers out: the answers that it is to give after those.
-    behind: Option<Vec<Output>>,
     /// When the storing thread last stopped waiting for work.
     busy_since: Option<Instant>,
     /// The slots whose records have gone into the book while the disk hung.
@@ -128,7 +130,7 @@ impl Records {
 
 impl AnswerQueue {
     pub fn new(log: Log, deliver: impl Fn(Output) + Send + Sync + 'static) -> AnswerQueue {
-        AnswerQueue { state: Mutex::default(), has_work: Condvar::new(), log, deliver: Box::new(deliver) }
+        AnswerQueue { state: Mutex::default(), has_work: Condvar::new(), log, departures: Departures::new(deliver) }
     }
 
     /// Takes what goes into the book, and the answers that hold a promise. It never waits for the disk.
@@ -180,7 +182,10 @@ impl AnswerQueue {
         let stored = given.stored();
         if let Some(recent) = &mut state.recent {
             let was_filling = recent.is_filling();
-            recent.append(given.slot(), &stored);
+            if let Some(write) = recent.append(given.slot(), &stored) {
+                // The next batch has the same record, and reports a failure that lasts.
+                self.departures.queue_write(stored.len(), || _ = write());
+            }
             if recent.is_filling() && !was_filling {
                 self.hurry(state);
             }
@@ -195,18 +200,16 @@ impl AnswerQueue {
         self.has_work.notify_one();
     }
 
-    fn give(&self, mut state: MutexGuard<'_, State>, answers: impl Iterator<Item = Output>) {
-        if let Some(behind) = &mut state.behind {
-            return behind.extend(answers);
-        }
+    fn give(&self, state: MutexGuard<'_, State>, answers: impl Iterator<Item = Output>) {
+        self.departures.queue_answers(answers);
         drop(state);
-        answers.for_each(&self.deliver);
+        self.departures.give_due();
     }
 
     /// Whether every answer has left.
     pub fn is_empty(&self) -> bool {
         let state = self.state.lock();
-        state.signed.is_empty() && state.behind.is_none()
+        state.signed.is_empty() && self.departures.is_empty()
     }
 
     /// Waits for `pause` unless something is urgent, and then syncs what has come. Also gives how many records were dropped
@@ -241,11 +244,7 @@ impl AnswerQueue {
         let waited = std::iter::from_fn(|| state.signed.pop_front_if(|(batch, _)| *batch <= number));
         let mut due = Vec::from_iter(waited.map(|(_, answer)| answer));
         due.retain(|answer| matches!(answer, Output::Signed { header, .. } if is_recorded(header)));
-        while !due.is_empty() {
-            state.behind = Some(Vec::new());
-            MutexGuard::unlocked(&mut state, || due.into_iter().for_each(&self.deliver));
-            due = state.behind.take().unwrap_or_default();
-        }
+        self.give(state, due.into_iter());
     }
 
     /// Keeps the book while the thread that stores hangs, so that the gateway still claims.

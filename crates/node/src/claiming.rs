@@ -22,7 +22,13 @@ use tidewater_settle::Settler;
 use tidewater_store::Log;
 use tokio::runtime::Runtime;
 
-use crate::{Core, answering::AnswerQueue, promises::Promises, shared::Shared, wire};
+use crate::{
+    Core,
+    answering::{AnswerQueue, WRITE_PATIENCE},
+    promises::Promises,
+    shared::Shared,
+    wire,
+};
 
 /// The pause between two batches of saved promises.
 const BATCH_PAUSE: Duration = Duration::from_millis(100);
@@ -48,7 +54,7 @@ pub struct Claiming {
 impl Claiming {
     pub fn start(self) -> io::Result<()> {
         let Claiming { core, key, log, settler, answered, mut promises, client } = self;
-        // This also makes the first mapped file. `keep` reports a failure that lasts.
+        // This also makes the first recent file. `keep` reports a failure that lasts.
         _ = answered.store(&mut promises, Duration::ZERO);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let book = promises.book.clone();
@@ -62,10 +68,16 @@ impl Claiming {
         let message = |certificate| Message::Certified { certificate, vote: false };
         let messages = certificates.into_iter().map(|certificate| (shared.me, message(certificate)));
         shared.check(messages.collect()).into_iter().for_each(|checked| shared.give(checked));
-        let (watched, watched_book) = (answered.clone(), book.clone());
+        let (writer, watched, watched_book) = (answered.clone(), answered.clone(), book.clone());
+        thread::Builder::new().name("departures".into()).spawn(move || {
+            loop {
+                writer.departures.write(Duration::MAX);
+            }
+        })?;
         thread::Builder::new().name("answers".into()).spawn(move || {
             loop {
-                thread::sleep(REVIEW_EVERY);
+                thread::sleep(WRITE_PATIENCE);
+                watched.departures.watch_write(Instant::now());
                 watched.hold_in_memory(&watched_book, Instant::now());
             }
         })?;

@@ -39,7 +39,7 @@ pub struct Promises {
     files: BTreeMap<Slot, SlotFile>,
     aside: Aside,
     pub recent: RecentFiles,
-    /// The mapped files of an earlier process, until their records are in their slots' files.
+    /// The recent files of an earlier process, until their records are in their slots' files.
     inherited: Vec<PathBuf>,
 }
 

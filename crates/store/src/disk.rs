@@ -78,9 +78,6 @@ pub trait DiskFile: Send + Sync {
 /// Holds a directory's lock until it is dropped.
 pub type DirLock = Box<dyn Send + Sync>;
 
-/// A file's bytes in memory. What is stored there outlives the process, but not a power cut.
-pub type Mapping = Box<dyn DerefMut<Target = [u8]> + Send>;
-
 pub trait Disk: Send + Sync {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>>;
     /// Durably creates a directory and any missing parents.
@@ -93,18 +90,6 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
     /// Fails with [`io::ErrorKind::WouldBlock`] if someone else has the lock.
     fn lock(&self, dir: &Path) -> io::Result<DirLock>;
-
-    /// Creates a file of zeros and maps it. Nothing may shorten the file while it is mapped.
-    fn create_mapped(&self, path: &Path, length: usize) -> io::Result<Mapping> {
-        // A full disk fails this write, where a store to the mapping would end the process.
-        self.open(path, Mode::Write)?.write_at(0, &vec![0; length])?;
-        let file = OpenOptions::new().read(true).write(true).open(path).map_err(naming(path))?;
-        // SAFETY: the file is new, and its folder is locked, so only this mapping changes it.
-        let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.map_err(naming(path))?;
-        // The first store to each page calls the file system, so that is done here.
-        mapping.iter_mut().step_by(BLOCK_BYTES).for_each(|byte| *byte = 0);
-        Ok(Box::new(mapping))
-    }
 
     fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
         let file = self.open(path, Mode::Read)?;

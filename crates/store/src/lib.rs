@@ -44,7 +44,7 @@ use tidewater_rules::{Certificate, Record, Recovered, Slot, Votes};
 
 pub use crate::{
     claim::claim_folder,
-    disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mapping, Mode, OsDisk, is_damage},
+    disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk, is_damage},
     folder::checksum,
     frame::MAX_COPIED_BYTES,
     health::WritePause,

@@ -19,7 +19,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tidewater_store::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mapping, Mode, OsDisk};
+use tidewater_store::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk};
 
 pub use appends::drop_unsynced_appends;
 pub use corrupt::{corrupt, data_files, flip_bit, tear};
@@ -243,15 +243,6 @@ impl Disk for FaultDisk {
         let held = files.entry(path.into()).or_default().clone();
         let markable = (self.switches.early_appends && mode.writes()).then(|| File::open(path)).transpose()?;
         Ok(Arc::new(FaultFile { file, held, markable: markable.map(Arc::new), switches: self.switches.clone() }))
-    }
-
-    fn create_mapped(&self, path: &Path, length: usize) -> io::Result<Mapping> {
-        // With early appends, this marks the whole file as unsynced.
-        self.open(path, Mode::Write)?.write_at(0, &[0])?;
-        if self.switches.volatile.load(SeqCst) && !self.switches.early_appends {
-            return Ok(Box::new(vec![0; length]));
-        }
-        OsDisk.create_mapped(path, length)
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {

@@ -41,6 +41,7 @@ impl Rig {
 
     /// The slot of each answer that has left since the last call, and whether it is saved.
     fn given(&self) -> Vec<(u64, bool)> {
+        self.queue.departures.write(Duration::ZERO);
         Vec::from_iter(self.answers.try_iter().map(|answer| match answer {
             Output::Signed { header, .. } => (header.slot.0, false),
             Output::Saved { header, .. } => (header.slot.0, true),
@@ -206,9 +207,9 @@ fn a_saved_promise_outlives_a_power_cut_from_the_next_batch_on() {
 }
 
 #[test]
-fn a_saved_promise_leaves_at_once_and_outlives_the_process_from_then_on() {
+fn a_saved_promise_leaves_with_no_sync_and_outlives_the_process_from_then_on() {
     let mut rig = Rig::new();
-    // The mapped files take turns several times, and the last batch is never written.
+    // The recent files take turns several times, and the last batch is never written.
     for sequence in 0..30 {
         if sequence % 6 == 0 {
             rig.store().unwrap();
@@ -222,6 +223,49 @@ fn a_saved_promise_leaves_at_once_and_outlives_the_process_from_then_on() {
     assert_eq!(rig.stored(7).len(), 30, "a start on a full disk has kept them");
     assert_eq!(std::fs::read_dir(rig.dir.path().join("promises")).unwrap().count(), 1);
     assert_eq!(rig.stored(7).len(), 30);
+}
+
+#[test]
+fn a_saved_promise_does_not_leave_before_its_record_is_written() {
+    let mut rig = Rig::new();
+    rig.store().unwrap();
+    promise(&rig.queue, Slot(7));
+    assert!(rig.answers.try_recv().is_err() && !rig.queue.is_empty());
+    assert_eq!((rig.given().len(), rig.stored(7).len()), (1, 1));
+}
+
+/// As when a full disk cannot copy a shared block. A store to a memory map would end the process.
+#[test]
+fn a_gateway_outlives_the_loss_of_the_blocks_of_its_recent_file() {
+    let mut rig = Rig::new();
+    rig.store().unwrap();
+    for file in std::fs::read_dir(rig.dir.path().join("promises")).unwrap() {
+        std::fs::write(file.unwrap().path(), b"").unwrap();
+    }
+    rig.disk.set_full(true);
+    promise(&rig.queue, Slot(7));
+    assert_eq!(rig.given(), [(7, true)]);
+}
+
+#[test]
+fn saved_answers_leave_in_order_while_a_write_hangs() {
+    let mut rig = Rig::new();
+    rig.store().unwrap();
+    let (hang, hung) = mpsc::channel::<()>();
+    rig.queue.departures.queue_write(0, move || _ = hung.recv());
+    promise(&rig.queue, Slot(7));
+    let queue = rig.queue.clone();
+    let writer = std::thread::spawn(move || queue.departures.write(Duration::ZERO));
+    while !rig.queue.is_empty() {
+        rig.queue.departures.watch_write(Instant::now() + WRITE_PATIENCE);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    promise(&rig.queue, Slot(8));
+    assert!(rig.queue.is_empty() && !writer.is_finished());
+    drop(hang);
+    writer.join().unwrap();
+    assert_eq!(rig.given(), [(7, true), (8, true)]);
+    assert_eq!([7, 8].map(|slot| rig.stored(slot).len()), [1, 1]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! The newest saved promises, in mapped files. A copy in memory puts a record there, and it outlives the process.
+//! The newest saved promises, in files that are never synced. What is written there outlives the process.
 //!
-//! The files are never synced. Once the kernel has written a page out, as it does after 30 s, changing that page again can
-//! wait for the disk. So a file is replaced before then.
+//! Once the kernel has written a page out, as it does after 30 s, changing that page again can wait for the disk. So a file
+//! is replaced before then.
 
 use std::{
     io,
@@ -12,34 +12,29 @@ use std::{
 
 use borsh::BorshDeserialize;
 use tidewater_rules::Slot;
-use tidewater_store::{Disk, Mapping, checksum};
+use tidewater_store::{Disk, DiskFile, Mode, checksum};
 
 pub const PREFIX: &str = "recent-";
 const FILE_BYTES: usize = 2 << 20;
 /// A file is relieved at this size, which leaves the rest for the time that a slow disk takes.
 const RELIEVE_AT_BYTES: usize = FILE_BYTES / 4;
 const RELIEVE_AFTER: Duration = Duration::from_secs(10);
-/// It takes no more records at this age, even if the disk has given no other.
-const MAX_AGE: Duration = Duration::from_secs(25);
 
 /// Records end to end, each after its checksum, its slot and its length. Those of the file's earlier use may follow.
 pub struct RecentFile {
     path: PathBuf,
-    bytes: Mapping,
+    file: Arc<dyn DiskFile>,
     used: usize,
     created: Instant,
 }
 
 impl RecentFile {
-    /// Does nothing if there is no room.
-    pub fn append(&mut self, slot: Slot, record: &[u8]) {
-        let head = tidewater_rules::encode(&(checksum(slot.0 as u32, record), slot, record.len() as u32));
-        let end = self.used + head.len() + record.len();
-        if end <= self.bytes.len() && self.created.elapsed() < MAX_AGE {
-            self.bytes[self.used..][..head.len()].copy_from_slice(&head);
-            self.bytes[end - record.len()..end].copy_from_slice(record);
-            self.used = end;
-        }
+    /// Gives a record the next place, if there is room, and returns the write that puts it there.
+    pub fn append(&mut self, slot: Slot, record: &[u8]) -> Option<impl FnOnce() -> io::Result<()> + use<>> {
+        let bytes = tidewater_rules::encode(&(checksum(slot.0 as u32, record), slot, record));
+        let end = Some(self.used + bytes.len()).filter(|end| *end <= FILE_BYTES)?;
+        let (file, offset) = (self.file.clone(), std::mem::replace(&mut self.used, end));
+        Some(move || file.write_at(offset as u64, &bytes))
     }
 
     pub fn is_filling(&self) -> bool {
@@ -78,7 +73,9 @@ impl RecentFiles {
             None => {}
         }
         let (path, created) = (self.dir.join(format!("{PREFIX}{}", rand::random::<u64>())), Instant::now());
-        let bytes = self.disk.create_mapped(&path, FILE_BYTES).inspect_err(|_| _ = self.disk.remove(&path))?;
-        Ok(RecentFile { path, bytes, used: 0, created })
+        let file = self.disk.open(&path, Mode::Write)?;
+        // This takes the room now, so that most file systems still have it once the disk has filled.
+        file.write_at(0, &vec![0; FILE_BYTES]).inspect_err(|_| _ = self.disk.remove(&path))?;
+        Ok(RecentFile { path, file, used: 0, created })
     }
 }
