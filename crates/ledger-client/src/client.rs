@@ -122,7 +122,7 @@ async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result
         _ => Duration::ZERO,
     };
     let sending_time = Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
-    link.max_busy = link.patience * BUSY_FACTOR + work_time + sending_time;
+    link.max_busy = link.patience * BUSY_FACTOR + work_time + sending_time + link.connection().line().repair_time();
     link.has_sent_much = !is_piece && body.len() > crate::link::SMALL_BYTES;
     match link.send(&encode(request), body).await {
         // A replica that reads no further has said why.
@@ -193,6 +193,11 @@ impl Client {
     /// A count that rises while large frames, such as pages, are on the move.
     pub fn carried(&self) -> u64 {
         self.shared.dialers.iter().map(Dialer::carried).sum()
+    }
+
+    /// See [`Line::repair_time`].
+    pub fn repair_time(&self) -> Duration {
+        self.shared.line.repair_time()
     }
 
     /// The replica that reads go to first.

@@ -83,6 +83,8 @@ pub struct Link {
     gate: Option<(Arc<dyn Gate>, Option<PublicKey>)>,
     /// Since when it has waited for the other end.
     waiting_since: Option<Instant>,
+    /// It has given that wait up itself.
+    has_timed_out: bool,
     /// The other end is about to close it.
     pub is_spent: bool,
     /// How long the other end may make no progress.
@@ -106,12 +108,25 @@ fn lost(error: ConnectionError) -> io::Error {
     }
 }
 
+/// Waits beyond `patience` while packets still arrive, for as long as it can take to repair a lost one.
+async fn while_heard<T>(connection: &Connection, patience: Duration, work: impl Future<Output = T>) -> io::Result<T> {
+    let (mut work, line, started, mut wait) = (pin!(work), connection.line(), Instant::now(), patience);
+    loop {
+        let packets = connection.packets_received();
+        let outcome = line.timeout(wait, work.as_mut()).await;
+        wait = patience.saturating_add(line.repair_time()).saturating_sub(started.elapsed()).min(patience);
+        if outcome.is_ok() || wait.is_zero() || connection.packets_received() == packets {
+            return outcome;
+        }
+    }
+}
+
 /// Gives up on `work` only once no large frame has moved on the whole connection, since its links share one line.
 async fn while_moving<T>(connection: &Connection, patience: Duration, work: impl Future<Output = T>) -> io::Result<T> {
     let mut work = pin!(work);
     loop {
         let before = connection.carried().load(Relaxed);
-        match connection.line().timeout(patience, work.as_mut()).await {
+        match while_heard(connection, patience, work.as_mut()).await {
             Err(_) if connection.carried().load(Relaxed) > before => {}
             outcome => return outcome,
         }
@@ -126,6 +141,7 @@ impl Link {
             input,
             gate: None,
             waiting_since: None,
+            has_timed_out: false,
             is_spent: false,
             patience,
             max_busy: Duration::MAX,
@@ -196,7 +212,8 @@ impl Link {
             let step = bytes.len().min(most_bytes.min(STEP_BYTES as u64) as usize);
             let write = write_some(&self.connection, &mut self.output, &bytes[..step], is_large, most_bytes);
             let patience = if is_large { self.patience.max(BULK_PATIENCE / 2) } else { self.patience };
-            let written = while_moving(&self.connection, patience, write).await??;
+            let written =
+                while_moving(&self.connection, patience, write).await.inspect_err(|_| self.has_timed_out = true)??;
             self.waiting_since = None;
             bytes.advance(written);
             self.carry(Direction::Out, written, is_large).await;
@@ -222,9 +239,9 @@ impl Link {
                 loop {
                     let acks = connection.acks();
                     let is_sending = || has_sent_much && connection.acks() > acks && started.elapsed() < max_busy;
-                    match connection.line().timeout(wait, read.as_mut()).await {
+                    match while_heard(&connection, wait, read.as_mut()).await {
                         Err(_) if is_sending() => {}
-                        outcome => break outcome??,
+                        outcome => break outcome.inspect_err(|_| self.has_timed_out = true)??,
                     }
                 }
             }
@@ -274,7 +291,11 @@ impl Link {
                 // Or behind a packet that has been lost again and again.
                 let packets = self.connection.packets_received();
                 heard = if packets > heard.0 { (packets, Instant::now()) } else { heard };
-                if heard.1.max(moved.1).elapsed() >= patience || moved.1.elapsed() >= patience.max(BULK_PATIENCE) {
+                let line = self.connection.line();
+                if heard.1.max(moved.1).elapsed() >= patience.max(line.least_wait())
+                    || moved.1.elapsed() >= patience.max(BULK_PATIENCE).saturating_add(line.repair_time())
+                {
+                    self.has_timed_out = true;
                     return Err(io::ErrorKind::TimedOut.into());
                 }
             }
@@ -369,7 +390,10 @@ impl Drop for Link {
     fn drop(&mut self) {
         if self.connection.is_dialled() {
             _ = self.output.reset(VarInt::from_u32(0));
-            let suspect = SUSPECT_SILENCE.max(self.connection.line().least_wait());
+            // A caller that loses interest while a packet is being repaired has learnt nothing about the connection.
+            let line = self.connection.line();
+            let repair_time = if self.has_timed_out { Duration::ZERO } else { line.repair_time() };
+            let suspect = (SUSPECT_SILENCE + repair_time).max(line.least_wait());
             if self.waiting_since.is_some_and(|since| since.elapsed() >= suspect) {
                 self.connection.retire();
             }

@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use bytes::Bytes;
-use openraft::ReadPolicy;
+use openraft::{LinearizerOption, ReadPolicy};
 use tidewater_inbox::{Outcome, Query, Rejection};
 use tidewater_ledger_client::{
     SignedBoard,
@@ -56,7 +56,9 @@ impl Shared {
     pub async fn confirm(&self) -> Result<(), Failure> {
         self.leading()?;
         let raft = self.raft().ok_or_else(|| unavailable("it does not lead"))?;
-        let confirmed = timeout(QUEUE_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
+        let limit = QUEUE_TIMEOUT + self.peers.longest_repair_time();
+        let policy = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit);
+        let confirmed = timeout(limit, raft.ensure_linearizable(policy)).await;
         confirmed.ok().and_then(Result::ok).map(drop).ok_or_else(|| unavailable("it has lost its majority"))
     }
 
@@ -170,7 +172,8 @@ impl Shared {
     async fn query(&self, query: &Query) -> Result<Option<Response>, Failure> {
         self.confirm().await?;
         let mut state = self.views.state.subscribe();
-        let signed = timeout(QUEUE_TIMEOUT, state.wait_for(|state| state.unsigned.is_empty())).await;
+        let limit = QUEUE_TIMEOUT + self.peers.longest_repair_time();
+        let signed = timeout(limit, state.wait_for(|state| state.unsigned.is_empty())).await;
         let state =
             signed.ok().and_then(Result::ok).ok_or_else(|| unavailable("the latest block is not signed yet"))?;
         let block = state.latest.as_ref().map(|record| record.head.block.clone());

@@ -9,7 +9,6 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -261,13 +260,6 @@ impl Files {
             Ok(())
         };
         write().inspect_err(|_| drop(self.disk.remove(&temporary)))
-    }
-
-    /// How long it takes to write and sync one block of a file that nothing reads.
-    pub fn time_a_sync(&self) -> io::Result<Duration> {
-        let (began, file) = (Instant::now(), self.disk.open(&self.dir.join("tmp/probe"), Mode::Write)?);
-        file.write_at(0, &[0; BLOCK_BYTES])?;
-        file.sync().map(|()| began.elapsed())
     }
 
     pub async fn load(&self, key: Key) -> Option<Bytes> {

@@ -1,10 +1,6 @@
 //! What replicas ask of each other, and how they answer.
 
-use std::{
-    fmt, io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fmt, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
@@ -14,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_ledger_client::{
     Gate,
     link::{BULK_PATIENCE, Lengths, Link, invalid},
-    quic::{Dial, Dialer},
+    quic::{Dial, Dialer, Line},
     wire::Hello,
 };
 use tidewater_names::Names;
@@ -103,7 +99,8 @@ struct Way {
 impl Peers {
     pub fn new(base: Schedule, key: SecretKey, me: usize, gate: Option<Arc<dyn Gate>>, names: Names) -> Peers {
         let way = |replica| {
-            let dial = Dial { key: Some(key.clone()), ..Dial::new(replica, names.clone(), gate.clone()) };
+            let dial = Dial::new(replica, names.clone(), gate.clone());
+            let dial = Dial { key: Some(key.clone()), line: Line::measured(), ..dial };
             Way { dial, dialer: Dialer::default(), idle: Mutex::default() }
         };
         let hello = encode(&Hello { is_peer: true, ..Hello::new(base.chain(), Some(key.public())) });
@@ -117,6 +114,15 @@ impl Peers {
 
     pub fn dial(&self, replica: usize) -> &Dial {
         &self.ways[replica].dial
+    }
+
+    /// The [`Line::repair_time`] of the way to a replica.
+    pub fn repair_time(&self, replica: usize) -> Duration {
+        self.ways.get(replica).map_or(Duration::ZERO, |way| way.dial.line.repair_time())
+    }
+
+    pub fn longest_repair_time(&self) -> Duration {
+        self.others().map(|replica| self.repair_time(replica)).max().unwrap_or_default()
     }
 
     async fn link(&self, replica: usize) -> io::Result<Link> {
@@ -217,7 +223,7 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             Ok((reply(shared.pulse())?.0, shared.word().into()))
         }
         Message::Probe(from) => {
-            shared.contacts.lock().note_probe_by(from, Instant::now());
+            shared.contacts.lock().note_probe_by(from, shared.fresh_until(from));
             reply(())
         }
         Message::Stand => reply(shared.standing()),
@@ -228,15 +234,25 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             reply_in_body(image)
         }
         Message::Append(request) => {
-            reply(raft()?.append_entries(request).await.map_err(io::Error::other)?.map_err(StreamAppendError::from))
+            let answer = raft()?.append_entries(request).await.map_err(io::Error::other)?;
+            shared.journal.vote_is_synced().await?;
+            reply(answer.map_err(StreamAppendError::from))
         }
-        Message::Vote { request, trial } => {
+        Message::Vote { request, trial: true } => {
             let raft = raft()?;
-            let answer = if trial { raft.pre_vote(request).await } else { raft.vote(request).await };
-            reply(answer.map_err(io::Error::other)?)
+            if !shared.silence(&raft).is_too_long() {
+                return Err(io::Error::other("it has a leader, or is electing one"));
+            }
+            reply(raft.pre_vote(request).await.map_err(io::Error::other)?)
+        }
+        Message::Vote { request, trial: false } => {
+            let answer = raft()?.vote(request).await.map_err(io::Error::other)?;
+            shared.journal.vote_is_synced().await?;
+            reply(answer)
         }
         Message::Snapshot(vote, meta) => {
             let answer = raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot: body }).await;
+            shared.journal.vote_is_synced().await?;
             reply(answer.map_err(io::Error::other)?)
         }
         Message::Store(id) => reply(shared.files.store(Key::Piece(id), body).await?),
@@ -244,7 +260,11 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
         Message::Fetch(key) => Ok((reply(())?.0, shared.file_for_peer(key).await?)),
         Message::Endorse(height) => {
             let mut state = shared.views.state.subscribe();
-            let applied = timeout(PATIENCE, state.wait_for(|state| state.inbox.height() >= height)).await?;
+            let applied = timeout(
+                PATIENCE + shared.peers.longest_repair_time(),
+                state.wait_for(|state| state.inbox.height() >= height),
+            )
+            .await?;
             let unsigned =
                 applied.ok().and_then(|s| s.unsigned.iter().find(|u| u.sealed.block.height == height).cloned());
             reply(unsigned.ok_or(io::ErrorKind::NotFound)?.endorse(shared.base.chain(), &shared.key))

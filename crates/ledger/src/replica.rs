@@ -13,7 +13,7 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
-use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
+use openraft::{ServerState, async_runtime::WatchReceiver, errors::ForwardReason};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_archive::{Archive, Location};
@@ -25,7 +25,6 @@ use tidewater_rules::{Genesis, Hash, PublicKey, Schedule, SecretKey, Slot, encod
 use tidewater_store::{Disk, claim_folder};
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    task::JoinSet,
     time::{sleep, sleep_until, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -48,7 +47,6 @@ use crate::{
         journal::{self, Journal},
         machine::{Alive, Machine, Views},
         network::Network,
-        patience::{Patience, probe_disk},
         quorum,
         replay::Mismatch,
         stall::StallWatch,
@@ -60,9 +58,10 @@ use crate::{
 
 const JOURNAL: &str = "raft";
 const PING_EVERY: Duration = Duration::from_millis(250);
-/// A replica is not ready after this long without its leader, or as leader without a majority.
-const CONTACT: Duration = Duration::from_millis(1_500);
+/// With this round trip a reading of another's clock is off by 750 ms at worst, which is within the clocks' tolerance.
+const FARTHEST_CLOCK: Duration = Duration::from_secs(1);
 const WATCH_EVERY: Duration = Duration::from_millis(50);
+const LEASE_POLL: Duration = Duration::from_millis(20);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -430,9 +429,8 @@ impl Shared {
             Err(why) => return Status { waiting_for: Some(why.clone()), ..status },
         };
         let is_leader = metrics.state == ServerState::Leader;
-        let contact = if is_leader { metrics.last_quorum_acked } else { metrics.last_leader_contact };
         let alone = is_leader && self.peers.others().next().is_none();
-        let in_touch = alone || contact.is_some_and(|at| at.into_inner().elapsed() < CONTACT);
+        let in_touch = alone || !self.silence_by(&metrics).is_too_long();
         // An entry of the leader's own term comes after all that were committed before it led.
         let current = metrics.last_applied.is_some_and(|applied| applied.leader_id == metrics.vote.leader_id);
         let waiting_for = match (in_touch, current) {
@@ -449,13 +447,25 @@ impl Shared {
 
     /// Has Raft commit a command, and gives what came of it. After an error that is unknown.
     pub async fn propose(&self, command: &Command) -> io::Result<Response> {
-        timeout(COMMIT_TIMEOUT, self.propose_without_limit(command)).await?
+        timeout(COMMIT_TIMEOUT + self.peers.longest_repair_time(), self.propose_without_limit(command)).await?
     }
 
     pub async fn propose_without_limit(&self, command: &Command) -> io::Result<Response> {
         let raft = self.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"))?;
-        let written = raft.client_write(Encoded(encode(command).into())).await;
-        Response::try_from_slice(&written.map_err(io::Error::other)?.data.0)
+        let (entry, term) = (Encoded(encode(command).into()), self.status().term);
+        let still_leads = |status: Status| status.is_leader && status.ready && status.term == term;
+        loop {
+            match raft.client_write(entry.clone()).await {
+                // On a far line the lease lapses between two heartbeats. Raft has then not taken the entry.
+                Err(error)
+                    if error.forward_to_leader().is_some_and(|it| it.reason == ForwardReason::LeaseExpired)
+                        && still_leads(self.status()) =>
+                {
+                    sleep(LEASE_POLL).await
+                }
+                written => return Response::try_from_slice(&written.map_err(io::Error::other)?.data.0),
+            }
+        }
     }
 
     /// Names what hangs: the journal, or the folder if it is another of its files.
@@ -479,8 +489,10 @@ impl Shared {
             let pulse = if own { Ok(self.pulse()) } else { self.exchange_words(replica).await.map(|(pulse, _)| pulse) };
             // A reading that was held up says nothing about the time now.
             if let Ok(Pulse { wall_ms, ledger_ms }) = pulse
-                && sent.elapsed() < 2 * PING_EVERY
+                && sent.elapsed() < 2 * PING_EVERY + self.peers.dial(replica).line.usual_trip().min(FARTHEST_CLOCK)
             {
+                let age = |ms: u64| ms.saturating_add(sent.elapsed().as_millis() as u64 / 2);
+                let (wall_ms, ledger_ms) = (age(wall_ms), ledger_ms.map(age));
                 let times = Times { ledger_ms, gateways_ms: self.times().gateways_ms };
                 self.clock.lock().observe(Instant::now(), replica, wall_ms, times);
             }
@@ -533,7 +545,8 @@ impl Shared {
         let machine =
             Machine::new(self.base.genesis(), self.views.clone(), self.journal.clone(), self.files.clone(), alive)?;
         let config = Arc::new(raft::config(self.settings.snapshot_entries)?);
-        let raft = Raft::new(self.me as u64, config, Network(self.peers.clone()), self.journal.clone(), machine).await;
+        let network = Network(self.peers.clone(), self.journal.clone());
+        let raft = Raft::new(self.me as u64, config, network, self.journal.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
         let run = async {
             if first_boot && !raft.is_initialized().await.map_err(io::Error::other)? {
@@ -544,10 +557,11 @@ impl Shared {
             }
             *self.raft.lock() = Ok(raft.clone());
             let (mut alone, mut beside_others) = (StallWatch::default(), StallWatch::default());
-            let (mut patience, mut probe) = (Patience::new(self.journal.image().vote), JoinSet::new());
+            let mut stands_at = None;
             loop {
                 let metrics = raft.metrics().borrow_watched().clone();
                 metrics.running_state.map_err(io::Error::other)?;
+                self.journal.check()?;
                 self.views.mismatch.borrow().clone().map_or(Ok(()), Err)?;
                 let [applied, committed] = [metrics.last_applied, metrics.local_committed].map(|id| Some(id?.index));
                 let now = Instant::now();
@@ -561,22 +575,18 @@ impl Shared {
                     tracing::warn!("calls to or from most other replicas fail, so this one leaves the lead to others");
                 }
                 // New entries would renew its lease too, but a replica that is not ready takes no request.
-                raft.runtime_config().heartbeat(!stalled && !yielding);
-                // The metrics show a vote only after its sync, when Raft may already be standing again.
-                let vote = self.journal.image().vote;
-                patience.sync_time = self.journal.sync_time();
-                let may_stand = patience.may_stand(vote, metrics.local_committed, Instant::now());
-                raft.runtime_config().elect(may_stand && !stalled && !yielding);
+                let (is_fit, silence) = (!stalled && !yielding, self.silence(&raft));
+                raft.runtime_config().heartbeat(is_fit && silence.allows_heartbeats());
+                let is_alone = self.peers.others().next().is_none();
+                let stands = is_fit && metrics.state != ServerState::Leader && (is_alone || silence.is_too_long());
+                stands_at = stands.then(|| stands_at.unwrap_or(now + silence.pause()));
+                if stands_at.take_if(|at| is_alone || *at <= now).is_some() {
+                    // With a trial vote first, since a replica that is cut off must not unseat the leader.
+                    timeout(WATCH_EVERY, raft.trigger().elect(true)).await.ok();
+                }
                 let status = self.status();
                 let reign = (status.is_leader && status.ready).then_some(status.term);
                 self.reign.send_if_modified(|known| std::mem::replace(known, reign) != reign);
-                probe.try_join_next();
-                if probe.is_empty()
-                    && patience.wants_probe(self.journal.idle_time(), Instant::now())
-                    && status.leader.is_none()
-                {
-                    probe.spawn(probe_disk(self.files.clone(), self.journal.clone()));
-                }
                 self.next_beat(WATCH_EVERY).await;
             }
         };

@@ -12,6 +12,8 @@ use super::PACKET_BYTES;
 
 /// A wait lasts for at least this many round trips.
 const TRIPS: u32 = 4;
+/// A packet that is lost six times in a row is through after about this many.
+const REPAIR_TRIPS: u32 = 12;
 /// A longer one counts as this long.
 const LONGEST_TRIP: Duration = Duration::from_secs(2);
 /// After this much with no answer, probes stop, and handshakes' packets leave one at a time, at 20 kbit/s.
@@ -27,6 +29,8 @@ pub struct Line(Option<Arc<Mutex<State>>>);
 #[derive(Debug, Default)]
 struct State {
     round_trip: Duration,
+    /// A moving mean, which jitter does not upset.
+    usual_trip: Option<Duration>,
     /// Of probes and handshakes, since the last answer.
     unanswered_bytes: u64,
     /// When a handshake's packet last left.
@@ -34,19 +38,30 @@ struct State {
 }
 
 impl Line {
-    pub(crate) fn measured() -> Line {
+    pub fn measured() -> Line {
         Line(Some(Arc::default()))
     }
 
     pub(crate) fn note_answer(&self, trip: Duration) {
         if let Some(state) = &self.0 {
-            *state.lock() = State { round_trip: trip.min(LONGEST_TRIP), ..State::default() };
+            let (mut state, round_trip) = (state.lock(), trip.min(LONGEST_TRIP));
+            let usual_trip = Some(state.usual_trip.map_or(round_trip, |usual| (7 * usual + round_trip) / 8));
+            *state = State { round_trip, usual_trip, ..State::default() };
         }
     }
 
     /// The latest on any connection.
     pub(crate) fn round_trip(&self) -> Duration {
         self.0.as_ref().map_or(Duration::ZERO, |state| state.lock().round_trip)
+    }
+
+    pub fn usual_trip(&self) -> Duration {
+        self.0.as_ref().and_then(|state| state.lock().usual_trip).unwrap_or_default()
+    }
+
+    /// How much longer than on a short line a working end may take to be heard, if many packets are lost.
+    pub fn repair_time(&self) -> Duration {
+        self.usual_trip() * REPAIR_TRIPS
     }
 
     pub(crate) fn least_wait(&self) -> Duration {

@@ -8,6 +8,9 @@
 //!
 //! Zeros before the salt fill a frame up to whole blocks. A power cut can garble a block that is being written, and would
 //! otherwise take the end of the frame before with it, which would pass for a torn one.
+//!
+//! Raft is told at once that a vote is saved, so that a candidate and its voters sync side by side. Whatever relies on a vote
+//! must wait for [`Journal::vote_is_synced`]: each answer to another replica's Raft node, and each vote that a candidate gets.
 
 use std::{
     fmt::Debug,
@@ -27,7 +30,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_ledger_client::link::invalid;
 use tidewater_rules::Hash;
 use tidewater_store::{BLOCK_BYTES, Disk, DiskFile, Mode, is_damage};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use super::{
     Entry, LogId, Types, Vote,
@@ -45,38 +48,58 @@ pub const SALT_BYTES: usize = 16;
 /// Each frame starts with these counts, which version 0.1.0 kept of the replicas' writes. They are now empty.
 pub type Marks = Vec<u64>;
 
+type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
 struct Job {
     change: Change,
-    done: Box<dyn FnOnce(io::Result<()>) + Send>,
+    /// `None` if the change needs no sync of its own, and goes with the next.
+    done: Option<Done>,
 }
 
 #[derive(Clone)]
 pub struct Journal {
     image: Arc<Mutex<Image>>,
     jobs: mpsc::Sender<Job>,
-    /// It bounds `jobs`, since a purge follows appends and every other change is awaited.
+    /// It bounds `jobs`: appends and new votes take from it, and every other change follows one of those or is awaited.
     append_room: Arc<Semaphore>,
     disk: Arc<dyn Disk>,
     /// The file that gave a read error at the start.
     unreadable: Option<Arc<Path>>,
-    write_times: Arc<WriteTimes>,
+    progress: watch::Sender<Progress>,
 }
 
 #[derive(Default)]
-struct WriteTimes {
-    /// How long the last two writes took.
-    ended: Mutex<[Duration; 2]>,
+struct Progress {
     /// When the write began that is under way.
-    began: Mutex<Option<Instant>>,
-    /// When the last one ended, if none is.
-    idle_since: Mutex<Option<Instant>>,
+    began: Option<Instant>,
+    /// Why the last one failed.
+    failure: Option<io::Error>,
+    synced_vote: Option<Vote>,
+    /// When a new vote last reached the disk, or its candidate was known to have won.
+    voted_at: Option<Instant>,
 }
 
-impl WriteTimes {
-    fn note(&self, time: Duration) {
-        let mut times = self.ended.lock();
-        *times = [time, times[0]];
+impl Progress {
+    /// Whether its candidate has won need not be remembered.
+    fn has_synced(&self, vote: Option<Vote>) -> bool {
+        self.synced_vote.map(|vote| vote.leader_id) >= vote.map(|vote| vote.leader_id)
     }
+
+    fn note_write(&mut self, changes: &[Change], result: &io::Result<()>) {
+        (self.began, self.failure) = (None, result.as_ref().err().map(copy));
+        let vote = changes.iter().rev().find_map(|change| match change {
+            Change::Image(image) => image.vote,
+            Change::Vote(vote) => Some(*vote),
+            _ => None,
+        });
+        if result.is_ok() && !self.has_synced(vote) {
+            (self.synced_vote, self.voted_at) = (vote, Some(Instant::now()));
+        }
+    }
+}
+
+fn copy(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
 }
 
 /// A journal that is missing or damaged, in more than its last frame, reads as blank. Also gives the file that could not be
@@ -153,8 +176,8 @@ impl Journal {
     pub fn open(disk: Arc<dyn Disk>, path: PathBuf, keep: impl Send + 'static) -> io::Result<Journal> {
         let (image, unreadable) = read(&*disk, &path)?;
         let (jobs, queue) = mpsc::channel();
-        let (writer, write_times) = (Writer::new(disk.clone(), path), Arc::<WriteTimes>::default());
-        let noted = write_times.clone();
+        let (writer, progress) = (Writer::new(disk.clone(), path), watch::Sender::default());
+        let noted = progress.clone();
         thread::Builder::new().name("ledger-journal".into()).spawn(move || {
             writer.run(queue, &noted);
             drop(keep);
@@ -165,27 +188,32 @@ impl Journal {
             append_room: Arc::new(Semaphore::new(UNSYNCED_APPENDS)),
             disk,
             unreadable: unreadable.map(Arc::from),
-            write_times,
+            progress,
         })
     }
 
-    /// How long a write takes. One that has hung says nothing of the next.
-    pub fn sync_time(&self) -> Duration {
-        let [last, before] = *self.write_times.ended.lock();
-        last.min(before)
-    }
-
-    pub fn idle_time(&self) -> Duration {
-        self.write_times.idle_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
-    }
-
     pub fn hangs(&self) -> bool {
-        self.write_times.began.lock().is_some_and(|began| began.elapsed() >= STALLED_AFTER)
+        self.progress.borrow().began.is_some_and(|began| began.elapsed() >= STALLED_AFTER)
     }
 
-    /// Counts a write to another file of the same disk.
-    pub fn note_write(&self, time: Duration) {
-        self.write_times.note(time);
+    /// Fails if the last write has.
+    pub fn check(&self) -> io::Result<()> {
+        self.progress.borrow().failure.as_ref().map(copy).map_or(Ok(()), Err)
+    }
+
+    /// Waits until the present vote is on the disk.
+    pub async fn vote_is_synced(&self) -> io::Result<()> {
+        let (vote, mut progress) = (self.image().vote, self.progress.subscribe());
+        let progress = progress.wait_for(|it| it.has_synced(vote) || it.failure.is_some()).await;
+        progress.map_err(io::Error::other)?.failure.as_ref().map(copy).map_or(Ok(()), Err)
+    }
+
+    /// For how long the vote has been on the disk, and unchanged.
+    pub fn vote_age(&self) -> Duration {
+        let vote = self.image().vote;
+        let progress = self.progress.borrow();
+        let age = progress.voted_at.map_or(Duration::MAX, |at| at.elapsed());
+        if progress.has_synced(vote) { age } else { Duration::ZERO }
     }
 
     /// Takes in what a read error at the start has hidden, if that error has passed. It is for before the first change.
@@ -201,11 +229,15 @@ impl Journal {
     }
 
     fn queue(&self, change: impl FnOnce(&Image) -> Change, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+        self.enqueue(change, Some(Box::new(done)));
+    }
+
+    fn enqueue(&self, change: impl FnOnce(&Image) -> Change, done: Option<Done>) {
         // Queued under the lock, so that memory and file see changes in one order.
         let mut image = self.image();
         let change = change(&image);
         image.apply(change.clone());
-        self.jobs.send(Job { change, done: Box::new(done) }).expect("the writer outlives every handle");
+        self.jobs.send(Job { change, done }).expect("the writer outlives every handle");
     }
 
     /// Makes a change, and waits until it and all before it are on disk.
@@ -234,17 +266,19 @@ impl Writer {
         Writer { disk, path, salt: rand::random(), file: None }
     }
 
-    fn run(mut self, queue: mpsc::Receiver<Job>, write_times: &WriteTimes) {
+    fn run(mut self, queue: mpsc::Receiver<Job>, progress: &watch::Sender<Progress>) {
+        let mut jobs = Vec::new();
         while let Ok(first) = queue.recv() {
-            let jobs = [first].into_iter().chain(queue.try_iter());
-            let (changes, waiting): (Vec<Change>, Vec<_>) = jobs.map(|job| (job.change, job.done)).unzip();
-            let began = Instant::now();
-            (*write_times.began.lock(), *write_times.idle_since.lock()) = (Some(began), None);
+            jobs.extend([first].into_iter().chain(queue.try_iter()));
+            if jobs.iter().all(|job| job.done.is_none()) {
+                continue;
+            }
+            let (changes, waiting): (Vec<Change>, Vec<_>) = jobs.drain(..).map(|job| (job.change, job.done)).unzip();
+            progress.send_modify(|progress| progress.began = Some(Instant::now()));
             let result = self.write(&changes);
-            (*write_times.began.lock(), *write_times.idle_since.lock()) = (None, Some(Instant::now()));
-            write_times.note(began.elapsed());
-            for done in waiting {
-                done(result.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));
+            progress.send_modify(|progress| progress.note_write(&changes, &result));
+            for done in waiting.into_iter().flatten() {
+                done(result.as_ref().map(drop).map_err(copy));
             }
         }
     }
@@ -313,7 +347,14 @@ impl RaftLogStorage<Types> for Journal {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write(|_| Change::Vote(*vote)).await
+        if self.image().vote.is_some_and(|before| before.leader_id == vote.leader_id) {
+            self.progress.send_modify(|progress| progress.voted_at = Some(Instant::now()));
+            self.enqueue(|_| Change::Vote(*vote), None);
+        } else {
+            let room = self.append_room.clone().acquire_owned().await.map_err(io::Error::other)?;
+            self.queue(|_| Change::Vote(*vote), |_| drop(room));
+        }
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
@@ -351,12 +392,17 @@ mod tests {
     use super::*;
     use crate::raft::SnapshotMeta;
 
+    async fn sync_vote(journal: &mut Journal, vote: Vote) -> io::Result<()> {
+        journal.save_vote(&vote).await?;
+        journal.vote_is_synced().await
+    }
+
     /// A journal with two votes and then one more frame: its bytes, and where the second and third frames start.
     async fn written(path: &Path, last: Change) -> (Vec<u8>, usize, usize) {
         let mut journal = Journal::open(Arc::new(OsDisk), path.into(), ()).unwrap();
         journal.rewrite(|image| (image.owner, image.vote) = (Some(Hash::ZERO), Some(Vote::new(1, 0)))).await.unwrap();
         let second = std::fs::read(path).unwrap().len();
-        journal.save_vote(&Vote::new(2, 0)).await.unwrap();
+        sync_vote(&mut journal, Vote::new(2, 0)).await.unwrap();
         let third = std::fs::read(path).unwrap().len();
         journal.write(|_| last).await.unwrap();
         (std::fs::read(path).unwrap(), second, third)
@@ -389,9 +435,9 @@ mod tests {
             disk.set_garbling(true);
             let mut journal = Journal::open(disk.clone(), path.clone(), ()).unwrap();
             journal.rewrite(|image| image.vote = Some(Vote::new(1, 0))).await.unwrap();
-            journal.save_vote(&Vote::new(2, 0)).await.unwrap();
+            sync_vote(&mut journal, Vote::new(2, 0)).await.unwrap();
             disk.cut_power_after(1);
-            assert!(journal.save_vote(&Vote::new(3, 0)).await.is_err());
+            assert!(sync_vote(&mut journal, Vote::new(3, 0)).await.is_err());
             disk.cut_power(seed).unwrap();
             assert!(read(&OsDisk, &path).unwrap().0.vote >= Some(Vote::new(2, 0)), "seed {seed}");
         }
@@ -409,7 +455,7 @@ mod tests {
         assert!(unconstrained(journal.append([], IOFlushed::noop())).now_or_never().is_none());
         disk.set_hung(false);
         journal.append([], IOFlushed::noop()).await.unwrap();
-        journal.save_vote(&Vote::new(1, 0)).await.unwrap();
+        sync_vote(&mut journal, Vote::new(1, 0)).await.unwrap();
     }
 
     #[tokio::test]
@@ -422,9 +468,9 @@ mod tests {
             let mut journal = Journal::open(Arc::new(OsDisk), path.clone(), ()).unwrap();
             journal.rewrite(|_| {}).await.unwrap();
             let older = std::fs::read(&path).unwrap();
-            journal.save_vote(&Vote::new(1, 0)).await.unwrap();
+            sync_vote(&mut journal, Vote::new(1, 0)).await.unwrap();
             harm(&path, &older);
-            assert!(journal.save_vote(&Vote::new(2, 0)).await.is_err());
+            assert!(sync_vote(&mut journal, Vote::new(2, 0)).await.is_err());
             journal.rewrite(|_| {}).await.unwrap();
             assert_eq!(read(&OsDisk, &path).unwrap().0.vote, Some(Vote::new(2, 0)));
         }
@@ -460,11 +506,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("raft");
         let mut journal = Journal::open(Arc::new(OsDisk), path.clone(), ()).unwrap();
-        assert!(journal.save_vote(&Vote::new(1, 0)).await.is_err());
+        assert!(sync_vote(&mut journal, Vote::new(1, 0)).await.is_err());
         journal.rewrite(|image| image.owner = Some(Hash::ZERO)).await.unwrap();
-        journal.save_vote(&Vote::new(2, 0)).await.unwrap();
+        sync_vote(&mut journal, Vote::new(2, 0)).await.unwrap();
         let last_frame = std::fs::read(&path).unwrap().len();
-        journal.save_vote(&Vote::new(3, 0)).await.unwrap();
+        sync_vote(&mut journal, Vote::new(3, 0)).await.unwrap();
         let whole = std::fs::read(&path).unwrap();
         let reread = |bytes: &[u8]| vote_in(&path, bytes);
         assert_eq!(reread(&whole), Some(Vote::new(3, 0)));

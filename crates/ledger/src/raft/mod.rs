@@ -46,10 +46,9 @@ pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
-/// The least time for which a replica hears nothing before it stands for election.
-const ELECTION_TIMEOUT_MS: u64 = 500;
-/// The most, which is also how long it refuses its vote after it has heard a leader.
-const LEASE_MS: u64 = 900;
+/// How long a replica refuses its vote after it has heard a leader. A leader takes entries only while a majority has answered
+/// a message that it sent within this time, so the round trip to them must be shorter.
+const LEASE_MS: u64 = 1_500;
 
 fn higher(a: Option<Vote>, b: Option<Vote>) -> Option<Vote> {
     if b > a { b } else { a }
@@ -59,15 +58,13 @@ pub fn config(snapshot_entries: u64) -> io::Result<openraft::Config> {
     let config = openraft::Config {
         cluster_name: "ledger".into(),
         heartbeat_interval: 100,
-        election_timeout_min: ELECTION_TIMEOUT_MS,
+        // Raft's own timeouts are fixed, so `patience` begins the elections. These two only set the lease.
+        enable_elect: false,
+        election_timeout_min: LEASE_MS - 1,
         election_timeout_max: LEASE_MS,
-        // A leader without a majority falls silent, or those who still hear it would vote for nobody else.
-        quorum_loss_probe_interval: Some(2 * LEASE_MS),
         install_snapshot_timeout: 30_000,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_entries),
         max_in_snapshot_log_to_keep: snapshot_entries / 2,
-        // A replica that is cut off must not unseat the leader.
-        enable_pre_vote: Some(true),
         // Safe only because `rejoin` gives a replica the highest log before it votes.
         allow_log_reversion: Some(true),
         enable_leader_restore: Some(false),

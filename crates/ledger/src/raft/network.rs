@@ -11,20 +11,23 @@ use openraft::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{ELECTION_TIMEOUT_MS, Snapshot, Types, Vote, patience};
+use super::{LEASE_MS, Snapshot, Types, Vote, journal::Journal};
 use crate::peer::{Message, Peers};
 
 // Raft sends a replica nothing more while a call to it is out, and leaves it to the network to end a call that is stuck.
 // The time that it suggests is a share of the heartbeat interval, which a far replica could never meet. So each call gets
 // at least the following.
 
-/// For heartbeats and trial votes. A later answer would come too late to prevent an election.
-const LEAST_TIME: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
+/// For heartbeats and trial votes. It leaves time to try again before an election. The link adds what a far line needs.
+const LEAST_TIME: Duration = Duration::from_millis(LEASE_MS / 3);
+/// For what is answered after a sync. A hung disk would otherwise keep each call to it for ever.
+const SYNC_TIME: Duration = Duration::from_secs(60);
 
-pub struct Network(pub Arc<Peers>);
+pub struct Network(pub Arc<Peers>, pub Journal);
 
 pub struct Target {
     peers: Arc<Peers>,
+    journal: Journal,
     replica: usize,
 }
 
@@ -32,7 +35,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Target;
 
     async fn new_client(&mut self, target: u64, _: &openraft::EmptyNode) -> Target {
-        Target { peers: self.0.clone(), replica: target as usize }
+        Target { peers: self.0.clone(), journal: self.1.clone(), replica: target as usize }
     }
 }
 
@@ -45,9 +48,9 @@ impl Target {
     ) -> Result<T, Unreachable<Types>> {
         let limit = option.soft_ttl().max(match &message {
             // They are answered after a sync, and sending them again would make that no faster.
-            Message::Append(request) if !request.entries.is_empty() => patience::MOST,
+            Message::Append(request) if !request.entries.is_empty() => SYNC_TIME,
             // It is asked for once, is answered after a sync, and counts for as long as the candidate waits.
-            Message::Vote { trial: false, .. } => patience::MOST,
+            Message::Vote { trial: false, .. } => SYNC_TIME,
             _ => LEAST_TIME,
         });
         let reply = self.peers.call_within(limit, self.replica, &message, body).await;
@@ -72,7 +75,10 @@ impl RaftNetworkV2<Types> for Target {
         request: VoteRequest<Types>,
         option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Message::Vote { request, trial: false }, &[], &option).await?)
+        let answer = self.call(Message::Vote { request, trial: false }, &[], &option).await?;
+        // Raft has counted the candidate's own vote already, and this one may make it the leader.
+        self.journal.vote_is_synced().await.map_err(|error| Unreachable::new(&error))?;
+        Ok(answer)
     }
 
     async fn pre_vote(
@@ -130,7 +136,9 @@ mod tests {
         };
         let heartbeat =
             AppendEntriesRequest { vote: Vote::new(1, 0), prev_log_id: None, entries: Vec::new(), leader_commit: None };
-        let mut target = Target { peers, replica: 1 };
+        let dir = tempfile::tempdir().unwrap();
+        let journal = Journal::open(Arc::new(tidewater_store::OsDisk), dir.path().join("raft"), ()).unwrap();
+        let mut target = Target { peers, journal, replica: 1 };
         let call = target.append_entries(heartbeat, RPCOption::new(Duration::from_millis(100)));
         let (answer, served) = tokio::join!(call, stuck_replica);
         assert!(answer.is_err());

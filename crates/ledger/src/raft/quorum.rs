@@ -120,7 +120,10 @@ impl Shared {
             return;
         }
         loop {
-            let ask = async |place: u64| timeout(WORD_TIME, self.exchange_words(place as usize)).await?;
+            let ask = async |place: u64| {
+                let limit = WORD_TIME + self.peers.dial(place as usize).line.usual_trip();
+                timeout(limit, self.exchange_words(place as usize)).await?
+            };
             let answers = join_all(asked.iter().copied().map(ask)).await;
             let silent = answers.iter().filter(|it| it.as_ref().is_err_and(|e| e.kind() == TimedOut)).count();
             let words = answers.into_iter().flatten().map(|(_, word)| word);

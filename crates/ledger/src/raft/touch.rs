@@ -46,11 +46,16 @@ impl Shared {
         postcard::to_stdvec(&word).expect("it has only numbers")
     }
 
+    /// When news that comes from a replica now begins to age. From a far one, the next can take longer.
+    pub fn fresh_until(&self, replica: usize) -> Instant {
+        Instant::now() + self.peers.repair_time(replica)
+    }
+
     pub fn hear_word(&self, bytes: &[u8]) -> Option<Word> {
         let mut word: Word = postcard::from_bytes(bytes).ok()?;
         // If the sender took this replica for silent, those that it names are not on their own.
         word.heirs.iter_mut().filter(|heirs| !heirs.contains(&(self.me as u64))).for_each(|heirs| heirs.clear());
-        self.contacts.lock().hear(word.clone(), Instant::now());
+        self.contacts.lock().hear(word.clone(), self.fresh_until(word.from));
         Some(word)
     }
 
@@ -86,10 +91,9 @@ impl Shared {
         loop {
             let shared = self.clone();
             self.spawn(async move {
-                let message = Message::Probe(shared.me);
-                if let Ok(Ok(())) = timeout(MEMORY, shared.peers.call_anew(replica, &message, &[0; PROBE_BYTES])).await
-                {
-                    shared.contacts.lock().note_probe_of(replica, Instant::now());
+                let (message, limit) = (Message::Probe(shared.me), MEMORY + shared.peers.repair_time(replica));
+                if let Ok(Ok(())) = timeout(limit, shared.peers.call_anew(replica, &message, &[0; PROBE_BYTES])).await {
+                    shared.contacts.lock().note_probe_of(replica, shared.fresh_until(replica));
                 }
             });
             sleep(PROBE_EVERY).await;
