@@ -43,4 +43,4 @@ One gateway keeps six, and carried about half the peak there in an earlier step.
 
 - A steady queue of others' traffic passes for the path's own delay, up to 250 ms.
 - A packet that is over 200 ms later than its followers counts as lost.
-- Calls and Raft have their own timeouts, so settlement as a whole [still falls behind](bugs/settlement-falls-behind-on-far-links-with-heavy-loss.md) on far links with 20% loss.
+- Calls and Raft had their own timeouts, so settlement as a whole [still fell behind](bugs/settlement-falls-behind-on-far-links-with-heavy-loss.md) on far links with 20% loss.

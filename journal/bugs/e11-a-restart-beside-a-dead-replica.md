@@ -14,6 +14,17 @@ A has the same disk in both, C has the same memory and disk, and B is silent. An
 A lease does not help, since in the second run the block was served before A started. Nor does a mark of a clean stop, since the copy can be taken after one. Having C confirm each block would, but then one dead replica stops the ledger with no restart at all.
 What remains is a counter that no copy can roll back, which is hardware that the replicas do not have, or an operator's word that B knows nothing more. The manual gives that word as starting B elsewhere on an empty folder.
 
+**A second look** tried to build that counter from what a machine has. The two runs differ only outside A's folder, so the evidence has to lie there. Each option was worked through on paper, and none was built.
+
+| Evidence that the folder is the latest | A run in which it lies |
+| --- | --- |
+| The journal's inode and change time, which a file copy does not keep | A snapshot of the volume keeps both. |
+| A count of the journal's writes in the kernel's memory, such as `/dev/shm`, which outlasts a crash of the process | A's process dies. As the manual advises, A is started on another machine, where it settles a block with B. It is then moved back, and folder and count agree. A machine's snapshot with its memory does the same. |
+| The journal is as long as C last saw it | C was cut off at t in the second run. |
+| A was down too briefly for a block to be made | Only A's clock can say so, and a restored machine has an old one. C's silence bounds it, but only if no block is served until that much later, which would delay every block while C is down. |
+
+Each of these would pass the case, and would fork the ledger after one rolled-back disk and two faults of the network. A wait can be ended by an operator, and a fork cannot.
+
 **Test.** `testing/cases/ledger/settlement-stops-when-a-replica-restarts-beside-a-dead-one` is expected to fail. `an_old_disk_that_nobody_in_reach_can_expose_undoes_no_block` plays the second run.
 
 ## Five replicas

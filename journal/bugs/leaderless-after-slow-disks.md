@@ -16,3 +16,6 @@ So a replica probes only while it hears no leader and its journal has been idle 
 
 **Tests.** `the_wait_for_a_slow_disk_ends_once_a_probe_finds_it_sound` does not build without the fix. Only `testing/cases/ledger/ledger-stays-leaderless-after-slow-disks-recover` shows that a replica probes: orders were taken after 5.7 s, and after 33.6 s without the fix.
 The other cases of elections on slow disks came out the same before and after, in one run each.
+
+**Later.** A run of all cases found `disk-probes-slow-the-ledgers-elections` over its limit, at 16.6 s against 16, and `ledger-stays-leaderless-after-slow-disks-recover` could not set itself up. An election took five syncs at best, and often several terms.
+[A new design](../ledger-elections.md) has neither the wait nor the probe, so their unit tests went with them. Both cases stay.

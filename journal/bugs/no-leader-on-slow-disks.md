@@ -37,15 +37,18 @@ So the files are written side by side, and a replica holds back its candidacy fo
 A fifth took 460 s. None of those runs had an election.
 The tests are `a_piece_is_kept_however_long_the_disks_take` and `no_pile_of_blocks_is_sealed_while_a_commit_takes_long`, and the case `nothing-settles-when-every-sync-takes-20-s`.
 
-**Open: an election on such disks takes minutes.** With syncs of 10 s and one pause of the leader, a transaction settled within 240 s in one run of two, and in neither of two before these fixes, at a load of about 250.
+**An election on such disks still took minutes.** With syncs of 10 s and one pause of the leader, a transaction settled within 240 s in one run of two, and in neither of two before these fixes, at a load of about 250.
 The wait of eight syncs was the attempt. It counts only once two writes have been slow, so the first terms still end each other. An election that comes by chance also fails the case above, as it did one run of its control.
-`testing/cases/ledger/ledger-election-takes-minutes-on-very-slow-disks` is expected to fail.
+`testing/cases/ledger/ledger-election-takes-minutes-on-very-slow-disks` shows it.
 
 A later attempt (`4df8902e`, undone) counted a sync that is still under way, since a candidate seemed to stand again the moment that its vote was synced. In five runs each, side by side on four shared cores, a block came after
 118 and 147 s and three times not within 170 s. Without it, one came after 127, 127, 128 and 149 s, and once not. With no election a block took 69 s, so even the quickest run missed the case's 110 s.
 Going by one slow sync was not tried: it would hold up every election after a passing hang.
 
-**Tests.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
+**The fix for that** replaced all of the waits above, and their unit tests: see [the ledger's elections](../ledger-elections.md). They had guessed how long an election takes, while each replica knows whether it is syncing a vote.
+Its tests are `a_majority_whose_syncs_take_fifteen_seconds_elects_a_leader`, `no_vote_counts_before_it_is_on_the_disk` and `only_a_new_vote_waits_for_the_disk_and_it_does_not_age_meanwhile`.
+
+**Tests of the first fix.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
 `the_wait_doubles_with_each_failed_term_and_ends_with_a_second_commit` checks the waits on a made-up clock.
 
 **Cases.** `no-ledger-leader-on-slow-disks` is right in one run of each variant, at a load of about 90 on 32 cores. The times are until the first promise after the fault had settled.

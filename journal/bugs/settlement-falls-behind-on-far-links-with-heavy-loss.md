@@ -1,18 +1,26 @@
-# Settlement falls behind on far links with heavy loss (open)
+# Settlement fell behind on far links with heavy loss
 
 **Found by** the tester `b-history`, a model, after [the fix for jitter](jitter-on-the-ledgers-links-stalls-settlement.md).
 
-**How it shows.** Packets to and between replicas take 40 to 100 ms, and 20% are lost. At 1 MB/s, promises wait 48 to 70 s, and under a third settle in time. One connection alone keeps pace on such a path in virtual time.
+**How it showed.** Packets to and between replicas took 40 to 100 ms, and 20% were lost. At 1 MB/s, promises waited 48 to 70 s, and under a third settled in time. At a steady 370 ms with no loss, no block was sealed.
 
-**Likely causes.** They come from one traced run of 50 s on a crowded machine, and from reading.
+**Causes.** The transport kept pace, but the limits above it were made for short lines. Each connection now measures its mean round trip, and twelve of those are its *repair time*: about what a packet needs that is lost six times.
 
-1. Calls time out: 271 attempts failed in that run. A call waits 800 ms or four of the latest round trips, and a few lost packets in a row take longer. A timeout retires the connection, so the next call begins with a handshake
-   and a small window. It also sends calls through another replica for 30 s.
-2. The poster's budget takes the time of such a start for a slow line, and cuts its pieces to about 64 KB.
-3. Raft has one heartbeat out at a time, so its lease of 900 ms lapses when two calls in a row take longer. The leader is then silent for 1.8 s. That is probably also why no block is sealed at a steady 370 ms each way.
+| Cause | Fix |
+| --- | --- |
+| A call was given up after 800 ms or four round trips. That cost its connection, and sent calls through another replica for 30 s. | It waits for the repair time more while packets arrive, and for six round trips if none do. |
+| A caller that lost interest after 700 ms retired the connection too. | That takes the repair time more. |
+| Calls between replicas measured no round trip, so a heartbeat ended after 500 ms. | They measure it. |
+| Raft has one heartbeat out at a time, so its lease of 900 ms lapsed. The leader then refused entries, and was silent for 1.8 s. | [Elections go by the round trip](../ledger-elections.md), and an entry waits for the next heartbeat's answer. |
+| Probes, reads that confirm the majority, commits and hellos had fixed limits. | Each adds the repair time. |
+| A reading of another replica's clock was dropped after 500 ms, so far replicas that started never learnt the time. | It may take a round trip more, and is corrected by half of its time. |
+| The poster took repairs for a slow line, and cut its pieces to 64 KB. It ended them with its duty, and its successors sent them again. | A piece is in time for the repair time more. Until then it goes on, and successors leave it alone, except in every fourth slot. |
+| Two looks at the ledger in a row outlasted a poster's turn, so it filled no old gap. | A new poster looks at once. |
 
-**Attempt.** A lease of 2 s ended the leader's complaints, and a promise still waited 40 s of the run's 50. It would slow every failover, and was not kept.
+**A failed attempt.** A lease of 2 s alone ended the leader's complaints, and a promise still waited 40 s of the run's 50.
 
-**To try next.** Let a call wait about twelve round trips while packets still arrive, and retire a connection only when none do. Then look at the budget and the lease again.
+**Costs.** A client leaves a silent far replica after six round trips in place of four, and one that acknowledges but does not answer after twelve more.
+On a far line a lying gateway can hold a gap for up to three more turns, by saying that it is sending it. [The elections](../ledger-elections.md#costs-and-limits) have costs of their own. No format or message changes.
 
-**Case.** `no-block-is-sealed-on-links-of-370-ms`, with and without `--lossy`.
+**Tests.** `small_calls_are_not_given_up_while_their_packets_are_repaired` and `a_far_connection_outlasts_a_caller_that_loses_interest_but_not_a_silence` run in virtual time.
+`replicas_400_ms_apart_learn_the_time_settle_and_replace_their_leader` runs real replicas. Of the poster's part, only the budget has a unit test. The rest is shown by the case, `no-block-is-sealed-on-links-of-370-ms`, with and without `--lossy`.

@@ -110,11 +110,14 @@ fn lost(error: ConnectionError) -> io::Error {
 
 /// Waits beyond `patience` while packets still arrive, for as long as it can take to repair a lost one.
 async fn while_heard<T>(connection: &Connection, patience: Duration, work: impl Future<Output = T>) -> io::Result<T> {
-    let (mut work, line, started, mut wait) = (pin!(work), connection.line(), Instant::now(), patience);
+    let (mut work, line, started) = (pin!(work), connection.line(), Instant::now());
+    // Between two tries at a packet, a working end can be silent for over three round trips.
+    let silence = || patience.max(line.repair_time() / 2);
+    let mut wait = silence();
     loop {
         let packets = connection.packets_received();
         let outcome = line.timeout(wait, work.as_mut()).await;
-        wait = patience.saturating_add(line.repair_time()).saturating_sub(started.elapsed()).min(patience);
+        wait = patience.saturating_add(line.repair_time()).saturating_sub(started.elapsed()).min(silence());
         if outcome.is_ok() || wait.is_zero() || connection.packets_received() == packets {
             return outcome;
         }

@@ -46,6 +46,7 @@ use crate::{
         image::Image,
         journal::{self, Journal},
         machine::{Alive, Machine, Views},
+        making::Making,
         network::Network,
         quorum,
         replay::Mismatch,
@@ -165,6 +166,7 @@ pub(crate) struct Shared {
     /// And another replica has long since applied them.
     stalled: AtomicBool,
     pub contacts: Mutex<Contacts>,
+    pub making: Mutex<Making>,
     /// It leaves the lead to a replica that is better linked.
     yielding: AtomicBool,
     /// The term in which it leads and is ready.
@@ -336,6 +338,7 @@ impl Shared {
             stuck: false.into(),
             stalled: false.into(),
             contacts: Mutex::new(Contacts::new(replicas)),
+            making: Mutex::default(),
             yielding: false.into(),
             reign: watch::Sender::default(),
             raft: Mutex::new(Err("it has just started".into())),
@@ -585,6 +588,12 @@ impl Shared {
                     timeout(WATCH_EVERY, raft.trigger().elect(true)).await.ok();
                 }
                 let status = self.status();
+                let (sealed, unsigned) = {
+                    let state = self.views.state.borrow();
+                    (state.inbox.height(), state.unsigned.len() as u64)
+                };
+                let steps = sealed + sealed.saturating_sub(unsigned) + status.height;
+                self.making.lock().note(status.ready.then_some(steps), now);
                 let reign = (status.is_leader && status.ready).then_some(status.term);
                 self.reign.send_if_modified(|known| std::mem::replace(known, reign) != reign);
                 self.next_beat(WATCH_EVERY).await;

@@ -73,7 +73,8 @@ pub async fn converse(shared: Arc<Shared>, mut link: Link, replica: Option<Publi
 }
 
 async fn greet(shared: &Shared, link: &mut Link, caller: &mut Caller, is_replica: bool) -> io::Result<Hello> {
-    let (head, body) = timeout(HELLO_TIMEOUT, link.receive(HELLO_TIMEOUT, HELLO)).await??;
+    let limit = HELLO_TIMEOUT + link.connection().line().repair_time();
+    let (head, body) = timeout(limit, link.receive(HELLO_TIMEOUT, HELLO)).await??;
     if !head.starts_with(&VERSION.to_le_bytes()) {
         return Err(refuse(link, "it speaks version 1 of the ledger's protocol").await);
     }

@@ -63,7 +63,7 @@ pub struct Factory(pub Line);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
-        let flow = Arc::new(Flow { line: self.0.clone(), ..Flow::default() });
+        let flow = Arc::new(Flow { line: self.0.or_measured(), ..Flow::default() });
         Box::new(Window { flow, ..Window::new(now) })
     }
 }

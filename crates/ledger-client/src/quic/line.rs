@@ -42,6 +42,11 @@ impl Line {
         Line(Some(Arc::default()))
     }
 
+    /// For a connection, which measures its own line if it shares none.
+    pub(crate) fn or_measured(&self) -> Line {
+        Line(Some(self.0.clone().unwrap_or_default()))
+    }
+
     pub(crate) fn note_answer(&self, trip: Duration) {
         if let Some(state) = &self.0 {
             let (mut state, round_trip) = (state.lock(), trip.min(LONGEST_TRIP));

@@ -203,7 +203,7 @@ impl Connection {
         self.0.flow.acks.load(Relaxed)
     }
 
-    pub(crate) fn line(&self) -> &Line {
+    pub fn line(&self) -> &Line {
         &self.0.flow.line
     }
 

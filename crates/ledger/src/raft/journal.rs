@@ -459,6 +459,25 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_a_new_vote_waits_for_the_disk_and_it_does_not_age_meanwhile() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+        let (path, won) = (dir.path().join("raft"), Vote::new_committed(1, 0));
+        let mut journal = Journal::open(disk.clone(), path.clone(), ()).unwrap();
+        let is_synced = |journal: &Journal| unconstrained(journal.vote_is_synced()).now_or_never().is_some();
+        journal.rewrite(|_| {}).await.unwrap();
+        for (vote, needs_sync) in [(Vote::new(1, 0), true), (won, false)] {
+            disk.set_hung(true);
+            journal.save_vote(&vote).await.unwrap();
+            assert_eq!(is_synced(&journal), !needs_sync);
+            assert!(!needs_sync || journal.vote_age().is_zero());
+            disk.set_hung(false);
+            journal.vote_is_synced().await.unwrap();
+        }
+        journal.truncate_after(None).await.unwrap();
+        assert_eq!(read(&OsDisk, &path).unwrap().0.vote, Some(won));
+    }
+
+    #[tokio::test]
     async fn nothing_is_acknowledged_into_a_file_that_was_deleted_or_overwritten() {
         let harms: [fn(&Path, &[u8]); 2] =
             [|path, _| std::fs::remove_file(path).unwrap(), |path, older| std::fs::write(path, older).unwrap()];

@@ -4,6 +4,7 @@ pub mod contact;
 pub mod image;
 pub mod journal;
 pub mod machine;
+pub mod making;
 pub mod network;
 pub mod patience;
 pub mod quorum;

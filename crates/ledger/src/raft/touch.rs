@@ -16,9 +16,6 @@ use crate::{
     replica::Shared,
 };
 
-/// A head is old once this many blocks are overdue, and this much longer has passed, which is time for an election.
-const OVERDUE: (u64, Duration) = (2, Duration::from_secs(5));
-
 fn reign(status: &Status) -> Option<Reign> {
     status.leader.map(|leader| (status.term, leader))
 }
@@ -78,9 +75,9 @@ impl Shared {
     pub fn why_stale(&self) -> Option<String> {
         let (genesis, head) = (self.base.genesis(), self.head());
         let (height, time_ms) = head.map_or((0, genesis.time_ms), |head| (head.block().height, head.block().time_ms));
-        let allowed_ms = genesis.block_ms.saturating_mul(1 + OVERDUE.0).saturating_add(OVERDUE.1.as_millis() as u64);
         let behind = self.contacts.lock().is_behind(height, Instant::now());
-        let overdue = self.now().is_some_and(|now| now.saturating_sub(time_ms.max(genesis.time_ms)) > allowed_ms);
+        let age = Duration::from_millis(self.now().map_or(0, |now| now.saturating_sub(time_ms.max(genesis.time_ms))));
+        let overdue = self.making.lock().is_overdue(age, Duration::from_millis(genesis.block_ms), Instant::now());
         let why =
             behind.then_some("other replicas have newer blocks").or(overdue.then_some("its next block is overdue"));
         self.status().waiting_for.or(why.map(String::from))

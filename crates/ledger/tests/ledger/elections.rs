@@ -1,4 +1,4 @@
-//! Elections in which a vote takes longer to sync than Raft's election timeout. Load only makes the syncs slower still.
+//! Elections on slow disks and far links. Load only makes those slower still.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use tidewater_ledger_client::{
 };
 use tidewater_rules::encode;
 
-use crate::common::*;
+use crate::{common::*, faults::SEVERAL_ELECTIONS, network::Network};
 
 /// The leader dies, and `slow` of the other two have slow disks until one of them has made a block as leader.
 async fn a_leader_is_elected(slow: usize, sync_time: Duration) {
@@ -44,6 +44,55 @@ async fn a_majority_of_slow_disks_elects_a_leader() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_majority_whose_syncs_take_almost_a_lease_elects_a_leader() {
     a_leader_is_elected(2, Duration::from_millis(750)).await;
+}
+
+/// Five such syncs in a row, or a few terms that end each other, would outlast the test's patience.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_majority_whose_syncs_take_fifteen_seconds_elects_a_leader() {
+    let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 200_000).started().await;
+    let [leader, a, b] = cluster.by_rank().await[..] else { unreachable!() };
+    [a, b].into_iter().for_each(|n| cluster.nodes[n].disk.set_sync_time(Duration::from_secs(15)));
+    cluster.stop(leader).await;
+    until(|| cluster.status(a).is_leader || cluster.status(b).is_leader).await;
+}
+
+/// Raft is told of each vote before its sync, so it is up to the replica to wait.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_vote_counts_before_it_is_on_the_disk() {
+    // The replica that has missed entries cannot win, which settles who stands and who votes.
+    let elect = async |candidate_hangs: bool| {
+        let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 200_000).started().await;
+        let voter = cluster.by_rank().await[1];
+        cluster.cut(voter, true);
+        // A frame that the cut holds is still delivered afterwards, unless its sender has given it up.
+        for _ in 0..2 {
+            tokio::time::sleep(SEVERAL_ELECTIONS).await;
+            let batch = cluster.chain.small(cluster.chain.now());
+            cluster.chain.post(&cluster.client, &batch).await;
+        }
+        let leader = cluster.by_rank().await[0];
+        let candidate = 3 - voter - leader;
+        let disk = cluster.nodes[if candidate_hangs { candidate } else { voter }].disk.clone();
+        cluster.stop(leader).await;
+        disk.set_hung(true);
+        let term = cluster.status(candidate).term;
+        cluster.cut(voter, false);
+        let has_won = |it: Status| it.is_leader && it.term > term;
+        let won = tokio::time::timeout(2 * SEVERAL_ELECTIONS, until(|| has_won(cluster.status(candidate)))).await;
+        disk.set_hung(false);
+        assert!(won.is_err(), "it leads on a vote that no disk has (its own: {candidate_hangs})");
+        until(|| cluster.status(candidate).ready).await;
+    };
+    tokio::join!(elect(false), elect(true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_400_ms_apart_learn_the_time_settle_and_replace_their_leader() {
+    let (_network, mut cluster) = Network::with_far_cluster(3, Duration::from_millis(400)).await;
+    let leader = cluster.by_rank().await[0];
+    cluster.stop(leader).await;
+    cluster.by_rank().await;
+    cluster.settle().await;
 }
 
 /// A block with an epoch takes four syncs to apply, which is longer than a disk may otherwise be silent.

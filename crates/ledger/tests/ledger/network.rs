@@ -10,7 +10,10 @@ use std::{
 
 use tidewater_ledger_client::Client;
 use tidewater_names::Names;
-use tokio::{net::UdpSocket, time::timeout};
+use tokio::{
+    net::UdpSocket,
+    time::{sleep, timeout},
+};
 
 use crate::common::*;
 
@@ -33,17 +36,22 @@ pub enum Harm {
 
 pub type Harms = BTreeSet<(usize, usize, Harm)>;
 
-#[derive(Clone, Default)]
-pub struct Network(Arc<Mutex<Harms>>);
+/// With the time that each packet takes.
+#[derive(Clone)]
+pub struct Network(Arc<Mutex<Harms>>, Duration);
 
 impl Network {
     /// A running cluster, with one batch settled.
     pub async fn with_cluster(replicas: usize) -> (Network, Cluster) {
+        Network::with_far_cluster(replicas, Duration::ZERO).await
+    }
+
+    pub async fn with_far_cluster(replicas: usize, delay: Duration) -> (Network, Cluster) {
         let mut cluster = Cluster::plan(replicas as u32, 1, |genesis| {
             genesis.block_ms = 250;
             genesis.ledger.iter_mut().zip(0..).for_each(|(replica, n)| replica.address = format!("replica-{n}:1"));
         });
-        let network = Network::default();
+        let network = Network(Arc::default(), delay);
         let ports: Vec<SocketAddr> = cluster.nodes.iter().map(|node| node.config.listen).collect();
         for (from, node) in cluster.nodes.iter_mut().enumerate() {
             node.config.names = network.names(from, &ports).await;
@@ -80,6 +88,18 @@ impl Network {
         self.has(from, to, Harm::Cut) || length > LARGEST_PACKET && self.has(from, to, Harm::LargeLost)
     }
 
+    async fn deliver(&self, socket: &Arc<UdpSocket>, packet: &[u8], to: SocketAddr) {
+        if self.1.is_zero() {
+            _ = socket.send_to(packet, to).await;
+            return;
+        }
+        let (arrival, socket, packet) = (sleep(self.1), socket.clone(), packet.to_vec());
+        tokio::spawn(async move {
+            arrival.await;
+            socket.send_to(&packet, to).await
+        });
+    }
+
     /// Each connection comes from a port of its own, and gets one for its way on.
     async fn carry_out(self, near: Arc<UdpSocket>, from: usize, to: usize, port: SocketAddr) -> io::Result<()> {
         let (mut packet, mut onward) = ([0; 2_048], HashMap::<SocketAddr, Weak<UdpSocket>>::new());
@@ -96,7 +116,7 @@ impl Network {
                     far
                 }
             };
-            _ = far.send_to(&packet[..length], port).await;
+            self.deliver(&far, &packet[..length], port).await;
         }
     }
 
@@ -110,7 +130,7 @@ impl Network {
         let mut packet = [0; 2_048];
         while let Ok(Ok(length)) = timeout(FORGET_AFTER, far.recv(&mut packet)).await {
             if !self.loses(from, to, length) {
-                _ = near.send_to(&packet[..length], caller).await;
+                self.deliver(&near, &packet[..length], caller).await;
             }
         }
     }

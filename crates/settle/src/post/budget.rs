@@ -6,7 +6,6 @@ use tidewater_ledger_client::{MAX_ARRIVING_BYTES, PATIENCE, PIECE_BYTES};
 
 /// How long all that is on its way should take, beside the round trips in which a piece's lost packets are repaired.
 const TARGET: Duration = Duration::from_millis(750);
-const TRIPS: u32 = 6;
 const PIECES: usize = 4;
 /// Pieces go in order, so the first shows a slow line before much of this is sent.
 const FIRST_BYTES: usize = 8 << 20;
@@ -23,14 +22,14 @@ pub struct Budget {
     /// It doubles with each full piece that is in time.
     proven_piece: usize,
     largest_piece: usize,
-    /// Near the shortest of late.
-    trip: Option<Duration>,
+    /// What the line may need to repair lost packets. It is the same for a piece of any size, so smaller ones would only carry less.
+    pub repair_time: Duration,
 }
 
 impl Budget {
     pub fn new(largest_piece: usize) -> Budget {
         let largest_piece = largest_piece.min(PIECE_BYTES);
-        Budget { bytes: FIRST_BYTES, proven_piece: FIRST_PIECE_BYTES, largest_piece, trip: None }
+        Budget { bytes: FIRST_BYTES, proven_piece: FIRST_PIECE_BYTES, largest_piece, repair_time: Duration::ZERO }
     }
 
     pub fn has_room(&self, under_way: usize) -> bool {
@@ -51,13 +50,9 @@ impl Budget {
         TARGET + self.target()
     }
 
-    fn target(&self) -> Duration {
-        TARGET + TRIPS * self.trip.unwrap_or_default().min(TARGET / 2)
-    }
-
-    /// A small call has taken `time`.
-    pub fn note_trip(&mut self, time: Duration) {
-        self.trip = Some(self.trip.map_or(time, |trip| time.min(trip + trip / 16)));
+    /// A piece that takes no longer is in time.
+    pub fn target(&self) -> Duration {
+        TARGET + self.repair_time
     }
 
     /// A piece of `bytes` has taken `time`, and had begun with `behind` on the way. One that is small says little.
@@ -74,7 +69,7 @@ impl Budget {
 
     /// A refusal that comes at once says nothing about the line.
     pub fn failed(&mut self, time: Duration) {
-        if time >= PATIENCE {
+        if time >= PATIENCE + self.repair_time {
             self.bytes = (self.bytes / 2).max(LEAST_BYTES);
         }
     }
@@ -104,7 +99,7 @@ mod tests {
     #[test]
     fn distance_is_not_taken_for_a_slow_line() {
         let mut budget = Budget::new(usize::MAX);
-        budget.note_trip(Duration::from_millis(150));
+        budget.repair_time = TARGET;
         take(&mut budget, 2 * TARGET);
         assert_eq!(budget.bytes, MOST_BYTES);
     }

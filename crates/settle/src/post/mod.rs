@@ -58,7 +58,6 @@ enum Done {
 
 struct Poster<'a> {
     tasks: &'a Tasks<'a>,
-    client: Client,
     reader: Reader,
     budget: Budget,
     calls: JoinSet<Done>,
@@ -67,6 +66,9 @@ struct Poster<'a> {
     /// The checkpoint at that time, until a later look has shown how far up to it the predecessor has got.
     inherited: Option<FragmentId>,
     staged: Option<Staged>,
+    /// When the last look began, and the latest that has ended.
+    asked_at: Instant,
+    shown_at: Instant,
     /// `None` while a call is out.
     next_look: Option<Instant>,
     next_post: Option<Instant>,
@@ -86,7 +88,6 @@ impl Tasks<'_> {
         let now = Instant::now();
         let mut poster = Poster {
             tasks: self,
-            client: self.shared.client.clone().with_timeout(Duration::from_millis(SLOT_MS)),
             reader: Reader::new(self.log.clone()),
             budget: Budget::new(self.shared.config.settings.batch_bytes),
             calls: JoinSet::new(),
@@ -94,6 +95,8 @@ impl Tasks<'_> {
             duty_since: now,
             inherited: None,
             staged: None,
+            asked_at: now,
+            shown_at: now,
             next_look: Some(now),
             next_post: Some(now),
             posted: None,
@@ -115,10 +118,13 @@ impl Tasks<'_> {
 impl Poster<'_> {
     async fn step(&mut self) -> Result<(), Failure> {
         let (duty, now) = (self.tasks.duty(), Instant::now());
+        self.budget.repair_time = self.tasks.shared.client.repair_time();
         if duty != self.duty {
             (self.duty, self.duty_since, self.stands_in) = (duty, now, false);
             self.inherited = Some(self.tasks.log.checkpoint().header.id());
-            self.next_look = self.next_look.map(|_| now + POLL);
+            // A poster does not wait for the look that is out, since on a far line two in a row outlast its turn.
+            let is_poster = duty.is_some_and(|duty| duty.role == Role::Poster);
+            self.next_look = (is_poster || self.next_look.is_some()).then_some(now + POLL);
         }
         let has_begun_piece = match duty {
             Some(duty) => self.work(duty, now).await?,
@@ -139,20 +145,25 @@ impl Poster<'_> {
         }
     }
 
-    /// Others send what is left by now.
+    /// It tries further replicas for about a turn.
+    fn client(&self) -> Client {
+        self.tasks.shared.client.clone().with_timeout(Duration::from_millis(SLOT_MS) + self.budget.repair_time)
+    }
+
+    /// Others send what is left by now, and what is overdue.
     fn rest(&mut self) {
         (self.staged, self.checkpoints) = Default::default();
         self.sent.retain(|sent| sent.arrived.is_none());
-        self.give_up(|_, _| true);
+        self.give_up(|budget, sent, _| sent.began.elapsed() > budget.target());
     }
 
     /// Ends the pieces with which too much is on its way. The oldest goes on, or a slow line would never see one through.
-    fn give_up(&mut self, is_too_much: impl Fn(&Budget, usize) -> bool) {
+    fn give_up(&mut self, is_too_much: impl Fn(&Budget, &Sent, usize) -> bool) {
         let mut bytes = 0;
         let is_dropped = |sent: &mut Sent| {
             let before = bytes;
             bytes += if sent.arrived.is_none() { sent.bytes } else { 0 };
-            before > 0 && bytes > before && is_too_much(&self.budget, bytes)
+            before > 0 && bytes > before && is_too_much(&self.budget, sent, bytes)
         };
         self.sent.extract_if(.., is_dropped).for_each(|sent| sent.task.abort());
     }
@@ -170,7 +181,8 @@ impl Poster<'_> {
         }
         let ripe = self.checkpoints.front().filter(|first| is_ripe(first)).map(|(_, position)| *position);
         if self.next_look.take_if(|due| *due <= now).is_some() {
-            let client = self.client.clone();
+            let client = self.client();
+            self.asked_at = now;
             self.calls.spawn(async move { Done::Look(now, client.staged().await) });
         }
         let Some(tip) = self.staged.as_ref().map(|staged| staged.tip.position()) else { return Ok(false) };
@@ -179,7 +191,7 @@ impl Poster<'_> {
         if duty.role.may_post() && is_late && self.next_post.take_if(|due| is_new || *due <= now).is_some() {
             let chain = *self.tasks.shared.schedule().chain();
             let posting = Posting::sign(&chain, &self.tasks.shared.config.key, duty.slot, checkpoint.clone());
-            let client = self.client.clone();
+            let client = self.client();
             self.calls.spawn(async move { Done::Post(client.post(&posting).await) });
             self.posted = Some((duty.slot, checkpoint.position()));
         }
@@ -198,7 +210,7 @@ impl Poster<'_> {
             self.shared_through = self.shared_through.max(gap.share.unwrap_or_default());
             return Ok(false);
         };
-        let (client, span, size) = (self.client.clone(), offer.span, piece.size());
+        let (client, span, size) = (self.client(), offer.span, piece.size());
         let task = self.calls.spawn(async move { Done::Upload(span, client.upload(offer, &piece).await) });
         self.sent.push(Sent { span, bytes: size, began: Instant::now(), behind: bytes + size, task, arrived: None });
         Ok(true)
@@ -225,9 +237,15 @@ impl Poster<'_> {
                 let holds = |other: &Run| (other.span.first..=other.span.last.position).contains(&run.span.first);
                 others.iter().any(|other| other.gateway == **gateway && holds(other))
             };
+            let overtakes = duty.slot.0.is_multiple_of(OVERTAKING_SLOTS);
+            // On a far line, pieces that are in time outlast several turns.
+            let is_in_time = |(turns, gateway): (u64, &GatewayId)| {
+                let since_its_turn = now - self.duty_since + Duration::from_millis(turns * SLOT_MS);
+                *gateway == run.gateway && since_its_turn < self.budget.handover() && (turns == 0 || !overtakes)
+            };
             duty.role != Role::Poster
-                || Some(&run.gateway) == earlier.last() && now < self.duty_since + self.budget.handover()
-                || earlier.iter().filter(sends_it).count() >= CROWD && !duty.slot.0.is_multiple_of(OVERTAKING_SLOTS)
+                || (0..).zip(earlier.iter().rev()).any(is_in_time)
+                || earlier.iter().filter(sends_it).count() >= CROWD && !overtakes
         };
         let runs = staged.arrived.iter().chain(others.iter().filter(is_awaited)).map(|run| run.span);
         let (spans, reader) = (runs.chain(self.sent.iter().map(|sent| sent.span)).collect(), self.reader.clone());
@@ -247,12 +265,14 @@ impl Poster<'_> {
     fn finish(&mut self, done: Done) -> Result<(), Failure> {
         let (now, status) = (Instant::now(), &self.tasks.shared.status);
         let outcome = match done {
+            Done::Look(asked, _) if asked < self.shown_at => Ok(()),
             Done::Look(asked, staged) => {
-                self.next_look = Some(if asked < self.duty_since { now } else { asked + LOOK_EVERY });
-                self.staged = None;
+                if asked == self.asked_at {
+                    self.next_look.get_or_insert(if asked < self.duty_since { now } else { asked + LOOK_EVERY });
+                }
+                (self.staged, self.shown_at) = (None, asked);
                 let staged = self.staged.insert(staged?);
                 self.inherited.take_if(|_| asked >= self.duty_since + POLL);
-                self.budget.note_trip(now - asked);
                 let is_passed = |sent: &Sent| sent.span.first <= staged.tip.position();
                 let is_shown = |sent: &mut Sent| is_passed(sent) || sent.arrived.is_some_and(|at| at <= asked);
                 self.sent.extract_if(.., is_shown).for_each(|sent| sent.task.abort());
@@ -265,7 +285,7 @@ impl Poster<'_> {
                     sent.arrived = Some(now);
                     self.budget.took(sent.bytes, sent.behind, now - sent.began);
                     status.lock().posted_bytes += sent.bytes as u64;
-                    self.give_up(Budget::is_swamped_by);
+                    self.give_up(|budget, _, bytes| budget.is_swamped_by(bytes));
                 } else {
                     // What it knows of the ledger may be the cause.
                     self.staged = None;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::path::{Conditions, End};
 use super::{Connection, Dial, Listener};
-use crate::{PIECE_BYTES, link::MAX_REQUEST};
+use crate::{PATIENCE, PIECE_BYTES, link::MAX_REQUEST};
 
 const WAIT: Duration = Duration::from_secs(60);
 const BLOCK_TIME: Duration = Duration::from_secs(12);
@@ -101,6 +101,35 @@ grid! {
     the_peak_passes_heavy_loss_and_20_ms_of_jitter: 20, 0.2;
     the_peak_passes_heavy_loss_and_50_ms_of_jitter: 50, 0.2;
     the_peak_passes_heavy_loss_and_100_ms_of_jitter: 100, 0.2;
+}
+
+/// Each one that is given up costs its connection, and sends the caller round the leader for half a minute.
+#[tokio::test(start_paused = true)]
+async fn small_calls_are_not_given_up_while_their_packets_are_repaired() {
+    for (delay_ms, jitter_ms) in [(1, 20), (1, 100), (40, 60), (75, 0), (150, 100), (370, 0), (370, 100)] {
+        let conditions = Conditions { delay_ms, jitter_ms, reorders: true, loss: 0.2, bottleneck: None };
+        // A caller begins a lost handshake anew, and the rig does not.
+        let (rig, mut failures) = (Rig::new(Conditions { loss: 0.0, ..conditions }, seed()).await, 0);
+        [&rig.end.outgoing, &rig.end.incoming].into_iter().for_each(|way| way.lock().conditions = conditions);
+        for _ in 0..1_000 {
+            let mut link = rig.connection.open(WAIT).await.unwrap();
+            link.send(b"call", &[]).await.unwrap();
+            failures += u32::from(link.receive(PATIENCE, MAX_REQUEST).await.is_err());
+        }
+        assert!(failures <= 2, "{conditions:?}: {failures}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_connection_outlasts_a_caller_that_loses_interest_but_not_a_silence() {
+    let rig = Rig::new(Conditions { delay_ms: 100, ..Conditions::default() }, seed()).await;
+    rig.call(0).await.unwrap();
+    rig.end.incoming.lock().conditions.loss = 1.0;
+    let ask = async |patience| rig.connection.open(WAIT).await?.next(patience).await;
+    assert!(timeout(2 * PATIENCE, ask(WAIT)).await.is_err() && rig.connection.is_usable());
+    let began = Instant::now();
+    assert!(ask(PATIENCE).await.is_err() && !rig.connection.is_usable());
+    assert!(began.elapsed() < 2 * PATIENCE);
 }
 
 /// A stateless reset looks like these, and quinn sends one for a packet that has outlived its connection's id.
