@@ -37,7 +37,9 @@ async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost
 
     let mut log = vec![settle_in(&mut cluster, Slot(5)).await];
     let lost = cluster.status(0).height + 1;
-    until(|| cluster.status(0).history.is_some_and(|history| history.pruned_height > lost)).await;
+    // A start makes the blocks since the last snapshot anew, and each block takes two entries.
+    let compacted = lost + cluster.nodes[0].config.settings.snapshot_entries;
+    until(|| cluster.status(0).history.is_some_and(|history| history.pruned_height > compacted)).await;
     cluster.stop(0).await;
     for height in 1..=lost {
         let file = format!("blocks/{}/{height}", height >> 12);
