@@ -7,6 +7,7 @@ import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, Unco
 import { type FeedOptions, FeedReader } from "./feed/reader.js";
 import type { FeedEvent } from "./feed/track.js";
 import {
+  type Block,
   Evidence,
   type Item,
   Judgement,
@@ -393,30 +394,39 @@ export class Client {
 
   /** The ledger's items in a range of keys, as of the block at `height`. If `more` is set, ask again from that key. */
   async query(query: Query, options: CallOptions = {}): Promise<AsOf & { items: Item[]; more?: Query["first"] }> {
-    return (await this.#query(query, options)).answer;
+    return (await this.#query(query, patience(options))).answer;
   }
 
-  #query(query: Query, options: CallOptions) {
+  #query(query: Query, patience: Patience, others?: Nodes) {
     const params = { query: Query.read(query) };
-    return this.#recency.ask(patience(options), async (peer) => {
+    const attempt = async (peer: Peer): Promise<[Block, ReturnType<typeof verifyAnswer>]> => {
       const { block, answer } = await peer.call("tw_ledger", params, LedgerAnswer);
       return [block.value, verifyAnswer(this.verifier.block(block), params.query, answer)];
-    });
+    };
+    return this.#recency.ask(patience, attempt, others);
   }
 
   /**
-   * A public key's balance on the base ledger, where compensation is paid. A stale block needs a second node, or else the
-   * chain's proof that this machine's clock is fast.
+   * A public key's balance on the base ledger, where compensation is paid. A stale block needs a second node. A client of
+   * one node asks the schedule's gateways, and if it reaches too few, needs the chain's proof that its own clock is fast.
    */
   async balance(publicKey: string, options: CallOptions = {}): Promise<bigint> {
     const [account, left] = [plainHex(publicKey), shared(patience(options))];
-    const { answer, answers, block } = await this.#query({ first: { account }, last: { account } }, options);
-    const isRecent = async () => this.#nodes.count === 1 && (await this.#present.isNear(block, left()));
-    if (answer.stale && answers < 2 && !(await isRecent())) {
-      const old = new Error(`only one node answers, from block ${answer.height}, which is old by this machine's clock`);
-      throw new NoAnswerError(new Map([[this.#nodes.first, old]]));
+    const query = { first: { account }, last: { account } };
+    let found = await this.#query(query, patience(options));
+    const isDoubtful = () => found.answer.stale && found.answers < 2;
+    if (isDoubtful() && this.#nodes.count === 1) {
+      // One of the two may be this client's node under another URL. Half of the time is kept for the proof.
+      const half = shared({ ...left(), timeoutMs: left().timeoutMs / 2 });
+      const asked = this.#present.gateways(found.block, half()).then((others) => this.#query(query, half(), others));
+      found = await asked.catch(() => found);
+      options.signal?.throwIfAborted();
     }
-    const [item] = answer.items;
+    if (isDoubtful() && !(this.#nodes.count === 1 && (await this.#present.isNear(found.block, left())))) {
+      const old = `only one node answers, from block ${found.answer.height}, which is old by this machine's clock`;
+      throw new NoAnswerError(new Map([[this.#nodes.first, new Error(old)]]));
+    }
+    const [item] = found.answer.items;
     return item && "account" in item ? item.account.balance : 0n;
   }
 

@@ -67,12 +67,12 @@ export class Present {
     return this.nodes.ask(left(), save).catch(async (error: unknown) => {
       const failure = error instanceof NoAnswerError && error.failures.get(withoutPassword(this.nodes.first));
       if (!(failure instanceof NodeError && failure.reason === "not_a_gateway")) throw error;
-      return (await this.#gateways(block, left())).ask({ ...left(), once: true }, save);
+      return (await this.gateways(block, left())).ask({ ...left(), once: true }, save);
     });
   }
 
   /** Those that the signed schedule names for the block's time. */
-  async #gateways({ tip }: Block, patience: Patience): Promise<Nodes> {
+  async gateways({ tip }: Block, patience: Patience): Promise<Nodes> {
     const { members } = await this.nodes.ask(patience, (peer) =>
       peer.verify((verifier) => verifier.epoch(tip.position.slot)),
     );

@@ -21,10 +21,14 @@ export class Recency {
     private readonly genesis: { time_ms: number; block_ms: number },
   ) {}
 
-  /** The first answer whose block is not stale, or else the newest of all, with how many nodes gave one and its block. */
+  /**
+   * The first answer whose block is not stale, or else the newest of all, with how many nodes gave one and its block.
+   * Given `others`, it asks those in place of the client's nodes, and only until two have answered.
+   */
   async ask<T>(
     patience: Patience,
     attempt: (peer: Peer) => Promise<[Block, T]>,
+    others?: Nodes,
   ): Promise<{ answer: T & AsOf; answers: number; block: Block }> {
     const [seen, left, answers] = [this.#height, shared(patience), [] as { answer: T & AsOf; block: Block }[]];
     const collect = async (peer: Peer) => {
@@ -36,12 +40,14 @@ export class Recency {
       answers.push({ answer, block });
       return answer;
     };
-    await this.nodes
+    await (others ?? this.nodes)
       .ask({ ...patience, once: true }, async (peer) => {
-        if ((await collect(peer)).stale) throw new NodeError("its block is old", "stale", null);
+        const { stale } = await collect(peer);
+        if (stale && !(others && answers.length >= 2)) throw new NodeError("its block is old", "stale", null);
       })
       .catch(async (error: unknown) => {
-        if (!(error instanceof NoAnswerError) || (answers.length === 0 && left().timeoutMs < 1)) throw error;
+        if (!(error instanceof NoAnswerError) || (answers.length === 0 && (others || left().timeoutMs < 1)))
+          throw error;
         if (answers.length === 0) await this.nodes.ask(left(), collect);
       });
     const newest = answers.reduce((best, other) => (other.answer.height > best.answer.height ? other : best));

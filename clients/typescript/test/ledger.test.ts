@@ -167,6 +167,7 @@ test("a client of one follower has the gateways tell its fast clock from a repla
   });
   let slot = 1;
   const gateway = await serve(context, {
+    tw_ledger: () => refuse("ledger_unavailable", null),
     tw_submit: ({ transaction }) => {
       const branch = new Branch();
       return branch.promise(branch.append(parseTransaction(hexToBytes(transaction)), slot), "saved");
@@ -178,11 +179,27 @@ test("a client of one follower has the gateways tell its fast clock from a repla
   await assert.rejects(new Client(mockGenesis, [follower]).balance(key), NoAnswerError);
 });
 
+test("a client of one node with a fast clock asks two gateways, and writes nothing", async (context) => {
+  const { key, answer } = answerOfSlotOne(context);
+  let writes = 0;
+  const url = await serve(context, {
+    tw_ledger: () => answer,
+    tw_status: () => statusAt(1),
+    tw_submit: () => (writes++, refuse("not_admitted", null)),
+  });
+  let inReach = Infinity;
+  redirectGateways(context, () => (inReach-- > 0 ? url : undefined));
+  assert((await new Client(mockGenesis, [url]).balance(key)) > 0n);
+  assert.equal(writes, 0);
+  inReach = 1;
+  await assert.rejects(new Client(mockGenesis, [url]).balance(key), NoAnswerError);
+});
+
 test("the steps of a balance share its timeout", async (context) => {
   const [{ key, answer }, run] = [answerOfSlotOne(context), mockTime(context, 100)];
   let answered: Record<string, unknown> = {};
-  context.mock.method(globalThis, "fetch", (_: string, { body }: { body: string }) => {
-    const result = answered[(JSON.parse(body) as { method: string }).method];
+  context.mock.method(globalThis, "fetch", (url: string, { body }: { body: string }) => {
+    const result = url.includes("a.invalid") && answered[(JSON.parse(body) as { method: string }).method];
     return new Promise((resolve) => result && setTimeout(() => resolve(Response.json({ result })), 1000));
   });
   for (answered of [{}, { tw_ledger: answer }, { tw_ledger: answer, tw_status: statusAt(1) }]) {
