@@ -225,6 +225,6 @@ async fn metrics(Extension(peer): Extension<Peer>) -> Response {
         peer.admission_trouble().is_some(),
         &mut text,
     );
-    peer.quota.spend_read(text.len() as u64);
+    peer.quota.spend_answer(text.len() as u64, text.len() as u64);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }

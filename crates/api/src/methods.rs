@@ -87,7 +87,9 @@ impl Call {
     pub async fn run(self, peer: &Peer) -> Result<Leased, RpcError> {
         let ledger = peer.backend.ledger();
         match self {
-            Call::Status(_) | Call::Lengths(_) | Call::Read(_) => peer.quota.admit_read(0)?,
+            // A client needs the status to sign, also while its subscriptions keep its read rate overdrawn.
+            Call::Status(_) => peer.quota.admit_read_for_page(0)?,
+            Call::Lengths(_) | Call::Read(_) => peer.quota.admit_read(0)?,
             Call::Epoch(_) | Call::Messages(_) | Call::Block(_) => peer.quota.admit_read_for_page(HEAVY_CALL_BYTES)?,
             _ => peer.quota.admit_read(HEAVY_CALL_BYTES)?,
         }

@@ -7,9 +7,12 @@ mod turns;
 mod usage;
 mod watcher;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use tidewater_client::wire::RpcError;
@@ -32,6 +35,8 @@ use self::{
 pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
 /// More than the pages of four subscriptions cost, also from the ledger.
 const PAGE_CREDIT_BYTES: u32 = 16 << 20;
+/// Answers other than pages hold up everybody's reads by no more than this.
+const MAX_ANSWERS_DEBT: Duration = Duration::from_millis(100);
 
 /// Anything larger leaves the last quarter of a limit free, so that bulk cannot shut out small transactions and answers.
 const LARGE_BYTES: u64 = 16 * 1024;
@@ -198,6 +203,15 @@ impl Quota {
     pub fn spend_read(&self, bytes: u64) {
         self.reads.spend(bytes);
         self.shared_reads.rate.spend(bytes);
+    }
+
+    /// For an answer that need not have waited for the shared rate, so that nothing else would bound the debt. It `costs` the client
+    /// more than its `bytes` if it is small.
+    pub fn spend_answer(&self, bytes: u64, costs: u64) {
+        self.reads.spend(costs);
+        if self.shared_reads.rate.delay() < Some(MAX_ANSWERS_DEBT) {
+            self.shared_reads.rate.spend(bytes);
+        }
     }
 
     /// Waits for the client's turn to read.

@@ -45,13 +45,9 @@ impl Format {
     }
 }
 
-fn spend(quota: &Quota, response: &[u8]) {
-    quota.spend_read(response.len().max(MIN_CHARGE_BYTES) as u64);
-}
-
 /// Counts a page against the client's read rate and buffer.
 pub(crate) fn lease_page(quota: &Arc<Quota>, bytes: Vec<u8>) -> Result<Leased, RpcError> {
-    spend(quota, &bytes);
+    quota.spend_read(bytes.len().max(MIN_CHARGE_BYTES) as u64);
     quota.lease_page(bytes.len()).map(|lease| Leased { bytes, lease })
 }
 
@@ -63,7 +59,7 @@ pub(crate) fn page_room(quota: &Quota, is_recent: bool) -> u64 {
 impl Peer {
     /// Counts a response against the client's read rate and buffer.
     pub fn charge(&self, response: Vec<u8>) -> Result<Leased, RpcError> {
-        spend(&self.quota, &response);
+        self.quota.spend_answer(response.len() as u64, response.len().max(MIN_CHARGE_BYTES) as u64);
         Leased::new(&self.quota, response)
     }
 

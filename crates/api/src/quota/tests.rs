@@ -42,6 +42,15 @@ async fn clients_read_one_at_a_time_and_within_the_public_rate() {
 }
 
 #[tokio::test]
+async fn answers_that_never_wait_run_up_no_debt_for_other_readers() {
+    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 10_000, ..Limits::default() });
+    let [poller, reader] = [1, 2].map(|host| quotas.of([192, 0, 2, host].into()));
+    // At the public rate, these would take hours.
+    (0..100_000).for_each(|_| poller.spend_answer(1_000, 4_096));
+    assert!(tokio::time::timeout(Duration::from_secs(60), reader.turn(Tier::Memory)).await.is_ok());
+}
+
+#[tokio::test]
 async fn a_burst_of_readers_meets_the_public_rate_before_most_of_them_have_read() {
     use futures_util::FutureExt;
     let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });

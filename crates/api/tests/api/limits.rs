@@ -82,6 +82,7 @@ async fn rates_are_limited_and_say_when_to_retry() {
     let node = Node::with(&world, world.log.clone(), Limits { client_read_bytes_per_s: 10_000, ..untrusting() });
     assert!(node.rpc().read(0, Level::Saved).await.unwrap().is_some());
     assert!(node.rpc().read(0, Level::Saved).await.unwrap_err().retry_after_ms() > Some(20_000));
+    assert!(node.rpc().status().await.is_ok(), "a reader at its limit cannot sign a transaction");
 }
 
 #[tokio::test]
