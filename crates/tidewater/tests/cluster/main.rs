@@ -20,3 +20,4 @@ mod terms;
 mod typing;
 mod users;
 mod victims;
+mod waiting;
