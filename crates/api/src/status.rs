@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{
-    Cause, Conviction, KnownOffence, Margin, NextDuty, RpcError, RulesStatus, SlotDuty, Slots, Status,
+    Cause, Conviction, KnownOffence, Margin, NextDuty, Remedy, RpcError, RulesStatus, SlotDuty, Slots, Status,
 };
 use tidewater_protocol::Hindrance;
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
@@ -25,6 +25,16 @@ fn next_duty(schedule: &Schedule, id: GatewayId, from: Slot, unix_ms: u64) -> Op
         let in_ms = if slot == from { 0 } else { schedule.genesis().slot_start_ms(slot).saturating_sub(unix_ms) };
         Some(NextDuty { slot, role: if duty.leader == id { "leader" } else { "witness" }.into(), in_ms })
     })
+}
+
+fn remedy(node: &tidewater_protocol::Status) -> Remedy {
+    match node.attendance.remedy {
+        _ if node.hindrance == Some(Hindrance::LacksRules) => Remedy::Upgrade,
+        tidewater_protocol::Remedy::Gateways => Remedy::Gateways,
+        tidewater_protocol::Remedy::SignOff(slot) => Remedy::SignOff(slot),
+        tidewater_protocol::Remedy::Clock => Remedy::Clock,
+        tidewater_protocol::Remedy::Ledger => Remedy::Ledger,
+    }
 }
 
 impl Server {
@@ -73,6 +83,7 @@ impl Server {
                 from_slot,
             }),
             ledger_height: Some(self.backend.ledger_head().borrow().as_ref().map_or(0, |block| block.height)),
+            remedy: node.waiting_for.is_some().then(|| remedy(&node)),
             waiting_for: node.waiting_for,
             missing: peers.iter().filter(|peer| peer.missing).map(|peer| peer.name.clone()).collect(),
             peers,

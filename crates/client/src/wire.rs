@@ -18,7 +18,7 @@ pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState, fits_a_c
 pub use outcome::{Finding, OutcomeOf, Progress, Stage, StageTime};
 pub use page::{Entry, Page, PageFragment};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-pub use status::{KnownOffence, Margin, NextDuty, RulesStatus, SlotDuty, Status};
+pub use status::{KnownOffence, Margin, NextDuty, Remedy, RulesStatus, SlotDuty, Status};
 pub use tidewater_rules::Lengths;
 use tidewater_rules::{GatewayId, Hash, Level, Offence, Promise, SignedHeader, Slot};
 

@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    path::Path,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
@@ -9,12 +10,13 @@ use std::{
 use tidewater_inbox::{Request, StallRequest};
 use tidewater_ledger_client::Error;
 use tidewater_rules::{Anchor, Board, Errand, Notes, POST_BYTES, Post, Verify};
+use tidewater_store::Disk;
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{DISK_WAIT, Settler, Tasks, Update, scatter};
+use crate::{DISK_WAIT, Settler, Tasks, Update, file::File, scatter};
 
 /// When a follower begins to read the board. A running chain makes a checkpoint every second.
 const STALLED_AFTER: Duration = Duration::from_millis(1_500);
@@ -29,6 +31,11 @@ impl Settler {
     /// As they were last [kept](Errand::Keep).
     pub fn notes(&self) -> Notes {
         self.0.notes_file.read().unwrap_or_default()
+    }
+
+    /// Whether a start on this folder would find its notes whole.
+    pub fn has_notes(disk: Arc<dyn Disk>, dir: &Path) -> bool {
+        File::new(disk, dir.join("notes")).read::<Notes>().is_some()
     }
 
     /// How many of the notes that it was given to keep are on disk, or replaced there by later ones.

@@ -2,7 +2,11 @@
 
 use std::{path::Path, sync::Arc};
 
-use crate::{Disk, Error, Options, Owner, Store, folder::Folder, frame::Address, mark::Found, recover::Recovery};
+use tidewater_rules::{Hash, Tenure};
+
+use crate::{
+    Disk, Error, Options, Owner, Store, TenureFile, folder::Folder, frame::Address, mark::Found, recover::Recovery,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Contents {
@@ -23,6 +27,15 @@ pub enum Contents {
 }
 
 impl Store {
+    /// The tenure that a start on a folder with a record would put to the ledger.
+    pub fn tenure_at_start(dir: &Path, disk: Arc<dyn Disk>) -> Result<Tenure, Error> {
+        let stored = TenureFile::in_folder(dir, disk.clone()).read()?;
+        let ticket = Folder { disk, dir: dir.into() }
+            .read_mark()?
+            .and_then(|(Found::Original(mark) | Found::Copy(mark))| mark.ticket);
+        Ok(stored.at_start(true, ticket, Hash(rand::random())))
+    }
+
     /// Fails on another owner's journal. It reads what a start would.
     pub fn inspect(dir: &Path, owner: &Owner, options: &Options, disk: Arc<dyn Disk>) -> Result<Contents, Error> {
         let folder = &Folder { disk, dir: dir.into() };

@@ -49,6 +49,8 @@ pub struct Status {
     pub ledger_height: Option<u64>,
     /// What a takeover lacks.
     pub waiting_for: Option<String>,
+    /// What would end that wait. Releases up to 0.4.0 do not say.
+    pub remedy: Option<Remedy>,
     /// The names of the gateways that a chain which has stopped waits for.
     #[serde(default)]
     pub missing: Vec<String>,
@@ -67,6 +69,18 @@ pub struct Status {
     pub offences: Vec<KnownOffence>,
     /// Oldest first. Each has `event`, `unix_ms` and fields of its own.
     pub events: Vec<serde_json::Value>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Remedy {
+    /// Gateways that come back.
+    Gateways,
+    /// Those, or else a sign-off of this slot.
+    SignOff(Slot),
+    Clock,
+    Ledger,
+    Upgrade,
 }
 
 /// How many gateways of a set can vote, and how many have to.

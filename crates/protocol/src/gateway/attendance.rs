@@ -18,6 +18,26 @@ pub struct Attendance {
     pub peers: Vec<Attendee>,
     /// That of the running or a coming set, whichever can spare the fewest. An outsider is not spoken to, and has none.
     pub margin: Option<Margin>,
+    /// Goes with [`crate::Status::waiting_for`].
+    pub remedy: Remedy,
+}
+
+/// What would end the chain's wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub enum Remedy {
+    /// Gateways that come back.
+    #[default]
+    Gateways,
+    /// Those, or else a sign-off of this slot.
+    SignOff(Slot),
+    Clock,
+    Ledger,
+}
+
+impl From<Unresolved> for Remedy {
+    fn from((Unresolved::Quorum(slot) | Unresolved::Witnesses(slot)): Unresolved) -> Remedy {
+        Remedy::SignOff(slot)
+    }
 }
 
 /// How many gateways of a set can vote, and how many have to.
@@ -92,7 +112,7 @@ impl Gateway {
         }
         let epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > running && self.is_scheduled(ctx));
         let margin = epochs.map(|epoch| self.margin(base, epoch)).min_by_key(Margin::spare);
-        Attendance { declines: self.strain.reason(), peers, margin }
+        Attendance { declines: self.strain.reason(), peers, margin, remedy: Remedy::default() }
     }
 
     pub(super) fn margin(&self, base: &Base, epoch: &Epoch) -> Margin {

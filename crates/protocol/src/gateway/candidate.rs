@@ -11,7 +11,7 @@ use tidewater_safety::{Seen, Validity, Voter};
 
 use super::contest::{self, Loser};
 use crate::{
-    Delivery, Event, Message, Moment, Span,
+    Delivery, Event, Message, Moment, Remedy, Span,
     context::{Context, Every, MS},
     node::Base,
     repair::GAP_WAIT,
@@ -45,6 +45,7 @@ pub(super) struct Candidate {
     /// The gateways whose seals it has done without, for which slot, and why.
     set_aside: BTreeMap<GatewayId, (Slot, &'static str)>,
     pub waiting_for: Option<String>,
+    pub remedy: Remedy,
     notify: Every,
 }
 
@@ -243,6 +244,8 @@ impl Candidate {
                 Err(other) => format!("a valid takeover ({other})"),
             };
             self.wait_for(&seals, lacking);
+            self.remedy =
+                if let Err(Invalid::Takeover(unresolved)) = outcome { unresolved.into() } else { Remedy::Gateways };
             let outcome = outcome.ok()?;
             let tip = outcome.parent;
             let reason = match seen.validate(ctx, chain, &tip.hash) {
@@ -258,6 +261,9 @@ impl Candidate {
                     opening.parent(slot, &ctx.schedule).ok()?;
                     if let Some(objection) = ctx.objection_to(slot, &opening) {
                         self.waiting_for = Some(objection.awaited().into());
+                        if matches!(objection, tidewater_safety::Objection::Unread) {
+                            self.remedy = Remedy::Ledger;
+                        }
                         return None;
                     }
                     let Outcome { signed_off, adopted, .. } = outcome;

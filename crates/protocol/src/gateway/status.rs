@@ -5,7 +5,7 @@ use tidewater_safety::Voter;
 
 use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR};
 use crate::{
-    Status,
+    Remedy, Status,
     context::MS,
     node::{BEHIND, Base},
 };
@@ -84,16 +84,44 @@ impl Gateway {
     }
 
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
-    fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
+    fn impasse(&self, base: &Base, top: Slot) -> Option<(String, Remedy)> {
         if let Some((missing, ordered)) = base.ctx.board.missing.as_ref().zip(base.ctx.board.ordered) {
-            return Some(format!(
-                "a node to bring {missing}, or for orders to give that up, in the sign-off of slot {ordered}"
+            let words =
+                format!("a node to bring {missing}, or for orders to give that up, in the sign-off of slot {ordered}");
+            return Some((words, Remedy::SignOff(ordered)));
+        }
+        let Some(voter) = self.voter().filter(|_| self.hears_quorum) else {
+            return Some((
+                format!("a quorum of gateways with their disks, to speak for slot {top}"),
+                Remedy::SignOff(top),
             ));
+        };
+        let words = impasse::find(base, &self.roster, voter, top)?;
+        let unresolved = impasse::unresolved(base, &self.roster, voter, top, Slot(0), false);
+        Some((words, unresolved.map_or(Remedy::SignOff(base.chain.running()), Remedy::from)))
+    }
+
+    /// What it waits for in words, and what would end that. The chain has `stopped` if nothing becomes final.
+    fn wait(&self, base: &Base, status: &Status, stopped: bool) -> Option<(String, Remedy)> {
+        let (ctx, idle) = (&base.ctx, base.ctx.since(base.chain.progress_at));
+        if ctx.disk().awaits_ledger() {
+            return Some(("the ledger, to agree to the move of this gateway's folder".into(), Remedy::Ledger));
         }
-        match self.voter().filter(|_| self.hears_quorum) {
-            Some(voter) => impasse::find(base, &self.roster, voter, top),
-            None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
+        let time = || self.awaited_time(base).map(|words| (words, Remedy::Clock));
+        if stopped && let Some(impasse) = time().or_else(|| self.impasse(base, status.highest_wish)) {
+            return Some(impasse);
         }
+        // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
+        if let Some(words) = self.candidate.waiting_for.clone().filter(|_| idle > BEHIND) {
+            return Some((words, self.candidate.remedy));
+        }
+        (idle > 6 * BEHIND).then(|| {
+            if self.roster.is_past_schedule(ctx, status.next_slot.unwrap_or(base.chain.running())) {
+                ("the ledger to publish more of the schedule".into(), Remedy::Ledger)
+            } else {
+                ("a leader and enough witnesses that are up, fit and in reach of each other".into(), Remedy::Gateways)
+            }
+        })
     }
 
     pub fn describe(&self, base: &Base, status: &mut Status) {
@@ -111,23 +139,11 @@ impl Gateway {
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
-        let impasse =
-            stopped.then(|| self.awaited_time(base).or_else(|| self.impasse(base, status.highest_wish))).flatten();
-        // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
-        status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone().filter(|_| stands_still));
-        if status.waiting_for.is_none() && ctx.since(base.chain.progress_at) > 6 * BEHIND {
-            // No sign-off helps here, so these name no slot.
-            status.waiting_for = Some(if self.roster.is_past_schedule(ctx, status.next_slot.unwrap_or(running)) {
-                "the ledger to publish more of the schedule".into()
-            } else {
-                "a leader and enough witnesses that are up, fit and in reach of each other".into()
-            });
-        }
-        if ctx.disk().awaits_ledger() {
-            status.waiting_for = Some("the ledger, to agree to the move of this gateway's folder".into());
-        }
+        let (waiting_for, remedy) = self.wait(base, status, stopped).unzip();
+        status.waiting_for = waiting_for;
         let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
         status.attendance = self.attendance(base, waits.then_some(status.highest_wish));
+        status.attendance.remedy = remedy.unwrap_or_default();
         let can_do_without = |slot: Slot| {
             let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {
                 return true;

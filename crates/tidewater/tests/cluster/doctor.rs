@@ -4,6 +4,8 @@ use std::{fs, net::UdpSocket, path::Path, process::Command};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tidewater_client::read_genesis;
+use tidewater_inbox::{IncarnationRequest, Outcome, Request};
 use tidewater_node::{Config, cluster::Ports};
 
 use crate::harness::*;
@@ -110,6 +112,30 @@ async fn the_doctor_judges_a_stopped_nodes_folder_and_port_and_changes_nothing()
         });
         diagnosed(&second, &["process"], "process", sign).await;
     }
+}
+
+#[tokio::test]
+async fn the_doctor_passes_no_folder_that_the_ledger_or_the_peers_would_refute() {
+    let mut bench = Bench::start(8, 0).await;
+    let (config, dir) = (bench.node("gateway-0").config.clone(), bench.node("gateway-0").data_dir.clone());
+    let key = ready(&bench.node("gateway-0").api).await.key;
+    bench.stop("gateway-0", Signal::KILL).await;
+    fs::remove_dir_all(&dir).unwrap();
+    bench.restart("gateway-0");
+    let ledger = tidewater_ledger_client::Client::new(read_genesis(&bench.cluster.genesis).unwrap());
+    let question = Request::Incarnation(IncarnationRequest { key, raise: None });
+    let is_taken = async || matches!(ledger.submit(&question).await, Ok(Outcome::Incarnation(now)) if now.number > 0);
+    eventually("the ledger takes the new folder", async || is_taken().await.then_some(())).await;
+    bench.stop("gateway-0", Signal::KILL).await;
+
+    let aside = bench.folder.path().join("aside");
+    for file in ["incarnation", "notes"] {
+        fs::rename(dir.join(file), &aside).unwrap();
+        let is_named = async || Report::of(&config).says("folder", &format!("`{file}`")).then_some(());
+        eventually("the doctor names the file", is_named).await;
+        fs::rename(&aside, dir.join(file)).unwrap();
+    }
+    diagnosed(&config, &["process"], "folder", "holds this node's journal").await;
 }
 
 #[tokio::test]

@@ -6,9 +6,9 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tidewater_client::{
     Rpc,
-    wire::{Margin, PeerState, PeerStatus, Status},
+    wire::{Margin, PeerState, PeerStatus, Remedy, Status},
 };
-use tidewater_rules::{GatewayId, Member};
+use tidewater_rules::{GatewayId, Member, Slot};
 
 use super::{Check, Finding, Ledger, Patient, Process, finding::listed};
 
@@ -62,7 +62,7 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&View>) -> Findi
         if status.missing.is_empty() { String::new() } else { format!("; missing: {}", listed(&status.missing)) };
     let name = ledger.entry(&patient.key).map_or(&patient.config.name, |entry| &entry.member.name);
     let step = if is_own {
-        step_while_waiting(what, &|slot| patient.command(&format!("sign-off --dry-run --slot {slot}")))
+        step_while_waiting(status.remedy, &|slot| patient.command(&format!("sign-off --dry-run --slot {slot}")))
     } else if patient.is_gateway() && status.missing.contains(name) {
         "The chain waits for this gateway. Bring it back on the folder that it last ran on, and do not empty that."
             .into()
@@ -128,27 +128,22 @@ fn hears_peers(status: &Status) -> bool {
     !status.peers.iter().all(PeerStatus::is_silent)
 }
 
-/// `what` ends on a slot only if a sign-off of that slot would help.
-fn step_while_waiting(what: &str, dry_run: &dyn Fn(u64) -> String) -> String {
+fn step_while_waiting(remedy: Option<Remedy>, dry_run: &dyn Fn(Slot) -> String) -> String {
     let bring_back =
         "Keep this gateway running, and have the missing ones started on their own folders. That loses nothing.";
-    match what.rsplit_once("slot ").and_then(|(_, slot)| slot.parse().ok()) {
-        Some(slot) => {
+    match remedy {
+        Some(Remedy::SignOff(slot)) => {
             format!("{bring_back} Only if they are gone for good, see what a sign-off would lose: {}.", dry_run(slot))
         }
-        None if what.starts_with("the clock") => "Wait, and keep this gateway running.".into(),
-        None if what.starts_with("the ledger") => {
-            "Keep this gateway running, and see that it reaches the ledger.".into()
-        }
-        None if what.starts_with("a program") => "Restart this gateway on a release that has those rules.".into(),
-        None => bring_back.into(),
+        Some(Remedy::Clock) => "Wait, and keep this gateway running.".into(),
+        Some(Remedy::Ledger) => "Keep this gateway running, and see that it reaches the ledger.".into(),
+        Some(Remedy::Upgrade) => "Restart this gateway on a release that has those rules.".into(),
+        Some(Remedy::Gateways) | None => bring_back.into(),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_rules::{Slot, walk::Unresolved};
-
     use super::{super::Verdict, *};
 
     #[test]
@@ -187,12 +182,10 @@ mod tests {
 
     #[test]
     fn a_sign_off_is_named_only_where_it_would_help() {
-        let step = |what: &str| step_while_waiting(what, &|slot| format!("sign-off {slot}"));
-        for stuck in [Unresolved::Quorum(Slot(13)), Unresolved::Witnesses(Slot(13))] {
-            assert!(step(&stuck.to_string()).ends_with("sign-off 13."));
-        }
-        for what in ["the clock to pass the slots that were signed off, in 9 s", "the last seals of a takeover"] {
-            assert!(!step(what).contains("sign-off"));
+        let step = |remedy| step_while_waiting(Some(remedy), &|slot| format!("sign-off {slot}"));
+        assert!(step(Remedy::SignOff(Slot(13))).ends_with("sign-off 13."));
+        for remedy in [Remedy::Gateways, Remedy::Clock, Remedy::Ledger, Remedy::Upgrade] {
+            assert!(!step(remedy).contains("sign-off"));
         }
     }
 }

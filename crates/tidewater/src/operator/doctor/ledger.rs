@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidewater_client::unix_ms;
-use tidewater_inbox::{AdoptionStatus, Gateway, Ownership, Query, Standing};
+use tidewater_inbox::{AdoptionStatus, Gateway, IncarnationRequest, Outcome, Ownership, Query, Request, Standing};
 use tidewater_ledger_client::{
     CLOCK_TOLERANCE_MS, Client, ClockOffsets, Status,
     wire::{ArchiveStatus, HistoryStatus},
 };
-use tidewater_rules::{Block, LATEST_RULES, Member, PublicKey, Schedule};
+use tidewater_rules::{Block, Incarnation, LATEST_RULES, Member, PublicKey, Schedule};
 use tidewater_store::OsDisk;
 
-use super::{Check, Finding, Patient, finding::listed};
+use super::{Check, Finding, Patient, Process, finding::listed};
 use crate::operator::owner::OwnerKey;
 
 /// Each try gives a replica about a second.
@@ -27,6 +27,8 @@ pub struct Ledger {
     schedule: Schedule,
     adoption: Option<AdoptionStatus>,
     ownership: Option<Ownership>,
+    /// Which folder it takes for the gateway's own.
+    pub incarnation: Option<Incarnation>,
     clock: ClockOffsets,
 }
 
@@ -53,6 +55,7 @@ impl Ledger {
             registry: None,
             adoption: None,
             ownership: None,
+            incarnation: None,
         };
         if ledger.replicas.iter().any(Option::is_some) {
             let newest_epoch = async { client.epoch(client.latest().await.ok()??.epoch).await.ok()? };
@@ -64,6 +67,10 @@ impl Ledger {
         }
         if let Some(entry) = ledger.entry(key) {
             ledger.ownership = client.ownership(entry.member.id).await.ok().map(|(_, ownership)| ownership);
+            let question = Request::Incarnation(IncarnationRequest { key: *key, raise: None });
+            if let Ok(Outcome::Incarnation(current)) = client.submit(&question).await {
+                ledger.incarnation = Some(current);
+            }
         }
         ledger
     }
@@ -77,8 +84,9 @@ impl Ledger {
         self.schedule.epochs().next_back().map_or(&[], |epoch| &epoch.members)
     }
 
-    pub fn findings(&self, patient: &Patient) -> Vec<Finding> {
-        let mut findings = vec![self.health(patient), self.rules(), judge_clock(self.clock)];
+    pub fn findings(&self, patient: &Patient, process: &Process) -> Vec<Finding> {
+        let running = process.status().map(|status| status.rules.program);
+        let mut findings = vec![self.health(patient), self.rules(running), judge_clock(self.clock)];
         findings.extend(patient.is_gateway().then(|| self.registration(patient)));
         findings.extend(self.entry(&patient.key).map(|_| match self.ownership {
             Some(ownership) => judge_owner(ownership, patient),
@@ -113,13 +121,18 @@ impl Ledger {
         }
     }
 
-    fn rules(&self) -> Finding {
+    /// `running` is the highest version that the node's process has. It may be older than the program that is installed.
+    fn rules(&self, running: Option<u32>) -> Finding {
         let published = self.schedule.newest_terms().rules;
         let ordered = self.adoption.as_ref().and_then(|adoption| Some(adoption.ordered.as_ref()?.terms.rules));
         let needed = ordered.unwrap_or(published).max(published);
         if needed > LATEST_RULES {
             let found = format!("the chain needs version {needed}, and this program has up to {LATEST_RULES}");
             return Check::Rules.wrong(found, "Install a release that has it, and start the node on the same folder.");
+        }
+        if let Some(running) = running.filter(|running| *running < needed) {
+            let found = format!("the chain needs version {needed}, and the running node has up to {running}");
+            return Check::Rules.wrong(found, "Restart the node with this program, on the same folder.");
         }
         match self.adoption.as_ref().map(|adoption| Vec::from_iter(adoption.not_ready())) {
             Some(lagging) if needed > published && !lagging.is_empty() => {
@@ -246,6 +259,16 @@ fn judge_clock(clock: ClockOffsets) -> Finding {
 #[cfg(test)]
 mod tests {
     use super::{super::Verdict, *};
+
+    #[test]
+    fn a_node_that_still_runs_an_older_program_lacks_the_rules() {
+        let genesis = tidewater_rules::Genesis::new("rig", 0, Vec::new(), Vec::new());
+        let (replicas, registry, adoption, ownership, incarnation, clock) = Default::default();
+        let ledger =
+            Ledger { schedule: Schedule::new(genesis), replicas, registry, adoption, ownership, incarnation, clock };
+        let is_wrong = |running| ledger.rules(running).verdict == Verdict::Wrong;
+        assert_eq!([Some(LATEST_RULES - 1), Some(LATEST_RULES), None].map(is_wrong), [true, false, false]);
+    }
 
     #[test]
     fn an_archive_that_fails_or_has_lost_files_is_a_fault() {

@@ -1,12 +1,14 @@
 //! Whether the node runs and is ready, and if it does not run, how to start it on the folder that it has.
 
-use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path, sync::Arc};
 
 use serde_json::{Value, json};
 use tidewater_client::{Error, Rpc, wire::Status};
 use tidewater_inbox::Standing;
-use tidewater_node::{FirstBoot, Role, inspect_folder};
-use tidewater_store::Contents;
+use tidewater_node::{Config, FirstBoot, Role, inspect_folder};
+use tidewater_rules::{Incarnation, Slot, Succession};
+use tidewater_settle::Settler;
+use tidewater_store::{Contents, OsDisk, Store};
 use tokio::task::spawn_blocking;
 
 use super::{Check, Finding, Ledger, Patient, reach};
@@ -113,7 +115,8 @@ async fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
     let run = format!("by its service or with {}", patient.command("run"));
     let start = format!("Make sure that it runs nowhere else, and start it, {run}.");
     let config = patient.config.clone();
-    let contents = match async { spawn_blocking(move || inspect_folder(&config)).await? }.await {
+    let incarnation = ledger.incarnation.filter(|_| patient.is_gateway());
+    let contents = match async { spawn_blocking(move || inspect(&config, incarnation)).await? }.await {
         Ok(contents) => contents,
         Err(error) => {
             let step = "Point data_dir at this node's own folder. If that is lost, use an empty one, without `init`.";
@@ -145,7 +148,7 @@ async fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
             "If it is a copy, copy the original again. Start on this one only if there is no whole one.",
         ),
         Contents::OutOfDate => Check::Folder.wrong(
-            "the gateway has since voted on another folder, so a start on this one gives up its votes",
+            "the gateway has since voted on another folder, or `incarnation` is damaged, so a start on this one gives up its votes",
             "Point data_dir at the folder that it last ran on. Start on this one only if that is lost.",
         ),
         Contents::NeedsRepair if patient.is_gateway() => Check::Folder.wrong(
@@ -153,6 +156,20 @@ async fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
             "If it is a copy, copy the original again. Otherwise start on it, which mends what can be mended.",
         ),
         Contents::Incomplete | Contents::NeedsRepair => Check::Folder.note("its journal is not whole, so the node fetches what it lacks"),
+        // Its peers refute a folder that lacks the number which it announced when it began its record.
+        Contents::Own | Contents::Moved
+            if patient.is_gateway()
+                && incarnation.is_none_or(|current| current.record_from > Slot(0))
+                && !Settler::has_notes(Arc::new(OsDisk), &patient.config.data_dir) =>
+        {
+            Check::Folder.wrong(
+                "its file `notes` is missing or damaged, so a start on it can give up the gateway's votes",
+                "If it is a copy, copy the original again. Start on this one only if there is no whole one.",
+            )
+        }
+        Contents::Own | Contents::Moved if patient.is_gateway() && incarnation.is_none() => Check::Folder.note(
+            "it holds this node's journal; whether a later folder exists is unknown, since the ledger has not said",
+        ),
         Contents::Moved => Check::Folder.ok("it was marked for a move, and its first start needs the ledger"),
         _ => Check::Folder.ok("it holds this node's journal"),
     };
@@ -161,6 +178,15 @@ async fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
     findings.extend(foreign_address("network.listen", patient.config.network.listen));
     findings.push(stopped(start));
     findings
+}
+
+/// What a start would make of the folder, also by the ledger's word on a gateway's.
+fn inspect(config: &Config, incarnation: Option<Incarnation>) -> anyhow::Result<Contents> {
+    let contents = inspect_folder(config)?;
+    let (Contents::Own | Contents::Moved, Some(current)) = (contents, incarnation) else { return Ok(contents) };
+    // A record that the ledger has yet to hear of is taken for the newest.
+    let succession = Store::tenure_at_start(&config.data_dir, Arc::new(OsDisk))?.judge(current, Slot::MAX, true);
+    Ok(if succession == Succession::Superseded { Contents::OutOfDate } else { contents })
 }
 
 fn foreign_address(setting: &str, address: SocketAddr) -> Option<Finding> {
