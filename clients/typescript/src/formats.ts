@@ -246,6 +246,8 @@ export const Status = struct(
     leader: option(text),
     witnesses: list(text),
     ...lengths,
+    lag: defaulted(u64, 0),
+    margin: option(struct({ up: u64, quorum: u64 }, "ignore")),
   },
   "ignore",
 );

@@ -26,6 +26,8 @@ export function shared(patience: Patience): () => Patience {
   return () => ({ ...patience, timeoutMs: Math.max(0, patience.timeoutMs - (performance.now() - began)) });
 }
 
+const isHttp = (url: string): boolean => URL.canParse(url) && /^https?:/.test(url);
+
 /** Failover among nodes, none of which is trusted. */
 export class Nodes {
   #urls: string[];
@@ -36,14 +38,14 @@ export class Nodes {
     private readonly onSilence?: (url: string) => void,
   ) {
     this.#urls = [...new Set(urls)];
-    const bad = this.#urls.find((url) => !URL.canParse(url) || !/^https?:/.test(url));
+    const bad = this.#urls.find((url) => !isHttp(url));
     if (bad !== undefined) throw new TypeError(`${JSON.stringify(withoutSecrets(bad))} is not an http or https URL`);
     if (urls.length === 0) throw new TypeError("a client needs at least one node");
   }
 
-  /** From a random one on. */
+  /** From a random one on. A malformed URL is its gateway's mistake, and is left out. */
   static ofGateways(gateways: readonly { api: string }[], verifier: Verifier): Nodes {
-    const urls = gateways.map(({ api }) => api);
+    const urls = gateways.map(({ api }) => api).filter(isHttp);
     const turn = Math.floor(Math.random() * urls.length);
     return new Nodes([...urls.slice(turn), ...urls.slice(0, turn)], verifier);
   }

@@ -495,3 +495,8 @@ test("the fate of a promise with very many links is asked for without them, and 
   await assert.rejects(client.claim(preconfirmation(client.verifier, held.evidence, transaction("a")), stop));
   assert.deepEqual(paths, [`${url}/claim`]);
 });
+
+test("one founder's malformed URL is left out", () => {
+  const mistyped = genesis.replace(/"api": ?"[^"]*"/, '"api": "http://127.0.0.1:80100"');
+  assert.equal(new Client(mistyped).verifier.genesis.gateways[0]?.api, "http://127.0.0.1:80100");
+});

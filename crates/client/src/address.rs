@@ -103,8 +103,8 @@ fn basic_authorization(uri: &Uri) -> Option<String> {
 
 /// For a URL that may not parse.
 fn without_secrets(url: &str) -> &str {
-    let url = url.rsplit_once('@').map_or(url, |(_, rest)| rest);
-    url.split_once('?').map_or(url, |(rest, _)| rest)
+    // An `@` after a `?` may end a password or lie in a query, so nothing is left then.
+    url.get(url.rfind('@').map_or(0, |at| at + 1)..url.find('?').unwrap_or(url.len())).unwrap_or_default()
 }
 
 /// What it means when a node answers a request for an upgrade as if it were a plain one.

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     Error, Preconfirmation, Rpc, Subscription, Verifier,
+    address::Address,
     allowance::Allowance,
     clock::Reading,
     error::require,
@@ -76,8 +77,9 @@ impl Client {
         genesis.validate()?;
         let mut nodes = urls.into_iter().map(|url| Rpc::new(url.as_ref())).collect::<io::Result<Vec<_>>>()?;
         if nodes.is_empty() {
-            nodes = genesis.gateways.iter().map(|gateway| Rpc::new(&gateway.api)).collect::<io::Result<_>>()?;
-            nodes.rotate_left(rand::random_range(0..genesis.gateways.len()));
+            nodes = Client::gateway_urls(&genesis).map(Rpc::new).collect::<io::Result<_>>()?;
+            let last = nodes.len().checked_sub(1).ok_or(io::Error::other("no gateway has a URL that can be used"))?;
+            nodes.rotate_left(rand::random_range(0..=last));
         }
         let line = Allowance::default();
         nodes.iter_mut().for_each(|node| node.allowance = line.beside());
@@ -94,6 +96,12 @@ impl Client {
             patience: Duration::from_secs(1),
             timeout: Duration::from_secs(60),
         })
+    }
+
+    /// The URLs of the genesis file's gateways. It leaves out malformed ones, since that file cannot be mended.
+    pub fn gateway_urls(genesis: &Genesis) -> impl Iterator<Item = &str> {
+        let is_malformed = |url| Address::parse(url).is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput);
+        genesis.gateways.iter().map(|gateway| gateway.api.as_str()).filter(move |url| !is_malformed(url))
     }
 
     /// How long a gateway may sit on a transaction before the next one is tried. One second by default.

@@ -112,7 +112,7 @@ struct Network {
 impl Network {
     fn client(&self) -> Result<Client> {
         let (genesis, mut urls) = (read_genesis(&self.genesis)?, self.node.clone());
-        urls.extend(genesis.gateways.iter().filter(|_| self.failover).map(|gateway| gateway.api.clone()));
+        urls.extend(Client::gateway_urls(&genesis).filter(|_| self.failover).map(String::from));
         Ok(Client::new(genesis, urls)?)
     }
 }

@@ -1,5 +1,7 @@
 /** Whether a copy keeps up with the chain. The feed's time cannot tell: it stands still while one slot runs on. */
 
+import type { Status } from "@tidewater/client";
+
 /** A copy that is further behind would turn funded users away. */
 const MAX_LAG_MS = 10_000;
 
@@ -15,10 +17,10 @@ export class Lag {
   #ends: (Progress & { askedMs: number; node: number })[] = [];
   #own = { slot: 0, saved: 0, atMs: -Infinity };
 
-  /** A follower that is not ready may be far behind itself. A gateway counts anyway: it is not ready until its admission works. */
-  noteEnd({ slot, saved, role, ready }: Progress & { role?: string; ready?: boolean }, askedMs: number, node = 0) {
-    if (role === "follower" && !ready) return;
-    this.#ends = [...this.#recentEnds(askedMs), { slot, saved, askedMs, node }];
+  /** A node that is not ready may be far behind itself. But no gateway is ready until its admission works, so one counts while it hears a quorum. */
+  noteEnd({ slot, saved, role, ready, lag = 0, margin }: Progress & Partial<Status>, askedMs: number, node = 0) {
+    if (role === "follower" ? !ready : margin && margin.up < margin.quorum) return;
+    this.#ends = [...this.#recentEnds(askedMs), { slot, saved: saved + lag, askedMs, node }];
   }
 
   noteExecuted({ slot, saved }: Progress, atMs: number) {

@@ -254,3 +254,13 @@ test("with several nodes, a copy is current once it keeps up with each that coun
   lag.noteExecuted({ slot: 7, saved: 5 }, 0);
   assert(lag.isCurrent(0));
 });
+
+test("a copy is not current beside a gateway that is cut off, or that has heard of more than it holds", () => {
+  const isCurrent = (up: number, behind: number) => {
+    const lag = new Lag();
+    lag.noteEnd({ slot: 7, saved: 1, role: "gateway", ready: false, lag: behind, margin: { up, quorum: 6 } }, 0);
+    lag.noteExecuted({ slot: 7, saved: 1 }, 0);
+    return lag.isCurrent(0);
+  };
+  assert.deepEqual([isCurrent(6, 0), isCurrent(1, 0), isCurrent(6, 9)], [true, false, false]);
+});

@@ -24,11 +24,19 @@ pub fn check(genesis: &Genesis) -> Result<()> {
         }
     }
     for gateway in &genesis.gateways {
-        let (name, api) = (&gateway.name, &gateway.api);
-        let reach = || one_machine(api.parse::<hyper::Uri>()?.host().unwrap_or_default());
-        reach().with_context(|| format!("nobody can reach the API of {name} at {api}"))?;
+        check_published(&gateway.api).with_context(|| format!("nobody can use the API of {}", gateway.name))?;
     }
     Ok(())
+}
+
+/// Refuses a URL that clients cannot use, or must not learn. The ledger's own check is laxer, and is a rule.
+pub fn check_published(api: &str) -> Result<()> {
+    let api: hyper::Uri = api.parse().context("it is not a URL")?;
+    let (host, port) = (api.host().unwrap_or_default(), api.port_u16().filter(|port| *port > 0));
+    let plain = port.map_or(host.into(), |port| format!("{host}:{port}"));
+    let is_plain = api.authority().is_some_and(|authority| authority.as_str() == plain);
+    ensure!(is_plain, "it is published, so it takes no password, and its port must be from 1 to 65535");
+    one_machine(host).map(drop)
 }
 
 /// The one spelling of a host, unless it stands for no machine or for many.

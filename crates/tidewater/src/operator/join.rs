@@ -14,12 +14,11 @@ use tidewater_ledger_client::{Client, Error as LedgerError};
 use tidewater_node::FirstBoot;
 use tidewater_rules::{
     LATEST_RULES, PublicKey, SecretKey,
-    naming::{check_address, check_api, check_label, zone_among},
+    naming::{check_label, zone_among},
 };
 
 use self::folder::{API_PORT, Folder};
 use super::{
-    founders::one_machine,
     membership::{Addresses, registration},
     moving,
     owner::OwnerKey,
@@ -69,15 +68,8 @@ impl Args {
     }
 
     fn check(&self) -> Result<()> {
-        let labels = check_label("name", &self.name).and(check_label("zone", &self.zone));
-        labels.and(check_address(&self.address)).and(check_api(&self.api())).map_err(Error::msg)?;
-        one_machine(self.host()).context("nobody can reach that --address")?;
-        let api: hyper::Uri = self.api().parse().context("--api is not a URL")?;
-        let (host, port) = (api.host().unwrap_or_default(), api.port_u16().filter(|port| *port > 0));
-        let plain = port.map_or(host.into(), |port| format!("{host}:{port}"));
-        let is_plain = api.authority().is_some_and(|authority| authority.as_str() == plain);
-        ensure!(is_plain, "--api is published, so it takes no password, and its port must be from 1 to 65535");
-        one_machine(host).context("nobody can reach that --api").map(drop)
+        check_label("name", &self.name).and(check_label("zone", &self.zone)).map_err(Error::msg)?;
+        Addresses { address: self.address.clone(), api: self.api() }.check()
     }
 }
 

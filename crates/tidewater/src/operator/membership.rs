@@ -9,9 +9,17 @@ pub use retry::{Repeat, Retry};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Gateway, Outcome, Query};
 use tidewater_ledger_client::Client;
-use tidewater_rules::{PublicKey, Slot, naming::zone_among};
+use tidewater_rules::{
+    PublicKey, Slot,
+    naming::{check_address, check_api, zone_among},
+};
 
-use super::{NodeArgs, moving, owner::OwnerKey};
+use super::{
+    NodeArgs,
+    founders::{check_published, one_machine},
+    moving,
+    owner::OwnerKey,
+};
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -77,6 +85,15 @@ pub struct Addresses {
     pub api: String,
 }
 
+impl Addresses {
+    pub fn check(&self) -> Result<()> {
+        check_address(&self.address).and(check_api(&self.api)).map_err(anyhow::Error::msg)?;
+        let (host, _) = self.address.rsplit_once(':').unwrap_or_default();
+        one_machine(host).context("nobody can reach that --address")?;
+        check_published(&self.api).context("nobody can reach that --api")
+    }
+}
+
 #[derive(clap::Args)]
 pub struct TransferArgs {
     #[arg(long, value_name = "FILE")]
@@ -129,6 +146,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     let (mut earlier, mut repeat) = (Vec::new(), Repeat::as_typed());
     let (action, effect) = match command {
         Register { zone, addresses, stake, owner, .. } => {
+            addresses.check()?;
             let terms = ledger.adoption().await?.terms;
             let stake = stake.unwrap_or(terms.stake);
             repeat = repeat.with("--stake", stake);
@@ -149,7 +167,9 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             };
             (action, effect)
         }
-        Update { addresses: Addresses { address, api }, .. } => {
+        Update { addresses, .. } => {
+            addresses.check()?;
+            let Addresses { address, api } = addresses;
             let action = Action::ChangeAddress { address: address.clone(), api: api.clone() };
             retry.place(&ledger, &key, action, &[], repeat).await?;
             println!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");

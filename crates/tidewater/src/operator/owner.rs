@@ -126,8 +126,9 @@ async fn draft(target: &Target, out: &Path, days: u64, order: Order) -> Result<(
         Order::Withdraw { to } => OwnerAction::Withdraw { to },
         Order::Adopt(changes) => OwnerAction::Vote(changes.vote(&status)),
         Order::Keep => OwnerAction::Vote(keep(&status)),
-        Order::ReplaceKey { key, addresses: Addresses { address, api } } => {
-            OwnerAction::ReplaceKey { key, address, api }
+        Order::ReplaceKey { key, addresses } => {
+            addresses.check()?;
+            OwnerAction::ReplaceKey { key, address: addresses.address, api: addresses.api }
         }
         Order::HandOver { owner } => OwnerAction::HandOver { owner: owner.0 },
     };

@@ -106,6 +106,8 @@ fn a_genesis_refuses_founders_that_cannot_run() {
         (3, "address", json!("[::]:7400"), "only for listening"),
         (3, "address", json!("224.0.0.1:7400"), "not the address of one machine"),
         (3, "api", json!("http://0.0.0.0:7401"), "the API of n3"),
+        (3, "api", json!("http://host.test:80100"), "from 1 to 65535"),
+        (3, "api", json!("http://user:word@host.test"), "no password"),
     ] {
         fails(dir, &with(n, field, value), cause);
     }
@@ -139,4 +141,16 @@ fn a_machine_without_certificates_prints_no_password() {
     let said = log.env("SSL_CERT_FILE", "none/ca.pem").env("SSL_CERT_DIR", "none").output().unwrap().stderr;
     let said = String::from_utf8(said).unwrap();
     assert!(said.contains("certificates") && !said.contains("hunter2") && !said.contains("sesame"), "{said}");
+}
+
+#[test]
+fn a_gateway_cannot_move_to_addresses_that_a_newcomer_would_be_refused() {
+    let folder = Folder::new();
+    lay_out(folder.path());
+    let update = |address: &str, api: &str, cause: &str| {
+        let line = format!("gateway update --config nodes/gateway-0/config.toml --address {address} --api {api}");
+        fails(folder.path(), &line, cause);
+    };
+    update("0.0.0.0:7400", "http://127.0.1.1", "only for listening");
+    update("127.0.1.1:7400", "http://user:word@127.0.1.1", "no password");
 }
