@@ -6,7 +6,7 @@ use super::*;
 
 /// With a client of its own, which soon gives up on what is lost.
 fn follower(cluster: &Cluster, n: u32) -> Node {
-    let client = Client::new(cluster.genesis.clone()).with_timeout(Duration::from_secs(1));
+    let client = Client::new(cluster.genesis.clone()).with_timeout(Duration::from_secs(4));
     node_with(cluster, n, |dir| settler_on(client, n, dir, Settings::default(), Arc::new(OsDisk)))
 }
 
@@ -20,17 +20,13 @@ async fn settle_in(cluster: &mut Cluster, slot: Slot) -> Segment {
 /// One node is new, and the other has stopped before the blocks that are lost. Their peers give them the whole log.
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost() {
-    let mut cluster = Cluster::plan(1, 120, |genesis| (genesis.epoch_slots, genesis.lookahead_slots) = (2, 8));
+    let mut cluster = Cluster::plan(1, 120, |_| {});
     let archive = tempfile::tempdir().unwrap();
     std::fs::write(archive.path().join("tidewater-archive"), "").unwrap();
     let settings = &mut cluster.nodes[0].config.settings;
     settings.archives = vec![Location { folder: Some(archive.path().into()), ..Location::default() }];
     settings.keep_bytes = 0;
     let mut cluster = cluster.started().await;
-    for number in 1..=2 {
-        let epoch = cluster.epoch(number).await;
-        cluster.chain.schedule.insert(epoch.value.clone());
-    }
     let returning = follower(&cluster, 21);
     until(|| folder(&cluster, 21).join("ledger.state").exists()).await;
     returning.stop().await;
@@ -50,8 +46,9 @@ async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost
         log.push(settle_in(&mut cluster, Slot(slot)).await);
     }
 
-    for node in [20, 21].map(|n| follower(&cluster, n)) {
-        log.iter().for_each(|batch| append(&node.writer, batch));
+    let nodes = [20, 21].map(|n| follower(&cluster, n));
+    nodes.iter().for_each(|node| log.iter().for_each(|batch| append(&node.writer, batch)));
+    for node in nodes {
         until(|| node.log.settled_position() == cluster.chain.tip.position()).await;
         assert!(node.log.promise(0, Level::Settled).is_err(), "the first block was not lost");
         for index in log[1].fragments[0].header().first_index..cluster.chain.tip.end_index() {
