@@ -13,7 +13,8 @@
 [The design](../emptied-gateway-waits.md) has the reasons, an earlier attempt, and what is left.
 
 **Cost.** An emptied gateway cannot complete a bare quorum any more, so the chain then waits for another gateway or a sign-off. Two liars of eight can keep it out until the chain has passed the published schedule.
-So can two peers that were emptied just before, while it was down.
+A peer that was emptied while this gateway was down does not count for as long. So if two disks of eight die together and a third gateway stops between their replacements, the second waits up to six minutes.
+The tester `b-core`, a model, showed that on real processes. Those are the very answers of the second gap, so the wait stays.
 
 **Tests.** `a_leader_and_two_liars_hide_no_slot_from_an_emptied_gateway` used to assert the first gap, and now asserts the wait. `a_forgotten_wish_hides_no_seal` and its twin for version 5 were expected to fail, and pass.
 The case `emptied-gateway-completes-a-bare-quorum` shows the wait on real processes, and that a return and a sign-off both end it.

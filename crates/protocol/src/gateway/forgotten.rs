@@ -20,6 +20,21 @@ pub(super) fn unsure(nonce: u64) -> u64 {
     !nonce
 }
 
+/// The number for a new record: above `highest`, and at least twice the `end` of the published schedule. So it rises even if all who
+/// knew the last one are gone, and it tells later runs how far wishes may be forgotten.
+///
+/// It is odd after a sign-off, which gives those wishes up. Otherwise all who rejoined by it would keep a late one waiting for minutes.
+pub(super) fn next_generation(highest: u64, end: Slot, is_signed_off: bool) -> u64 {
+    let least = highest.saturating_add(1).max(end.0.saturating_mul(2));
+    least.saturating_add(u64::from(least.is_multiple_of(2) == is_signed_off))
+}
+
+/// By the number of its record, it has forgotten no wish for this slot or a later one.
+pub(super) fn forgotten_below(ctx: &Context) -> Slot {
+    let number = ctx.own_generation();
+    Slot(if number.is_multiple_of(2) { number / 2 } else { 0 })
+}
+
 /// This run's question, and the highest slot that each peer has answered it with.
 pub(super) struct PeerAnswers {
     pub nonce: u64,
@@ -41,7 +56,7 @@ impl PeerAnswers {
 
     /// Asks a voting peer that has missed the question, which could otherwise wait for minutes if it lost its own disk.
     pub fn ask_if_unanswered(&self, ctx: &mut Context, peer: GatewayId, running: Slot) {
-        if running.0 + 1 < ctx.own_generation() && Some(peer) != ctx.me && !self.highest.contains_key(&peer) {
+        if running + 1 < forgotten_below(ctx) && Some(peer) != ctx.me && !self.highest.contains_key(&peer) {
             ctx.send([peer], Delivery::Gossip, Message::Restarted { nonce: self.nonce });
         }
     }

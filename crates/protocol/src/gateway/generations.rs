@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_rules::{Epoch, GatewayId, Generation, Generations, Slot};
 
-use super::roster::Roster;
+use super::{forgotten::next_generation, roster::Roster};
 use crate::{
     Delivery, Message, Span,
     context::{Context, Every},
@@ -28,12 +28,12 @@ impl Announcement {
         self.noted_by.extend((Some(number) == self.number).then_some(from));
     }
 
-    /// Sends the number, which is at least `forgotten_below`, to those who have yet to store it.
-    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, forgotten_below: Slot) {
+    /// Sends the number to those who have yet to store it. Its earlier records have wished only for slots below `end`.
+    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, end: Slot, is_signed_off: bool) {
         // A start that was cut short can have left a higher number with a few peers, which would later refute this folder.
         let highest = self.shown.max(ctx.own_generation());
         if self.number.is_none_or(|number| number < highest) {
-            let number = Some(highest.saturating_add(1).max(forgotten_below.0));
+            let number = Some(next_generation(highest, end, is_signed_off));
             *self = Announcement { shown: self.shown, number, ..Default::default() };
         }
         if let Some(number) = self.number.filter(|_| self.repeat.due(ctx.now, REPEAT_EVERY)) {

@@ -246,7 +246,7 @@ impl Gateway {
         if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
             let is_idle = matches!(&self.standing, Standing::Rejoining { rejoin, signed_off_below, .. }
                 if rejoin.idle_horizon().is_some() && *signed_off_below <= chain.running());
-            let forgotten_below = if is_idle { Slot::MAX } else { Slot(ctx.own_generation()) };
+            let forgotten_below = if is_idle { Slot::MAX } else { super::forgotten::forgotten_below(ctx) };
             let (nonce, wished) = self.peer_answers.answer(to, nonce, wished, forgotten_below);
             let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
             let generation = ctx.schedule.member(to).and_then(|asker| ctx.generation(&asker.key));

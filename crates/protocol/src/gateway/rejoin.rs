@@ -256,11 +256,10 @@ impl Rejoin {
         slots.filter(|slot| *slot <= highest).fold(running, Slot::max)
     }
 
-    /// Whether a quorum has stored the number of its new record. That number also tells its later runs how far it may have forgotten
-    /// wishes. A sign-off gives those up, or the gateways that rejoined by it would keep a late one waiting for minutes.
+    /// Whether a quorum has stored the number of its new record.
     pub fn announce(&mut self, ctx: &mut Context, roster: &Roster, horizon: Slot, is_signed_off: bool) -> bool {
-        let forgotten_below = if is_signed_off { Slot(0) } else { self.furthest(ctx, roster) + 1 };
-        self.announcement.poll(ctx, roster, forgotten_below);
+        let end = self.furthest(ctx, roster) + 1;
+        self.announcement.poll(ctx, roster, end, is_signed_off);
         // With a quorum of others, four of them answer any later start: one more than a leader and two liars.
         let has_quorum =
             |set: &Epoch| self.announcement.peers_noted(ctx, set) + usize::from(is_signed_off) >= set.quorum();

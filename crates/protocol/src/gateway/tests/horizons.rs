@@ -45,7 +45,9 @@ impl Rig {
             }
             self.gateway.rejoin(&mut self.base);
             (0..8).for_each(|id| {
-                [1, self.next_generation()].into_iter().for_each(|number| self.hear(id, Message::Noted { number }))
+                [self.next_generation(), self.next_generation() + 1]
+                    .into_iter()
+                    .for_each(|number| self.hear(id, Message::Noted { number }))
             });
             self.base.ctx.now += 1_000 * MS;
         }
@@ -95,6 +97,19 @@ fn is_hidden_after_a_sign_off(reaches_the_ledger: bool) -> Option<bool> {
 #[test]
 fn after_a_sign_off_liars_hide_no_later_slot_whose_holder_reaches_the_ledger() {
     assert_eq!(is_hidden_after_a_sign_off(true), Some(false));
+}
+
+/// A peer that was down may still have the number of an earlier empty disk. If that were higher, it would refute this record at the next start.
+#[test]
+fn a_generation_rises_after_a_sign_off_though_no_answer_shows_the_last() {
+    let (mut rig, cast) = restarted(None);
+    rig.sign_off(Slot(0));
+    rig.hides_the_slot_with(&[&cast.unaware[..], &cast.liars, &cast.holders].concat(), &[]);
+    rig.base.ctx.synced(u64::MAX);
+    let announced = rig.sent().find_map(|sent| if let Message::Generation(own) = sent { Some(own) } else { None });
+    assert!(announced.unwrap().number > rig.next_generation(), "{announced:?}");
+    rig.base.ctx.note_generation(announced.unwrap());
+    assert_eq!(crate::gateway::forgotten::forgotten_below(&rig.base.ctx), Slot(0));
 }
 
 /// Expected to fail. A sign-off that named this slot too would drop the same entries.
