@@ -74,9 +74,9 @@ impl Peer {
             (self.quota.clone(), FeedPage { end: ends.borrow().at(read.level), ..FeedPage::default() });
         let from_ledger = async {
             quota.expect_room(PAGE_ROOM_BYTES)?;
-            let stretch = self.ledger_for(Cursor::At(read.from)).await.stretch(read.from, max_bytes).await?;
+            let stretch = self.ledger_for(Cursor::At(read.from)).stretch(read.from, max_bytes).await?;
             self.blocking_in_turn(move |_| finish(&quota, answer, stretch)).await
         };
-        self.remote(from_ledger).await
+        self.remote_read(Cursor::At(read.from), from_ledger).await
     }
 }

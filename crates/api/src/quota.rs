@@ -127,6 +127,13 @@ impl Quota {
         self.lease_unpressed(bytes, if bytes as u64 > MODEST_BYTES { HEAVY } else { UNPRESSED })
     }
 
+    /// How much of a `full` page a subscription reads at once. It holds two for as long as its line takes, so while many do, full
+    /// ones would leave no room for other readers.
+    pub fn page_bytes(&self, full: usize) -> usize {
+        let is_crowded = self.total.used(Resource::BufferBytes) > self.total.part(Resource::BufferBytes, WHOLE / 8);
+        if is_crowded && !self.trusted { full / 16 } else { full }
+    }
+
     /// Room for a promise, which can do without.
     pub fn lease_promise(self: &Arc<Quota>, bytes: usize) -> Option<Lease> {
         self.lease_unpressed(bytes, UNPRESSED).ok()
@@ -216,7 +223,12 @@ impl Quota {
 
     /// Waits for the client's turn to read.
     pub async fn turn(&self, tier: Tier) -> Turn<'_> {
-        self.shared_reads.turn(&self.reading, tier).await
+        self.shared_reads.turn(&self.reading, tier, || None).await
+    }
+
+    /// The same at the ledger. A read that `fetches` a piece first waits until the client has paid for the last.
+    pub async fn ledger_turn(&self, fetches: impl FnOnce() -> bool) -> Turn<'_> {
+        self.shared_reads.turn(&self.reading, Tier::Ledger, || self.reads.delay().filter(|_| fetches())).await
     }
 
     pub fn lease(self: &Arc<Quota>, resource: Resource, amount: usize) -> Result<Lease, RpcError> {

@@ -215,7 +215,7 @@ impl Peer {
         });
         let from_ledger = async {
             self.quota.expect_room(PAGE_ROOM_BYTES)?;
-            let Some(page) = self.ledger_for(Cursor::Index(index)).await.page(index, max_bytes).await? else {
+            let Some(page) = self.ledger_for(Cursor::Index(index)).page(index, max_bytes).await? else {
                 return Ok(None);
             };
             let quota = self.quota.clone();
@@ -224,18 +224,15 @@ impl Peer {
         match stored.await {
             Ok(page) => page,
             Err(ReadError::NotYet) => Ok(None),
-            Err(ReadError::NotHeld) => self.remote(from_ledger).await,
+            Err(ReadError::NotHeld) => self.remote_read(Cursor::Index(index), from_ledger).await,
         }
     }
 
     /// The ledger, once the client has paid for the piece that a read from `cursor` fetches. What is fetched ahead of a reader
     /// is paid for by the pages that it gets.
-    pub async fn ledger_for(&self, cursor: Cursor) -> &dyn Ledger {
+    pub fn ledger_for(&self, cursor: Cursor) -> &dyn Ledger {
         let ledger = self.backend.ledger();
         if ledger.must_fetch(cursor) {
-            if let Some(delay) = self.quota.reads.delay() {
-                tokio::time::sleep(delay).await;
-            }
             self.quota.spend_read(PIECE_BYTES as u64);
         }
         ledger
@@ -243,7 +240,8 @@ impl Peer {
 
     /// The settled promise of entry `index` as the ledger has it.
     pub async fn ledger_promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
-        self.remote(async { self.ledger_for(Cursor::Index(index)).await.promise(index).await }).await
+        let cursor = Cursor::Index(index);
+        self.remote_read(cursor, async { self.ledger_for(cursor).promise(index).await }).await
     }
 
     /// The promise for whichever entry has the index, once it reaches the level.

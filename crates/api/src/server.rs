@@ -9,6 +9,7 @@ use std::{
 };
 
 use tidewater_client::wire::LedgerState;
+use tidewater_ledger_client::Cursor;
 use tidewater_rules::{ChainId, Refusal, Transaction};
 use tidewater_store::Log;
 use tokio::sync::{Semaphore, oneshot};
@@ -142,6 +143,13 @@ impl Peer {
     pub async fn remote<T>(&self, work: impl Future<Output = T>) -> T {
         let _turn = (self.quota.turn(Tier::Ledger).await, self.ledger_readers.acquire().await);
         work.await
+    }
+
+    /// Likewise for a read of the settled log from `cursor`.
+    pub async fn remote_read<T>(&self, cursor: Cursor, read: impl Future<Output = T>) -> T {
+        let fetches = || self.backend.ledger().must_fetch(cursor);
+        let _turn = (self.quota.ledger_turn(fetches).await, self.ledger_readers.acquire().await);
+        read.await
     }
 }
 

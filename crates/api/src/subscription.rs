@@ -115,7 +115,7 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
             sleep(delay).await;
         }
         let write = move |page| encode(number, Notice::Page(page));
-        match peer.page(next, level, linked, Format::Json.page_bytes(), write).await {
+        match peer.page(next, level, linked, peer.quota.page_bytes(Format::Json.page_bytes()), write).await {
             // The page may be of either history.
             Ok(_) if log.lengths().rewinds != rewinds => {}
             Ok(None) => sleep(RETRY).await,

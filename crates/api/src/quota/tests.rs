@@ -74,6 +74,27 @@ async fn reads_that_wait_for_the_ledger_take_no_turn_from_other_reads() {
     assert_eq!(may_read, [true, true, false]);
 }
 
+#[tokio::test]
+async fn readers_that_wait_for_their_own_rate_hold_no_shared_place() {
+    use futures_util::FutureExt;
+    let quotas = Quotas::new(Limits { client_read_bytes_per_s: 1000, ..Limits::default() });
+    let readers = Vec::from_iter((0..24).map(|host| quotas.of([192, 0, 2, host].into())));
+    readers[1..].iter().for_each(|reader| reader.reads.spend(1_000_000));
+    let mut waiting = Vec::from_iter(readers[1..].iter().map(|reader| Box::pin(reader.ledger_turn(|| true))));
+    assert!(waiting.iter_mut().all(|turn| turn.now_or_never().is_none()));
+    assert!(readers[0].ledger_turn(|| true).now_or_never().is_some());
+}
+
+#[test]
+fn hundreds_of_slow_subscribers_leave_room_for_a_page() {
+    let quotas = Quotas::new(Limits::default());
+    let client = |number: u32| quotas.of(std::net::Ipv4Addr::from(0xc612_0000 + number).into());
+    // Each holds two pages, as hex.
+    let hold = |quota: Arc<Quota>| quota.lease_page(2 * quota.page_bytes(512 << 10));
+    let _held = Vec::from_iter((2..802).map(|page| hold(client(page / 2))));
+    assert!(client(0).expect_room(crate::reads::PAGE_ROOM_BYTES).is_ok());
+}
+
 #[test]
 fn only_trusted_proxies_are_believed_about_their_clients() {
     let quotas = Quotas::new(Limits::default());

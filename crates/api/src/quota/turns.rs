@@ -1,6 +1,6 @@
 //! The order in which clients read.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -43,9 +43,19 @@ impl SharedReads {
         Arc::new(SharedReads { rate: Rate::new(bytes_per_s), places })
     }
 
-    /// Waits for one of a client's `own` places, then behind the other clients, and only then for the shared rate.
-    pub async fn turn<'a>(&'a self, own: &'a Places, tier: Tier) -> Turn<'a> {
-        let turn = Turn { _places: [own.take(tier).await, self.places.take(tier).await] };
+    /// Waits for one of a client's `own` places, then for its `own_delay`, then behind the other clients, and only then for the shared
+    /// rate. So it holds nothing of the others' while it waits for itself.
+    pub async fn turn<'a>(
+        &'a self,
+        own: &'a Places,
+        tier: Tier,
+        own_delay: impl FnOnce() -> Option<Duration>,
+    ) -> Turn<'a> {
+        let own = own.take(tier).await;
+        if let Some(delay) = own_delay() {
+            tokio::time::sleep(delay).await;
+        }
+        let turn = Turn { _places: [own, self.places.take(tier).await] };
         if let Some(delay) = self.rate.delay() {
             tokio::time::sleep(delay).await;
         }
