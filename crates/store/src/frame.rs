@@ -16,7 +16,10 @@ use crate::{
     folder::{Folder, Name, optional, readable},
 };
 
+/// A journal keeps this format for as long as it can, so that its node can go back to release 0.4.0.
 pub const VERSION: u32 = 2;
+/// The format from the first record on that 0.4.0 cannot read. That release would take it for damage, but refuses this number.
+pub const LATEST_VERSION: u32 = 3;
 /// It has no padding, and its [`Start::owner`] is the chain's id alone.
 pub const OWNERLESS_VERSION: u32 = 1;
 const HEAD_BYTES: usize = 16;
@@ -89,6 +92,14 @@ pub enum Item {
 }
 
 impl Item {
+    /// The lowest format that may hold it.
+    pub fn least_version(&self) -> u32 {
+        let Item::Record(Record::Votes(votes)) = self else { return VERSION };
+        // All fields are named, so that a new one cannot be overlooked here.
+        let Votes { wished: _, armed: _, sealed: _, covers_from: _, signed_off_below: _, benched } = votes;
+        if benched.is_some() { LATEST_VERSION } else { VERSION }
+    }
+
     pub fn frame_bytes(&self) -> usize {
         HEAD_BYTES + borsh::object_length(self).expect("counting bytes cannot fail")
     }

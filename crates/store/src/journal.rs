@@ -271,7 +271,9 @@ impl Journal {
         // Nodes that share a disk should not all start a file and write an index at the same moment.
         let most = self.options.segment_bytes.min(MAX_SEGMENT_BYTES);
         let salt = state.segments.get(&state.end.segment).map_or(0, |name| name.salt);
-        if state.end.offset >= most - salt % (most / 2 + 1) || state.frames >= MAX_SEGMENT_FRAMES {
+        let is_full = state.end.offset >= most - salt % (most / 2 + 1) || state.frames >= MAX_SEGMENT_FRAMES;
+        if is_full || item.least_version() > state.view.version {
+            state.view.version = state.view.version.max(item.least_version());
             state.roll(None);
         }
         if let Item::Record(record) = &item {

@@ -15,7 +15,7 @@ use crate::{
     cursor::{Cursor, Fault},
     disk::is_damage,
     folder::{Folder, Name, readable},
-    frame::{Address, COPY_DISTANCE, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
+    frame::{Address, COPY_DISTANCE, Item, LATEST_VERSION, OWNERLESS_VERSION, Reader, Start, VERSION},
     index::Span,
     journal::Journal,
     mark::{Found, Mark},
@@ -184,7 +184,7 @@ impl Recovery<'_> {
         // Every version begins with a zero byte and its number.
         let version = frame.body.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |bytes| u32::from_le_bytes(*bytes));
         let owner = match version {
-            VERSION => self.owner.hash(),
+            VERSION..=LATEST_VERSION => self.owner.hash(),
             OWNERLESS_VERSION => self.owner.chain.hash,
             _ => return Err(Error::Version(version)),
         };
@@ -367,7 +367,8 @@ impl Recovery<'_> {
             let read = readable(reader.frame(self.folder, name, address.offset).map(Some))?;
             let Some(frame) = read.ok_or(Setback::Lost(address))? else { break };
             match frame.item() {
-                None => break,
+                // Its checksum is right, so it is no damage, and another program may need it.
+                None => return Err(Error::UnknownRecord(self.folder.segment(name)).into()),
                 Some(Item::Start(_) | Item::Block(..)) if indexed => {}
                 Some(item) => view.apply(address, &item),
             }

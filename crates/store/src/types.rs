@@ -115,6 +115,8 @@ pub enum Error {
     Mixed,
     #[error("the journal has format version {0}, which this program cannot read")]
     Version(u32),
+    #[error("{0} has a record that this program cannot read; start the release that wrote it, or a later one")]
+    UnknownRecord(PathBuf),
     #[error("the folder is a copy, and only the one that the gateway last ran on can be marked")]
     Copy,
     #[error("the folder has no votes to keep: it is empty, damaged or out of date, and can be copied as it is")]

@@ -28,6 +28,7 @@ pub struct FreshRow {
 pub struct View {
     /// What new segments are marked with.
     pub owner: Hash,
+    pub version: u32,
     pub origin: Origin,
     /// The oldest segment that a restart needs until the origin is on disk.
     pub needed_before_origin: u32,
@@ -86,6 +87,7 @@ impl View {
     pub fn new(segment: u32, start: &Start) -> View {
         View {
             owner: start.owner,
+            version: start.version.max(VERSION),
             origin: start.origin,
             needed_before_origin: 0,
             votes: start.votes.clone(),
@@ -117,6 +119,7 @@ impl View {
         let resume = above.filter(|(_, at)| *at > position).map(|(address, _)| address.segment).min();
         let last: BTreeMap<_, _> = self.witnessed.iter().map(|(_, id)| (id.position.slot, *id)).collect();
         let start = Start {
+            version: self.version,
             previous_length,
             resume: resume.unwrap_or(segment),
             witnessed: last.into_values().collect(),
@@ -159,7 +162,7 @@ impl View {
     }
 
     fn begin(&mut self, segment: u32, start: &Start) {
-        self.votes = start.votes.clone();
+        (self.votes, self.version) = (start.votes.clone(), start.version.max(self.version));
         let ended = std::mem::replace(&mut self.current, start.span(segment));
         if start.origin != self.origin {
             self.restart(segment, start);

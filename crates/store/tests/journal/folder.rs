@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidewater_faultdisk::{FaultDisk, data_files};
-use tidewater_rules::{ChainId, Hash, SecretKey};
+use tidewater_rules::{ChainId, Hash, Record, SecretKey, Votes};
 use tidewater_store::{Error, Notice, Options, OsDisk, Owner, Store};
 
 use crate::{
@@ -102,4 +102,44 @@ fn a_store_stops_when_a_file_is_deleted_moved_or_emptied() {
     stops_after(|dir, segments, _| fs::rename(&segments[0], dir.join("elsewhere")).unwrap());
     stops_after(|_, segments, _| fs::write(segments.last().unwrap(), []).unwrap());
     stops_after(|dir, _, _| fs::remove_file(dir.join("synced")).unwrap());
+}
+
+/// The format in the first frame of the newest segment, which is the one that a start goes by.
+fn format_of(dir: &tempfile::TempDir) -> u8 {
+    fs::read(files(dir, "log").iter().max().unwrap()).unwrap()[17]
+}
+
+#[test]
+fn the_format_rises_for_good_with_the_first_record_that_release_0_4_cannot_read() {
+    let dir = initialised();
+    let benching = Votes { benched: Some(Vec::new()), ..Votes::default() };
+    let mut last = Votes::default();
+    for (votes, format) in [(Votes::default(), 2), (benching, 3), (Votes::default(), 3), (Votes::default(), 3)] {
+        let (writer, _, recovered) = Store::open(dir.path(), &owner(), Options::default(), Arc::new(OsDisk)).unwrap();
+        assert_eq!(recovered.votes, Some(std::mem::replace(&mut last, votes.clone())));
+        writer.append(Record::Votes(votes));
+        drop(writer);
+        assert_eq!(format_of(&dir), format);
+    }
+}
+
+#[test]
+fn a_whole_record_of_an_unknown_kind_is_refused_untouched() {
+    let dir = initialised();
+    let open = || Store::open(dir.path(), &owner(), Options::default(), Arc::new(OsDisk));
+    open().unwrap().0.append(Record::Votes(Votes::default()));
+    let path = files(&dir, "log").into_iter().max().unwrap();
+    let salt = path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;
+    let mut bytes = fs::read(&path).unwrap();
+    let end_of = |at: usize| at + 16 + u32::from_le_bytes(*bytes[at + 4..].first_chunk().unwrap()) as usize;
+    let second = end_of(0)..end_of(end_of(0));
+    let frame = &mut bytes[second];
+    frame[16] = 200;
+    let checksum = tidewater_store::checksum(u32::from_str_radix(salt, 16).unwrap(), &frame[4..]);
+    frame[..4].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(&path, bytes).unwrap();
+
+    let before = contents(dir.path());
+    assert!(matches!(open(), Err(Error::UnknownRecord(_))));
+    assert!(contents(dir.path()) == before);
 }
