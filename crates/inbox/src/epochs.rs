@@ -25,6 +25,8 @@ const MAX_DOUBLINGS: u64 = 32;
 /// one in fifty with ten.
 const SEED_TRIES: usize = 64;
 const SEED_TRIES_PER_MEMBER: usize = 8;
+/// The first version of the rules under which the schedule follows an [`unseen_lead`].
+const UNSEEN_LEAD_RULES: u32 = 6;
 
 /// Whose rules a block is sealed by. All but the current are only for replaying stored commands.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,6 +70,15 @@ impl Sealer {
             }
         }
     }
+}
+
+/// How much of its lead over the clock a chain can have gained while the ledger was down: all that was published then.
+///
+/// A lead that takeovers explain needs no more schedule. The bound keeps gateways on wrong clocks from having ever more published.
+pub(crate) fn unseen_lead(schedule: &Schedule, ahead: u64) -> u64 {
+    let terms = schedule.newest_terms();
+    let counts = terms.rules >= UNSEEN_LEAD_RULES && ahead > MAX_EARLY_SLOTS + 1;
+    if counts { terms.lookahead_slots + schedule.genesis().epoch_slots } else { 0 }
 }
 
 /// Publishes epochs until the schedule reaches the lookahead from slot `reached`.

@@ -98,7 +98,7 @@ impl State {
                 if self.period == 0 {
                     self.lead_slots = ahead;
                 }
-                let reached = now + ahead.min(self.lead_slots);
+                let reached = now + ahead.min(self.lead_slots.max(epochs::unseen_lead(&self.schedule, ahead)));
                 Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, reached))))
             }
             Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),

@@ -157,15 +157,32 @@ fn the_schedule_follows_the_chain_as_far_ahead_of_the_clock_as_it_was_at_the_gen
     }
 }
 
-/// Expected to fail: the lead is noted before the backlog is posted.
+/// The backlog comes only after the ledger's first blocks. Stored logs of version 5 must replay as they did.
 #[test]
-#[should_panic(expected = "the lookahead is cut short")]
 fn the_schedule_follows_a_chain_that_got_ahead_while_the_ledger_was_down() {
-    let mut world = World::new(8);
-    let far = world.fragment(world.schedule().end_slot() - 1, &world.head(), &[]);
-    world.idle(2);
-    world.post(std::slice::from_ref(&far)).unwrap();
-    world.idle(2);
-    let wanted = far.header().slot + world.state.genesis().lookahead_slots;
-    assert!(world.schedule().end_slot() > wanted, "the lookahead is cut short");
+    for version in [5, tidewater_rules::LATEST_RULES] {
+        let mut world = World::of_version(version, 8);
+        let far = world.fragment(world.schedule().end_slot() - 1, &world.head(), &[]);
+        world.idle(2);
+        world.post(std::slice::from_ref(&far)).unwrap();
+        world.idle(2);
+        let wanted = far.header().slot + world.state.genesis().lookahead_slots;
+        assert_eq!(world.schedule().end_slot() > wanted, version > 5, "version {version}");
+    }
+}
+
+#[test]
+fn a_chain_that_takes_every_published_slot_gets_at_most_twice_the_schedule() {
+    let mut world = World::of_version(tidewater_rules::LATEST_RULES, 8);
+    let usual = world.state.genesis().lookahead_slots + world.state.genesis().epoch_slots;
+    for _ in 0..20 {
+        let last = world.schedule().end_slot() - 1;
+        if last > world.head().slot {
+            let fragment = world.fragment(last, &world.head(), &[]);
+            world.post(std::slice::from_ref(&fragment)).unwrap();
+            world.log.push(fragment);
+        }
+        world.idle(2);
+        assert!(world.schedule().end_slot() <= world.now + 2 * usual);
+    }
 }
