@@ -3,12 +3,14 @@
 //! Every seal that names a sign-off carries its floor. The tails above it stay on the board: the next leader passes them on in
 //! its own seal, and nobody builds on an opening that would come out higher with them. Older rules hear only a slot's witnesses. There
 //! each of those reports the tail as its own, and no opening that drops it may leave out one that the board lists.
+//! If no such witness is left, the chain waits for newer rules, unless its operators give the tail up with a further sign-off.
 
 use std::collections::BTreeSet;
 
 use tidewater_rules::{
-    Basis, Fragment, GatewayId, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal, Slot, Vote,
-    walk::{leader_passes_on, passes_tails_on, walk},
+    Basis, EVIDENCE_RULES, Fragment, GatewayId, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal,
+    Slot, Vote,
+    walk::{leader_passes_on, passes_tails_on, walk, walk_passing_on},
 };
 
 use crate::{Chain, Core, MAX_REPORTS, Seen, Validity, voter::report};
@@ -23,6 +25,8 @@ pub enum Objection {
     Unread,
     LeavesOutHolder,
     DropsTail,
+    /// It drops entries that a leader under newer rules would keep.
+    NeedsRules,
 }
 
 impl Objection {
@@ -32,6 +36,9 @@ impl Objection {
             Objection::Unread => "the ledger to show the sign-off that the seals name",
             Objection::LeavesOutHolder => "the seal of a witness that can report a tail on the ledger's board",
             Objection::DropsTail => "the tails that witnesses have brought to the ledger",
+            Objection::NeedsRules => {
+                "version 6 of the rules to be adopted and to begin, since only that can keep the last entries"
+            }
         }
     }
 }
@@ -58,6 +65,24 @@ impl Core {
     /// Whether a seal that it signed now would lack a tail that it is listed to report.
     pub fn awaits_tails(&self) -> bool {
         self.tails.is_none() && self.me.is_some_and(|me| self.board.reporters.contains(&me))
+    }
+
+    /// The fragments with entries in those of the board's tails whose rules pass none on.
+    ///
+    /// A second sign-off gives them up, so that a chain which cannot adopt newer rules has a way on. It does not once those are published.
+    fn entries_under_old_rules(&self) -> impl Iterator<Item = Position> {
+        let is_adopted = self.schedule.newest_terms().rules >= EVIDENCE_RULES;
+        let is_given_up =
+            move |at| !is_adopted && self.board.sign_offs.iter().filter(|each| each.drops(at)).count() > 1;
+        let tails =
+            self.tails.iter().flatten().filter(|tail| passes_tails_on(&self.schedule, tail.tip.slot) == Ok(false));
+        let with_entries = tails.flat_map(Report::headers).filter(|header| header.count > 0);
+        with_entries.map(|header| header.position()).filter(move |at| !is_given_up(*at))
+    }
+
+    /// Whether the board has entries above the log that no witness is left to report. See [`Objection::NeedsRules`].
+    pub fn needs_rules_for_tail(&self, chain: &Chain) -> bool {
+        self.holders().next().is_none() && self.entries_under_old_rules().any(|at| at > chain.best.position())
     }
 
     /// Whether each seal that a witness has posted since the sign-off keeps `tail`, and is one that any leader can use.
@@ -168,6 +193,10 @@ impl Core {
         let ideal = Seal { passed_on, covers_from: slot, ..Seal::blank(slot, self.leader(slot)?, floor.clone()) };
         seals.push(&ideal);
         let best = walk(&self.schedule, slot, &floor.header, &seals).ok()?;
-        (best.parent.position > outcome.parent.position).then_some(Objection::DropsTail)
+        if best.parent.position > outcome.parent.position {
+            return Some(Objection::DropsTail);
+        }
+        let kept = walk_passing_on(&self.schedule, slot, &floor.header, &seals).ok()?.parent.position;
+        self.entries_under_old_rules().any(|at| is_dropped(at) && at <= kept).then_some(Objection::NeedsRules)
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use tidewater_inbox::{Command, Request, StallRequest};
 use tidewater_protocol::{Input, Machine, Message};
-use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Epoch, Errand, Position, Post, Slot};
+use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Epoch, Errand, FragmentId, Position, Post, SLOT_MS, Slot};
 
 use crate::{
     Action, Lie,
@@ -40,6 +40,8 @@ pub struct Visits {
     /// When the first sign-off was ordered, and the one that is pending.
     pub first_ordered_at: Option<u64>,
     ordered_at: Option<u64>,
+    /// When the statuses first asked for newer rules, to keep a tail.
+    rules_asked_at: Option<u64>,
 }
 
 impl World<'_> {
@@ -76,6 +78,38 @@ impl World<'_> {
                 }
             }
         }
+    }
+
+    /// Operators vote for the newest rules if a status says that only those can keep the last entries. The board must bear that out.
+    fn adopt_for_tail(&mut self, board: &Board) {
+        if self.visits.rules_asked_at.is_some() || self.ledger.outages > 0 || board.kept.is_empty() {
+            return;
+        }
+        let asks = |host: &Host| {
+            let told =
+                host.process.as_ref().and_then(|process| process.machine.status(host.now(self.time)).waiting_for);
+            told.is_some_and(|text| text.starts_with("version 6 of the rules"))
+        };
+        let is_at_stake = |id: &FragmentId| {
+            board.drops(id.position)
+                && self.ledger.schedule.rules(id.position.slot).is_ok_and(|rules| rules < 5)
+                && self.oracle.fragments.get(&id.hash).is_some_and(|(fragment, _)| fragment.header().count > 0)
+        };
+        if board.fragments.iter().any(is_at_stake) && self.hosts.iter().any(asks) {
+            self.visits.rules_asked_at = Some(self.time);
+            self.oracle.count("rules adopted for a tail");
+            let status = self.ledger.state.adoption();
+            if status.ordered.is_none() && status.terms.rules < EVIDENCE_RULES {
+                self.vote_for_rules(&Vec::from_iter(self.visits.given.keys().copied()));
+            }
+        }
+    }
+
+    /// When the rules begin that a tail waits for. The ledger has a few seconds and an epoch to publish them.
+    pub fn rules_for_tail_begin_at(&self) -> u64 {
+        let (Some(asked_at), schedule) = (self.visits.rules_asked_at, &self.ledger.schedule) else { return 0 };
+        let first = schedule.epochs().find(|epoch| epoch.rules(schedule.genesis()) >= EVIDENCE_RULES);
+        first.map_or(asked_at + self.plan.epoch_slots * SLOT_MS * 1_000, |epoch| epoch.first_slot.0 * SLOT_MS * 1_000)
     }
 
     /// Whether a status names a slot above all that operators have ordered so far.
@@ -178,6 +212,7 @@ impl World<'_> {
         _ = self.ledger.state.apply(Command::Stall(StallRequest::Tick), self.unix_ms());
         let board = Arc::new(self.board());
         self.judge_sign_off(&board);
+        self.adopt_for_tail(&board);
         self.visits.seen.resize(self.hosts.len(), Default::default());
         for index in 0..self.hosts.len() {
             let (host, (checkpoint, since, was_in_use)) = (&self.hosts[index], &mut self.visits.seen[index]);

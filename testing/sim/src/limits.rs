@@ -81,13 +81,14 @@ impl World<'_> {
     }
 
     /// If a whole quorum has lost its disks, any slot that was published by then may have been used. Once those are signed off,
-    /// the chain waits until the next may start. No other sign-off excuses a wait.
+    /// the chain waits until the next may start. The only other wait after a sign-off is for rules that can keep its tail.
     pub fn forgotten_slots_pass_at(&self) -> u64 {
         let has_lost = |host: &&Host| host.troubles.iter().any(|(action, _)| action.loses_record());
         let lost = self.hosts[..self.plan.gateways].iter().filter(has_lost).count();
         let first = self.oracle.signed_off_below.min(self.oracle.handoffs.published_at_a_start);
         let is_a_quorum = self.ledger.schedule.epoch(first.saturating_sub(1)).is_ok_and(|epoch| lost >= epoch.quorum());
-        if is_a_quorum { first.saturating_sub(MAX_EARLY_SLOTS).0 * SLOT_MS * 1_000 } else { 0 }
+        let passed_at = if is_a_quorum { first.saturating_sub(MAX_EARLY_SLOTS).0 * SLOT_MS * 1_000 } else { 0 };
+        passed_at.max(self.rules_for_tail_begin_at())
     }
 
     /// Operators are about to sign off, which must not be what ends a stall that the gateways could have ended.

@@ -321,11 +321,28 @@ fn a_stuck_chain_that_adopts_the_newest_rules_keeps_a_tail_of_which_no_witness_h
     assert_keeps_tails(&each_seed(2, |seed| no_witness_has_a_record(seed).with(2_000, All, Adopt, None)));
 }
 
-/// Expected to fail. Under those rules only a witness's seal can carry the tail, and one without a record could be slashed for it.
+/// Under those rules only a witness's seal can carry the tail. So the chain waits, and its statuses ask for newer ones.
 #[test]
-#[should_panic = "honest copies and did not settle"]
 fn a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record() {
-    each_seed(1, no_witness_has_a_record);
+    let outcomes = each_seed(1, no_witness_has_a_record);
+    assert_keeps_tails(&outcomes);
+    assert_eq!(count(&outcomes, "rules adopted for a tail"), 1);
+}
+
+#[test]
+fn no_slot_of_the_old_rules_drops_that_tail_while_the_new_ones_are_on_their_way() {
+    let plan = |seed| Plan { epoch_slots: 4, lookahead_slots: 30, ..no_witness_has_a_record(seed) };
+    assert_keeps_tails(&each_seed(2, |seed| plan(seed).with(2_000, All, Adopt, None)));
+}
+
+/// No gateway can run the newer rules, so the operators give the tail up. The checker knows of no excuse for that loss.
+#[test]
+fn a_second_sign_off_gives_that_tail_up_on_a_chain_that_cannot_adopt() {
+    let plan = Plan { heal_ms: 28_000, ..no_witness_has_a_record(1) };
+    let plan = plan.with(100, All, OldProgram, Some(100_000)).with(25_000, All, SignOffSlot(12), None);
+    let violations = run(&plan, false).violations;
+    let is_the_loss = |found: &String| found.contains("honest copies and did not settle");
+    assert!(!violations.is_empty() && violations.iter().all(is_the_loss), "{violations:?}");
 }
 
 /// Slot 2 was armed before the order for slot 1. Its holders are only cut off, and its fate is for the operators to decide.
@@ -338,4 +355,20 @@ fn a_sign_off_reaches_no_later_slot_whose_witnesses_are_merely_missing() {
     });
     assert!(outcomes.iter().all(|run| run.grace_ms > 0));
     assert_eq!(count(&outcomes, "saved fragment signed off"), 0);
+}
+
+/// All gateways are in reach on empty disks, and nothing shows that a follower holds later slots than the ordered one. An order that
+/// was enough by itself would have to sign those off before the follower is back.
+#[test]
+fn an_order_that_is_too_low_loses_nothing_of_the_later_slots_that_an_absent_follower_holds() {
+    let outcomes = each_seed(2, |seed| {
+        let plan = Plan { followers: 1, lookahead_slots: 12, epoch_slots: 4, ..Plan::calm(seed, 8) };
+        Plan { version: LATEST_RULES, heal_ms: 42_000, ..plan }
+            .with(2_500, All, LedgerDown, Some(7_500))
+            .with(9_000, Gateways(8), Wipe, Some(500))
+            .with(9_300, Followers(1), BackUp, Some(25_000))
+            .with(13_000, Gateways(8), SignOffSlot(2), None)
+            .with(38_000, Gateways(8), SignOffHighest, None)
+    });
+    assert_eq!(count(&outcomes, "order to give up"), 0);
 }
