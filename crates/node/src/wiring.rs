@@ -216,7 +216,10 @@ impl Core {
             Update::Board(board) => shared.give(Input::Board(board)),
             Update::Posted(fragments) => shared.give(Input::Posted(fragments)),
             Update::Damaged { fragment, peer } => shared.ask_for_copy(fragment, peer),
-            Update::Salvaged(run) => shared.give(Input::Settled(run.segment)),
+            Update::Salvaged(run) => {
+                shared.give(Input::Settled(run.segment));
+                shared.give(Input::Witnessed(run.witnessed));
+            }
             Update::StartFrom(checkpoint) => shared.protocol.give(Command::StartFrom(checkpoint)),
             Update::Offence(offence) => {
                 let checked = check(&shared.schedule(), &shared.me, vec![(shared.me, Message::Offence(offence))]);

@@ -115,6 +115,8 @@ pub enum Input {
     Board(Arc<Board>),
     /// Fragments from the board, with their leaders' signatures checked.
     Posted(Vec<Arc<Fragment>>),
+    /// The gateway's receipts in what a start has cut off its journal. Their fragments come before, as [`Input::Settled`].
+    Witnessed(Vec<FragmentId>),
     /// Those of an [`Errand::Keep`] that is now on disk. It need not be given if there are none.
     Kept(Generations),
 }

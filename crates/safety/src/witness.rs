@@ -30,6 +30,8 @@ pub struct Witness {
     /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them, and those whose
     /// openings bench it. An opening that was final before this start is of a slot that it sits out.
     lost: BTreeSet<Slot>,
+    /// Its highest [recalled](Witness::recall) receipt, which may lie beyond a gap in the log.
+    recalled: Option<FragmentId>,
 }
 
 impl Witness {
@@ -40,6 +42,21 @@ impl Witness {
     /// The last fragment that it has given a receipt for in each slot.
     pub fn receipts(&self) -> &BTreeMap<Slot, FragmentId> {
         &self.receipts
+    }
+
+    /// Takes back a receipt that a start has cut off the journal. It then holds that tail as a witness on a copied folder does.
+    pub fn recall(&mut self, core: &mut Core, chain: &mut Chain, id: FragmentId) {
+        let slot = id.position.slot;
+        let is_new = self.receipts.get(&slot).is_none_or(|last| last.position < id.position);
+        if !is_new || id.position <= chain.held.position() {
+            return;
+        }
+        self.recalled = self.recalled.max(Some(id));
+        if chain.connected(&id.hash).is_some() {
+            chain.store(core, &id.hash);
+            core.store(Record::Witnessed(id));
+            self.receipts.insert(slot, id);
+        }
     }
 
     /// Follows the checkpoint over `fragments`, and says which of the `losers` may hold saved promises.
@@ -102,9 +119,11 @@ impl Witness {
 
     /// For the ledger's board: its last receipt, with its fragments and those receipts that it vouches for.
     pub fn posted_receipts(&self, core: &mut Core, chain: &Chain) -> Option<Unsynced> {
-        let tip = *self.receipts.values().next_back()?;
-        let is_open = chain.connected(&tip.hash).is_some() && !core.board.drops(tip.position);
-        let me = core.me.filter(|_| is_open && core.witnesses(tip.position.slot))?;
+        let whole = self.receipts.values().next_back().copied().filter(|tip| chain.connected(&tip.hash).is_some());
+        // The board keeps one tail for each witness, so one beyond a gap must not displace one that is needed.
+        let is_needed = whole.is_some_and(|tip| tip.position > core.board.finalized);
+        let tip = whole.max(self.recalled.filter(|tip| !is_needed && chain.link(&tip.hash).is_some()))?;
+        let me = core.me.filter(|_| !core.board.drops(tip.position) && core.witnesses(tip.position.slot))?;
         let below = chain.tail(&tip.hash).skip(1).map(|fragment| fragment.id());
         let is_unsaved = |id: &FragmentId| id.position.slot == tip.position.slot && id.position > chain.held.position();
         let ids = [tip].into_iter().chain(below.take_while(is_unsaved)).take(MAX_REPORT_HEADERS);

@@ -1,6 +1,6 @@
 //! A gateway's part on the ledger's board: it seals there when its peers cannot hear it, and obeys a sign-off.
 
-use tidewater_rules::Slot;
+use tidewater_rules::{FragmentId, Slot};
 use tidewater_safety::Agreed;
 
 use super::{Gateway, Standing, impasse};
@@ -44,6 +44,11 @@ impl Gateway {
                 ctx.when_synced(seal);
             }
         }
+    }
+
+    /// Takes back receipts that a start has cut off the journal, so that a sign-off hears of them.
+    pub fn recall_receipts(&mut self, Base { ctx, chain, .. }: &mut Base, witnessed: Vec<FragmentId>) {
+        witnessed.into_iter().for_each(|id| self.receipts.witness.recall(ctx, chain, id));
     }
 
     /// Acts on the board as it was last read, and on the fragments that have come from it since.

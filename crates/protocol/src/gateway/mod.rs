@@ -267,6 +267,7 @@ impl Gateway {
             (Input::Stalled(stalled), _) => self.strain.woken(base.ctx.now, stalled),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),
+            (Input::Witnessed(ids), _) => self.recall_receipts(base, ids),
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
                 self.obey_board(base);

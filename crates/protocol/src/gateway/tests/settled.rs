@@ -41,3 +41,27 @@ fn a_settled_batch_becomes_final_though_it_has_more_fragments_than_may_lie_loose
     assert_eq!(stored.len(), 9 * MAX_LOOSE_FRAGMENTS / 8 + 1);
     assert!(matches!(stored.last(), Some(Output::Store(Record::Certificate(last))) if last.header == tip));
 }
+
+#[test]
+fn a_sign_off_hears_of_a_receipt_that_a_start_has_cut_off_also_before_the_gap_is_filled() {
+    use tidewater_rules::{Anchor, Errand, Post};
+    let mut rig = Rig::rejoining();
+    let (gap, _) = rig.saved(&rig.base.chain.held().header, &[]);
+    let (tail, _) = rig.saved(gap.header(), &[]);
+    for (arrival, posted) in [(&tail, vec![tail.id()]), (&gap, vec![gap.id(), tail.id()])] {
+        rig.base.chain.insert(&mut rig.base.ctx, arrival.clone(), false);
+        rig.gateway.handle(&mut rig.base, Input::Witnessed(vec![tail.id()]));
+        rig.read(Board { ordered: Some(Slot(1)), ..Board::default() });
+        rig.base.ctx.synced(u64::MAX);
+        let (mut brought, mut is_stored) = (Vec::new(), false);
+        for output in rig.base.ctx.outputs().drain(..) {
+            is_stored |= matches!(output, Output::Store(Record::Witnessed(id)) if id == tail.id());
+            let Output::Errand(Errand::Post(posts)) = output else { continue };
+            if let Some(Post::Tail { anchor: Anchor::Receipts(_), fragments }) = posts.last() {
+                brought.extend(fragments.iter().map(|fragment| fragment.id()));
+            }
+        }
+        // The journal takes no receipt without its fragments.
+        assert_eq!((is_stored, brought), (posted.len() == 2, posted));
+    }
+}
