@@ -9,6 +9,7 @@
 **Fix.** The cut stays, so a journal is still a state that the node was once in. But later segments are renamed, and the end of the damaged one is copied, to files named `*.cut`. On a full disk that segment is renamed too.
 The running node finds the whole fragments and certificates in them, and offers them to itself through the checks for a peer's messages. They connect once the gap is filled. The files are deleted once the settled log has passed
 both their end and the time of the start.
+[Three later bugs](cut-files-and-sign-offs.md) changed what is offered, and when the room is freed.
 
 **Considered.** Opening a journal with a hole would keep more in place. But a gateway must know every id of the last 33 slots before it votes, and the hole may have held a vote, so each user of the log would have needed a new state.
 

@@ -55,15 +55,11 @@ impl Tasks<'_> {
         let latest = files.end().slot.max(self.shared.client.genesis().slot_at(self.ledger_ms()) + MAX_EARLY_SLOTS);
         let mut boards = self.board.subscribe();
         while !files.0.lock().is_empty() && self.log.settled_position().slot <= latest {
-            let before = self.log.checkpoint().position();
-            let has_board = timeout(OFFER_EVERY, boards.wait_for(Option::is_some)).await.is_ok();
-            // Only the ledger knows what a sign-off has dropped. But while it is down, gateways may have no other copy to go on from.
-            if has_board {
+            // Only the ledger knows what a sign-off has dropped. A chain that needs these files needs a sign-off, and so the ledger.
+            if timeout(OFFER_EVERY, boards.wait_for(Option::is_some)).await.is_ok() {
                 self.offer(&files).await?;
                 self.has_salvaged.store(true, SeqCst);
                 sleep(OFFER_EVERY).await;
-            } else if self.shared.config.gateway && self.log.checkpoint().position() == before {
-                self.offer(&files).await?;
             }
             self.release(&files).await?;
         }

@@ -67,13 +67,13 @@ async fn a_node_reads_the_board_and_gives_notice_while_an_upload_is_under_way() 
     .await;
 }
 
-/// The follower has three batches behind a damaged one. The ledger has taken the log past the second on another branch.
+/// A gateway has two batches behind a damaged one. The ledger, which it reaches late, has passed the first on another branch.
 #[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_salvaged_that_the_ledger_has_passed_over() {
     use std::os::unix::fs::FileExt;
 
     let mut cluster = Cluster::plan(1, 10, |_| {}).started().await;
-    let (chain, dir) = (cluster.genesis.chain(), folder(&cluster, 20));
+    let (chain, dir) = (cluster.genesis.chain(), folder(&cluster, 7));
     let common = cluster.chain.small(Slot(1));
     let (fork, dropped) = (cluster.chain.tip, cluster.chain.small(Slot(2)));
     cluster.chain.tip = fork;
@@ -84,7 +84,7 @@ async fn nothing_is_salvaged_that_the_ledger_has_passed_over() {
         cluster.chain.post(&cluster.client, batch).await;
     }
 
-    let owner = Owner { chain, key: key(20).public() };
+    let owner = Owner { chain, key: key(7).public() };
     let open = || Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
     let (writer, ..) = open();
     [&common, &dropped, &last].into_iter().for_each(|batch| append(&writer, batch));
@@ -95,8 +95,11 @@ async fn nothing_is_salvaged_that_the_ledger_has_passed_over() {
     let at = std::fs::read(&path).unwrap().windows(64).position(|bytes| bytes == signature).unwrap();
     std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[!signature[0]], at as u64).unwrap();
 
+    cluster.stop(0).await;
     let ((_writer, log, _), (sender, mut updates), mut tasks) = (open(), mpsc::channel(1), JoinSet::new());
-    tasks.spawn(settler(&cluster, 20, &dir, Settings::default()).run(log, sender));
+    tasks.spawn(settler(&cluster, 7, &dir, Settings::default()).run(log, sender));
+    tokio::time::sleep(Duration::from_millis(1_500)).await;
+    cluster.start(0).await;
     within(async {
         loop {
             let Update::Salvaged(run) = updates.recv().await.unwrap() else { continue };
