@@ -1,17 +1,13 @@
 # Before version 5, a sign-off loses a tail if every witness is on a copied folder
 
-**Found by** the simulator: `losses` 2270109525 (version 3) and 2270110264 (version 4).
+**Found by** the simulator: `losses` 2270109525 (version 3), 2270110264 and 3320000770 (version 4).
 
 **How it showed.** Fragments with five or six receipts did not settle. They had no certificate, so no user had been told that they were saved.
 
 **Cause.** All ten witnesses came back on unmarked copies, and so without a record. They brought the tail to the board, which kept it. But the walk of those versions hears a tail only in the seal of a witness with a record.
 The second chain had adopted newer rules by then, which did not help, since the walk went by the version of the tail's slot.
 
-**Fix.** A leader under version 6 passes on the tails of any slot. So a chain that is stuck in this way adopts that version, and signs off **every slot of the older one**.
-The slot that the statuses name is not enough, since the takeover may then open an early slot of the old version. The tester `mandates`, a model, showed that with `adopting-version-6-does-not-keep-a-stuck-chains-tail`,
-which still fails. Its control takes the steps above, and passes. The simulator's short schedule probably hid it.
-
-**Not fixed** for a chain that stays on versions 1 to 4, such as the first seed's. Its verifiers accept a parent above the highest certificate in three ways, and each needs a signature that a copied folder cannot give:
+**No fix exists within those rules.** Their verifiers accept a parent above the highest certificate in three ways, and each needs a signature that a copied folder cannot give:
 
 | Way | Why not |
 | --- | --- |
@@ -19,7 +15,18 @@ which still fails. Its control takes the steps above, and passes. The simulator'
 | Further receipts, which complete a certificate | A forgotten seal, or a forgotten receipt for a rival, convicts their signer. |
 | A checkpoint | Its voters have sealed with a lower floor, or may have. |
 
+Ordering the entries again at their indexes would not do either, since they expire in about a minute, and operators take longer.
 Versions 1 and 2 also hear passed-on reports when they count seals as releases before 0.2.0 did. Leaders do not use that, and it was not tried.
-Nor was having the next leader order the tail's entries again at their indexes, which would help only until they expire.
 
-**Tests.** `a_stuck_chain_that_adopts_the_newest_rules_keeps_a_tail_of_which_no_witness_has_a_record`. The same plan without the vote is `a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record`, which is expected to fail.
+**Fix.** A leader under version 6 passes on the tails of any slot. Gateways refuse an earlier opening that drops entries which such a leader would keep. Their statuses then ask for that version, and the chain goes on once it begins.
+
+An adoption needs upgraded replicas, so there must be a way on without one. A second sign-off gives the tail up, unless version 6 is published. The command takes that order only with `--give-up`.
+
+**Failed attempt.** At first operators had to adopt the version beforehand, and sign off every older slot. The tester `mandates`, a model, ordered the slot that the statuses named, and the takeover dropped the tail in a slot of the old version.
+
+**Cost.** Such a chain stands still until the published schedule has run out, which takes up to six minutes from the vote. Gateways that still run 0.4.0 do not wait.
+
+The simulator's operators now vote when a status asks for it. Its ten seconds for resuming then count from the first slot of version 6, provided that the board holds entries of an older one.
+
+**Tests.** `a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record`, `no_slot_of_the_old_rules_drops_that_tail_while_the_new_ones_are_on_their_way` and `a_second_sign_off_gives_that_tail_up_on_a_chain_that_cannot_adopt`.
+The case is `adopting-version-6-does-not-keep-a-stuck-chains-tail`.

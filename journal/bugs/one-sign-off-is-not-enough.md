@@ -9,7 +9,7 @@ Within two seconds the statuses name a higher one, since a quorum may have forgo
 
 Nothing was lost in 1100007462. Its fragment 162 lay above the floor because it had no certificate, and it settles once the chain goes on.
 
-**Not fixed.** A second order resumes the chain. Two attempts had each gateway raise its own operator's order, and both made the three seeds pass under version 5.
+**No safe fix exists.** A second order resumes the chain. Two attempts had each gateway raise its own operator's order, and both made the three seeds pass under version 5.
 
 | Attempt | Why it went |
 | --- | --- |
@@ -17,7 +17,19 @@ Nothing was lost in 1100007462. Its fragment 162 lay above the floor because it 
 | Raise it only if a quorum says that it has no record, and the gateway has armed nothing above the order (`ebdbb9e8`) | That passed the tester's case. But in a large set, a leader and seven witnesses can be outside that quorum, cut off, and still saving in a slot that the others have forgotten. This was argued, and not run. |
 
 Halts that name a slot would have the second fault too. No node in reach can tell those holders from destroyed ones, so giving their slots up is a decision for operators.
-What is left to try is an order in which they make that decision beforehand.
 
-**Tests.** `one_order_is_enough_though_a_partition_hid_the_lost_disks` is expected to fail, and `a_second_order_resumes_the_chain_after_one_that_was_too_low` passes. The first attempt fails
+Take an order for slot N, on a chain where a quorum has lost its disks.
+
+1. In one run nothing has run above N. In another, that quorum has made entries final in N + 2 while the ledger was down, and only an absent follower still holds them.
+2. Every node in reach, and the ledger, has the same state and gets the same messages in both. That is so even if all gateways are in reach.
+3. So a design that resumes the first run on that order resumes the second too, on the same log.
+4. It then loses final entries of a slot that nobody has signed off. Today the chain waits, and keeps them once the follower is back.
+
+What is left is an order that gives up every published slot beforehand. Operators can give that today, by naming the schedule's last slot. As the meaning of every order, it would let one lose more than the slot that it names, to save a second command.
+
+**The three seeds' plans were wrong.** The simulator's operators look again after a partition, as the manual says, but did so only if they had ordered before its end. These ordered 0 to 56 ms after it, when no word of the lost disks could have come.
+They now look again if they ordered within 150 ms of it. `statuses_count_the_lost_disks_soon_after_a_partition_has_ended` holds the statuses to that time.
+
+**Tests.** `one_order_is_enough_though_a_partition_hid_the_lost_disks` is expected to fail, and `a_second_order_resumes_the_chain_after_one_that_was_too_low` passes.
+The second run is `an_order_that_is_too_low_loses_nothing_of_the_later_slots_that_an_absent_follower_holds`. The first attempt fails
 `a_sign_off_reaches_no_later_slot_whose_witnesses_are_merely_missing`, and the case `gateways-sign-off-a-slot-that-ran-after-the-order`.
