@@ -30,6 +30,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [third-false-answer](third-false-answer.md) | What does an emptied gateway do about a third false answer? | |
 | [sign-off-evidence-first](sign-off-evidence-first.md) | Who decides what a sign-off drops? | |
 | [emptied-gateway-waits](emptied-gateway-waits.md) | Can an emptied gateway wait until it is sure? | |
+| [four-liars](four-liars.md) | Can a promise outlast four liars that are no witnesses? | |
+| [where-successors-wait](where-successors-wait.md) | Where does a transaction wait for its predecessor? | |
 
 ## Saving and overload
 
@@ -114,6 +116,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [history-jobs](history-jobs.md) | How do the archive's jobs never lose a file, and never stop? | |
 | [jitter-on-the-ledgers-links](jitter-on-the-ledgers-links.md) | How does the transport tell jitter from a queue? | |
 | [ledger-fixes-and-versions](ledger-fixes-and-versions.md) | Which fixes of the ledger need a new version? | |
+| [ledger-elections](ledger-elections.md) | When does a replica give up on its leader? | |
+| [stolen-node-key](stolen-node-key.md) | Must a thief with a node's key cost its owner stake? | |
 
 ## Clients
 
@@ -407,7 +411,7 @@ The last column names later entries that have changed or replaced the fix.
 | [Moved replicas were ready on files that were never synced](bugs/moved-replicas-never-sync.md) | Fixed | |
 | [A sign-off loses what moved witnesses in reach hold](bugs/moved-witnesses-wait-for-the-ledger.md) | Fixed | [moves](moves.md) |
 | [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bugs/newcomers-seal-spoils-takeovers.md) | Fixed | |
-| [Replicas with slow disks never elected a leader](bugs/no-leader-on-slow-disks.md) | **Open in part** | |
+| [Replicas with slow disks never elected a leader](bugs/no-leader-on-slow-disks.md) | Fixed | |
 | [In a ledger outage, a client could not verify entries that the node still held](bugs/old-entries-unverifiable-in-an-outage.md) | Fixed | |
 | [The TypeScript client signed by a reading of the slot that was up to 30 s old](bugs/old-reading-of-the-slot.md) | Fixed | |
 | [Older backups bear newer ones out](bugs/older-backups-bear-newer-ones-out.md) | Fixed | [moves](moves.md) |
@@ -487,7 +491,7 @@ The last column names later entries that have changed or replaced the fix.
 | --- | --- | --- |
 | [A charge kept a replaced key dangerous for a day](bugs/a-charge-keeps-a-replaced-key-dangerous-for-a-day.md) | Fixed in version 6 | |
 | [A higher stake raised the charges of older gateways](bugs/a-higher-stake-raises-the-charges-of-older-gateways.md) | Fixed in version 6 | |
-| [A start deleted sound final entries behind one bad bit](bugs/a-start-deletes-final-entries-behind-damage.md) | **Open in part** | |
+| [A start deleted sound final entries behind one bad bit](bugs/a-start-deletes-final-entries-behind-damage.md) | Fixed | |
 | [An ordered send that is aborted gives no bytes](bugs/aborted-ordered-send-gives-no-bytes.md) | Fixed | |
 | [The Ethereum adapter answered while it was behind](bugs/adapter-answers-while-behind.md) | Fixed | |
 | [An archive that lacked thousands of files was called whole](bugs/archive-called-whole.md) | Fixed | |
@@ -496,12 +500,12 @@ The last column names later entries that have changed or replaced the fix.
 | [`balance` fails with a fast clock on a chain with admission](bugs/balance-fails-with-a-fast-clock-and-admission.md) | **Open** | |
 | [A bucket on a slow line could never get a large piece](bugs/bucket-transfers-end-after-30-s.md) | Fixed | |
 | [The chain waits out a clock error that is over](bugs/chain-waits-out-a-clock-error.md) | Fixed | |
-| [Cut files and sign-offs](bugs/cut-files-and-sign-offs.md) | **Open** | |
+| [Cut files lost a saved entry, brought back a dropped one, and filled a disk](bugs/cut-files-and-sign-offs.md) | Fixed | |
 | [Dead witnesses are not benched after a failed handoff](bugs/dead-witnesses-are-not-benched-after-a-failed-handoff.md) | Fixed | |
 | [Declared gas took all of an idle adapter's room](bugs/declared-gas-fills-the-adapter.md) | **Open in part** | |
 | [A deposit stops a chain that skips slots](bugs/deposit-stops-a-chain-that-skips-slots.md) | Fixed | |
 | [`doctor` advised starting a key that ran elsewhere](bugs/doctor-advises-a-second-process.md) | Fixed | |
-| [`doctor` counts a gateway that only its own node hears](bugs/doctor-counts-a-gateway-that-only-it-hears.md) | **Open** | |
+| [`doctor` counted a gateway that only its own node heard](bugs/doctor-counts-a-gateway-that-only-it-hears.md) | Fixed | |
 | [A gateway with a full disk counted as up](bugs/doctor-counts-a-gateway-with-a-full-disk-as-up.md) | Fixed | |
 | [`doctor` found nothing wrong while nothing settled](bugs/doctor-finds-nothing-wrong-while-nothing-settles.md) | Fixed | |
 | [`doctor` gave the quorum of an epoch that had not begun](bugs/doctor-gives-the-quorum-of-an-epoch-that-has-not-begun.md) | Fixed | |
@@ -515,7 +519,7 @@ The last column names later entries that have changed or replaced the fix.
 | [Ethereum reads answered for another block](bugs/ethereum-reads-give-another-block.md) | Fixed | |
 | [Overlapping sends from ethers failed with "nonce too high"](bugs/ethers-burst-gets-nonce-too-high.md) | Fixed in version 6 | |
 | [The exchange drops a deposit past 2^53](bugs/exchange-drops-a-large-deposit.md) | Fixed in version 6 | |
-| [The exchange refuses a payment that its predecessor funds](bugs/exchange-refuses-a-funded-successor.md) | **Open** | |
+| [The exchange refuses a payment that its predecessor funds](bugs/exchange-refuses-a-funded-successor.md) | Fixed | |
 | [The exchange's admission takes the feed's time for its own lag](bugs/exchange-takes-the-feeds-time-for-lag.md) | Fixed | |
 | [`feed` prints nothing, and succeeds, behind a load balancer](bugs/feed-ends-early-behind-a-load-balancer.md) | Fixed | |
 | [The feed never passes a full block of messages on a slow line](bugs/feed-times-out-on-a-block-of-messages.md) | Fixed | |
@@ -525,19 +529,19 @@ The last column names later entries that have changed or replaced the fix.
 | [A flood pauses saving for over 300 ms](bugs/flood-pauses-saving.md) | **Open** | |
 | [A full disk leaves an empty key that cannot be made again](bugs/full-disk-leaves-an-empty-key.md) | Fixed | |
 | [A ledger whose disks had filled never pruned again](bugs/full-disks-never-pruned.md) | Fixed | |
-| [A restarted gateway denies its own saved answer](bugs/gateway-denies-its-answer-after-a-restart.md) | **Open** | |
-| [Jitter on the ledger's links stalled settlement](bugs/jitter-on-the-ledgers-links-stalls-settlement.md) | **Open in part** | |
+| [A restarted gateway denies its own saved answer](bugs/gateway-denies-its-answer-after-a-restart.md) | Fixed | |
+| [Jitter on the ledger's links stalled settlement](bugs/jitter-on-the-ledgers-links-stalls-settlement.md) | Fixed | |
 | [Votes to keep undid a change once a gateway had left](bugs/keep-votes-undo-a-change-once-a-gateway-leaves.md) | Fixed in version 6 | |
 | [A leader that is killed forgets what it has just saved](bugs/killed-leader-forgets-what-it-saved.md) | Fixed | |
 | [A late proof of a false seal was called invalid](bugs/late-proof-of-a-false-seal-is-called-invalid.md) | Fixed | |
 | [A liar diluted the claims of a newcomer's users](bugs/liar-dilutes-the-claims-of-a-newcomers-users.md) | Fixed | |
 | [One lost block file hid the entries of other blocks](bugs/lost-block-hides-others.md) | Fixed | |
 | [`tw_messages` denies a queued message](bugs/messages-are-denied-beyond-the-last-block.md) | Fixed | |
-| [A new follower never started once the archive had a gap](bugs/new-follower-reads-the-start-of-the-log-before-it-skips.md) | **Open in part** | |
+| [A new follower never started once the archive had a gap](bugs/new-follower-reads-the-start-of-the-log-before-it-skips.md) | Fixed | |
 | [Nothing is saved on links with a delay of one second](bugs/nothing-is-saved-on-very-long-links.md) | **Open** | |
 | [Nothing settled while all clocks were before the genesis](bugs/nothing-settles-while-clocks-are-before-the-genesis.md) | Fixed | |
 | [`offences` failed once a newcomer had signed a false seal](bugs/offences-fails-once-a-newcomer-has-signed-a-false-seal.md) | Fixed | |
-| [Before version 5, a sign-off loses a tail if every witness is on a copied folder](bugs/old-rules-lose-a-tail-on-copied-folders.md) | **Open** | |
+| [Before version 5, a sign-off loses a tail if every witness is on a copied folder](bugs/old-rules-lose-a-tail-on-copied-folders.md) | Fixed | |
 | [One bad byte on each gateway stopped settlement for good](bugs/one-bad-byte-on-each-gateway-stops-settlement.md) | Fixed | |
 | [A sign-off that is ordered as a partition ends is too low](bugs/one-sign-off-is-not-enough.md) | **Open** | |
 | [`owner show` denied the owner after a key was replaced](bugs/owner-show-denies-the-owner-after-a-key-is-replaced.md) | Fixed | |
@@ -557,15 +561,15 @@ The last column names later entries that have changed or replaced the fix.
 | [A reporter's reward could go to the deposits' account](bugs/reward-goes-to-the-deposits.md) | Fixed | |
 | [A second vote undid an ordered setting that it left out](bugs/second-vote-undoes-an-ordered-setting-that-it-left-out.md) | Fixed | |
 | [`send` signs by a wrong clock after a pause of its gateway](bugs/send-signs-by-the-local-clock.md) | Fixed | |
-| [Settlement falls behind on far links with heavy loss (open)](bugs/settlement-falls-behind-on-far-links-with-heavy-loss.md) | **Open** | |
+| [Settlement fell behind on far links with heavy loss](bugs/settlement-falls-behind-on-far-links-with-heavy-loss.md) | Fixed | |
 | [Settlement stopped once clocks that were an hour ahead were set right](bugs/settlement-stops-once-clocks-are-set-right.md) | Fixed | |
 | [A sign-off misses a follower that has just restarted](bugs/sign-off-misses-a-restarted-follower.md) | Fixed | |
 | [A skipped transaction's preconfirmation turned null](bugs/skipped-transaction-loses-its-preconfirmation.md) | Fixed | |
 | [A slow first archive hid a sound second one](bugs/slow-archive-hides-a-sound-one.md) | Fixed | |
-| [A sound node stays unready after the chain's time goes back](bugs/sound-node-stays-unready-after-time-goes-back.md) | **Open** | |
+| [A sound node stayed unready after the chain's time went back](bugs/sound-node-stays-unready-after-time-goes-back.md) | Fixed | |
 | [A steady, slow subscriber is cut off as stalled](bugs/steady-slow-reader-is-cut-off.md) | Fixed | |
 | [A stranger took a newcomer's key](bugs/stranger-takes-a-newcomers-key.md) | Fixed in version 6 | |
-| [Successors are refused falsely, overtaken or dropped](bugs/successors-wait-in-too-many-places.md) | **Open** | |
+| [Successors are refused falsely, overtaken or dropped](bugs/successors-wait-in-too-many-places.md) | Fixed | |
 | [The test of a leader on a thin line passes by its draw](bugs/thin-line-test-passes-by-its-draw.md) | **Open** | |
 | [Three failing seeds with liars](bugs/three-seeds-with-liars.md) | **Open in part** | |
 | [A timer drops entries that the ledger knows of](bugs/timer-drops-entries-that-the-ledger-knows-of.md) | Fixed in version 6 | |
@@ -577,3 +581,29 @@ The last column names later entries that have changed or replaced the fix.
 | [An early nonce that is sent again gets a hash, and is not sent](bugs/resent-early-nonce-is-not-sent.md) | Fixed | |
 | [Trial runs overfill a block](bugs/trial-runs-overfill-a-block.md) | Fixed | |
 | [The watchers' test passes, and now and then never ends](bugs/watchers-test-never-ends.md) | Fixed | |
+| [Each call to a dead ledger took megabytes](bugs/calls-to-a-dead-ledger-take-megabytes.md) | Fixed | |
+| [A chain that got ahead while the ledger was down outran its schedule](bugs/chain-outruns-its-schedule.md) | Fixed | |
+| [A replica's disk stays full of pieces beyond its last block](bugs/disk-stays-full-of-pieces-beyond-its-blocks.md) | Fixed | |
+| [`doctor` chose its advice by parsing English](bugs/doctor-parses-what-the-chain-waits-for.md) | Fixed | |
+| [`doctor` passed a node that lacks the coming rules](bugs/doctor-passes-a-node-that-lacks-the-coming-rules.md) | Fixed | |
+| [`doctor` passed folders that lose their votes](bugs/doctor-passes-folders-that-lose-their-votes.md) | Fixed | |
+| [Dropping a replaced key leaves no slot that can run](bugs/dropping-a-replaced-key-halts-the-chain.md) | Fixed | |
+| [The exchange believes a gateway that is cut off](bugs/exchange-believes-a-gateway-that-is-cut-off.md) | Fixed | |
+| [The exchange admits nobody while its first node is unready](bugs/exchange-never-leaves-an-unready-follower.md) | Fixed | |
+| [The feed stopped at a deposit on a node without the ledger](bugs/feed-stops-on-a-node-without-the-ledger.md) | Fixed | |
+| [A generation goes back after a sign-off](bugs/generation-goes-back-after-a-sign-off.md) | Fixed | |
+| [A late claim failed with the search for proofs](bugs/late-claim-fails-with-the-search-for-proofs.md) | Fixed | |
+| [A leader and two liars deceive an emptied gateway](bugs/liars-deceive-an-emptied-gateway.md) | Fixed | |
+| [Lost pieces are no longer reported once their blocks are back](bugs/lost-pieces-unreported-once-their-blocks-are-back.md) | Fixed | |
+| [A mapped file kills a gateway on a full disk](bugs/mapped-file-kills-a-gateway.md) | Fixed | |
+| [A node never learnt of settlement past a lost block](bugs/node-never-settles-past-a-lost-block.md) | Fixed | |
+| [0.4.0 deleted a journal that had a record of version 6](bugs/older-program-deletes-a-newer-journal.md) | Fixed | |
+| [One founder's mistyped port breaks every client](bugs/one-founders-port-breaks-every-client.md) | Fixed | |
+| [Pollers ran up a debt that stopped everyone's reads](bugs/pollers-run-up-a-debt-that-stops-everyones-reads.md) | Fixed | |
+| [Readers over their limit held all places at the ledger](bugs/readers-over-their-limit-hold-all-places-at-the-ledger.md) | Fixed | |
+| [Reads answered null where the node could not tell](bugs/reads-answer-null-where-they-cannot-tell.md) | Fixed | |
+| [A gateway at a limit refuses a repeat of what it has saved](bugs/repeats-are-refused-at-a-limit.md) | Fixed | |
+| [Replicas kept turning unready when a needed disk synced in a second](bugs/replicas-turn-unready-beside-a-slow-disk.md) | Fixed | |
+| [`send` failed while its address read the log](bugs/send-fails-while-its-address-reads-the-log.md) | Fixed | |
+| [Slow subscribers shut other readers out](bugs/slow-subscribers-shut-other-readers-out.md) | Fixed | |
+| [A replica that was voted out cannot stand in for one that crashes (open)](bugs/voted-out-replica-cannot-stand-in.md) | **Open** | |
