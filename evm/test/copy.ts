@@ -41,11 +41,12 @@ export class Copy {
     this.proxy.keepAliveTimeout = 0;
   }
 
-  static async start(devnet: Devnet, name: string, node: string): Promise<Copy> {
+  /** `changes` are to the Ethereum genesis file. */
+  static async start(devnet: Devnet, name: string, node: string, changes: object = {}): Promise<Copy> {
     const copy = new Copy(devnet, join(devnet.dir, name), node);
     mkdirSync(copy.dir);
     const genesis = execFileSync(ADAPTER, ["genesis", "--chain-id", "1337", ...range(4).map((n) => funded(n).address)]);
-    writeFileSync(join(copy.dir, "genesis.json"), genesis);
+    writeFileSync(join(copy.dir, "genesis.json"), JSON.stringify({ ...JSON.parse(String(genesis)), ...changes }));
     writeFileSync(join(copy.dir, "adapter.key"), Key.generate().toKeyFile(), { mode: 0o600 });
     await once(copy.proxy.listen(0, "127.0.0.1"), "listening");
     await copy.startEngine();

@@ -35,6 +35,10 @@ export class Program {
     return this.child.exitCode;
   }
 
+  signal(signal: NodeJS.Signals): void {
+    this.child.kill(signal);
+  }
+
   async stop(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     if (this.child.kill(signal)) await once(this.child, "exit");
   }

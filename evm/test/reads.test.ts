@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Devnet, until } from "@tidewater/testing";
-import { createPublicClient, type Hex, http, keccak256, serializeTransaction, zeroHash } from "viem";
+import { createPublicClient, type Hex, http, keccak256, serializeTransaction, toHex, zeroHash } from "viem";
 
 import { Copy } from "./copy.js";
 import { Engine } from "./engine.js";
@@ -52,6 +52,22 @@ test("prices and tips are those that were paid", async (t) => {
   // The creation has used four fifths of the block's gas.
   const { reward } = await get("eth_feeHistory", "0x1", "latest", [0, 70, 90, 100]);
   assert.deepEqual(reward, [["0x5", "0x5", "0x9", "0x9"]]);
+});
+
+test("one high tip changes no advice, and a small balance gets an estimate", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  const advice = async (method: string) => Number(await call(engine.url, method));
+  const [from, tip, high] = [unfunded().address, await advice("eth_maxPriorityFeePerGas"), 10n ** 14n];
+  await engine.add(await payment(SENDER, from, 0, { value: high, maxFeePerGas: high, maxPriorityFeePerGas: high }));
+  await t.test("the advice", async () => {
+    assert.deepEqual([await advice("eth_maxPriorityFeePerGas"), await advice("eth_gasPrice")], [tip, 875e6 + tip]);
+  });
+  await t.test("the estimate", async () => {
+    const trial = { from, to: SENDER.address, value: "0x1", maxFeePerGas: toHex(2e9) };
+    assert(Number(await call(engine.url, "eth_estimateGas", trial)) < 22_000);
+    await assert.rejects(call(engine.url, "eth_estimateGas", { ...trial, value: toHex(high) }), /funds/);
+  });
 });
 
 test("a transaction of each type reads back as it was signed", async (t) => {
@@ -126,6 +142,15 @@ test("reads through an adapter that is not at the log's end", async (t) => {
     await checkUnready().finally(() => process.kill(follower.pid, "SIGCONT"));
     await copy.ready();
     await check("right");
+  });
+
+  await t.test("its engine hangs", async () => {
+    copy.engine.signal("SIGSTOP");
+    const fails = (method: string) => assert.rejects(call(copy.url, method), /caught up/);
+    await fails("eth_blockNumber");
+    await fails("eth_syncing");
+    copy.engine.signal("SIGCONT");
+    await copy.ready();
   });
 
   await t.test("its node is dead", async () => {

@@ -30,6 +30,12 @@ impl Draft {
     pub fn entries(&self) -> HashSet<Hash> {
         self.offers.iter().filter_map(|offer| offer.entry).collect()
     }
+
+    /// Takes the transactions of the block that it has become.
+    pub fn mark(&mut self, ran: &[Bytes]) {
+        let mut ran = ran.iter().peekable();
+        self.offers.iter_mut().for_each(|offer| offer.has_run = ran.next_if(|raw| **raw == offer.raw).is_some());
+    }
 }
 
 #[derive(Debug)]
@@ -40,6 +46,8 @@ pub struct Offer {
     /// Its Ethereum nonce, if its entry asks to wait for its turn.
     pub waits_as: Option<u64>,
     pub raw: Bytes,
+    /// False too if that is not known, as for a block that the engine had already.
+    pub has_run: bool,
 }
 
 struct Built {
@@ -136,6 +144,7 @@ mod tests {
                 entry: None,
                 waits_as: None,
                 raw: Bytes::new(),
+                has_run: false,
             });
             chain.draft = Draft { slot: Slot(slot.into()), offers: offers.collect(), ..Draft::default() };
             chain.extend(at(slot, 2), Block { hash: B256::with_last_byte(slot), ..Block::default() }, Carry::default());

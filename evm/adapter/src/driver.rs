@@ -93,7 +93,8 @@ impl Driver {
     async fn add(&self, draft: &mut Draft, cursor: Cursor, event: Event) -> Result<()> {
         let offer = |entry: Option<Hash>, waits: bool, payload: &[u8]| {
             let nonce = decode(payload, self.chain_id).ok()?.nonce();
-            Some(Offer { cursor, entry, waits_as: waits.then_some(nonce), raw: Bytes::copy_from_slice(payload) })
+            let raw = Bytes::copy_from_slice(payload);
+            Some(Offer { cursor, entry, waits_as: waits.then_some(nonce), raw, has_run: false })
         };
         match event {
             Event::Slot { slot, time_ms, .. } => {
@@ -172,7 +173,8 @@ impl Run<'_> {
         }
         let Draft { slot, time_ms, .. } = &self.chain.draft;
         let (block, ran) = engine.execute(parent, *time_ms, origin, &offered, &credits).await?;
-        debug!(number = block.number, %slot, ran, skipped = offered.len() - ran, "executed a block");
+        debug!(number = block.number, %slot, ran = ran.len(), skipped = offered.len() - ran.len(), "executed a block");
+        self.chain.draft.mark(&ran);
         self.chain.extend(closed, block, carry);
         Ok(())
     }

@@ -113,7 +113,7 @@ impl Engine {
         block.with_context(|| format!("the engine lacks block {which}"))
     }
 
-    /// Builds and stores the next block from the valid ones of `offered`. Returns it, and how many those were.
+    /// Builds and stores the next block from the valid ones of `offered`. Returns it, and those.
     pub async fn execute(
         &self,
         parent: &Block,
@@ -121,7 +121,7 @@ impl Engine {
         origin: Origin,
         offered: &[Bytes],
         credits: &[Withdrawal],
-    ) -> Result<(Block, usize)> {
+    ) -> Result<(Block, Vec<Bytes>)> {
         let attributes = json!({
             "timestamp": U64::from(parent.next_timestamp(time_ms)),
             "prevRandao": origin.mix_hash,
@@ -136,7 +136,7 @@ impl Engine {
         let PayloadStatus { status, .. } = self.call("engine_newPayloadV4", params).await?;
         ensure!(status.is_valid(), "the engine calls its own block {} {status}", parent.number + 1);
 
-        let payload = &payload.payload_inner.payload_inner;
+        let payload = built.envelope_inner.execution_payload.payload_inner.payload_inner;
         let block = Block {
             hash: payload.block_hash,
             number: payload.block_number,
@@ -147,7 +147,7 @@ impl Engine {
             miner: payload.fee_recipient,
             origin,
         };
-        Ok((block, payload.transactions.len()))
+        Ok((block, payload.transactions))
     }
 
     pub async fn choose(&self, fork: ForkchoiceState) -> Result<()> {

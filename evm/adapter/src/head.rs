@@ -1,10 +1,13 @@
 //! Whether the engine is at the log's end. Readiness, reads and sends all go by this.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewater_rules::Position;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tracing::warn;
 
 use crate::block::Block;
@@ -15,14 +18,43 @@ const MAX_LAG: Duration = Duration::from_secs(10);
 /// Between two questions to all gateways, while all is well.
 const CHECK_PAUSE: Duration = Duration::from_secs(4);
 
-/// The engine's head, or `None` while its answers could be stale.
-pub type Heads = watch::Receiver<Option<Block>>;
+#[derive(Clone)]
+pub struct Heads {
+    shown: watch::Receiver<Option<Block>>,
+    moved: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Heads {
+    /// The engine's head, or `None` while its answers could be stale.
+    pub fn current(&mut self) -> Option<Block> {
+        // After a pause of this process, a call can wake before the task that withdraws the head.
+        let is_recent = is_recent(*self.moved.lock(), Instant::now());
+        self.shown.borrow_and_update().clone().filter(|_| is_recent)
+    }
+
+    /// Since [`Heads::current`].
+    pub fn has_changed(&self) -> bool {
+        self.shown.has_changed().unwrap_or(false)
+    }
+
+    pub async fn changed(&mut self) {
+        if self.shown.changed().await.is_err() {
+            pending().await
+        }
+    }
+}
+
+fn is_recent(moved: Option<Instant>, now: Instant) -> bool {
+    moved.is_some_and(|moved| now < moved + MAX_LAG)
+}
 
 #[derive(Default)]
 pub struct Head {
     state: Mutex<State>,
     shown: watch::Sender<Option<Block>>,
     position: watch::Sender<Position>,
+    /// When the driver was last seen to move. Once that is too long ago, it stays so until the head is withdrawn.
+    moved: Arc<Mutex<Option<Instant>>>,
 }
 
 #[derive(Default)]
@@ -33,7 +65,7 @@ struct State {
 
 impl Head {
     pub fn subscribe(&self) -> Heads {
-        self.shown.subscribe()
+        Heads { shown: self.shown.subscribe(), moved: self.moved.clone() }
     }
 
     pub fn set(&self, executed: Option<&Block>) {
@@ -57,6 +89,7 @@ impl Head {
     /// Runs beside the driver, which may hang on a silent node or engine. `end` asks where the log ends now.
     pub async fn watch<F: Future<Output = Position>>(&self, end: impl Fn() -> F) -> Infallible {
         loop {
+            *self.moved.lock() = Some(Instant::now());
             tokio::select! {
                 () = self.until_still() => {}
                 () = self.until_behind(&end) => {}
@@ -67,7 +100,13 @@ impl Head {
     }
 
     async fn until_still(&self) {
-        while self.gets_beyond(Position::default()).await {}
+        while self.gets_beyond(Position::default()).await {
+            let (mut moved, now) = (self.moved.lock(), Instant::now());
+            if !is_recent(*moved, now) {
+                return;
+            }
+            *moved = Some(now);
+        }
     }
 
     async fn until_behind<F: Future<Output = Position>>(&self, end: impl Fn() -> F) {
@@ -96,7 +135,6 @@ impl Head {
 #[cfg(test)]
 mod tests {
     use tidewater_rules::Slot;
-    use tokio::time::Instant;
 
     use super::*;
 
@@ -110,7 +148,7 @@ mod tests {
                 sleep(Duration::from_millis(500)).await;
                 head.pass(at(driver(second)));
                 sleep(Duration::from_millis(500)).await;
-                if heads.borrow_and_update().has_changed() {
+                if heads.shown.borrow_and_update().has_changed() {
                     changes.push(second);
                 }
             }
@@ -119,6 +157,24 @@ mod tests {
             () = drive => changes,
             never = head.watch(|| async { at(began.elapsed().as_secs()) }) => match never {},
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_wakes_first_after_a_pause_gets_no_head() {
+        let (head, at) = (Head::default(), |slot| Position { slot: Slot(slot), sequence: 0 });
+        let (mut heads, mut watching) = (head.subscribe(), Box::pin(head.watch(|| async { at(0) })));
+        head.set(Some(&Block::default()));
+        for slot in 1..4 {
+            head.pass(at(slot));
+            _ = futures_util::poll!(&mut watching);
+        }
+        assert!(heads.current().is_some());
+        tokio::time::advance(3 * MAX_LAG).await;
+        // The driver had read this event before the pause.
+        head.pass(at(4));
+        assert!(heads.current().is_none());
+        _ = futures_util::poll!(&mut watching);
+        assert!(heads.current().is_none());
     }
 
     #[tokio::test(start_paused = true)]

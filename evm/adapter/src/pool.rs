@@ -1,11 +1,11 @@
-//! Takes wallets' transactions to the gateways, each account's in the order of its nonces, and knows them until they are final.
+//! Takes wallets' transactions to the gateways, each account's in the order of its nonces, and sees them through.
 
-mod ahead;
+mod kept;
 mod queue;
 mod states;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     mem,
     sync::{Arc, Weak},
     time::Duration,
@@ -22,6 +22,7 @@ use tokio::{
 };
 
 use self::{
+    kept::{KEPT_BYTES, Keeping},
     queue::{Queue, Verdict},
     states::{State, States},
 };
@@ -50,8 +51,9 @@ pub struct Pool {
     /// An account lives as long as a call or a pending transaction holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
     pending: Mutex<HashMap<B256, Held>>,
-    /// The entries of each transaction that is saved before its turn, oldest first.
-    ahead: Mutex<HashMap<B256, Vec<Arc<Pending>>>>,
+    kept: Mutex<Keeping>,
+    kept_room: Arc<Semaphore>,
+    /// For the entries that wait in the log.
     ahead_room: Arc<Semaphore>,
 }
 
@@ -91,8 +93,8 @@ pub struct Pending {
     /// The entry of the log that carries it.
     pub entry: Transaction,
     promise: SetOnce<Result<Promise, RpcError>>,
-    /// Set when it leaves the pool: its entry is final, has expired, or got no promise.
-    pub has_left: SetOnce<()>,
+    /// Set when an entry that was sent in its turn is final, has expired, or got no promise.
+    has_left: SetOnce<()>,
 }
 
 impl Pending {
@@ -115,14 +117,14 @@ impl Drop for Held {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, (accounts, pending, ahead)) = (Room::new(engine.clone()), Default::default());
-        let ahead_room = Arc::new(Semaphore::new(WAITING_BYTES));
-        Pool { client, key, chain_id, head, states: States::new(engine), room, accounts, pending, ahead, ahead_room }
+        let (room, (accounts, pending, kept)) = (Room::new(engine.clone()), Default::default());
+        let [kept_room, ahead_room] = [KEPT_BYTES, WAITING_BYTES].map(|bytes| Arc::new(Semaphore::new(bytes)));
+        let states = States::new(engine);
+        Pool { client, key, chain_id, head, states, room, accounts, pending, kept, kept_room, ahead_room }
     }
 
     pub fn get(&self, hash: &B256) -> Option<Arc<Pending>> {
-        let ahead = self.ahead.lock().get(hash).and_then(|entries| entries.first().cloned());
-        ahead.or_else(|| self.sent_in_turn(hash))
+        self.sent_in_turn(hash).or_else(|| self.kept.lock().get(hash))
     }
 
     fn sent_in_turn(&self, hash: &B256) -> Option<Arc<Pending>> {
@@ -134,24 +136,21 @@ impl Pool {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
         let (hash, claim) = (*transaction.tx_hash(), Claim::of(&transaction, from));
+        self.kept.lock().renew(hash);
         if let Some(repeated) = self.sent_in_turn(&hash) {
             return Ok(repeated);
         }
         let submission = Submission { raw: raw.clone(), transaction, hash, from, claim, account: self.account(from) };
-        // Its earlier entry may have waited out its blocks, so the hash must stand for a new one.
-        if self.ahead.lock().contains_key(&hash) {
-            let again = self.send_ahead(&submission).await?;
-            return again.ok_or_else(|| RpcError::unavailable("not saved again, but it may run; send it again"));
-        }
-        let mut gap_wait = if holds_up_reads { SHORT_GAP_WAIT } else { PATIENCE };
+        let is_hurried = holds_up_reads || self.get(&hash).is_some();
+        let mut gap_wait = if is_hurried { SHORT_GAP_WAIT } else { PATIENCE };
         loop {
             let gap = match self.send_in_turn(&submission, gap_wait).await {
                 Err(gap) if gap.code == RpcError::NONCE_GAP => gap,
                 sent => return sent,
             };
             // A later nonce that has got its hash could not run without this one.
-            let is_needed = submission.account.queue.lock().ahead.range(claim.nonce..).next().is_some();
-            if (holds_up_reads || is_needed)
+            let is_needed = submission.account.queue.lock().keeps_any_from(claim.nonce);
+            if (is_hurried || is_needed)
                 && let Some(ahead) = self.send_ahead(&submission).await?
             {
                 return Ok(ahead);
@@ -184,9 +183,14 @@ impl Pool {
                 (Verdict::Next, head_number, block_gas) => {
                     let room = timeout_at(deadline, self.room.take(transaction, head_number, block_gas)).await;
                     let room = room.map_err(|_| RpcError::overloaded("txpool is full"))?;
+                    // Blocks have come meanwhile, and full ones raise the base fee.
+                    let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await??;
+                    if !matches!(verdict, Verdict::Next) {
+                        continue;
+                    }
                     // A transaction that is sent again after it was skipped must be a new entry.
                     let (pending, sent) = self.send(&mut turn.sender, unix_ms(), submission).await?;
-                    account.queue.lock().insert(claim);
+                    account.queue.lock().insert(hash, claim);
                     let held = Held { pending: pending.clone(), account: account.clone(), room };
                     self.pending.lock().insert(hash, held);
                     tokio::spawn(self.clone().await_promise(pending.clone(), sent));
@@ -199,7 +203,7 @@ impl Pool {
                         biased;
                         _ = earlier.changed() => {}
                         () = sleep_until(gap_deadline) => return Err(RpcError::nonce_gap(next, claim.nonce)),
-                        _ = heads.changed() => {}
+                        () = heads.changed() => {}
                     }
                 }
             }
@@ -220,11 +224,21 @@ impl Pool {
         }
     }
 
-    /// Lets go of what a final block has run or skipped, and of what can no longer be ordered.
-    pub fn finalize(&self, block: &Draft) {
+    /// Lets go of what a final block has run. What it has skipped, or can no longer be ordered, is kept to be sent again.
+    pub fn finalize(self: &Arc<Self>, block: &Draft) {
         let entries = block.entries();
+        let ran: HashSet<_> =
+            block.offers.iter().filter(|offer| offer.has_run).filter_map(|offer| offer.entry).collect();
         let is_open = |entry: &Transaction| !entries.contains(&entry.id()) && entry.fields().last_slot() > block.slot;
-        self.pending.lock().retain(|_, held| is_open(&held.pending.entry));
+        self.kept.lock().finalize(block.slot, is_open);
+        for (hash, held) in self.pending.lock().extract_if(|_, held| !is_open(&held.pending.entry)) {
+            let Pending { ref transaction, from, ref entry, .. } = *held.pending;
+            if !ran.contains(&entry.id()) {
+                let (raw, claim) = (Bytes::copy_from_slice(entry.fields().payload()), Claim::of(transaction, from));
+                let (transaction, account) = (transaction.clone(), held.account.clone());
+                self.keep_skipped(&Submission { raw, transaction, hash, from, claim, account }, &held.pending);
+            }
+        }
     }
 
     fn account(&self, address: Address) -> Arc<Account> {
@@ -254,8 +268,7 @@ impl Pool {
     ) -> Result<T, RpcError> {
         let looking = async {
             loop {
-                let head = heads.borrow_and_update().clone();
-                if let Some(head) = head {
+                if let Some(head) = heads.current() {
                     let state = match *known {
                         Some((hash, state)) if hash == head.hash => state,
                         _ => self.states.read(address).await?,
@@ -264,12 +277,12 @@ impl Pool {
                     if state.block >= head.number {
                         *known = Some((head.hash, state));
                         let seen = look(&head, &state);
-                        if !heads.has_changed().unwrap_or(false) {
+                        if !heads.has_changed() {
                             return Ok(seen);
                         }
                     }
                 }
-                heads.changed().await.map_err(RpcError::unavailable)?;
+                heads.changed().await;
             }
         };
         timeout_at(deadline, looking).await.map_err(|_| RpcError::behind())?

@@ -8,7 +8,7 @@ use alloy_primitives::{B256, U64};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{engine::Engine, error::RpcError, head::Heads};
@@ -39,27 +39,52 @@ impl Reader {
         let (mut heads, deadline) = (self.heads.clone(), Instant::now() + PATIENCE);
         loop {
             let head = self.head(&mut heads, deadline).await?;
-            let turn = self.turns.acquire().await;
-            let (number, answer) = self.engine.numbered(method, [&params]).await?;
-            drop(turn);
+            let asking = async {
+                let _turn = self.turns.acquire().await;
+                self.engine.numbered(method, [&params]).await
+            };
+            let (number, answer) = self.unless_hung(deadline, asking).await?;
             // An engine that has crashed can be behind, until the driver notices.
             if number >= head {
                 return Ok(answer?.remove(0));
             }
-            timeout_at(deadline, heads.changed()).await.ok().and_then(Result::ok).ok_or_else(RpcError::behind)?;
+            timeout_at(deadline, heads.changed()).await.map_err(|_| RpcError::behind())?;
         }
     }
 
     /// A poll gives its logs only once, so no answer may be thrown away. An engine that has crashed has no filters.
     pub async fn poll<T: DeserializeOwned>(&self, params: impl Serialize) -> Result<T, RpcError> {
         self.head(&mut self.heads.clone(), Instant::now()).await?;
-        self.at_any_head("eth_getFilterChanges", params).await
+        let _turn = self.turns.acquire().await;
+        self.engine.call("eth_getFilterChanges", params).await
     }
 
     /// For an answer that is right however far the engine is behind.
     pub async fn at_any_head<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
-        let _turn = self.turns.acquire().await;
-        self.engine.call(method, params).await
+        let asking = async {
+            let _turn = self.turns.acquire().await;
+            self.engine.call(method, params).await
+        };
+        self.unless_hung(Instant::now() + PATIENCE, asking).await
+    }
+
+    /// A read may outlast its deadline only while the engine goes on making blocks.
+    async fn unless_hung<T>(
+        &self,
+        deadline: Instant,
+        asking: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        let mut heads = self.heads.clone();
+        let hung = async {
+            sleep_until(deadline).await;
+            while heads.current().is_some() {
+                heads.changed().await;
+            }
+        };
+        tokio::select! {
+            answer = asking => answer,
+            () = hung => Err(RpcError::behind()),
+        }
     }
 
     /// The number of the block in which a transaction ran.
@@ -78,7 +103,11 @@ impl Reader {
     }
 
     async fn head(&self, heads: &mut Heads, deadline: Instant) -> Result<u64, RpcError> {
-        let head = timeout_at(deadline, heads.wait_for(Option::is_some)).await;
-        head.ok().and_then(|head| Some(head.ok()?.as_ref()?.number)).ok_or_else(RpcError::behind)
+        loop {
+            if let Some(head) = heads.current() {
+                return Ok(head.number);
+            }
+            timeout_at(deadline, heads.changed()).await.map_err(|_| RpcError::behind())?;
+        }
     }
 }

@@ -61,8 +61,11 @@ impl Room {
             _ if self.runs_no_code(transaction, head_number).await => (intrinsic_gas(transaction), None),
             declared => (declared, Some(self.creations.clone())),
         };
-        let share = (gas * ROOM).div_ceil(block_gas).max(transaction.encode_2718_len() as u64 + 4);
-        let permit = self.free.clone().acquire_many_owned(share as u32).await.expect("it is never closed");
+        let share = |gas: u64| (gas * ROOM).div_ceil(block_gas).max(transaction.encode_2718_len() as u64 + 4);
+        // A block skips a transaction unless all that it declares is left.
+        let declared = share(transaction.gas_limit());
+        let mut permit = self.free.clone().acquire_many_owned(declared as u32).await.expect("it is never closed");
+        drop(permit.split(declared.saturating_sub(share(gas)) as usize));
         Share { permit: Some(permit), _new_code: [creation, delegation] }
     }
 

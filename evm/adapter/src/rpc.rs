@@ -70,7 +70,7 @@ pub fn router(methods: Methods) -> Router {
 }
 
 async fn readiness(State(server): State<Server>) -> (StatusCode, &'static str) {
-    match *server.methods.reader.heads.borrow() {
+    match server.methods.reader.heads.clone().current() {
         Some(_) => (StatusCode::OK, "ready\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "the engine has not caught up with the log\n"),
     }

@@ -86,7 +86,9 @@ pub(crate) async fn serve(sources: Sources, listener: TcpListener, when_ready: i
     let router = rpc::router(Methods { reader, pool: pool.clone(), preconfirmations });
     let driver = Driver { client, gateways, engine, chain_id, pool, head };
     let announce = async {
-        drop(heads.wait_for(Option::is_some).await);
+        while heads.current().is_none() {
+            heads.changed().await;
+        }
         when_ready();
         std::future::pending().await
     };

@@ -20,7 +20,9 @@ pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain
     let mut store = Store::new(dir, EngineType::RocksDB)?;
     File::open(metadata)?.sync_all()?;
     store.add_initial_state(genesis).await?;
-    let blockchain = Arc::new(Blockchain::new(store.clone(), BlockchainOptions::default()));
+    // That cache keeps a copy of each input for as long as its block runs, with no bound.
+    let options = BlockchainOptions { precompile_cache_enabled: false, ..BlockchainOptions::default() };
+    let blockchain = Arc::new(Blockchain::new(store.clone(), options));
     let head = header(&store, store.get_latest_block_number().await?)?;
     regenerate_state(&store, &blockchain, head.number).await?;
 

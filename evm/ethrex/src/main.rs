@@ -4,6 +4,7 @@ mod build;
 mod chain;
 mod context;
 mod correct;
+mod fees;
 mod filters;
 mod notes;
 mod reads;

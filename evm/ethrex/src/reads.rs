@@ -10,7 +10,7 @@ use ethrex_rpc::{
 use ethrex_storage::Store;
 use serde_json::{Value, json};
 
-use crate::correct;
+use crate::{correct, fees};
 
 /// Ethrex has the state of its head, and of so many blocks before it.
 const STATE_BLOCKS: u64 = 128;
@@ -40,6 +40,8 @@ pub async fn read(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value
             }
             map_http_requests(&call, context.clone()).await
         }
+        "eth_maxPriorityFeePerGas" => Ok(quantity(fees::TIP)),
+        "eth_gasPrice" => Ok(quantity(fees::gas_price(&pin(&mut Value::Null, store).await?))),
         "eth_feeHistory" => {
             pin(param(&mut call, 1)?, store).await?;
             correct::fee_history(call, context).await
@@ -57,6 +59,10 @@ async fn of_state(mut call: RpcRequest, place: usize, context: &RpcApiContext) -
     let block = pin(param(&mut call, place)?, store).await?;
     let answer = match call.method.as_str() {
         "eth_getAccount" => account(param(&mut call, 0)?.take(), block.number, store).await,
+        "eth_createAccessList" | "eth_estimateGas" => {
+            fees::cap_gas(param(&mut call, 0)?, &block, store).await?;
+            map_http_requests(&call, context.clone()).await
+        }
         _ => map_http_requests(&call, context.clone()).await,
     };
     // The state can go during the read. The head moves before that, and the root is dropped after it.

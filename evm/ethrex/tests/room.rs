@@ -16,6 +16,8 @@ use tidewater_evm::{
 use tokio::time::timeout;
 
 const SENDER: Wallet = Wallet(0);
+/// It has used a nonce, so no contract can be made there.
+const PAYEE: Address = Address::repeat_byte(1);
 
 /// A block has room for what 125 of these declare.
 fn call(to: Address) -> TxEip1559 {
@@ -28,7 +30,9 @@ fn creation(input: Bytes) -> TxEip1559 {
 
 /// Takes room for so many of each, and tells whether the last kind then fits once more within a second.
 async fn has_room_after(transactions: &[(TxEip1559, usize)]) -> bool {
-    let ethrex = Ethrex::new(&with_funds(CHAIN_ID, [SENDER.address()])).await;
+    let mut genesis = with_funds(CHAIN_ID, [SENDER.address(), PAYEE]);
+    genesis["alloc"][PAYEE.to_string()]["nonce"] = "0x1".into();
+    let ethrex = Ethrex::new(&genesis).await;
     let (room, mut shares, mut last) = (Room::new(ethrex.engine.clone()), Vec::new(), None);
     for (transaction, count) in transactions {
         let transaction = last.insert(decode(&SENDER.sign(transaction.clone()), CHAIN_ID).unwrap());
@@ -43,6 +47,11 @@ async fn has_room_after(transactions: &[(TxEip1559, usize)]) -> bool {
 #[tokio::test]
 async fn transfers_need_room_only_for_the_gas_that_they_use() {
     has_room_after(&[(call(Address::ZERO), 800)]).await;
+}
+
+#[tokio::test]
+async fn a_transfer_waits_until_all_that_it_declares_is_left() {
+    assert!(!has_room_after(&[(creation(bytes!("fe")), 124), (call(PAYEE), 1)]).await);
 }
 
 #[tokio::test]

@@ -59,8 +59,13 @@ mod tests {
     /// Each transaction is its nonce, repeated.
     fn draft(rules: u32, nonces: &[u8], bytes: usize) -> Draft {
         let cursor = format!("1.0.3.0.0.{0}.{0}", "00".repeat(32)).parse().unwrap();
-        let offer =
-            |&nonce: &u8| Offer { cursor, entry: None, waits_as: Some(nonce.into()), raw: vec![nonce; bytes].into() };
+        let offer = |&nonce: &u8| Offer {
+            cursor,
+            entry: None,
+            waits_as: Some(nonce.into()),
+            raw: vec![nonce; bytes].into(),
+            has_run: false,
+        };
         Draft { rules, offers: nonces.iter().map(offer).collect(), ..Draft::default() }
     }
 

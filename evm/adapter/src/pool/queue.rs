@@ -14,11 +14,20 @@ const MAX_AHEAD: u64 = 4_096;
 /// Executed transactions stay until they are final, since a rewind makes them pending again.
 #[derive(Default)]
 pub struct Queue {
-    sent: BTreeMap<u64, Claim>,
-    /// Those that are in the log before their turn, with their hashes.
-    pub ahead: BTreeMap<u64, (B256, Claim)>,
+    /// Each with how many the account had sent before it.
+    sent: BTreeMap<u64, (u64, Claim)>,
+    sends: u64,
+    /// Those that the pool will send again.
+    kept: BTreeMap<u64, Kept>,
     /// By the nonce of those who wait. Dropping one wakes them.
     early: BTreeMap<u64, watch::Sender<()>>,
+}
+
+struct Kept {
+    hash: B256,
+    claim: Claim,
+    /// Then it may run whatever the pool does, so no other can have its nonce.
+    waits_in_log: bool,
 }
 
 #[derive(Debug)]
@@ -32,21 +41,21 @@ pub enum Verdict {
 }
 
 impl Queue {
-    /// The next nonce, and what the pending transactions before it may cost.
-    pub fn next(&self, state: &State) -> (u64, U256) {
-        let (mut next, mut cost) = (state.nonce, U256::ZERO);
-        for (_, claim) in self.sent.range(state.nonce..) {
-            if claim.nonce == next {
-                (next, cost) = (claim.next_nonce, cost.saturating_add(claim.cost));
-            }
+    /// The nonce that would run next, and what the pending transactions before it may cost.
+    fn next(&self, state: &State) -> (u64, U256) {
+        let (mut next, mut cost, mut last) = (state.nonce, U256::ZERO, 0);
+        // One that lies in the log before an earlier nonce will be skipped.
+        while let Some(&(place, claim)) = self.sent.get(&next).filter(|(place, _)| *place >= last) {
+            (next, cost, last) = (claim.next_nonce, cost.saturating_add(claim.cost), place);
         }
         (next, cost)
     }
 
     /// The nonce for a wallet to sign next.
     pub fn unused(&self, state: &State) -> u64 {
-        let mut next = self.next(state).0;
-        while let Some((_, claim)) = self.ahead.get(&next) {
+        let sent = |nonce| self.sent.get(&nonce).map(|(_, claim)| claim);
+        let mut next = state.nonce;
+        while let Some(claim) = sent(next).or_else(|| self.kept.get(&next).map(|kept| &kept.claim)) {
             next = claim.next_nonce;
         }
         next
@@ -54,14 +63,13 @@ impl Queue {
 
     /// Refuses a nonce that another transaction has taken into the log.
     pub fn check_free(&self, nonce: u64, hash: B256) -> Result<(), RpcError> {
-        let is_taken =
-            self.sent.contains_key(&nonce) || self.ahead.get(&nonce).is_some_and(|(other, _)| *other != hash);
-        if is_taken { Err(taken(nonce)) } else { Ok(()) }
+        let waits = self.kept.get(&nonce).is_some_and(|kept| kept.waits_in_log && kept.hash != hash);
+        if waits || self.sent.contains_key(&nonce) { Err(taken(nonce)) } else { Ok(()) }
     }
 
     pub fn judge(&mut self, Claim { nonce, cost, .. }: Claim, state: &State) -> Result<Verdict, RpcError> {
         let (next, reserved) = self.next(state);
-        let ahead = self.ahead.range(next..nonce.max(next)).map(|(_, (_, claim))| claim.cost);
+        let ahead = self.kept.range(next..nonce.max(next)).map(|(_, kept)| kept.claim.cost);
         let free = ahead.fold(state.balance.saturating_sub(reserved), U256::saturating_sub);
         if nonce < state.nonce {
             Err(RpcError::refused(format_args!("nonce too low: next nonce {next}, tx nonce {nonce}")))
@@ -79,13 +87,36 @@ impl Queue {
         }
     }
 
-    pub fn insert(&mut self, claim: Claim) {
-        self.sent.insert(claim.nonce, claim);
+    /// It replaces another that is kept for its nonce.
+    pub fn insert(&mut self, hash: B256, claim: Claim) {
+        if !self.keeps(claim.nonce, hash) {
+            self.kept.remove(&claim.nonce);
+        }
+        self.sent.insert(claim.nonce, (self.sends, claim));
+        self.sends += 1;
         self.early = self.early.split_off(&claim.next_nonce.saturating_add(1));
     }
 
     pub fn remove(&mut self, nonce: u64) {
         self.sent.remove(&nonce);
+    }
+
+    pub fn keep(&mut self, hash: B256, claim: Claim, waits_in_log: bool) {
+        self.kept.insert(claim.nonce, Kept { hash, claim, waits_in_log });
+    }
+
+    pub fn keeps(&self, nonce: u64, hash: B256) -> bool {
+        self.kept.get(&nonce).is_some_and(|kept| kept.hash == hash)
+    }
+
+    pub fn keeps_any_from(&self, nonce: u64) -> bool {
+        self.kept.range(nonce..).next().is_some()
+    }
+
+    pub fn let_go(&mut self, nonce: u64, hash: B256) {
+        if self.keeps(nonce, hash) {
+            self.kept.remove(&nonce);
+        }
     }
 }
 
@@ -107,7 +138,7 @@ mod tests {
 
     fn queue(nonces: impl IntoIterator<Item = u64>) -> Queue {
         let mut queue = Queue::default();
-        nonces.into_iter().for_each(|nonce| queue.insert(claim(nonce, 10)));
+        nonces.into_iter().for_each(|nonce| queue.insert(B256::ZERO, claim(nonce, 10)));
         queue
     }
 
@@ -130,10 +161,26 @@ mod tests {
     #[test]
     fn a_transaction_that_is_ahead_holds_its_nonce_and_its_cost() {
         let mut queue = queue([]);
-        queue.ahead.insert(1, (B256::ZERO, claim(1, 10)));
+        queue.keep(B256::ZERO, claim(1, 10), true);
         assert!(queue.check_free(1, B256::ZERO).is_ok() && queue.check_free(1, B256::repeat_byte(1)).is_err());
         assert!(queue.judge(claim(2, 10), &state(0, 19)).is_err());
         assert_eq!([0, 1].map(|executed| queue.unused(&state(executed, 0))), [0, 2]);
+    }
+
+    #[test]
+    fn a_skipped_transaction_counts_as_pending_until_another_takes_its_nonce() {
+        let (mut queue, other) = (queue([1]), B256::repeat_byte(1));
+        queue.keep(B256::ZERO, claim(0, 10), false);
+        assert_eq!(queue.unused(&state(0, 0)), 2);
+        queue.check_free(0, other).unwrap();
+        queue.insert(other, claim(0, 10));
+        assert!(!queue.keeps(0, B256::ZERO));
+    }
+
+    #[test]
+    fn nothing_follows_a_nonce_that_lies_before_an_earlier_one() {
+        let verdict = queue([1, 0]).judge(claim(2, 0), &state(0, 99));
+        assert!(matches!(verdict, Ok(Verdict::Early { next: 1, .. })));
     }
 
     #[test]
@@ -148,9 +195,9 @@ mod tests {
     fn an_early_transaction_is_woken_by_the_one_before_it() {
         let mut queue = queue([]);
         let Ok(Verdict::Early { next: 0, turn }) = queue.judge(claim(2, 0), &state(0, 0)) else { panic!() };
-        queue.insert(claim(0, 0));
+        queue.insert(B256::ZERO, claim(0, 0));
         assert!(turn.has_changed().is_ok());
-        queue.insert(claim(1, 0));
+        queue.insert(B256::ZERO, claim(1, 0));
         assert!(turn.has_changed().is_err());
     }
 

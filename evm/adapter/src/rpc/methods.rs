@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Preconfirmations, Raw};
 use crate::{
+    block::Block,
     engine::NO_PARAMS,
     error::RpcError,
     pool::{Pending, Pool},
@@ -92,24 +93,33 @@ impl Methods {
         let (mut heads, deadline) =
             (self.reader.heads.clone(), Instant::now() + Duration::from_millis(RECEIPT_WAIT_MS));
         loop {
-            heads.mark_unchanged();
+            heads.current();
             let refusal = match self.pool.submit(raw, holds_up_reads).await {
                 Err(refusal) if refusal.code == RpcError::REFUSED => refusal,
-                submitted => return submitted.map(Some),
+                submitted => return submitted.map(Some).map_err(|error| self.unless_kept(raw, error)),
             };
             match self.reader.block_of(keccak256(raw)).await? {
-                None if !heads.has_changed().unwrap_or(false) => return Err(refusal),
+                None if !heads.has_changed() => return Err(self.unless_kept(raw, refusal)),
                 Some(number) if number <= self.safe_number().await? => return Ok(None),
                 _ => {}
             }
-            if !matches!(timeout_at(deadline, heads.changed()).await, Ok(Ok(()))) {
+            if timeout_at(deadline, heads.changed()).await.is_err() {
                 return Err(RpcError::unavailable("the transaction has run, but its block is not yet safe"));
             }
         }
     }
 
+    /// A wallet takes a refusal to mean that the transaction will not run.
+    fn unless_kept(&self, raw: &Bytes, refusal: RpcError) -> RpcError {
+        match self.pool.get(&keccak256(raw)) {
+            Some(_) => RpcError::unavailable(format_args!("not saved again, but it may run: {refusal}")),
+            None => refusal,
+        }
+    }
+
     async fn safe_number(&self) -> Result<u64, RpcError> {
-        Ok(self.reader.engine.block(BlockNumberOrTag::Safe).await.map_err(RpcError::unavailable)?.number)
+        let safe: Block = self.reader.at_any_head("eth_getBlockByNumber", (BlockNumberOrTag::Safe, false)).await?;
+        Ok(safe.number)
     }
 
     async fn send(&self, raw: &Bytes, holds_up_reads: bool) -> Result<B256, RpcError> {
@@ -132,18 +142,15 @@ impl Methods {
         pending.saved().await?;
         let mut heads = self.reader.heads.clone();
         loop {
-            heads.mark_unchanged();
-            let has_left = pending.has_left.initialized();
+            heads.current();
+            let has_left = self.pool.get(&hash).is_none();
             match look().await {
                 Ok(Some(receipt)) => return Ok(receipt),
                 Ok(None) if has_left => return Err(RpcError::refused("the transaction was saved, but has not run")),
                 _ if has_left => return Err(RpcError::no_receipt_yet(hash)),
                 _ => {}
             }
-            tokio::select! {
-                Ok(()) = heads.changed() => {}
-                _ = pending.has_left.wait() => {}
-            }
+            heads.changed().await;
         }
     }
 
@@ -161,7 +168,7 @@ impl Methods {
 
     /// Nobody knows how many of the slots ahead are blocks, so the highest is only said to be beyond the current one.
     async fn syncing(&self) -> Result<Raw, RpcError> {
-        if self.reader.heads.borrow().is_some() {
+        if self.reader.heads.clone().current().is_some() {
             return reply(false);
         }
         let current: U64 = self.reader.at_any_head("eth_blockNumber", NO_PARAMS).await?;

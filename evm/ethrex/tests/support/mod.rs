@@ -97,6 +97,6 @@ impl Ethrex {
         let (block, ran) = self.engine.execute(&self.head, 0, Default::default(), offered, &[]).await.unwrap();
         self.engine.choose(ForkchoiceState::same_hash(block.hash)).await.unwrap();
         self.head = block;
-        ran
+        ran.len()
     }
 }

@@ -1,0 +1,11 @@
+# Reads wait ten minutes on a hung engine
+
+**Found by** the tester `t-eth`, a model: a lead from reading the code.
+
+**Cause.** A call to the engine had only the time limit that is meant for blocks. `eth_syncing` waited too.
+
+**Fix.** After 8 s, a read fails as soon as the head is withdrawn. A filter's poll still waits, since its answer is given only once.
+
+**Cost.** A slow read fails if the adapter stops being ready meanwhile.
+
+**Test.** `its engine hangs` in `evm/test/reads.test.ts`.
