@@ -102,6 +102,16 @@ test("a cursor that has lost meanwhile rewinds to the block before, or is refuse
   await assert.rejects(open(context, urls, { after: deeper?.cursor })("nothing"), LostCursorError);
 });
 
+test("a running reader is told that a sign-off has replaced what was final", async (context) => {
+  const chain = new FeedChain();
+  const start = chain.tip;
+  chain.takeOver(start, 1);
+  const expect = open(context, [await chain.serve(context)]);
+  await expect("[1@10^0 +1 final:1");
+  chain.takeOver(start, 3);
+  await assert.rejects(expect("nothing"), LostCursorError);
+});
+
 test("a lying node changes nothing that a reader gets", async (context) => {
   const chain = usual();
   const lies: Twists[] = [

@@ -1,4 +1,4 @@
-import { NoAnswerError } from "../errors.js";
+import { check, NoAnswerError } from "../errors.js";
 import type { Level } from "../formats.js";
 import { endOf, headerHash } from "../fragment.js";
 import type { Nodes } from "../nodes.js";
@@ -96,6 +96,12 @@ export class FeedReader {
     if (!last) return track.events.length > 0 ? 0 : undefined;
 
     const first = track.fit(answer.fragments);
+    if (typeof first === "object") {
+      // Only a sign-off replaces what was final, and the node must prove that. Nothing replaces the chain's start.
+      check(compare(first, { slot: 0, sequence: 0 }) > 0, "the node's log does not continue the final one");
+      await blockBefore(peer, first);
+      throw new LostCursorError();
+    }
     if (first === "elsewhere") track.rewind(await blockBefore(peer, track.began));
     if (typeof first !== "number") return 0;
     for (const fragment of answer.fragments.slice(first)) {

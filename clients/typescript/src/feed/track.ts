@@ -76,18 +76,19 @@ export class Track {
   /**
    * Takes a verified page that answers `wanted`, rewinds if that proves a loss, and gives the place of the next fragment in it.
    * "Elsewhere" means that the page is final, and is not at the cursor that the feed began with.
+   * A cursor means that the page does not continue what is final, which ends there.
    */
-  fit(page: Fragment[]): number | "doubtful" | "elsewhere" {
-    const [base, first, apart] = [this.#base, page[0], "the node's log does not continue the final one"];
+  fit(page: Fragment[]): number | "doubtful" | "elsewhere" | Cursor {
+    const [base, first] = [this.#base, page[0]];
     check(first, "the page is empty");
     if (!this.isDoubted) {
       if (this.#isNext(first) && this.#open.length < MAX_OPEN) return 0;
-      check(base?.cursor.hash !== this.#at.hash, apart);
+      if (base?.cursor.hash === this.#at.hash) return base.cursor;
       this.isDoubted = true;
       return "doubtful";
     }
     if (!base && first.hash !== this.began.hash) return "elsewhere";
-    check(!base || first.header.parent === base.cursor.hash, apart);
+    if (base && first.header.parent !== base.cursor.hash) return base.cursor;
     this.isDoubted = false;
     const parting = page.findIndex(({ hash }, place) => hash !== this.#open[place]?.cursor.hash);
     const [kept, next] = [parting < 0 ? page.length : parting, page[parting]];

@@ -267,6 +267,22 @@ async fn a_cursor_that_has_lost_meanwhile_rewinds_to_the_block_before_or_is_refu
 }
 
 #[tokio::test]
+async fn a_running_reader_is_told_that_a_sign_off_has_replaced_what_was_final() {
+    for has_saved_tail in [false, true] {
+        let (old, new) = (Chain::new(), Chain::new());
+        old.take_over(&old.world.tip(), 1);
+        let mut feed = old.client(&[&old.node.url, &new.node.url]).feed(FeedOptions::default());
+        expect(&mut feed, "[1@10^0 +1 final:1").await;
+        if has_saved_tail {
+            old.save(1, 1);
+            expect(&mut feed, "+1").await;
+        }
+        new.take_over(&new.world.tip(), 3);
+        assert!(matches!(next(&mut feed).await, Err(Error::LostCursor)));
+    }
+}
+
+#[tokio::test]
 async fn a_node_on_a_branch_that_has_lost_holds_no_reader_and_cannot_bring_that_branch_back() {
     let chain = Chain::new();
     let (writer, log, _folder) = open_store(&chain.world.chain);

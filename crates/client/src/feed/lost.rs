@@ -2,7 +2,10 @@
 //!
 //! No node need have the lost branch, so nothing shows where it left the log. But the cursor names the end of the block before its own.
 
+use std::time::Duration;
+
 use tidewater_rules::{Header, Level, Position, Slot};
+use tokio::time::timeout;
 
 use super::{
     Cursor,
@@ -12,8 +15,16 @@ use crate::{Client, Error, Rpc, error::require, wire::FeedRead};
 
 /// A node slows a reader at its limit down if it may wait. A refusal would make the search begin again.
 const WAIT_MS: u64 = 15_000;
+/// How long a node that denies a final fragment may keep a reader from the others.
+const PROOF_TIME: Duration = Duration::from_secs(5);
 
 impl Client {
+    /// Whether `node` proves that the final log has passed by a fragment that was final. Only a sign-off does that.
+    pub(super) async fn is_replaced(&self, node: &Rpc, base: Cursor) -> bool {
+        base.position() > Position::default()
+            && matches!(timeout(PROOF_TIME, self.block_before(node, base)).await, Ok(Ok(_) | Err(Error::LostCursor)))
+    }
+
     /// Proves that the final log has passed `lost` by, and gives the last fragment before its slot.
     pub(super) async fn block_before(&self, node: &Rpc, lost: Cursor) -> Result<Mark, Error> {
         let slot = lost.position().slot;

@@ -57,7 +57,12 @@ impl Reader {
             let (began, node) = (Instant::now(), self.nodes[0].1.clone());
             let stepped = self.step(&node).await;
             self.flush().await;
-            failures = if stepped.is_ok() { 0 } else { failures + 1 };
+            failures = match stepped {
+                Err(_) => failures + 1,
+                // The next read shows whether this node has failed.
+                Ok(true) if self.track.is_doubted() => failures,
+                Ok(_) => 0,
+            };
             match stepped {
                 Ok(true) => continue,
                 Err(error @ Error::LostCursor) => return drop(self.out.send(Err(error)).await),
@@ -127,7 +132,8 @@ impl Reader {
         let first = match self.track.fit(&page.fragments) {
             Fit::From(first) => first,
             Fit::Doubtful => return Ok(true),
-            Fit::Apart => return Err(node.no_answer("its log does not continue the final one")),
+            Fit::Apart(base) if self.client.is_replaced(node, base).await => return Err(Error::LostCursor),
+            Fit::Apart(_) => return Err(node.no_answer("its log does not continue the final one")),
             Fit::Elsewhere(lost) => {
                 self.track.rewind(self.client.block_before(node, lost).await?);
                 return Ok(true);

@@ -27,8 +27,8 @@ pub(super) enum Fit {
     From(usize),
     /// One of the two has lost, and the next read asks the final log which.
     Doubtful,
-    /// It does not continue what is final.
-    Apart,
+    /// It does not continue what is final, which ends at this cursor.
+    Apart(Cursor),
     /// It is final, and is not at the cursor that the feed began with.
     Elsewhere(Cursor),
 }
@@ -80,6 +80,10 @@ impl Track {
         FeedRead { from, unfinal, unsettled: self.unsettled, level, timeout_ms: 0 }
     }
 
+    pub fn is_doubted(&self) -> bool {
+        self.is_doubted
+    }
+
     /// A doubt may be one node's doing, and must not make the others wait for a checkpoint.
     pub fn forget_doubt(&mut self) {
         self.is_doubted = false;
@@ -95,7 +99,7 @@ impl Track {
         if !self.is_doubted {
             return match self.is_next(first) && self.open.len() < MAX_OPEN {
                 true => Fit::From(0),
-                false if self.base.is_some_and(|base| base.cursor == self.at) => Fit::Apart,
+                false if self.base.is_some_and(|base| base.cursor == self.at) => Fit::Apart(self.at),
                 false => {
                     self.is_doubted = true;
                     Fit::Doubtful
@@ -103,7 +107,7 @@ impl Track {
             };
         }
         match self.base {
-            Some(base) if !first.follows(&base.header) => return Fit::Apart,
+            Some(base) if !first.follows(&base.header) => return Fit::Apart(base.cursor),
             None if first.id() != self.began.fragment => return Fit::Elsewhere(self.began),
             _ => self.is_doubted = false,
         }
