@@ -146,9 +146,9 @@ test("reads through an adapter that is not at the log's end", async (t) => {
 
   await t.test("its engine hangs", async () => {
     copy.engine.signal("SIGSTOP");
-    const fails = (method: string) => assert.rejects(call(copy.url, method), /caught up/);
-    await fails("eth_blockNumber");
-    await fails("eth_syncing");
+    const refusal = () => call(copy.url, "eth_blockNumber").then(() => "", String);
+    assert.match(await until("a read to fail", refusal, PATIENCE_MS), /caught up/);
+    await assert.rejects(call(copy.url, "eth_syncing"), /caught up/);
     copy.engine.signal("SIGCONT");
     await copy.ready();
   });
