@@ -17,6 +17,21 @@
 | The poster took repairs for a slow line, and cut its pieces to 64 KB. It ended them with its duty, and its successors sent them again. | A piece is in time for the repair time more. Until then it goes on, and successors leave it alone, except in every fourth slot. |
 | Two looks at the ledger in a row outlasted a poster's turn, so it filled no old gap. | A new poster looks at once. |
 
+**Measured.** The longest wait of a saved promise, with blocks of 12 s and the case's load, whose limit is 35 s. Each is one run, four at once on four cores, at a load average of about 400. The links were short until the load began.
+The program was `46b6d155`, by mistake without the waits for a vote's sync. Those hold nothing up between elections.
+
+| Each way | No loss | 20% loss |
+| --- | --- | --- |
+| 0 ms | | 14 s |
+| 0 to 20 ms | | 16 s |
+| 0 to 100 ms | 14 s | 30 s |
+| 40 to 100 ms | | 21 s |
+| 75 to 175 ms, in order | | 27 s |
+| 75 to 175 ms | 16 s | **48 s** |
+
+**Still open.** The last point fell behind at first, and had caught up after a minute. On a draft, 150 to 250 ms with that loss did the same (40 s), and 370 to 470 ms was still 25 to 48 s behind when its run ended.
+The likely cause, not traced, is that the congestion window takes a path that gets longer for a queue, and grows back slowly under loss. No test or case shows it.
+
 **A failed attempt.** A lease of 2 s alone ended the leader's complaints, and a promise still waited 40 s of the run's 50.
 
 **Costs.** A client leaves a silent far replica after six round trips in place of four, and one that acknowledges but does not answer after twelve more.
