@@ -27,17 +27,16 @@ export class Engine {
     incoming.pipe(passed).on("error", () => outgoing.destroy());
   });
 
-  private constructor(
-    private readonly dir: string,
-    private readonly program: Program,
-  ) {}
+  private program!: Program;
+
+  private constructor(private readonly dir: string) {}
 
   static async start(): Promise<Engine> {
     const dir = mkdtempSync(join(tmpdir(), "tidewater-engine-"));
     const genesis = join(dir, "genesis.json");
     writeFileSync(genesis, execFileSync(ADAPTER, ["genesis", "--chain-id", "1337", funded(0).address]));
-    const files = ["--genesis", genesis, "--dir", join(dir, "ethrex"), "--jwt-secret", join(dir, "jwt.hex")];
-    const engine = new Engine(dir, await Program.start(ETHREX, [...files, "--listen", "127.0.0.1:0"]));
+    const engine = new Engine(dir);
+    await engine.launch();
     engine.proxy.keepAliveTimeout = 0;
     await once(engine.proxy.listen(0, "127.0.0.1"), "listening");
     engine.url = `http://127.0.0.1:${(engine.proxy.address() as AddressInfo).port}`;
@@ -68,10 +67,21 @@ export class Engine {
     await call(this.url, "engine_forkchoiceUpdatedV3", fork, null);
   }
 
+  async restart(): Promise<void> {
+    await this.program.stop();
+    await this.launch();
+  }
+
   async stop(): Promise<void> {
     await this.program.stop();
     this.proxy.close().closeAllConnections();
     rmSync(this.dir, { recursive: true });
+  }
+
+  private async launch(): Promise<void> {
+    const files = Object.entries({ "--genesis": "genesis.json", "--dir": "ethrex", "--jwt-secret": "jwt.hex" });
+    const args = files.flatMap(([option, name]) => [option, join(this.dir, name)]);
+    this.program = await Program.start(ETHREX, [...args, "--listen", "127.0.0.1:0"]);
   }
 
   private token(): string {

@@ -1,7 +1,9 @@
 /** A transaction whose wallet has got a hash runs, though a block skips it. */
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { test } from "node:test";
+import { promisify } from "node:util";
 
 import { Client, Key, verifyEthereumPreconfirmation } from "@tidewater/client";
 import { Devnet, until } from "@tidewater/testing";
@@ -9,8 +11,8 @@ import { type Hex, hexToBytes, keccak256, toHex } from "viem";
 
 import { Copy } from "./copy.js";
 import type { Block } from "./engine.js";
-import { PATIENCE_MS } from "./programs.js";
-import { type Answer, call, funded, payment, post } from "./wallet.js";
+import { PATIENCE_MS, TIDEWATER } from "./programs.js";
+import { type Answer, call, funded, payment, post, range, unfunded } from "./wallet.js";
 
 /** Burns all of a block's gas. */
 const FILLER = { to: null, data: "0xfe", gas: 15_000_000n } as const;
@@ -38,6 +40,20 @@ test("what a block skips is sent again", async (t) => {
     return payment(from, from.address, nonce + ahead, changes);
   };
 
+  const sendWithRead = async (raw: Hex) => {
+    const mixed = [
+      { id: 1, method: "eth_sendRawTransaction", params: [raw] },
+      { id: 2, method: "eth_gasPrice" },
+    ];
+    return (await post<Answer[]>(copy.url, JSON.stringify(mixed)))[0];
+  };
+
+  // This one is skipped now, and forced in after the other checks.
+  const stranger = unfunded();
+  const forced = await payment(stranger, stranger.address, 1);
+  await tidewater.ordered(Key.generate()).send(hexToBytes(forced));
+  await runs(await send(await sign(0, { to: stranger.address, value: 10n ** 18n })));
+
   await t.test("after others have filled its block, with the nonce that follows it", async () => {
     const isSkipped = async () => {
       const [filler, raw] = [await sign(0, FILLER), await sign(1)];
@@ -64,21 +80,36 @@ test("what a block skips is sent again", async (t) => {
     await until("a refusal", isRefused, PATIENCE_MS);
   });
 
+  await t.test("after calls have used more gas in their place than in a trial", async () => {
+    // Its first call is cheap, and all later ones burn their gas.
+    const data = "0x6b5f54600a5760015f55005bfe5f52600c6014f3";
+    const made = await runs(await send(await sign(2, { to: null, data, gas: 100_000n })));
+    const terms = { to: (made as { contractAddress: Hex }).contractAddress, gas: 1_000_000n };
+    const raws = await Promise.all(range(40).map((ahead) => sign(2, terms, ahead)));
+    const hashes = await Promise.all(raws.map((raw) => send(raw).catch(() => undefined)));
+    assert(hashes.some(Boolean));
+    for (const hash of hashes) if (hash) await runs(hash);
+  });
+
   await t.test("an early nonce can be replaced after its ten blocks", async () => {
     const early = await sign(0, {}, 1);
-    const mixed = [
-      { id: 1, method: "eth_sendRawTransaction", params: [early] },
-      { id: 2, method: "eth_gasPrice" },
-    ];
-    const [sent] = await post<Answer[]>(copy.url, JSON.stringify(mixed));
+    const sent = await sendWithRead(early);
     assert.equal(sent?.error ?? sent?.result, keccak256(early));
     await runs(await send(await sign(1)));
     const saved = await height("latest");
     await until("ten blocks", async () => (await height("safe")) >= saved + 10, PATIENCE_MS);
     const [other, first] = [await sign(0, { value: 2n }, 1), await sign(0)];
-    await post(copy.url, JSON.stringify([{ ...mixed[0], params: [other] }, mixed[1]]));
+    await sendWithRead(other);
     assert(await call(copy.url, "eth_getTransactionByHash", keccak256(other)));
     await send(first);
     await runs(keccak256(other));
+  });
+
+  await t.test("one that is forced in long after it was skipped keeps its preconfirmation", async () => {
+    await runs(await send(await payment(stranger, stranger.address, 0)));
+    const order = ["enqueue", "--genesis", devnet.genesisPath, "--key", devnet.fundedKeyPath, "--hex", forced.slice(2)];
+    await promisify(execFile)(TIDEWATER, order);
+    await runs(keccak256(forced));
+    await place(keccak256(forced));
   });
 });

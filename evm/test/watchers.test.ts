@@ -90,3 +90,26 @@ test("a filter keeps to its blocks", async (t) => {
   }
   await assert.rejects(call(engine.url, "eth_newFilter", { address: "0x1" }), /address/);
 });
+
+test("a filter outlasts its engine's restarts", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  const id = await call<Hex>(engine.url, "eth_newFilter", {});
+  const poll = async () => (await call<Log[]>(engine.url, "eth_getFilterChanges", id)).map(name).join("");
+  // A kill can lose the last block.
+  const addAndRestart = (raw: Hex) => {
+    const isKept = async () => {
+      const { hash } = await engine.add(raw);
+      await engine.restart();
+      return (await engine.head()).hash === hash;
+    };
+    return until("a block to be kept", isKept, PATIENCE_MS);
+  };
+  await addAndRestart(raws[0]);
+  assert.equal(await poll(), "+0");
+  await addAndRestart(raws[1]);
+  assert.equal(await poll(), "+1");
+  await call(engine.url, "eth_uninstallFilter", id);
+  await engine.restart();
+  await assert.rejects(poll(), /filter not found/);
+});

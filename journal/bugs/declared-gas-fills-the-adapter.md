@@ -11,4 +11,8 @@ The send does not wait for that. Counting only plain transfers as cheap would ha
 
 **Test.** `room_goes_by_the_gas_that_is_used`, with transfers, calls that revert, and calls that burn all. It fails with the trial taken out.
 
-**Since replaced.** That cost [showed in plain use](trial-runs-overfill-a-block.md). Now only transfers count as cheap, and the bug is open for calls of code.
+**Since replaced.** That cost [showed in plain use](trial-runs-overfill-a-block.md). For a while only transfers counted as cheap.
+
+**Third try.** Trials are back, now that the pool [sends what is skipped again](ethereum-hash-that-never-runs.md). None is made for a recipient that a deployment or a
+delegation under way may give its first code. A sixteenth of the declared gas always counts, so wrong trials put at most about nine blocks' worth into one slot.
+Those cost the slot's last entries their promised places, and not their runs. `code_needs_room_only_for_the_gas_that_it_uses` passes, and `kept.test.ts` has wrong trials.

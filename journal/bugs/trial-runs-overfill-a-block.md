@@ -14,4 +14,6 @@ code with 53,000 gas may make a contract at an address with no nonce, and a dele
 declare far more than they use fill the room. So do such transfers to an address with no nonce, while a call of code, or another transfer that
 was counted so, is not yet final. Those sends wait or are refused. Like the room itself, the rule knows only what this adapter has sent so far.
 
-**Test.** `evm/ethrex/tests/room.rs`. Both tests of overfilling fail with the trials. `code_needs_room_only_for_the_gas_that_it_uses` is expected to fail.
+**Test.** `evm/ethrex/tests/room.rs`. Both tests of overfilling fail with the trials.
+
+**Since changed.** [Trials are back](declared-gas-fills-the-adapter.md) for other calls than these.

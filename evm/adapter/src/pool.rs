@@ -3,6 +3,8 @@
 mod kept;
 mod queue;
 mod states;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{HashMap, HashSet},

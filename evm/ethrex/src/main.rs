@@ -52,7 +52,8 @@ async fn main() -> Result<()> {
         chain::open(&dir, genesis).await.with_context(|| format!("cannot open {}", dir.display()))?;
     let secret = secret::load_or_create(&jwt_secret)
         .with_context(|| format!("cannot use the secret {}", jwt_secret.display()))?;
-    let router = server::router(context::without_peers(store, blockchain, dir).await?, secret);
+    let filters = filters::Filters::open(dir.join("filters")).context("cannot read the stored filters")?;
+    let router = server::router(context::without_peers(store, blockchain, dir).await?, filters, secret);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     println!("http://{}", listener.local_addr()?);
     Ok(axum::serve(listener, router).await?)

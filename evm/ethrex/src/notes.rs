@@ -8,14 +8,30 @@ use serde_json::{Value, json};
 use crate::reads::quantity;
 
 const DEPOSITS_KEY: &[u8] = b"tidewater/deposits";
+/// Junk is free, so only the first of the blocks that skip a transaction are noted, and the last.
+const MAX_SKIPS: usize = 16;
 
 fn skipped_key(transaction: H256) -> Vec<u8> {
-    [b"tidewater/skipped/", transaction.as_bytes()].concat()
+    [b"tidewater/skips/", transaction.as_bytes()].concat()
+}
+
+fn skips(transaction: H256, store: &Store) -> Result<Vec<u64>, StoreError> {
+    let noted = store.read(MISC_VALUES, skipped_key(transaction))?.unwrap_or_default();
+    Ok(noted.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
 }
 
 pub fn note_skipped(transactions: &[H256], block: u64, store: &Store) -> Result<(), StoreError> {
-    let block = quantity(block).to_string().into_bytes();
-    store.write_batch(MISC_VALUES, transactions.iter().map(|hash| (skipped_key(*hash), block.clone())).collect())
+    let note = |&hash: &H256| {
+        let earlier = skips(hash, store)?.into_iter().filter(|other| *other != block).take(MAX_SKIPS - 1);
+        Ok((skipped_key(hash), earlier.chain([block]).flat_map(u64::to_le_bytes).collect()))
+    };
+    store.write_batch(MISC_VALUES, transactions.iter().map(note).collect::<Result<_, StoreError>>()?)
+}
+
+/// `tw_skippedBy`: the numbers of the blocks that skipped a transaction. A rewind may have replaced some.
+pub fn skipped_by(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> {
+    let [hash]: [H256; 1] = serde_json::from_value(json!(call.params))?;
+    Ok(json!(skips(hash, store)?))
 }
 
 /// `tw_offeredTo`: the number of the block that ran a transaction, or else of the last one that skipped it.
@@ -23,7 +39,7 @@ pub async fn offered_to(call: &RpcRequest, store: &Store) -> Result<Value, RpcEr
     let [hash]: [H256; 1] = serde_json::from_value(json!(call.params))?;
     match store.get_transaction_location(hash).await? {
         Some((number, ..)) => Ok(quantity(number)),
-        None => read(skipped_key(hash), store),
+        None => Ok(skips(hash, store)?.pop().map_or(Value::Null, quantity)),
     }
 }
 
@@ -36,9 +52,5 @@ pub fn keep_deposits(call: &RpcRequest, store: &Store) -> Result<Value, RpcErr> 
 
 /// `tw_keptDeposits`.
 pub fn kept_deposits(store: &Store) -> Result<Value, RpcErr> {
-    read(DEPOSITS_KEY.into(), store)
-}
-
-fn read(key: Vec<u8>, store: &Store) -> Result<Value, RpcErr> {
-    Ok(serde_json::from_slice(store.read(MISC_VALUES, key)?.as_deref().unwrap_or(b"null"))?)
+    Ok(serde_json::from_slice(store.read(MISC_VALUES, DEPOSITS_KEY.into())?.as_deref().unwrap_or(b"null"))?)
 }

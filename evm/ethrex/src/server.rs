@@ -34,8 +34,8 @@ struct Server {
     filters: Filters,
 }
 
-pub fn router(context: RpcApiContext, secret: JwtSecret) -> Router {
-    let (view, receipts, filters) = Default::default();
+pub fn router(context: RpcApiContext, filters: Filters, secret: JwtSecret) -> Router {
+    let (view, receipts) = Default::default();
     Router::new()
         .route("/", routing::post(serve))
         .with_state(Arc::new(Server { context, view, receipts, filters }))
@@ -81,6 +81,7 @@ async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &
         }
         "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),
         "tw_keptDeposits" => notes::kept_deposits(store),
+        "tw_skippedBy" => notes::skipped_by(&call, store),
         "tw_offeredTo" => view.read(|| notes::offered_to(&call, store)).await,
         "eth_newFilter" => filters.install(&call, view, context).await,
         "eth_getFilterChanges" => filters.poll(&call, view, context).await,

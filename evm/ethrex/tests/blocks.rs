@@ -121,3 +121,17 @@ async fn a_killed_engine_has_its_state_and_all_receipts() {
     let receipts: Vec<Value> = ethrex.engine.call("eth_getBlockReceipts", ["0x1"]).await.unwrap();
     assert_eq!(receipts.len(), 2);
 }
+
+#[tokio::test]
+async fn a_block_keeps_no_copies_of_what_it_gives_to_precompiles() {
+    let mut ethrex = Ethrex::new(&with_funds(CHAIN_ID, [Wallet(0).address()])).await;
+    // Adds two points 4,096 times. Each input has 256 KiB of padding, which is free, with a counter in it.
+    let input = alloy_primitives::bytes!("611000 5b 80 6080 52 5f 5f 62040000 5f 6006 5a fa 50 6001 90 03 80 6003 57");
+    let call =
+        TxEip1559 { to: alloy_primitives::TxKind::Create, input, gas_limit: 5_000_000, ..payment(Address::ZERO, 0) };
+    ethrex.execute(&[Wallet(0).sign(call)]).await;
+    assert!((1_000_000..5_000_000).contains(&ethrex.head.gas_used));
+    let status = std::fs::read_to_string(format!("/proc/{}/status", ethrex.process.id().unwrap())).unwrap();
+    let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() < 1 << 20, "it took {peak_kib} KiB");
+}

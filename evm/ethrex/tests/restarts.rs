@@ -4,10 +4,10 @@ mod support;
 
 use std::{fs, time::Duration};
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, U64, keccak256};
 use alloy_rpc_types_engine::ForkchoiceState;
 use ethrex_common::H256;
-use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store};
+use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store, api::tables::MISC_VALUES};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use support::{Ethrex, Wallet, payment};
 use tempfile::TempDir;
@@ -61,4 +61,21 @@ async fn an_engine_that_cannot_write_ends_and_resumes() {
     let ended = timeout(Duration::from_secs(60), ethrex.process.wait()).await.expect("the engine stays");
     assert_eq!(ended.unwrap().code(), Some(1));
     pay(&mut Ethrex::open(ethrex.dir).await).await;
+}
+
+/// Expected to fail: see docs/known-issues.md. The engine of 0.4.0 left no note of what it skipped.
+#[tokio::test]
+#[should_panic(expected = "its block is unknown")]
+async fn what_an_earlier_release_has_skipped_can_be_found() {
+    let (mut ethrex, early) = (Ethrex::open(folder()).await, PAYER.sign(payment(Address::ZERO, 1)));
+    let offered_to = async |ethrex: &Ethrex| -> Option<U64> {
+        ethrex.engine.call("tw_offeredTo", [keccak256(&early)]).await.unwrap()
+    };
+    ethrex.execute(std::slice::from_ref(&early)).await;
+    assert_eq!(offered_to(&ethrex).await, Some(U64::ONE));
+    ethrex.process.kill().await.unwrap();
+    let store = Store::new(ethrex.dir.path().join("data"), EngineType::RocksDB).unwrap();
+    store.delete(MISC_VALUES, [b"tidewater/skips/", &keccak256(&early)[..]].concat()).unwrap();
+    drop(store);
+    offered_to(&Ethrex::open(ethrex.dir).await).await.expect("its block is unknown");
 }

@@ -22,7 +22,7 @@ pub struct Preconfirmations {
 
 enum Carrier {
     Entry(u64, Transaction),
-    /// It was forced in, so nobody has promised it a place.
+    /// It was forced in, so nobody has promised it this place.
     Message,
 }
 
@@ -59,6 +59,11 @@ impl Preconfirmations {
             }
         }
         ensure!(is_forced, "its place has changed; ask again");
+        for skipped in self.reader.at_any_head::<Vec<u64>>("tw_skippedBy", [hash]).await? {
+            if let Some(Carrier::Entry(index, entry)) = self.search_blocks(hash, skipped - 1, skipped).await? {
+                return Ok(Some((index, entry)));
+            }
+        }
         Ok(None)
     }
 
