@@ -39,4 +39,9 @@ The exception gained nothing: a takeover hears enough witnesses with a record to
 
 **Fix.** Their blocks are freed as soon as the journal has synced a checkpoint above them. Deleting whole files alone would need room for a further segment. What could not be read stays until settlement.
 
-**Test.** `what_was_cut_off_gives_back_its_room_as_the_journal_syncs_it_again`. The case is `cut-file-fills-a-disk-that-had-room`.
+That alone (`a6847dc9`) still filled a disk at 90%, as `b-core` showed, since the journal tried to sync its whole backlog at once. After a failed write it now syncs one checkpoint at a time.
+
+**Cost.** A checkpoint behind over 1 MiB of unsynced records is padded to a block. The disk needs room for the entries between two checkpoints.
+
+**Tests.** `what_was_cut_off_gives_back_its_room_as_the_journal_syncs_it_again` and `a_disk_with_room_for_a_part_of_the_backlog_syncs_the_checkpoints_in_that_part`.
+The cases are `cut-file-fills-a-disk-that-had-room` and `cut-file-still-fills-a-fuller-disk`.

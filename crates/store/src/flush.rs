@@ -108,12 +108,15 @@ impl Flusher {
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
             let unnoted = state.run.took_part.filter(|slot| self.noted != Some(*slot));
+            // A disk that lacks room for all may have it for a part, and what a start has cut off gives room back for each part.
+            let steps = if stalled { state.steps_before(end) } else { Vec::new() };
             drop(state);
             if closing {
                 self.renew_at = Instant::now();
             }
             let twice = wanted.is_some() && !is_confirmed && !closing;
-            let failure = if sync { self.sync_to(end, twice) } else { self.write_to(end) }.err();
+            let stepped = steps.into_iter().try_for_each(|step| self.sync_to(step, false));
+            let failure = stepped.and_then(|()| if sync { self.sync_to(end, twice) } else { self.write_to(end) }).err();
             if let Some(took_part) = unnoted.filter(|_| sync && failure.is_none()) {
                 self.note_run(took_part, closing);
             }
@@ -162,7 +165,7 @@ impl Flusher {
         self.tail.as_mut().map_or(Ok(()), Tail::write)
     }
 
-    /// `end` must be from [`State::end_block`].
+    /// `end` must begin a block, as one from [`State::end_block`] does.
     pub fn sync_to(&mut self, end: Address, twice: bool) -> io::Result<()> {
         self.encode(end)?;
         self.sync(twice)

@@ -100,6 +100,10 @@ impl Item {
         if benched.is_some() { LATEST_VERSION } else { VERSION }
     }
 
+    pub fn is_checkpoint(&self) -> bool {
+        matches!(self, Item::Record(Record::Certificate(certificate)) if certificate.is_checkpoint())
+    }
+
     pub fn frame_bytes(&self) -> usize {
         HEAD_BYTES + borsh::object_length(self).expect("counting bytes cannot fail")
     }

@@ -26,6 +26,8 @@ use crate::{
 
 /// Bounds the rows kept in memory when fragments are tiny.
 const MAX_SEGMENT_FRAMES: u32 = 32_768;
+/// Less than this is synced in one piece, also on a disk that is short of room.
+const LEAST_STEP_BYTES: usize = 1 << 20;
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 /// This much is written out without waiting for a sync, so that no sync has much left to write.
 pub const WRITE_OUT_BYTES: usize = 128 << 10;
@@ -127,6 +129,19 @@ impl State {
             self.pad();
         }
         (self.end, self.unwritten_bytes)
+    }
+
+    /// The places before `end` up to which a sync can go, and so make one more checkpoint durable.
+    pub fn steps_before(&self, end: Address) -> Vec<Address> {
+        let (mut steps, mut has_checkpoint) = (Vec::new(), false);
+        for Recent { address, item, .. } in self.recent_from(self.synced).take_while(|recent| recent.address < end) {
+            let begins_block = address.offset > 0 && (address.offset as usize).is_multiple_of(BLOCK_BYTES);
+            if begins_block && std::mem::take(&mut has_checkpoint) {
+                steps.push(*address);
+            }
+            has_checkpoint |= item.is_checkpoint();
+        }
+        steps
     }
 
     fn pad(&mut self) {
@@ -285,7 +300,12 @@ impl Journal {
             state.push(padding.frame_bytes(), padding);
         }
         let final_rows = state.view.finalized.rows;
+        // See `State::steps_before`.
+        let ends_step = item.is_checkpoint() && state.unsynced_bytes >= LEAST_STEP_BYTES;
         state.push(frame_bytes, item);
+        if ends_step {
+            state.end_block();
+        }
         if state.view.finalized.rows != final_rows {
             self.request_upkeep(state);
         }

@@ -162,11 +162,7 @@ fn what_was_cut_off_gives_back_its_room_as_the_journal_syncs_it_again() {
 
     disk.set_full(false);
     let release_through = |salvage: &mut tidewater_store::Salvage, last: usize| {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while rig.log.synced_checkpoint() < model.log[last].id().position {
-            assert!(Instant::now() < deadline, "the journal is not synced");
-            std::thread::sleep(Duration::from_millis(5));
-        }
+        wait_for_sync_of(&rig, &model.log[last]);
         salvage.release_through(rig.log.synced_checkpoint()).unwrap();
     };
     release_through(&mut salvage, 14);
@@ -177,4 +173,34 @@ fn what_was_cut_off_gives_back_its_room_as_the_journal_syncs_it_again() {
     pairs[15..].iter().flatten().for_each(|record| rig.writer.append(record.clone()));
     release_through(&mut salvage, 19);
     assert!(salvage.is_empty() && files(&dir, "cut").is_empty());
+}
+
+/// Only a synced checkpoint frees the room of what was cut off.
+#[test]
+fn a_disk_with_room_for_a_part_of_the_backlog_syncs_the_checkpoints_in_that_part() {
+    let (dir, rig, mut model, mut rng) = filled(&Options::default(), 0);
+    drop(rig);
+    let disk = tidewater_faultdisk::FaultDisk::new();
+    let (rig, _) = Rig::open_on(dir.path(), &Options::default(), disk.clone());
+    assert!(rig.sync(&model));
+    disk.set_full(true);
+    disk.set_in_place(true);
+    for n in 0..400 {
+        let new = fragment(&mut rng, &model.header(n), Slot(1 + n as u64), 200);
+        rig.apply(&mut model, Step::Record(Record::Fragment(new.clone())));
+        rig.apply(&mut model, Step::Record(Record::Certificate(certificate(VoteKind::Checkpoint, &new))));
+    }
+    let half = model.log.iter().map(|fragment| fragment.size() as u64).sum::<u64>() / 2;
+    let newest = files(&dir, "log").into_iter().max().unwrap();
+    std::fs::File::options().write(true).open(newest).unwrap().set_len(half).unwrap();
+    wait_for_sync_of(&rig, &model.log[100]);
+    assert!(rig.log.synced_checkpoint() < model.log[399].id().position);
+}
+
+fn wait_for_sync_of(rig: &Rig, fragment: &Fragment) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while rig.log.synced_checkpoint() < fragment.id().position {
+        assert!(Instant::now() < deadline, "the journal is not synced");
+        std::thread::sleep(Duration::from_millis(5));
+    }
 }
