@@ -9,6 +9,6 @@ Pruning goes by the replica's own blocks, so it never reached those pieces. The 
 
 **Fix.** While a replica does not follow the others, the release job also takes the pieces between its last block and the archives' marks. It reads each back from every archive first, as always.
 
-**Cost.** A replica that has stalled for another reason fetches those pieces again.
+**Cost.** A replica that has stalled for another reason fetches those pieces again. So does one that resumes while a round is being read back, as a tester saw.
 
 **Test.** `a_disk_that_is_full_of_pieces_beyond_its_last_block_is_freed_once_they_are_archived`.

@@ -98,9 +98,11 @@ pub async fn run(stores: Arc<impl Stores>) {
         // The wait leaves the pruner time to delete what it has read back already.
         let floor = history.floor().extent();
         sleep(history.setup.block_time).await;
-        let (counted, marked) = stranded_pieces(stores).unwrap_or_default();
-        let (extent, mut after, mut bytes) = (Extent { tip: floor.tip.max(marked), ..floor }, None, 0);
+        let (mut after, mut bytes) = (None, 0);
         loop {
+            // The first room that is freed may end the stall.
+            let (counted, marked) = stranded_pieces(stores).unwrap_or_default();
+            let extent = Extent { tip: floor.tip.max(marked), ..floor };
             let mut keys = stores.list(extent, after, ROUND_FILES).await;
             let Some(&last) = keys.last() else { break };
             keys.retain(|key| floor.has(*key) || !counted.has(*key));
