@@ -497,7 +497,7 @@ The last column names later entries that have changed or replaced the fix.
 | [An archive that lacked thousands of files was called whole](bugs/archive-called-whole.md) | Fixed | |
 | [A folder archive was read-only under the shipped unit](bugs/archive-read-only-under-systemd.md) | Fixed | |
 | [Archiving stopped for good at a lost file](bugs/archiving-stops-at-a-gap.md) | Fixed | |
-| [`balance` fails with a fast clock on a chain with admission](bugs/balance-fails-with-a-fast-clock-and-admission.md) | **Open** | |
+| [`balance` failed with a fast clock on a chain with admission](bugs/balance-fails-with-a-fast-clock-and-admission.md) | **Open in part** | |
 | [A bucket on a slow line could never get a large piece](bugs/bucket-transfers-end-after-30-s.md) | Fixed | |
 | [The chain waits out a clock error that is over](bugs/chain-waits-out-a-clock-error.md) | Fixed | |
 | [Cut files lost a saved entry, brought back a dropped one, and filled a disk](bugs/cut-files-and-sign-offs.md) | Fixed | |
@@ -561,7 +561,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A reporter's reward could go to the deposits' account](bugs/reward-goes-to-the-deposits.md) | Fixed | |
 | [A second vote undid an ordered setting that it left out](bugs/second-vote-undoes-an-ordered-setting-that-it-left-out.md) | Fixed | |
 | [`send` signs by a wrong clock after a pause of its gateway](bugs/send-signs-by-the-local-clock.md) | Fixed | |
-| [Settlement fell behind on far links with heavy loss](bugs/settlement-falls-behind-on-far-links-with-heavy-loss.md) | Fixed | |
+| [Settlement fell behind on far links with heavy loss](bugs/settlement-falls-behind-on-far-links-with-heavy-loss.md) | **Open in part** | |
 | [Settlement stopped once clocks that were an hour ahead were set right](bugs/settlement-stops-once-clocks-are-set-right.md) | Fixed | |
 | [A sign-off misses a follower that has just restarted](bugs/sign-off-misses-a-restarted-follower.md) | Fixed | |
 | [A skipped transaction's preconfirmation turned null](bugs/skipped-transaction-loses-its-preconfirmation.md) | Fixed | |
@@ -607,3 +607,12 @@ The last column names later entries that have changed or replaced the fix.
 | [`send` failed while its address read the log](bugs/send-fails-while-its-address-reads-the-log.md) | Fixed | |
 | [Slow subscribers shut other readers out](bugs/slow-subscribers-shut-other-readers-out.md) | Fixed | |
 | [A replica that was voted out cannot stand in for one that crashes (open)](bugs/voted-out-replica-cannot-stand-in.md) | **Open** | |
+| [Ethereum filters are lost when the engine restarts](bugs/ethereum-filters-are-lost-at-a-restart.md) | Fixed | |
+| [A wallet gets a hash, and its transaction never runs](bugs/ethereum-hash-that-never-runs.md) | Fixed | |
+| [A skipped transaction loses its preconfirmation once it is forced in](bugs/forced-transaction-loses-its-preconfirmation.md) | Fixed | |
+| [One high tip sets every wallet's fee](bugs/one-tip-sets-every-wallets-fee.md) | Fixed | |
+| [A paused adapter answers from a stale head](bugs/paused-adapter-answers-from-a-stale-head.md) | Fixed | |
+| [One cheap transaction takes a gigabyte of the engine's memory](bugs/precompile-cache-has-no-bound.md) | Fixed | |
+| [Reads wait ten minutes on a hung engine](bugs/reads-wait-on-a-hung-engine.md) | Fixed | |
+| [A running feed hangs with no error after a sign-off](bugs/running-feed-hangs-after-a-sign-off.md) | Fixed | |
+| [Viem cannot spend a small balance](bugs/small-balance-gets-no-gas-estimate.md) | Fixed | |

@@ -17,6 +17,17 @@ target/release/tidewater-lab run scenarios/lan.toml --set duration=10 --set gene
 All was saved and settled in each run, with no violation. The first pair waited 7 s for its host. No difference lies outside the spread.
 Three fixes touch the saving path, and were timed only together: the leader's write of each fragment, the check for a late log, and the backlog's room on disk.
 
+`8f72f07f` and `0e14a168` then ran in the same way:
+
+| | 0.4.0 | With the fixes |
+| --- | --- | --- |
+| p50, ms | 6.05, 6.42, 6.37 | 6.11, 6.38, 6.17 |
+| p99, ms | 25.3, 35.3, 37.1 | 31.7, 24.0, 34.7 |
+| Processor seconds for a million transactions | 275, 280, 264 | 286, 291, 282 |
+
+There was no violation. The processor time is 4% higher, and outside the spread. Three more fixes touch the path, again timed only together: a thread that writes each promise's record (`c499b6ac`),
+a copy of each batch (`42358065`), and an index of what waits (`93fbf992`).
+
 ## Changed tests
 
 Six testers and a reader, all models, each read changes that they had not written. They found these less strict. The other changes that they read were as strict or stricter.
