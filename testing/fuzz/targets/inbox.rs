@@ -80,7 +80,13 @@ fn request(world: &World, kind: u8, node: u32, other: u32, edit: &[u8]) -> Reque
     };
     let Action::Register { stake, name, zone, address, api } = registration(node) else { unreachable!() };
     let terms = Terms { rules: LATEST_RULES, ..world.schedule().newest_terms() };
-    match kind % 21 {
+    // For the newest rules, for the terms in force, or for another stake.
+    let vote = state.adoption().vote_for(match other % 3 {
+        0 => terms.clone(),
+        1 => world.schedule().newest_terms(),
+        _ => Terms { stake: STAKE + u64::from(other), ..terms.clone() },
+    });
+    match kind % 24 {
         0 => order(registration(node)),
         1 => order(Action::RegisterOwned { owner: public(OWNER), stake, name, zone, address, api }),
         2 => order(Action::ChangeAddress { address, api }),
@@ -110,6 +116,14 @@ fn request(world: &World, kind: u8, node: u32, other: u32, edit: &[u8]) -> Reque
             Request::Stall(StallRequest::sign_off(chain, signer, slot, round))
         }
         19 => Request::Stall(StallRequest::Post(Post::halt(chain, signer, edited(world.now, edit)))),
+        20 => order(Action::Vote(vote)),
+        21 => decision(OwnerAction::Vote(vote)),
+        22 => {
+            let awaiting = state.gateways().find(|gateway| gateway.awaits(&public(node)));
+            let name = awaiting.map_or(name, |gateway| gateway.member.name.clone());
+            let (name, rules, height) = edited((name, LATEST_RULES, state.height()), edit);
+            Request::consent(chain, signer, &name, rules, height)
+        }
         _ => {
             let arm = |slot| ArmVote::sign(chain, signer, node, slot, Slot(0));
             let offence = Offence::ConflictingArms { armed: arm(world.now), denial: arm(world.now + 1) };
