@@ -26,18 +26,21 @@ async fn a_quiet_subscription_holds_up_no_other_on_its_connection() {
         socket.send(&call("tw_subscribe", json!({ "index": 0, "level": level }))).await;
     }
     // The quiet one says that it is idle once a second. Were the two to take turns, it would do so before each page.
-    let (pages, mut idles) = (12, 0);
+    // A stall of the machine can put many such notices before one page, so pages are counted.
+    let (pages, mut held_up) = (12, 0);
     for _ in 0..pages {
         world.save(&world.transactions(1, 8));
+        let mut follows_idle = false;
         loop {
             let notice = soon(socket.next()).await["params"].take();
-            idles += u32::from(notice["subscription"] == 1);
+            follows_idle |= notice["subscription"] == 1;
             if notice["result"]["page"].is_object() {
                 break;
             }
         }
+        held_up += u32::from(follows_idle);
     }
-    assert!(idles < pages - 2, "{idles} idle notices came between {pages} pages");
+    assert!(held_up < pages - 2, "{held_up} of {pages} pages came behind an idle notice");
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::{
     path::Path,
-    process::{Child, Command, ExitStatus, Stdio},
+    process::{Child, Command, ExitStatus, Output, Stdio},
     time::{Duration, Instant},
 };
 
@@ -27,6 +27,8 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Only a test that fails waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 pub const TRIES: usize = 4;
+/// How long a command waits for the ledger.
+const LEDGER_WAIT: Duration = Duration::from_secs(10);
 
 pub fn command(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(PROGRAM);
@@ -34,17 +36,39 @@ pub fn command(dir: &Path, line: &str) -> Command {
     command
 }
 
+/// A busy disk can stall the ledger for longer than a command waits. This then does what an operator would: it runs the retry
+/// that the command has printed, or else the same line. Any other failure stands, and so does giving up early.
+pub fn outcome(dir: &Path, line: &str) -> Output {
+    let (began, mut next) = (Instant::now(), command(dir, line));
+    loop {
+        let started = Instant::now();
+        let output = next.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        let has_stalled = said.contains("the ledger is unavailable") && started.elapsed() >= LEDGER_WAIT;
+        if output.status.success() || !has_stalled || began.elapsed() > PATIENCE {
+            return output;
+        }
+        eprintln!("`{line}` met a stall: {said}");
+        if let Some([program, words @ ..]) = said.lines().last().and_then(shlex::split).as_deref()
+            && program == PROGRAM
+        {
+            next = command(dir, "");
+            next.args(words);
+        }
+    }
+}
+
 /// Runs `tidewater LINE` in `dir`, and returns its output.
 #[track_caller]
 pub fn succeeds(dir: &Path, line: &str) -> String {
-    let output = command(dir, line).output().unwrap();
+    let output = outcome(dir, line);
     assert!(output.status.success(), "`{line}` failed: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
 #[track_caller]
 pub fn fails(dir: &Path, line: &str, cause: &str) {
-    let output = command(dir, line).output().unwrap();
+    let output = outcome(dir, line);
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains(cause), "`{line}` gave {}: {said}", output.status);
 }

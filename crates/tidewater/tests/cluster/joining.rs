@@ -40,16 +40,16 @@ fn join_line(ports: &Ports, dir: &str, name: &str) -> String {
 }
 
 /// Runs the line until the ledger has answered, and gives all that it said last.
-async fn outcome(bench: &Bench, line: &str) -> String {
+async fn last_words(bench: &Bench, line: &str) -> String {
     let run = async || {
-        let output = command(bench.folder.path(), line).output().unwrap();
+        let output = outcome(bench.folder.path(), line);
         String::from_utf8([output.stdout, output.stderr].concat()).ok().filter(|said| !said.contains("is unavailable"))
     };
     eventually("the ledger answers", run).await
 }
 
 pub async fn says(bench: &Bench, line: &str, words: &str) {
-    let said = outcome(bench, line).await;
+    let said = last_words(bench, line).await;
     assert!(said.contains(words), "`{line}` said: {said}");
 }
 

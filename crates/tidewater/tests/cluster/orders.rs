@@ -223,6 +223,19 @@ async fn the_retry_that_a_failed_transfer_prints_pays_exactly_once() {
     );
 }
 
+/// Every test that gives orders relies on this.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_harness_sees_an_order_through_a_stall_that_outlasts_its_command() {
+    let bank = Bank::open(10).await;
+    *bank.line.lock().unwrap() = (Line::LosesAnswer, 0);
+    std::thread::scope(|scope| {
+        scope.spawn(|| succeeds(bank.folder.path(), &bank.transfer()));
+        std::thread::sleep(Duration::from_secs(14));
+        bank.mend();
+    });
+    assert_eq!(bank.payments().await, 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_retry_of_a_registration_is_not_refused_because_its_zone_or_name_reads_otherwise() {
     for first_name in [None, Some("renamed-since")] {
