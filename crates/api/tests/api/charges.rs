@@ -59,6 +59,11 @@ impl Holder {
         self.world.apply(Request::Report { offence, reporter: gateway_key(0).public() }).unwrap();
     }
 
+    async fn own_claim(&self) -> Claim {
+        let (promise, transaction) = (self.loss.saved.clone(), self.transaction.bytes().to_vec());
+        Claim { winner: self.world.promise(promise.index).await.unwrap(), promise, transaction }
+    }
+
     async fn claim(&self) -> bool {
         let claim = json!({ "promise": self.loss.saved, "transaction": Hex(self.transaction.bytes().clone()) });
         self.node.rpc().call::<bool>("tw_claim", claim).await.is_ok()
@@ -112,7 +117,8 @@ async fn a_sign_off_convicts_nobody_and_is_paid_for_in_either_window() {
     late.pass_blocks(1);
     assert_eq!(late.fate().await, Fate::Claimed { gateway, closes_height });
     assert!(late.client.is_late(closes_height).await.unwrap());
-    let fates = [prompt.fates, late.fates, beside_a_liar.fates, after_a_liars_claim().await].concat();
+    let (raised, overdue) = (after_a_liars_claim().await, in_a_slashings_late_window().await);
+    let fates = [prompt.fates, late.fates, beside_a_liar.fates, raised, overdue].concat();
     pin("charges.json", json!({ "genesis": new_chain(), "fates": fates }));
 }
 
@@ -136,6 +142,30 @@ async fn after_a_liars_claim() -> Vec<Value> {
     holder.fates
 }
 
+/// The promise is only signed, so no charge can pay for it sooner.
+async fn in_a_slashings_late_window() -> Vec<Value> {
+    let mut holder = Holder::new();
+    holder.slash_leader();
+    holder.loss.saved.backing = Backing::None;
+    holder.pass_blocks(3);
+    assert!(holder.claim().await);
+    holder.pass_blocks(1);
+    let Fate::Claimed { gateway, closes_height } = holder.fate().await else { panic!("no claim") };
+    assert_eq!(gateway, holder.world.schedule().duty(Slot(1)).unwrap().leader);
+    assert!(holder.client.is_late(closes_height).await.unwrap());
+    holder.fates
+}
+
+#[tokio::test]
+async fn before_version_5_a_promise_is_called_claimable_though_its_pool_is_full() {
+    let mut holder = Holder::on(Genesis { version: 4, ..new_chain() });
+    holder.slash_leader();
+    holder.loss.saved.backing = Backing::None;
+    holder.world.flood(holder.own_claim().await, 250_000);
+    holder.world.settle();
+    assert!(!holder.claim().await && matches!(holder.fate().await, Fate::Claimable { .. }));
+}
+
 /// The slashed leader fills the places for signed promises.
 #[tokio::test]
 async fn a_promise_is_claimable_only_while_its_pool_has_a_place_for_it() {
@@ -143,8 +173,7 @@ async fn a_promise_is_claimable_only_while_its_pool_has_a_place_for_it() {
     let mut holder = Holder::on(genesis.clone());
     holder.slash_leader();
     let receipts = std::mem::replace(&mut holder.loss.saved.backing, Backing::None);
-    let (promise, transaction) = (holder.loss.saved.clone(), holder.transaction.bytes().to_vec());
-    let claim = Claim { winner: holder.world.promise(promise.index).await.unwrap(), promise, transaction };
+    let claim = holder.own_claim().await;
     holder.world.flood(claim.clone(), 249_999);
     holder.world.settle();
     assert!(matches!(holder.fate().await, Fate::Claimable { .. }));

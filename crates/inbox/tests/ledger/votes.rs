@@ -105,11 +105,21 @@ fn the_leader_takes_each_form_of_a_vote_only_under_its_own_rules() {
     }
 }
 
-#[test]
-fn a_higher_stake_does_not_raise_what_older_gateways_are_charged() {
-    let mut world = World::new(24);
+/// What a sign-off's one victim gets after the stake for newcomers has been raised tenfold.
+fn paid_after_a_raise(version: u32) -> u64 {
+    let mut world = World::of_version(version, 24);
     world.adopt(24, &Terms { stake: 10 * STAKE, ..world.schedule().newest_terms() });
     let mut world = SignOff::in_world(world, 1).claimed(1).world;
     world.run(12);
-    assert_eq!(world.state.balance(&public(VICTIMS)), STAKE / 100);
+    world.state.balance(&public(VICTIMS))
+}
+
+#[test]
+fn a_higher_stake_does_not_raise_what_older_gateways_are_charged() {
+    assert_eq!(paid_after_a_raise(LATEST_RULES), STAKE / 100);
+}
+
+#[test]
+fn under_version_5_a_higher_stake_raises_what_older_gateways_are_charged() {
+    assert_eq!(paid_after_a_raise(5), STAKE / 10);
 }

@@ -128,3 +128,27 @@ fn a_line_that_loses_half_by_itself_keeps_its_redundancy_between_rare_lulls() {
     let outcome = chat(&mut world, 20 * SECOND, 20 * MS, 150);
     assert!(outcome.given_up == 0 && outcome.p90_delay < 4 * MS, "{outcome:?}");
 }
+
+/// Expected to fail. The line's own loss is measured from few datagrams, and is set so high that it hides many drops.
+#[test]
+#[should_panic(expected = "the limit keeps dropping")]
+fn ticks_are_lengthened_for_a_limit_on_a_line_that_also_loses_a_fifth() {
+    let mut world = limited(NODES, 2500);
+    world.set_loss(0.2, 1.0);
+    chat(&mut world, 3 * SECOND, MS, 150);
+    let outcome = chat(&mut world, 10 * SECOND, MS, 150);
+    assert!(outcome.dropped < 0.2 + 0.08, "the limit keeps dropping: {outcome:?}");
+}
+
+/// Expected to fail. A sender can tell such loss from a limit only by sending less.
+#[test]
+#[should_panic(expected = "it was slowed")]
+fn a_line_that_loses_half_by_itself_is_never_slowed() {
+    let mut world = limited(0, 1);
+    world.set_loss(0.5, 1.0);
+    chat(&mut world, 20 * SECOND, 20 * MS, 150);
+    for second in 0..60 {
+        let outcome = chat(&mut world, SECOND, 20 * MS, 150);
+        assert!(outcome.p90_delay < 20 * MS, "it was slowed in second {second}: {outcome:?}");
+    }
+}

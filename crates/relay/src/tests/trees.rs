@@ -113,7 +113,24 @@ fn keys_that_forward_nothing_lose_their_places_whatever_their_addresses() {
     assert_eq!(places_beside(|n| n as u8, false, false), [0, 2]);
     assert_eq!(places_beside(|n| n as u8, false, true), [0, 2]);
     assert_eq!(places_beside(|_| 1, false, false), [0, 2]);
-    assert_eq!(places_beside(|n| n as u8, true, false), [0, 0], "those that forward keep theirs");
+}
+
+/// Also a known issue: the ten feed nobody, but their parent cannot tell them from relays that do.
+#[test]
+fn keys_that_answer_their_parents_audits_keep_their_places() {
+    assert_eq!(places_beside(|n| n as u8, true, false), [0, 0]);
+}
+
+/// Expected to fail. Only gateways can be their parents.
+#[test]
+#[should_panic(expected = "some have no parent")]
+fn thirty_followers_that_nobody_can_call_all_get_a_stripe() {
+    let mut gateways = Vec::from_iter((0..8).map(Bench::new));
+    for follower in followers(2, false).take(30) {
+        let accepted = (follower, Message::Accept { stripe: 2, path: Vec::new() });
+        let has_place = gateways.iter_mut().any(|it| it.tell(follower, subscribe(2)).sent.contains(&accepted));
+        assert!(has_place, "some have no parent");
+    }
 }
 
 #[test]

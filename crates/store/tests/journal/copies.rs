@@ -570,6 +570,16 @@ fn a_node_that_is_stopped_on_a_full_disk_can_be_moved() {
     }
 }
 
+/// Expected to fail. A backup that is copied over the folder leaves the same traces.
+#[test]
+#[should_panic(expected = "its votes are lost")]
+fn a_crashed_node_whose_reserve_a_defragmenter_frees_keeps_its_votes() {
+    let site = Site::new();
+    kill(site.run(1));
+    site.sh("truncate -r data/synced data/synced");
+    assert_eq!(site.found(), (Some(1), false), "its votes are lost");
+}
+
 #[test]
 fn a_running_node_whose_reserve_a_defragmenter_frees_keeps_its_votes() {
     let site = Site::new();
