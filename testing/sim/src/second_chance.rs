@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc};
 
 use tidewater_liars::{Deed, Lie};
 use tidewater_protocol::Message;
-use tidewater_rules::{Duty, Fragment, FragmentId, Hash, SLOT_MS, Schedule, Slot};
+use tidewater_rules::{Basis, Duty, Fragment, FragmentId, Hash, SLOT_MS, Schedule, Slot};
 
 use crate::{
     Action,
@@ -26,8 +26,8 @@ const REPAIR_LEGS: u64 = 3;
 pub struct Obstacles {
     /// The slots whose leaders have left transactions out.
     spoilt: BTreeSet<Slot>,
-    /// The slots that ended when their leaders signed two branches. They count only for as long as they ran.
-    cut_short: BTreeSet<Slot>,
+    /// The slots whose leaders signed two branches.
+    equivocated: BTreeSet<Slot>,
     /// When a liar was sending nothing, and so did not forward its own users' transactions.
     silences: Vec<(usize, Range<u64>)>,
     /// The pieces that the network has lost on their way to a leader, each with its sender and the time.
@@ -61,7 +61,7 @@ impl World<'_> {
                 self.oracle.obstacles.spoilt.insert(deed.slot);
             }
             Lie::Equivocate | Lie::EquivocateOnce | Lie::EquivocateSaved => {
-                self.oracle.obstacles.cut_short.insert(deed.slot);
+                self.oracle.obstacles.equivocated.insert(deed.slot);
             }
             Lie::Withhold | Lie::CloseEarly => {
                 let action = Action::Lie(deed.lie);
@@ -120,6 +120,13 @@ impl World<'_> {
         BTreeSet::from_iter(ids.filter(|id| chance.slots.contains(&id.position.slot)).filter_map(tick_of)).len()
     }
 
+    /// Whether its leader equivocated and did not get to close it. Such a slot counts only for as long as it ran.
+    fn was_cut_short(&self, slot: Slot) -> bool {
+        let next = self.opening_after(slot).and_then(|fragment| fragment.opening());
+        self.oracle.obstacles.equivocated.contains(&slot)
+            && next.is_none_or(|opening| matches!(opening.basis, Basis::Takeover { .. }))
+    }
+
     /// Whether the way was clear, and enough witnesses were under no fault, through one of those slots, however short.
     fn had_a_whole_slot(&self, chance: &Chance) -> bool {
         let stored_at = |opening: &Fragment| self.oracle.fragments.get(&opening.id().hash).map_or(0, |(_, at)| *at);
@@ -132,7 +139,7 @@ impl World<'_> {
             let can_save = |duty: &Duty| {
                 duty.witnesses.iter().filter(|id| self.is_well(self.host_of(**id), &span)).count() >= duty.rule.receipts
             };
-            !self.oracle.obstacles.cut_short.contains(&slot)
+            !self.was_cut_short(slot)
                 && self.way_was_clear(chance, slot, &span)
                 && self.ledger.schedule.duty(slot).is_ok_and(can_save)
         })
@@ -230,12 +237,17 @@ mod tests {
 
     #[test]
     fn an_equivocators_slot_is_a_chance_if_the_log_has_grown_in_it_for_long_enough() {
-        let plan = plan(0);
-        let mut world = played(&plan);
-        let deed = Deed { lie: super::Lie::EquivocateSaved, slot: Slot(2), unix_ms: 0, signed: Vec::new() };
-        world.note_obstacle(leader(&world, 2), &deed);
-        assert!(!world.had_a_whole_slot(&chance(0, 2..3)) && world.had(&chance(0, 2..3)));
-        assert!(world.had_a_whole_slot(&chance(0, 2..4)));
+        for (plan, is_whole) in
+            [(plan(0), true), (plan(0).with(5_500, Leader, Action::Lie(super::Lie::Equivocate), None), false)]
+        {
+            let mut world = played(&plan);
+            let deed = Deed { lie: super::Lie::EquivocateSaved, slot: Slot(2), unix_ms: 0, signed: Vec::new() };
+            world.note_obstacle(leader(&world, 2), &deed);
+            assert_eq!(world.had_a_whole_slot(&chance(0, 2..3)), is_whole);
+            assert!(world.had(&chance(0, 2..3)) && world.had_a_whole_slot(&chance(0, 2..4)));
+            world.oracle.obstacles.equivocated.clear();
+            assert!(world.had_a_whole_slot(&chance(0, 2..3)), "something else has excused it");
+        }
     }
 
     #[test]

@@ -29,7 +29,8 @@ fn bears_four_more_deaths(at_ms: u64, within_ms: u64, before: impl Fn(u64) -> Pl
     let outcomes = each_seed(3, |seed| {
         before(seed).with(at_ms, Holders(4), PowerLoss, Some(3_000)).with(at_ms, Leader, PowerLoss, Some(3_000))
     });
-    assert!(count(&outcomes, SHORT_HANDED) >= 3 && longest_gap(&outcomes) < within_ms, "{outcomes:?}");
+    let is_short_handed = outcomes.iter().all(|outcome| outcome.counts.contains_key(SHORT_HANDED));
+    assert!(is_short_handed && longest_gap(&outcomes) < within_ms, "{outcomes:?}");
 }
 
 #[test]
@@ -46,10 +47,10 @@ fn the_dead_are_benched_by_gateways_that_have_just_started_or_woken() {
     }
 }
 
-/// The restart takes its time too, and for 1.2 s after it gateways wish for no slot far ahead.
+/// As in the others, the takeover has 2 s. It has no quorum until the restart is over.
 #[test]
 fn benches_outlast_a_restart() {
-    bears_four_more_deaths(10_500, 3_000, |seed| {
+    bears_four_more_deaths(10_500, 300 + 2_000, |seed| {
         zone_down(seed, LATEST_RULES).with(10_500, Bystanders(20), PowerLoss, Some(300))
     });
 }

@@ -10,7 +10,7 @@ fn any_seeds_give_mostly_the_rules_that_ship_with_some_of_each_older_version_and
     {
         let plans = Vec::from_iter((first..first + 400).map(|seed| Plan::of(seed, mix)));
         let with_version = |version| plans.iter().filter(|plan| plan.version == version).count();
-        assert!(with_version(LATEST_RULES) > 240 && (2..LATEST_RULES).all(|older| with_version(older) > 4));
+        assert!(with_version(LATEST_RULES) > 240 && (2..LATEST_RULES).all(|older| with_version(older) > 10));
         let long = plans.iter().filter(|plan| plan.version == LATEST_RULES && plan.heal_ms > 60_000).count();
         assert!(mix == Mix::Losses || long > 10, "{long}");
     }
