@@ -5,7 +5,7 @@ use std::{fs::File, path::Path, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use ethrex_blockchain::{Blockchain, BlockchainOptions};
 use ethrex_common::types::{BlockHeader, Genesis};
-use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store};
+use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store, api::tables::MISC_VALUES};
 
 use crate::secret::remove_if_empty;
 
@@ -19,6 +19,10 @@ pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain
     remove_if_empty(&metadata)?;
     let mut store = Store::new(dir, EngineType::RocksDB)?;
     File::open(metadata)?.sync_all()?;
+    // Ethrex first writes this with block 1. Without it, it refuses a head whose block a crash has lost.
+    if store.read_flushed_upto()? == 0 {
+        store.write(MISC_VALUES, b"bodies_flushed_upto".into(), 0u64.to_le_bytes().into())?;
+    }
     store.add_initial_state(genesis).await?;
     // That cache keeps a copy of each input for as long as its block runs, with no bound.
     let options = BlockchainOptions { precompile_cache_enabled: false, ..BlockchainOptions::default() };

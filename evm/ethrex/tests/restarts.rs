@@ -6,8 +6,11 @@ use std::{fs, time::Duration};
 
 use alloy_primitives::{Address, U64, keccak256};
 use alloy_rpc_types_engine::ForkchoiceState;
-use ethrex_common::H256;
-use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store, api::tables::MISC_VALUES};
+use ethrex_common::{H256, types::BlockHeader};
+use ethrex_storage::{
+    EngineType, STORE_METADATA_FILENAME, Store,
+    api::tables::{HEADERS, MISC_VALUES},
+};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use support::{Ethrex, Wallet, payment};
 use tempfile::TempDir;
@@ -34,6 +37,21 @@ async fn an_engine_starts_beside_files_that_a_kill_left_empty() {
         fs::write(dir.path().join(name), "").unwrap();
         pay(&mut Ethrex::open(dir).await).await;
     }
+}
+
+#[tokio::test]
+async fn an_engine_starts_after_a_kill_between_its_first_head_and_that_block() {
+    let dir = folder();
+    let mut store = Store::new(dir.path().join("data"), EngineType::RocksDB).unwrap();
+    let genesis = serde_json::from_slice(&fs::read(dir.path().join("genesis.json")).unwrap()).unwrap();
+    store.add_initial_state(genesis).await.unwrap();
+    let lost = BlockHeader { number: 1, ..Default::default() };
+    store.add_block_header(lost.hash(), lost.clone()).await.unwrap();
+    store.forkchoice_update(Vec::new(), 1, lost.hash(), None, None).await.unwrap();
+    // The key is the hash in RLP.
+    store.delete(HEADERS, [&[0xa0], lost.hash().as_bytes()].concat()).unwrap();
+    drop(store);
+    pay(&mut Ethrex::open(dir).await).await;
 }
 
 #[tokio::test]
