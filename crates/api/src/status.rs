@@ -34,6 +34,7 @@ fn remedy(node: &tidewater_protocol::Status) -> Remedy {
         tidewater_protocol::Remedy::SignOff(slot) => Remedy::SignOff(slot),
         tidewater_protocol::Remedy::Clock => Remedy::Clock,
         tidewater_protocol::Remedy::Ledger => Remedy::Ledger,
+        tidewater_protocol::Remedy::Adoption => Remedy::Adoption,
     }
 }
 

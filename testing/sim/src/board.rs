@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidewater_inbox::{Command, Request, StallRequest};
-use tidewater_protocol::{Input, Machine, Message};
+use tidewater_protocol::{Input, Machine, Message, Remedy};
 use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Epoch, Errand, FragmentId, Position, Post, SLOT_MS, Slot};
 
 use crate::{
@@ -86,9 +86,8 @@ impl World<'_> {
             return;
         }
         let asks = |host: &Host| {
-            let told =
-                host.process.as_ref().and_then(|process| process.machine.status(host.now(self.time)).waiting_for);
-            told.is_some_and(|text| text.starts_with("version 6 of the rules"))
+            let status = host.process.as_ref().map(|process| process.machine.status(host.now(self.time)));
+            status.is_some_and(|status| status.attendance.remedy == Remedy::Adoption)
         };
         let is_at_stake = |id: &FragmentId| {
             board.drops(id.position)

@@ -81,6 +81,8 @@ pub enum Remedy {
     Clock,
     Ledger,
     Upgrade,
+    /// The operators' vote for newer rules, and then their first slot.
+    Adoption,
 }
 
 /// How many gateways of a set can vote, and how many have to.

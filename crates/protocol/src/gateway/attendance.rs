@@ -32,6 +32,8 @@ pub enum Remedy {
     SignOff(Slot),
     Clock,
     Ledger,
+    /// The operators' vote for newer rules, and then their first slot.
+    Adoption,
 }
 
 impl From<Unresolved> for Remedy {

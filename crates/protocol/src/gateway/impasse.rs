@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_rules::{Slot, Votes, walk::Unresolved};
-use tidewater_safety::{Objection, Voter};
+use tidewater_safety::Voter;
 
 use super::roster::Roster;
 use crate::{
@@ -52,9 +52,6 @@ pub(super) fn awaits_board(base: &Base, roster: &Roster, voter: &Voter) -> bool 
 pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<String> {
     let Base { ctx, chain, .. } = base;
     let unresolved = unresolved(base, roster, voter, top, Slot(0), false);
-    if unresolved.is_none() && ctx.needs_rules_for_tail(chain) {
-        return Some(Objection::NeedsRules.awaited().into());
-    }
     // Holders that came back on old disks look able to speak, so only time shows that they cannot serve it.
     if is_held(base, roster) || (unresolved.is_none() && ctx.since(chain.progress_at) <= 3 * BEHIND) {
         return unresolved.map(|why| why.to_string());

@@ -1,7 +1,7 @@
 //! What a gateway tells its operator.
 
 use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
-use tidewater_safety::Voter;
+use tidewater_safety::{Objection, Voter};
 
 use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR};
 use crate::{
@@ -96,8 +96,11 @@ impl Gateway {
                 Remedy::SignOff(top),
             ));
         };
-        let words = impasse::find(base, &self.roster, voter, top)?;
         let unresolved = impasse::unresolved(base, &self.roster, voter, top, Slot(0), false);
+        if unresolved.is_none() && base.ctx.needs_rules_for_tail(&base.chain) {
+            return Some((Objection::NeedsRules.awaited().into(), Remedy::Adoption));
+        }
+        let words = impasse::find(base, &self.roster, voter, top)?;
         Some((words, unresolved.map_or(Remedy::SignOff(base.chain.running()), Remedy::from)))
     }
 
@@ -142,7 +145,8 @@ impl Gateway {
         let (waiting_for, remedy) = self.wait(base, status, stopped).unzip();
         status.waiting_for = waiting_for;
         let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
-        status.attendance = self.attendance(base, waits.then_some(status.highest_wish));
+        let misses_gateways = waits && remedy != Some(Remedy::Adoption);
+        status.attendance = self.attendance(base, misses_gateways.then_some(status.highest_wish));
         status.attendance.remedy = remedy.unwrap_or_default();
         let can_do_without = |slot: Slot| {
             let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {

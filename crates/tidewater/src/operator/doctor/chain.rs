@@ -138,6 +138,10 @@ fn step_while_waiting(remedy: Option<Remedy>, dry_run: &dyn Fn(Slot) -> String) 
         Some(Remedy::Clock) => "Wait, and keep this gateway running.".into(),
         Some(Remedy::Ledger) => "Keep this gateway running, and see that it reaches the ledger.".into(),
         Some(Remedy::Upgrade) => "Restart this gateway on a release that has those rules.".into(),
+        Some(Remedy::Adoption) => {
+            "Have a quorum run `tidewater rules adopt --version 6`, and wait for that to begin. That loses nothing."
+                .into()
+        }
         Some(Remedy::Gateways) | None => bring_back.into(),
     }
 }
@@ -184,7 +188,7 @@ mod tests {
     fn a_sign_off_is_named_only_where_it_would_help() {
         let step = |remedy| step_while_waiting(Some(remedy), &|slot| format!("sign-off {slot}"));
         assert!(step(Remedy::SignOff(Slot(13))).ends_with("sign-off 13."));
-        for remedy in [Remedy::Gateways, Remedy::Clock, Remedy::Ledger, Remedy::Upgrade] {
+        for remedy in [Remedy::Gateways, Remedy::Clock, Remedy::Ledger, Remedy::Upgrade, Remedy::Adoption] {
             assert!(!step(remedy).contains("sign-off"));
         }
     }
