@@ -13,6 +13,8 @@ const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
 const MAX_EASING: Span = Span::from_ms(28);
 /// Within this round trip, a further leg costs less than the messages that would save it.
 const NEARBY: Span = Span::from_ms(3);
+/// The fixed timers allow for round trips up to this.
+const FAR: Span = Span::from_ms(600);
 /// In a set up to this size, the gateways' pieces and their copies are few.
 pub(crate) const FEW_GATEWAYS: usize = 16;
 /// In a larger one than this, they are most of what those on duty get, even with no loss.
@@ -65,6 +67,11 @@ impl Distance {
     fn easing(self) -> Span {
         let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
         if self.has_many_gateways { MAX_EASING.min(excess / 3) } else { Span::ZERO }
+    }
+
+    /// How much longer each round trip takes than the fixed timers allow for.
+    pub fn excess(self) -> Span {
+        self.round_trip.saturating_sub(FAR)
     }
 
     /// Whether the leader had better carry all pieces and collect all receipts.

@@ -28,6 +28,8 @@ pub const RESUME_WITHIN: u64 = 10 * SECOND;
 /// And everything must have been answered, spread and settled within this much more.
 const SETTLE_WITHIN: u64 = 30 * SECOND;
 pub const ROUND: u64 = SECOND / 4;
+/// Hosts are told of a delay from this one on. Below it they go by their default.
+const FAR_US: u64 = 400_000;
 const SMALL_MTU_BYTES: usize = 1_000;
 
 /// What the chains of earlier versions have in their genesis. It must have no effect.
@@ -318,6 +320,10 @@ impl<'a> World<'a> {
             process.relay.set_alive(&process.machine.alive(now));
             if self.plan.is_nearby {
                 process.machine.handle(now, Input::Distance(tidewater_protocol::Span::ZERO));
+            } else if self.plan.delay_us >= FAR_US {
+                process
+                    .machine
+                    .handle(now, Input::Distance(tidewater_protocol::Span::from_micros(2 * self.plan.delay_us)));
             }
         }
         for output in process.machine.poll(now) {

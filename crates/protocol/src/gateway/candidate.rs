@@ -277,7 +277,9 @@ impl Candidate {
                     if let Some(missing) = chain.missing(&tip.hash) {
                         repair.want(ctx, missing, holders.chain(alive), Span::ZERO);
                     }
-                    if ctx.since(*self.wanted.entry(tip.hash).or_insert(ctx.now)) < FETCH_WAIT {
+                    if ctx.since(*self.wanted.entry(tip.hash).or_insert(ctx.now))
+                        < FETCH_WAIT + 2 * ctx.distance.excess()
+                    {
                         return None;
                     }
                     "its fragments have not arrived"

@@ -29,6 +29,8 @@ const FIRST_WORD_LEGS: u64 = 4;
 const FIRST_WORD_MARGIN: Span = Span::from_ms(50);
 /// What a leader that is heard gets on top, to open its slot, save something, order a gateway's transactions or close.
 const GRACE: Span = Span::from_ms(600);
+/// A takeover takes up to this many round trips, if its leader and its witnesses must fetch a tail.
+const TAKEOVER_TRIPS: u64 = 8;
 /// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
 const MAX_BACKOFF: u32 = 4;
 /// Takeovers that have saved nothing for this long put the lines in doubt. On a flooded line their leaders are not even heard.
@@ -98,7 +100,7 @@ pub(super) struct Detector {
     /// The last sign of life from whoever must extend the log next.
     alive_at: Moment,
     silences: Silences,
-    /// How long one large message can hold signs of life up on a narrow line.
+    /// How long signs of life can be held up: by one large message on a narrow line, or by a handoff on very long links.
     crossing: Span,
     backoff: u32,
     /// It has sealed for a takeover since the last clean handoff.
@@ -135,7 +137,7 @@ impl Detector {
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
         }
         self.inclusion.observe(ctx, chain.best().header.ledger_height);
-        self.crossing = ctx.line.crossing();
+        self.crossing = ctx.line.crossing() + 3 * ctx.distance.excess();
         self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > DOUBT_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
         let alive_at = if chain.best().header.closing {
@@ -172,7 +174,7 @@ impl Detector {
     }
 
     fn stall_limit(&self, ctx: &Context) -> Span {
-        self.patience().max(2 * ctx.line.slack()) + GRACE
+        self.patience().max(2 * ctx.line.slack()) + GRACE + TAKEOVER_TRIPS * ctx.distance.excess()
     }
 
     fn silent_at(&self) -> Moment {

@@ -18,7 +18,7 @@ use crate::{
 pub(super) const PRESENCE_EVERY: Span = Span::from_ms(1_050);
 /// A gateway counts as down after two presence messages in a row are missed.
 pub(super) const ALIVE_FOR: Span = Span::from_ms(2_400);
-/// No gateway is waited for longer than this on account of its distance.
+/// No gateway is waited for longer than this on account of its distance, unless most links are as long.
 const MAX_LAG_MS: u64 = 300;
 
 struct Peer {
@@ -103,7 +103,8 @@ impl Roster {
         // The wait is a guess from its own time, so it must not raise that time.
         let as_of_now = |said_ms: u64| said_ms + waited_ms.min(own_ms.saturating_sub(said_ms));
         let [unix_ms, chain_ms] = [presence.unix_ms, presence.chain_ms].map(as_of_now);
-        let (clocks, lag) = (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS);
+        let (clocks, lag) =
+            (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS + 2 * ctx.distance.excess());
         let heard_at = ctx.now.saturating_sub(waited_ms * MS);
         self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, restarted: false });
         news

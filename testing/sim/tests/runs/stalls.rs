@@ -43,3 +43,13 @@ fn a_leader_that_waits_for_a_quorum_signs_no_more_the_longer_it_waits() {
 fn a_slot_that_opens_long_after_its_time_lasts_until_the_backlog_is_ordered() {
     each_seed(1, |_| Plan::of(913_000_049, tidewater_sim::Mix::Crashes));
 }
+
+/// Every takeover used to be given up before its first fragment could be saved. Handoffs are still slow, which the run reports.
+#[test]
+fn the_chain_saves_on_links_with_a_delay_of_one_second() {
+    for seed in 0..2 {
+        let plan = Plan { delay_us: 1_000_000, zones: 8, heal_ms: 40_000, bursts_per_s: 1, ..Plan::calm(seed, 8) };
+        let outcomes = [tidewater_sim::run(&Plan { version: tidewater_rules::LATEST_RULES, ..plan }, false)];
+        assert!(count(&outcomes, "transactions settled") >= 100, "{outcomes:?}");
+    }
+}
