@@ -26,6 +26,7 @@ The last rests on one observation: a forgotten wish can mislead only a gateway t
 | With no answer from the asker, it says that it is unsure, and does not stay silent | A gateway with its record needs the answer after a power cut of all, and only the asker knows whether it has one. |
 | Both marks are in the nonce | 0.4.0 would ignore a new kind of question, and an emptied gateway needs its answers during an upgrade. |
 | The generation's number is twice the end of the published schedule, and [odd after a sign-off](bugs/generation-goes-back-after-a-sign-off.md) | It tells later runs how far the doubt reaches, and is on disk before the record begins. A new field in `notes` would have barred going back. |
+| It keeps each answer in `notes`, under a marked id | At first they were only in memory. The tester `b-core`, a model, showed a third new disk waiting 341 s beside seven voters after a power cut (`emptied-gateway-waits-minutes-beside-seven-voters`). |
 | It asks again any voter that has not answered | Otherwise two lost questions could keep a later emptied gateway waiting for minutes. |
 
 It needs one assumption that the patch did not: no datagram of a gateway's lost run reaches a peer after the question of its next run. The network would have to hold one for longer than it takes to replace a disk and start a process.

@@ -57,7 +57,7 @@ pub enum Record {
 pub struct Notes {
     /// The highest [`crate::Board::ordered_below`] that it has read.
     pub ordered_below: Slot,
-    /// For each peer, a slot that it has wished for in its latest run.
+    /// For each peer, a slot that it has wished for in its latest run. Under the id with its top bit set, its answer to this record.
     pub wishes: BTreeMap<GatewayId, Slot>,
     /// Those of its peers, and that of this folder.
     pub generations: Generations,

@@ -4,6 +4,9 @@ use tidewater_rules::{GatewayId, Generation, Notes, PublicKey, Slot};
 
 use crate::{Core, Effect, Statement, Unsynced};
 
+/// Marks the entries of [`Notes::wishes`] that hold a peer's answer. Release 0.4.0 drops those, and could not read a new field.
+const ANSWER: GatewayId = 1 << 31;
+
 impl Core {
     pub fn recall_notes(&mut self, notes: Notes) {
         self.notes = notes;
@@ -39,8 +42,19 @@ impl Core {
     pub fn note_generation(&mut self, generation: Generation) {
         if self.generation(&generation.key).is_none_or(|noted| noted.number < generation.number) {
             self.notes.generations.insert(generation.key, generation);
+            self.notes.wishes.retain(|id, _| id & ANSWER == 0 || generation.key != self.key.public());
         }
         self.notes.generations.retain(|key, _| *key == self.key.public() || self.schedule.id_of(key).is_some());
+        self.tell(Effect::Keep(self.notes.clone()));
+    }
+
+    /// What a peer has answered since the last record was lost. A new record drops it.
+    pub fn noted_answer(&self, peer: GatewayId) -> Option<Slot> {
+        self.notes.wishes.get(&(peer | ANSWER)).copied()
+    }
+
+    pub fn note_answer(&mut self, peer: GatewayId, slot: Slot) {
+        self.notes.wishes.insert(peer | ANSWER, slot);
         self.tell(Effect::Keep(self.notes.clone()));
     }
 
@@ -55,7 +69,7 @@ impl Core {
         let noted = self.noted_wish(peer);
         if slot > noted && slot >= first && (noted < first || slot.since(first) > 2 * noted.since(first)) {
             self.notes.wishes.insert(peer, slot);
-            self.notes.wishes.retain(|id, _| self.schedule.key(*id).is_ok());
+            self.notes.wishes.retain(|id, _| self.schedule.key(id & !ANSWER).is_ok());
             self.tell(Effect::Keep(self.notes.clone()));
         }
     }

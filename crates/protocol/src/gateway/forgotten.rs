@@ -54,18 +54,23 @@ impl PeerAnswers {
         }
     }
 
-    /// Asks a voting peer that has missed the question, which could otherwise wait for minutes if it lost its own disk.
-    pub fn ask_if_unanswered(&self, ctx: &mut Context, peer: GatewayId, running: Slot) {
-        if running + 1 < forgotten_below(ctx) && Some(peer) != ctx.me && !self.highest.contains_key(&peer) {
-            ctx.send([peer], Delivery::Gossip, Message::Restarted { nonce: self.nonce });
+    /// Puts a voting peer's answer on disk, or asks for it again. Without it, that peer could wait for minutes if it lost its own disk.
+    pub fn keep_or_ask(&self, ctx: &mut Context, peer: GatewayId, running: Slot) {
+        if running + 1 < forgotten_below(ctx) && Some(peer) != ctx.me && ctx.noted_answer(peer).is_none() {
+            match self.highest.get(&peer) {
+                Some(slot) => ctx.note_answer(peer, *slot),
+                None => ctx.send([peer], Delivery::Gossip, Message::Restarted { nonce: self.nonce }),
+            }
         }
     }
 
-    /// The nonce and the slot of its answer, if it knows of wishes up to `wished` and may have forgotten some below `forgotten_below`.
-    pub fn answer(&self, to: GatewayId, nonce: u64, wished: Slot, forgotten_below: Slot) -> (u64, Slot) {
-        match self.highest.get(&to) {
-            _ if wished >= forgotten_below.saturating_sub(1) => (nonce, wished),
-            Some(voted) => (nonce, wished.max(*voted)),
+    /// The nonce and the slot of its answer, if it knows of wishes up to `wished`. While it `is_idle`, it has yet to begin a record,
+    /// so its notes are those of a lost one.
+    pub fn answer(&self, ctx: &Context, to: GatewayId, nonce: u64, wished: Slot, is_idle: bool) -> (u64, Slot) {
+        let noted = ctx.noted_answer(to).filter(|_| !is_idle);
+        match noted.or(self.highest.get(&to).copied()) {
+            _ if !is_idle && wished >= forgotten_below(ctx).saturating_sub(1) => (nonce, wished),
+            Some(voted) => (nonce, wished.max(voted)),
             None if nonce >> RANDOM_BITS == MARK => (unsure(nonce), wished),
             None => (nonce, wished),
         }

@@ -162,7 +162,7 @@ impl Gateway {
             Message::Echo { sent_us } => self.strain.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {
                 if self.voter().is_some() {
-                    self.peer_answers.ask_if_unanswered(ctx, from, chain.running());
+                    self.peer_answers.keep_or_ask(ctx, from, chain.running());
                 }
                 let news = self.roster.hear(ctx, from, presence);
                 ctx.note_wish(from, presence.arms_from, presence.wish.min(chain.running() + 1));
@@ -246,8 +246,7 @@ impl Gateway {
         if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
             let is_idle = matches!(&self.standing, Standing::Rejoining { rejoin, signed_off_below, .. }
                 if rejoin.idle_horizon().is_some() && *signed_off_below <= chain.running());
-            let forgotten_below = if is_idle { Slot::MAX } else { super::forgotten::forgotten_below(ctx) };
-            let (nonce, wished) = self.peer_answers.answer(to, nonce, wished, forgotten_below);
+            let (nonce, wished) = self.peer_answers.answer(ctx, to, nonce, wished, is_idle);
             let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
             let generation = ctx.schedule.member(to).and_then(|asker| ctx.generation(&asker.key));
             ctx.send(

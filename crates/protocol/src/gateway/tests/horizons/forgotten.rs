@@ -200,3 +200,18 @@ fn an_emptied_gateway_asks_a_peer_that_was_away_once_it_hears_it() {
     eight.get(FORGETFUL).hear(VICTIM, Message::Presence(Presence::default()));
     assert!(!eight.get(FORGETFUL).sent().any(|sent| matches!(sent, Message::Restarted { .. })));
 }
+
+#[test]
+fn a_peers_answer_outlasts_a_restart_but_not_the_record() {
+    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    eight.empty(FORGETFUL, NOBODY);
+    eight.get(FORGETFUL).hear(VICTIM, Message::Presence(Presence::default()));
+    let Rig { gateway, base, .. } = eight.get(FORGETFUL);
+    gateway.start_anew(&mut base.ctx);
+    assert_eq!(eight.answer(FORGETFUL, VICTIM), Some(Slot(0)));
+
+    let ctx = &mut eight.get(FORGETFUL).base.ctx;
+    let next = Generation::sign(ctx.schedule.chain(), &key(FORGETFUL), ctx.own_generation() + 2);
+    ctx.note_generation(next);
+    assert_eq!(eight.answer(FORGETFUL, VICTIM), None);
+}
