@@ -1,6 +1,6 @@
 # Four liars that are no witnesses can hide a slot
 
-This cannot be mended while a bare quorum keeps the chain going. Giving that up would not raise the number of liars that the chain bears. No other rule was built.
+This cannot be mended while a bare quorum keeps the chain going without the ledger. That is the project's own promise and no need of the design, so the bug is open, with [a fix left to try](#left-to-try). No other rule was built.
 `liars_that_are_no_witnesses_hide_no_slot` gives the shipped opening rule such seals, and is expected to fail.
 
 ## The two promises
@@ -20,7 +20,7 @@ Split the set into A and B with 30 gateways each, and X with four. Take a slot s
 
 A cannot tell run 3 from run 1, so F is saved. B and the ledger cannot tell it from run 2, so another entry settles in F's place. F's leader and all its witnesses are honest. So one of the promises fails.
 
-With any quorum Q in place of 34, the same runs need 2Q − 64 liars. So a larger quorum moves the bound, and only waiting for the slot's own witnesses removes it.
+With any quorum Q in place of 34, the same runs need 2Q − 64 liars. So on these assumptions a larger quorum moves the bound, and only waiting for the slot's own witnesses removes it.
 
 ## What giving up "live" would buy
 
@@ -34,4 +34,10 @@ These figures are for witnesses drawn at random.
 Neither rule protects a promise from an adversary with four gateways. Three lying witnesses of a slot [can lose one](../testing/sim/tests/takeover/bounds.rs), and the schedule is public five minutes ahead.
 With one liar in each of four zones, the shipped draw gave them three seats in 823 of 64,000 slots, or once in 2.6 minutes. That attack must cut off the leader and four holders, where this one must cut off 30 gateways.
 
-So both rules would turn ordinary crashes into sign-offs, which can lose entries themselves, and leave the chain as exposed to four liars as it is. The four are slashed once the slot's opening is shown, and their stakes [pay the victims](../docs/reference/ledger.md#charges).
+So both rules would turn ordinary crashes into sign-offs, which can lose entries themselves, and four liars could still lose a promise, though only in some slots. The four are slashed once the slot's opening is shown, and their stakes [pay the victims](../docs/reference/ledger.md#charges).
+
+## Left to try
+
+The tester `b-core`, a model, tried to refute this. It found no way round the three runs, but a cheaper thing to give up. A slot with under 48 arming votes would save nothing until the ledger has its opening, and a skip on under 48 seals would consult the ledger.
+One side of a split then needs 48 gateways and the other 34, which takes 18 liars. The chain would pause only while over 16 gateways and the ledger are out at once, and no crash would become a sign-off.
+It needs a new kind of ledger entry and new rules for openings.

@@ -1,6 +1,6 @@
 # A thief with a node's key
 
-A thief can sign a lie, have the stake slashed, and collect up to half of it: a twentieth as the reporter, and 45% as the victim. Promise 3 forces the slashing, and forces a profit. No rule was changed.
+A thief can sign a lie, have the stake slashed, and collect up to half of it: a twentieth as the reporter, and 45% as the victim. Promise 3 forces a slashing and some profit, though neither amount. No rule was changed.
 `a_thief_with_a_nodes_key_gains_nothing` is expected to fail.
 
 Assume that the thief has whatever the node uses to sign, that the ledger sees only signed data and when it arrives, and that anybody can make an account.
@@ -30,5 +30,7 @@ Again every honest node and the ledger see the same. So the thief gets exactly w
 | A lower cap on payments for promises that were only signed | The cap, unless it also makes a saved promise lose | One equivocation can have 80,000 real victims of that kind, who already share the pool. |
 | Pay only claims that another gateway signs | 50%, but it must wait for the key's turn to lead, about two minutes | Victims whose gateway is the liar would get nothing. |
 | Pay only after a delay in which the owner can object | None | Every liar would object. |
+| Slash a fixed penalty plus the claims | 50% | The thief makes up claims until the pool is empty, and a real liar is deterred less. |
+| Keys that the node erases period by period | 50% | It must wait for a slot in which it can lie, but every slot has arming votes. |
 
-None of them spares the operator anything: the whole stake goes in each.
+The tester `b-core`, a model, tried to refute both arguments. It found no way round them, and added the last two rows.

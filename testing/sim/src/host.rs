@@ -52,8 +52,10 @@ pub struct Host {
     /// The first slot that nobody had wished for when it last came back, and when it last did so without its votes.
     pub restarted_below: Slot,
     pub forgot_below: Slot,
-    /// Its disk was rolled back or lacks its lies, this run has told its peers that it has no record, and it has yet to rejoin.
+    /// Its disk was rolled back, this run has told its peers that it has no record, and it has yet to rejoin.
     has_found_old_disk: bool,
+    /// The last life in which it said so as a liar.
+    life_without_record: u32,
     /// What it has signed in all its lives.
     pub statements: Statements,
     /// The messages that it has got, if it is being taped.
@@ -88,6 +90,7 @@ impl Host {
             restarted_below: Slot(0),
             forgot_below: Slot(0),
             has_found_old_disk: false,
+            life_without_record: 0,
             statements,
             tape,
             lied,
@@ -135,10 +138,15 @@ impl Host {
     }
 
     /// Only a gateway that has rejoined sends presences, and `forgot_below` then says what it has lost.
-    pub fn note_record(&mut self, sent: &Message) {
+    pub fn note_record(&mut self, sent: &Message, highest_wish: Slot) {
+        // A liar's disk lacks the votes that it made up, so it can lose its record too. It still owes its word on later slots.
+        let has_none = matches!(sent, Message::Starting(start) if start.forgotten.is_some());
+        if has_none && self.lied && std::mem::replace(&mut self.life_without_record, self.life) != self.life {
+            self.forgot_below = self.forgot_below.max(highest_wish.saturating_add(1));
+        }
         self.has_found_old_disk = match sent {
             Message::Starting(start) => {
-                start.forgotten.is_some() && (self.lied || self.troubles.iter().any(|(did, _)| did.is_old_disk()))
+                start.forgotten.is_some() && self.troubles.iter().any(|(did, _)| did.is_old_disk())
             }
             Message::Presence(_) => false,
             _ => return,

@@ -389,7 +389,7 @@ impl<'a> World<'a> {
         match output {
             Output::Send { to, delivery, message } => {
                 self.oracle.sent(&self.ledger.schedule, self.time, &message);
-                host.note_record(&message);
+                host.note_record(&message, self.oracle.handoffs.highest_wish);
                 if let Some(offence) = (!host.lied).then(|| host.statements.add(&message)).flatten() {
                     self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
                 }

@@ -390,6 +390,6 @@ fn a_thief_with_a_nodes_key_gains_nothing() {
     lie.world.run(3);
     lie.claim(&lie.claims(false));
     lie.world.run(4);
-    let collected = [lie.world.state.balance(&public(THIEF)), lie.paid_to(0)];
-    assert!(collected == [0, 0], "the thief has collected {collected:?}");
+    assert_eq!(lie.world.entry(lie.liar).unwrap().stake, 0);
+    assert!(lie.paid_to(0) == 0, "the thief has collected {}", lie.paid_to(0));
 }

@@ -41,7 +41,7 @@ fn a_saved_fragment_outlasts_two_holders_that_lie_or_are_on_old_snapshots_and_no
     }
 }
 
-/// Expected to fail. Half of the other gateways arm the slot and save a fragment, and the other half hears nothing of it.
+/// Expected to fail. The first 34 gateways may have armed the slot. The rest say truly that they did not, and the liars falsely.
 #[test]
 #[should_panic(expected = "four liars have hidden the slot")]
 fn liars_that_are_no_witnesses_hide_no_slot() {
