@@ -6,7 +6,7 @@
 
 **Cause.** An attempt gets 2.6 s at most, and needs four legs.
 
-**Fix.** The timers of a handoff grow with the part of the measured round trip that is over 600 ms. That measure is the least of 30 s, so it rises late and falls at once.
+**Fix.** The timers of a handoff grow with the part of the measured round trip that is over 600 ms. That measure is the least of 30 s, so it rises late and falls at once (`7e152085`).
 
 **What is left.** Saving resumed 38 s after the delay began, and handoffs still often fail. In four simulated runs each, the longest pause was 0.8 s at 400 ms each way, 6.8 s at 600 ms, 11.2 s at 1 s and 20.8 s at 1.5 s.
 

@@ -191,3 +191,16 @@ fn two_answers_beyond_belief_keep_an_emptied_gateway_of_eight_out_only_for_the_s
     let horizon = |running| rejoin.horizon_without_record(ctx, &rig.gateway.roster, Slot(running));
     assert_eq!([1, 98, 99].map(horizon), [None, None, Some(Slot(99))]);
 }
+
+/// Expected to fail. It is the price of bearing a third false answer.
+#[test]
+#[should_panic(expected = "answers beyond belief keep it out")]
+fn answers_beyond_belief_keep_no_emptied_gateway_out() {
+    let (mut rig, cast) = restarted(None);
+    for id in [&cast.unaware[..], &cast.holders, &cast.liars, &[rig.leader]].concat() {
+        rig.hear_answer(id, Slot(if cast.liars.contains(&id) { 149 } else { 1 }), None);
+    }
+    let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { panic!("it votes") };
+    let horizon = rejoin.horizon_without_record(&rig.base.ctx, &rig.gateway.roster, Slot(1));
+    assert_eq!(horizon, Some(Slot(1)), "answers beyond belief keep it out");
+}
