@@ -10,6 +10,9 @@
 
 The test still failed with that, when the small zones died just before the order. The old key then went as any leaver does, since the leavers' trial counted the dead until they had missed a turn. From version 6, that trial too counts only those that have signed since the order.
 
+The tester `ledger`, a model, then stopped the old key's node first (`replacing-a-stopped-nodes-key-leaves-no-slot-that-can-run`). A dead member was dropped with no trial at all, though it counts towards its zone's seats.
+From version 6 it stays if its going would halve the slots that run, to under a sixth.
+
 **Cost.** In such a set the old key stays until its successor's node runs.
 
-**Test.** `a_replaced_key_waits_for_its_successor_if_the_rest_could_run_no_slot`.
+**Test.** `a_replaced_key_waits_for_its_successor_if_the_rest_could_run_no_slot` and `a_stopped_leaver_keeps_its_seat_…`.

@@ -13,7 +13,7 @@ use crate::{
 
 /// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
 const RUNNABLE_SHARE: usize = 3;
-/// The first version of the rules whose trial counts only those that have signed since the changes were asked for.
+/// The first version of the rules that tries the dropping of dead members too, and counts only those that have signed since an order.
 const DATED_TRIAL_RULES: u32 = 6;
 
 /// A possible next set.
@@ -119,11 +119,23 @@ impl<'a> Set<'a> {
         self.members.iter().filter(is_live).map(|gateway| gateway.member.id).filter(|id| !self.doubt.covers(*id))
     }
 
-    fn least_useful(&self, joiner: Option<&Gateway>) -> Option<usize> {
+    fn least_useful(&self, joiner: Option<&'a Gateway>) -> Option<usize> {
         let with = |standing| {
-            self.first_to_go(|gateway| self.lagging.treats_as(gateway) == standing && !gateway.is_live(), joiner)
+            let is_useless = |gateway: &Gateway| self.lagging.treats_as(gateway) == standing && !gateway.is_live();
+            self.first_to_go(|gateway| is_useless(gateway) && !self.needs_seat_of(gateway, joiner), joiner)
         };
         [Standing::Slashed, Standing::Absent, Standing::Leaving].into_iter().find_map(with)
+    }
+
+    /// A zone's size decides its seats in each slot, so even a dead member can be what gives the live ones enough of them.
+    fn needs_seat_of(&self, dead: &Gateway, joiner: Option<&'a Gateway>) -> bool {
+        self.rules >= DATED_TRIAL_RULES && {
+            let mut changed = self.clone();
+            changed.change(self.seat_of(dead.member.id), joiner);
+            let up = changed.known_up();
+            let (before, after) = (self.trial(), changed.trial().runs(|id| up.contains(&id)));
+            2 * after < before.runs(|id| up.contains(&id)).min(before.slots() / RUNNABLE_SHARE)
+        }
     }
 
     fn first_to_go(&self, may_go: impl Fn(&Gateway) -> bool, joiner: Option<&Gateway>) -> Option<usize> {
@@ -175,11 +187,14 @@ impl<'a> Set<'a> {
         Trial::of(self.rules, zones::balanced(self.rules, self.in_order()))
     }
 
-    fn runs_often(&self) -> bool {
+    fn known_up(&self) -> BTreeSet<GatewayId> {
         // Those that died just before the order still count as live.
         let since = self.asked_at.filter(|_| self.rules >= DATED_TRIAL_RULES);
-        let is_up = |id: &GatewayId| since.is_none_or(|since| self.doubt.has_signed_after(*id, since));
-        let (live, trial) = (BTreeSet::from_iter(self.live().filter(is_up)), self.trial());
-        RUNNABLE_SHARE * trial.runs(|id| live.contains(&id)) >= trial.slots()
+        self.live().filter(|id| since.is_none_or(|since| self.doubt.has_signed_after(*id, since))).collect()
+    }
+
+    fn runs_often(&self) -> bool {
+        let (up, trial) = (self.known_up(), self.trial());
+        RUNNABLE_SHARE * trial.runs(|id| up.contains(&id)) >= trial.slots()
     }
 }

@@ -5,6 +5,7 @@ import type { Exchange } from "./exchange.js";
 import { undo } from "./journal.js";
 
 const MAX_ADMITTED = 50_000;
+const MAX_EXECUTED = 250_000;
 /** How many commands and changed rows one batch may rehearse, since a gateway waits only 250 ms for its verdicts. */
 const MAX_STEPS = 20_000;
 
@@ -21,12 +22,17 @@ type Step = Omit<Shown, "payload"> & { command: Command | undefined };
 export class Judge {
   /** What it has admitted and the exchange has not run, by id and oldest first. */
   readonly #admitted = new Map<string | undefined, Step>();
+  /** What it has run lately, and before that. A repeat of one of these will not run again. */
+  #executed: [Set<string>, Set<string>] = [new Set(), new Set()];
   #stepsLeft = 0;
 
   constructor(private readonly exchange: Exchange) {}
 
   noteExecuted(entries: { id: string }[]) {
-    if (this.#admitted.size > 0) for (const { id } of entries) this.#admitted.delete(id);
+    for (const { id } of entries) {
+      this.#admitted.delete(id);
+      if (this.#executed[0].add(id).size >= MAX_EXECUTED) this.#executed = [new Set(), this.#executed[0]];
+    }
   }
 
   verdicts(transactions: Shown[]): (true | string)[] {
@@ -34,7 +40,7 @@ export class Judge {
     const verdicts = transactions.map(({ id, sender, after, payload }) => {
       const step = { id, sender, after, command: parseCommand(Buffer.from(payload, "hex")) };
       const objection = this.#objection(step);
-      if (!objection) this.#admitted.set(id, step);
+      if (!objection && !this.#executed.some((ids) => ids.has(id))) this.#admitted.set(id, step);
       return objection ?? true;
     });
     for (const id of this.#admitted.keys()) {

@@ -120,6 +120,8 @@ test("admission takes what a predecessor will fund, and leaves the state as it w
   bench.fragment(2, issue, pay(600));
   judge.noteExecuted([{ id: hash(4) }, { id: hash(5) }]);
   assert.deepEqual(judge.verdicts([shown(11, 5, pay(301))]), ["too little USD"], "nothing counts twice");
+  const repeat = [shown(4, undefined, issue), shown(12, 4, pay(301))];
+  assert.deepEqual(judge.verdicts(repeat), [true, "too little USD"], "nor does a repeat");
 });
 
 test("through rewinds and restarts, random traffic gives the state of a plain run, and creates no money", () => {

@@ -119,6 +119,23 @@ fn a_replaced_key_waits_for_its_successor_if_the_rest_could_run_no_slot() {
     }
 }
 
+#[test]
+fn a_stopped_leaver_keeps_its_seat_if_the_rest_could_run_no_slot_without_that() {
+    let mut world = founded(LATEST_RULES, &[8, 5, 3, 3]);
+    world.run(TWO_EPOCHS);
+    world.down.insert(3);
+    world.run_until(|world| world.entry(3).unwrap().missed_turns > 0);
+    world.down.extend(13..19);
+    world.order(3, Action::Leave).unwrap();
+    for _ in 0..2 * TWO_EPOCHS {
+        world.run(1);
+        assert!(share_that_runs(&world) > 0.0, "{:?}", newest_set(&world));
+    }
+    world.down.retain(|id| *id == 3);
+    world.run(2 * TWO_EPOCHS);
+    assert!(!newest_set(&world).contains(&3));
+}
+
 /// Every batch then follows a wait, so the ledger is in doubt about everybody at each block.
 #[test]
 fn a_replaced_key_goes_while_batches_come_seldom() {

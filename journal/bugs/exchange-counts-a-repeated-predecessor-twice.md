@@ -1,0 +1,11 @@
+# The exchange's admission counts a repeated predecessor twice
+
+**Found by** the tester `order`, a model, in our fix `bb9cb7c9`, with the case of this name.
+
+**How it showed.** After a transaction that had run was sent again, its successor was refused though it was funded, or admitted though it was not.
+
+**Cause.** The repeat was noted as admitted and yet to run, so it was rehearsed on a state that already had it.
+
+**Fix.** Admission remembers the last 250,000 to 500,000 ids that have run since its start, and notes no repeat of those.
+
+**Test.** The last lines of "admission takes what a predecessor will fund".
