@@ -30,7 +30,7 @@ We ran the suites on an overloaded machine, and with pauses of up to 600 ms.
 | --- | --- | --- |
 | An election on slow disks | That the new leader is ready at some moment. With syncs of 1.2 s a block took about 5 s, and it is overdue at 5.3 s. The leader was ready in 1 or 2 of 45 samples. | It waits for a block of that leader (`75537b65`). |
 | A piece on hung disks | That the leader outlasts the disks' return. Only it has the posting. A forced election gave the state that the failure had shown. | It posts again to another leader, as gateways do. It never uploads again (`75537b65`). |
-| Four tests of operators' commands | That the ledger answers within 10 s. Two logs had late blocks and one a stalled disk. The fourth was not kept. | They wait for a block first, and at most twelve cluster tests run at once (`7d89059c`). A later stall of 10 s would still fail them. |
+| Four tests of operators' commands | That the ledger answers within 10 s. Two logs had late blocks and one a stalled disk. The fourth was not kept. | They wait for a block first, and at most twelve cluster tests run at once (`7d89059c`). A later stall of 10 s [failed them too](bugs/a-stalled-ledger-fails-tests-of-commands.md). |
 | Witnesses that die or pause | That a slot which has just begun outlasts the signals. This is the likely cause; it was not reproduced. | They check that it did, or else take another slot (`7d89059c`, `7cc0aca9`). |
 | A send to six gateways | That each offer arrives before the last is answered | It waits for the count (`7cc0aca9`). |
 

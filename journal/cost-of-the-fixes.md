@@ -31,6 +31,7 @@ a copy of each batch (`42358065`), and an index of what waits (`93fbf992`).
 ## Changed tests
 
 Six testers and a reader, all models, each read changes that they had not written. They found these less strict. The other changes that they read were as strict or stricter.
+The table is as it stood then. [A later reading](loosened-checks.md) took up each row that was left, but for the flood's.
 
 | Change | Since then |
 | --- | --- |

@@ -35,3 +35,15 @@ On `8dc7ebaf` each target then ran for three minutes, from the corpus of an earl
 | `gateway`, `inbox`, `store` | 2,900 to 11,300 |
 
 The last row is too few to show much.
+
+## A longer run after 0.4.0
+
+`fb40b73b` gives `inbox` the new votes and consents. With that target and the product of `2b24cc99`, the three ran from empty corpora, each on a core that other work shared. They found nothing.
+
+| Target | Minutes, and of those on the core | Inputs | Edges reached |
+| --- | --- | --: | --: |
+| `gateway` | 51, 33 | 200,000 | 24,343 |
+| `inbox` | 51, 33 | 88,000 | 9,396 |
+| `store` | 51, 36 | 1,360,000 | 3,272 |
+
+`store` had all but stopped reaching new code, and the other two had not.
