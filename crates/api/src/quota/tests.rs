@@ -85,14 +85,25 @@ async fn readers_that_wait_for_their_own_rate_hold_no_shared_place() {
     assert!(readers[0].ledger_turn(|| true).now_or_never().is_some());
 }
 
-#[test]
-fn hundreds_of_slow_subscribers_leave_room_for_a_page() {
+fn has_room_for_a_page_beside(slow_subscribers: u32) -> bool {
     let quotas = Quotas::new(Limits::default());
     let client = |number: u32| quotas.of(std::net::Ipv4Addr::from(0xc612_0000 + number).into());
     // Each holds two pages, as hex.
     let hold = |quota: Arc<Quota>| quota.lease_page(2 * quota.page_bytes(512 << 10));
-    let _held = Vec::from_iter((2..802).map(|page| hold(client(page / 2))));
-    assert!(client(0).expect_room(crate::reads::PAGE_ROOM_BYTES).is_ok());
+    let _held = Vec::from_iter((2..2 + 2 * slow_subscribers).map(|page| hold(client(page / 2))));
+    client(0).expect_room(crate::reads::PAGE_ROOM_BYTES).is_ok()
+}
+
+#[test]
+fn hundreds_of_slow_subscribers_leave_room_for_a_page() {
+    assert!(has_room_for_a_page_beside(400));
+}
+
+/// Expected to fail. Each holds its pages for as long as its line takes.
+#[test]
+#[should_panic = "they hold it all"]
+fn a_thousand_slow_subscribers_leave_room_for_a_page() {
+    assert!(has_room_for_a_page_beside(1_000), "they hold it all");
 }
 
 #[test]

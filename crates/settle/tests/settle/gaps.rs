@@ -1,5 +1,6 @@
 //! Following a ledger whose only archive has lost old files for good.
 
+use tempfile::TempDir;
 use tidewater_ledger::Location;
 
 use super::*;
@@ -17,21 +18,18 @@ async fn settle_in(cluster: &mut Cluster, slot: Slot) -> Segment {
     batch
 }
 
-/// One node is new, and the other has stopped before the blocks that are lost. Their peers give them the whole log.
-#[tokio::test(flavor = "multi_thread")]
-async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost() {
+async fn with_an_archive() -> (Cluster, TempDir) {
     let mut cluster = Cluster::plan(1, 120, |_| {});
     let archive = tempfile::tempdir().unwrap();
     std::fs::write(archive.path().join("tidewater-archive"), "").unwrap();
     let settings = &mut cluster.nodes[0].config.settings;
     settings.archives = vec![Location { folder: Some(archive.path().into()), ..Location::default() }];
     settings.keep_bytes = 0;
-    let mut cluster = cluster.started().await;
-    let returning = follower(&cluster, 21);
-    until(|| folder(&cluster, 21).join("ledger.state").exists()).await;
-    returning.stop().await;
+    (cluster.started().await, archive)
+}
 
-    let mut log = vec![settle_in(&mut cluster, Slot(5)).await];
+/// Loses all blocks so far.
+async fn lose_blocks(cluster: &mut Cluster, archive: &TempDir) {
     let lost = cluster.status(0).height + 1;
     // A start makes the blocks since the last snapshot anew, and each block takes two entries.
     let compacted = lost + cluster.nodes[0].config.settings.snapshot_entries;
@@ -42,6 +40,18 @@ async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost
         std::fs::remove_file(archive.path().join(cluster.genesis.chain().hash.to_string()).join(file)).unwrap();
     }
     cluster.start(0).await;
+}
+
+/// One node is new, and the other has stopped before the blocks that are lost. Their peers give them the whole log.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost() {
+    let (mut cluster, archive) = with_an_archive().await;
+    let returning = follower(&cluster, 21);
+    until(|| folder(&cluster, 21).join("ledger.state").exists()).await;
+    returning.stop().await;
+
+    let mut log = vec![settle_in(&mut cluster, Slot(5)).await];
+    lose_blocks(&mut cluster, &archive).await;
     for slot in [100, 110, 120] {
         log.push(settle_in(&mut cluster, Slot(slot)).await);
     }
@@ -55,4 +65,28 @@ async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost
             node.log.promise(index, Level::Settled).unwrap().verify(&cluster.chain.schedule).unwrap();
         }
     }
+}
+
+/// Expected to fail. It cannot check that the ledger continues its log, and no peer gives it the rest.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it needs an empty folder"]
+async fn a_node_whose_log_ends_in_the_lost_part_skips_ahead() {
+    let (mut cluster, archive) = with_an_archive().await;
+    settle_in(&mut cluster, Slot(5)).await;
+    let early = follower(&cluster, 20);
+    settles(&cluster, &early).await;
+    let (log, _writer) = (early.log.clone(), early.writer.clone());
+    early.stop().await;
+    settle_in(&mut cluster, Slot(6)).await;
+    lose_blocks(&mut cluster, &archive).await;
+    for slot in [80, 120] {
+        settle_in(&mut cluster, Slot(slot)).await;
+    }
+    let (hasty, dir) = (Settings { max_catch_up_slots: 50, ..Settings::default() }, folder(&cluster, 20));
+    let (sender, mut updates) = mpsc::channel(1);
+    let running = tokio::spawn(settler(&cluster, 20, &dir, hasty).run(log, sender));
+    let skips = async { while !matches!(updates.recv().await, Some(Update::StartFrom(_)) | None) {} };
+    let outcome = tokio::time::timeout(Duration::from_secs(25), skips).await;
+    running.abort();
+    outcome.expect("it needs an empty folder");
 }

@@ -24,7 +24,7 @@ pub struct Ledger {
     pub replicas: Vec<Option<Status>>,
     pub registry: Option<(Block, Vec<Gateway>)>,
     /// What the node has kept, with the ledger's newest epoch.
-    schedule: Schedule,
+    pub schedule: Schedule,
     adoption: Option<AdoptionStatus>,
     ownership: Option<Ownership>,
     /// Which folder it takes for the gateway's own.

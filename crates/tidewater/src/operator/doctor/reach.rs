@@ -168,4 +168,11 @@ mod tests {
         assert_eq!(verdict(false, false, Some(true)), Verdict::Note);
         assert_eq!([verdict(false, true, Some(true)), verdict(false, false, None)], [Verdict::Wrong; 2]);
     }
+
+    /// Expected to fail. The node's own calls open such a firewall to the gateways, and a call from its machine does not pass it.
+    #[test]
+    #[should_panic = "it is missed"]
+    fn an_outer_firewall_that_stops_only_new_callers_is_found() {
+        assert_ne!(judge_inbound("", String::new(), true, true, Some(true)).verdict, Verdict::Ok, "it is missed");
+    }
 }
