@@ -98,6 +98,7 @@ pub enum Request {
     Messages(u64),
     HiddenSlot(Slot),
     Ownership(GatewayId),
+    Room,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -129,6 +130,7 @@ pub enum Response {
     Messages(Vec<QueuedMessage>),
     /// With the id that has the stake.
     Ownership(GatewayId, Ownership),
+    Room(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

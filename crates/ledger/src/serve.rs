@@ -217,6 +217,7 @@ impl Shared {
             Request::Latest
             | Request::Nonce(_)
             | Request::Ownership(_)
+            | Request::Room
             | Request::Board { .. }
             | Request::Block(_)
             | Request::BlockFor(_)
