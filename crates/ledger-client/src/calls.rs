@@ -172,12 +172,6 @@ impl Client {
         }
     }
 
-    /// The free bytes on the leader's disk.
-    pub async fn room(&self) -> Result<u64, Error> {
-        let accept = |response| if let Response::Room(bytes) = response { Ok(bytes) } else { Err(unexpected()) };
-        self.call(Route::Leader, Request::Room, accept).await
-    }
-
     /// The last fragment that the inbox has accepted, after a short wait for what has been posted.
     pub async fn tip(&self) -> Result<Header, Error> {
         let accept = |response| if let Response::Tip(tip) = response { Ok(tip) } else { Err(unexpected()) };

@@ -98,7 +98,6 @@ pub enum Request {
     Messages(u64),
     HiddenSlot(Slot),
     Ownership(GatewayId),
-    Room,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -130,7 +129,6 @@ pub enum Response {
     Messages(Vec<QueuedMessage>),
     /// With the id that has the stake.
     Ownership(GatewayId, Ownership),
-    Room(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

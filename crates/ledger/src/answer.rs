@@ -65,7 +65,6 @@ impl Shared {
     pub async fn answer(&self, request: &Request) -> Result<Reply, Failure> {
         let response = match *request {
             Request::Status => Some(Response::Status(self.report())),
-            Request::Room => Some(Response::Room(self.files.free_bytes().unwrap_or(u64::MAX))),
             Request::Time(report) => {
                 if let Some(report) = report {
                     self.hear_clock(&report);

@@ -217,7 +217,6 @@ impl Shared {
             Request::Latest
             | Request::Nonce(_)
             | Request::Ownership(_)
-            | Request::Room
             | Request::Board { .. }
             | Request::Block(_)
             | Request::BlockFor(_)

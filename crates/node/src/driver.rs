@@ -305,17 +305,7 @@ impl Turns for Driver {
                     (number < self.notes_given).then(|| (self.notes_given, self.notes.generations.clone()));
                 self.machine.handle(started, Input::Kept(kept));
             }
-            // A trial, for the default `max_backlog_bytes`: the ledger's last room counts as a full or nearly full backlog.
-            let (own, room) = (
-                self.shared.log.backlog_bytes(),
-                tidewater_settle::LEDGER_ROOM.load(std::sync::atomic::Ordering::Relaxed),
-            );
-            let backlog = match room.saturating_sub(own) >> 20 {
-                ..4 => u64::MAX,
-                4..16 => 4 << 30,
-                _ => own,
-            };
-            self.machine.handle(started, Input::Backlog(backlog));
+            self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
             self.machine.handle(
                 started,
                 Input::Line {

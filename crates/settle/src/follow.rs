@@ -82,9 +82,6 @@ impl Tasks<'_> {
         }
         if self.shared.config.gateway {
             self.send(Update::Block(head.block.clone())).await;
-            if let Ok(room) = self.shared.client.room().await {
-                crate::LEDGER_ROOM.store(room, std::sync::atomic::Ordering::Relaxed);
-            }
         } else {
             self.read_time().await;
         }

@@ -43,8 +43,6 @@ use crate::{
     time::LedgerTimes,
 };
 
-/// A trial: the free bytes of the ledger at its last block.
-pub static LEDGER_ROOM: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(u64::MAX);
 /// How long a new schedule waits for the disk.
 const DISK_WAIT: Duration = Duration::from_millis(500);
 

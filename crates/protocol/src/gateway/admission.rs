@@ -210,9 +210,7 @@ impl Gateway {
             _ if !transaction.fields().is_known_to(conditions.rules) => Refusal::UnknownVersion,
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
             _ if expiry > base.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
-            _ if nearly_full && (transaction.bytes().len() > 1_024 || !clients.is_small(transaction, ahead)) => {
-                Refusal::BacklogFull
-            }
+            _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
             _ if !clients.has_room_for(base.ctx.now, client, transaction, ahead, service) => Refusal::Overloaded,
             _ if is_repeat && !clients.has_spare_credit(client, ahead, credit.prompt_bytes()) => Refusal::Overloaded,
             _ => return Verdict::Take,
