@@ -180,6 +180,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [lighter-leader-on-64-machines](lighter-leader-on-64-machines.md) | What do the chosen settings give there, and with 200 followers? | |
 | [busy-gateways](busy-gateways.md) | What holds up the busiest gateways? | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since 0.4.0 cost? | |
+| [loosened-checks](loosened-checks.md) | Which checks were loosened before 0.4.0, and are they still as strict? | |
 
 ## Bugs
 
@@ -502,7 +503,7 @@ The last column names later entries that have changed or replaced the fix.
 | [The chain waits out a clock error that is over](bugs/chain-waits-out-a-clock-error.md) | Fixed | |
 | [Cut files lost a saved entry, brought back a dropped one, and filled a disk](bugs/cut-files-and-sign-offs.md) | Fixed | |
 | [Dead witnesses are not benched after a failed handoff](bugs/dead-witnesses-are-not-benched-after-a-failed-handoff.md) | Fixed | |
-| [Declared gas took all of an idle adapter's room](bugs/declared-gas-fills-the-adapter.md) | **Open in part** | |
+| [Declared gas took all of an idle adapter's room](bugs/declared-gas-fills-the-adapter.md) | Fixed | |
 | [A deposit stops a chain that skips slots](bugs/deposit-stops-a-chain-that-skips-slots.md) | Fixed | |
 | [`doctor` advised starting a key that ran elsewhere](bugs/doctor-advises-a-second-process.md) | Fixed | |
 | [`doctor` counted a gateway that only its own node heard](bugs/doctor-counts-a-gateway-that-only-it-hears.md) | Fixed | |
@@ -538,7 +539,7 @@ The last column names later entries that have changed or replaced the fix.
 | [One lost block file hid the entries of other blocks](bugs/lost-block-hides-others.md) | Fixed | |
 | [`tw_messages` denies a queued message](bugs/messages-are-denied-beyond-the-last-block.md) | Fixed | |
 | [A new follower never started once the archive had a gap](bugs/new-follower-reads-the-start-of-the-log-before-it-skips.md) | Fixed | |
-| [Nothing is saved on links with a delay of one second](bugs/nothing-is-saved-on-very-long-links.md) | **Open** | |
+| [Nothing is saved on links with a delay of one second](bugs/nothing-is-saved-on-very-long-links.md) | **Open in part** | |
 | [Nothing settled while all clocks were before the genesis](bugs/nothing-settles-while-clocks-are-before-the-genesis.md) | Fixed | |
 | [`offences` failed once a newcomer had signed a false seal](bugs/offences-fails-once-a-newcomer-has-signed-a-false-seal.md) | Fixed | |
 | [Before version 5, a sign-off loses a tail if every witness is on a copied folder](bugs/old-rules-lose-a-tail-on-copied-folders.md) | Fixed | |
@@ -616,3 +617,6 @@ The last column names later entries that have changed or replaced the fix.
 | [Reads wait ten minutes on a hung engine](bugs/reads-wait-on-a-hung-engine.md) | Fixed | |
 | [A running feed hangs with no error after a sign-off](bugs/running-feed-hangs-after-a-sign-off.md) | Fixed | |
 | [Viem cannot spend a small balance](bugs/small-balance-gets-no-gas-estimate.md) | Fixed | |
+| [An emptied gateway waits for minutes beside seven voters](bugs/emptied-gateway-waits-beside-seven-voters.md) | Fixed | |
+| [An engine that is killed at its first block never starts again](bugs/engine-killed-at-its-first-block.md) | Fixed | |
+| [The exchange's admission counts a repeated predecessor twice](bugs/exchange-counts-a-repeated-predecessor-twice.md) | Fixed | |

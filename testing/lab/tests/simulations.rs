@@ -167,6 +167,19 @@ fn a_flood_never_stops_saving() {
     assert!(FLOOD[0] <= 300.0, "saving has paused for {} ms", FLOOD[0]);
 }
 
+/// Expected to fail.
+#[test]
+#[should_panic(expected = "followers lag")]
+fn followers_keep_up_while_no_gateway_off_duty_relays() {
+    let fault = "fault=[{ at_s = 0, target = 'gateways', action = 'drop-shards', for_s = 20 }]";
+    let lag_ms = |seed: u32| {
+        let small = ["cluster={ gateways = 9, followers = 4 }", "rate=[[0, 300]]", "duration_s=20"];
+        report(&[&small[..], &[fault, &format!("seed={seed}")]].concat())["follower_lag_p99_ms"].as_f64().unwrap()
+    };
+    let lags_ms: Vec<f64> = (1..=3).into_par_iter().map(lag_ms).collect();
+    assert!(lags_ms.iter().all(|ms| *ms < 200.0), "followers lag by {lags_ms:?} ms");
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_number_of_threads() {
     let troubles = [
