@@ -11,6 +11,8 @@ would have needed limits of its own for answers of 280 kB, and no gateway of 0.4
 
 The job that keeps each block's messages also stopped for good at a block that the archives had lost. It now goes on to the later ones.
 
+The tester `b-order` then read that a full cache dropped old messages as soon as it got them, so a fetch that outlasted its call helped nobody. It now makes room first.
+
 **Cost.** Such a node gives each block's messages a second late. It needs outgoing TCP to some gateway's URL, and it still learns of no settlement.
 
 **Tests.** `a_node_without_the_ledger_…` in `crates/api/tests/api/feed.rs`, and the case `feed-stops-at-a-deposit-on-a-node-without-the-ledger`.

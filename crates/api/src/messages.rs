@@ -50,10 +50,11 @@ impl KeptMessages {
 
     fn keep(&self, found: Messages, is_earliest: bool) -> Arc<Messages> {
         let (found, mut kept) = (Arc::new(found), self.kept.lock().unwrap());
-        kept.insert(count(found.block.value.queue) - found.messages.len() as u64, (found.clone(), is_earliest));
-        if kept.len() > KEPT_BLOCKS {
+        // Room is made first, since a reader of old messages comes back for these if the fetch has outlasted its call.
+        if kept.len() >= KEPT_BLOCKS {
             kept.pop_first();
         }
+        kept.insert(count(found.block.value.queue) - found.messages.len() as u64, (found.clone(), is_earliest));
         found
     }
 

@@ -419,6 +419,18 @@ async fn an_entry_that_neither_the_node_nor_the_ledger_can_read_is_not_called_ab
     }
 }
 
+#[tokio::test]
+async fn old_messages_that_were_just_fetched_are_kept_beside_many_newer_ones() {
+    let mut chain = Chain::new();
+    (0..70).for_each(|_| chain.settle(1));
+    let ask = async |number: u64| chain.node.rpc().call::<Value>("tw_messages", json!([number, 70])).await.unwrap();
+    for number in (0..70).rev() {
+        ask(number).await;
+    }
+    chain.world.quirks.lock().unwrap().gives_no_block = true;
+    assert_eq!(ask(0).await["messages"][0]["number"], 0);
+}
+
 /// A gateway that knows no `direct`, and gives the answers of `node` after `change`.
 async fn older_gateway(node: &Node, change: fn(&mut Value)) -> String {
     let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.rpc());
