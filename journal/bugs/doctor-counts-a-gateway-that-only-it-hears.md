@@ -9,8 +9,10 @@
 **Fix.** `doctor` asks up to twelve other gateways whom they hear, and counts only those that hear each other. Of each pair that does not, it leaves out the one in most such pairs, so a liar costs one.
 If no other gateway answers, the line is a note.
 
-The `inbound` line uses the same views. A node that answers its own machine, and that no gateway hears, is behind an outer firewall. One that they hear, and whose address is another machine's and does not answer from here,
-may be behind a NAT that turns no call back. That is now a note.
+The `inbound` line uses the same views. A node that answers its own machine, and that no gateway hears, is behind an outer firewall.
+
+**A failed attempt.** 14f76875 gave only a note if they heard a node whose address did not answer from its own machine, as behind some NATs. The tester `b-evm`, a model, showed that this passed a gateway with wrong
+published addresses (`doctor-passes-a-gateway-with-wrong-published-addresses`). The two look alike from there, and a missed fault is worse than a false one, so we took it out.
 
 **What stays.** The status and the metrics give one gateway's own count. A firewall further out that passes the answers to the node's own calls is still missed: only a caller outside can show it.
 

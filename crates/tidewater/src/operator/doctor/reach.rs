@@ -10,7 +10,7 @@ use tidewater_node::Role;
 use tidewater_rules::Member;
 use tokio::time::{sleep, timeout};
 
-use super::{Check, Finding, Ledger, Patient, Process, Verdict, chain, finding::listed};
+use super::{Check, Finding, Ledger, Patient, Process, chain, finding::listed};
 
 /// A handshake is tried several times in this time.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -85,21 +85,8 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                 let seen = views.iter().flat_map(|status| &status.peers).filter(|peer| peer.id == id);
                 seen.map(|peer| !peer.is_silent()).max()
             };
-            let (answers, is_local, is_heard, mut findings) =
-                tokio::join!(answers, is_of_this_machine(address), others, join_all(member.map(public_api)));
-            let inbound = judge_inbound(address, step, answers, is_local, is_heard);
-            if inbound.verdict == Verdict::Note {
-                let unknown = |found: &str| {
-                    Check::Api
-                        .note(format!("unknown, since it may be behind the same NAT: {found}"))
-                        .then("Try `tidewater status --node URL` from outside.")
-                };
-                findings
-                    .iter_mut()
-                    .filter(|api| api.verdict == Verdict::Wrong)
-                    .for_each(|api| *api = unknown(&api.found));
-            }
-            findings.push(inbound);
+            let (answers, is_heard, mut findings) = tokio::join!(answers, others, join_all(member.map(public_api)));
+            findings.push(judge_inbound(address, step, answers, is_heard));
             findings
         }
         // To listen in its place would keep it from starting.
@@ -108,26 +95,15 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
     }
 }
 
-/// A call from this machine passes no firewall further out, and some NATs do not turn it back. So it also counts whether any other
-/// gateway hears the node, if one has said.
-fn judge_inbound(address: &str, step: String, answers: bool, is_local: bool, is_heard: Option<bool>) -> Finding {
+/// A call from this machine passes no firewall further out. So it also counts whether any other gateway hears the node, if one has said.
+/// That they do excuses nothing, since they also hear a node with a wrong address once it has called them.
+fn judge_inbound(address: &str, step: String, answers: bool, is_heard: Option<bool>) -> Finding {
     match (answers, is_heard) {
         (true, Some(false)) => Check::Inbound
             .wrong(format!("it answers this machine at {address}, but no gateway that was asked hears it"), step),
         (true, _) => Check::Inbound.ok(format!("it answers a new caller at {address}, from this machine")),
-        (false, Some(true)) if !is_local => Check::Inbound
-            .note(format!(
-                "unknown: other gateways hear it, but a call from here to {address} fails, as behind some NATs"
-            ))
-            .then(format!("{step} Another operator's doctor lists it under `outbound` if it does not.")),
         (false, _) => Check::Inbound.wrong(format!("it answers no call from here to {address}"), step),
     }
-}
-
-/// True also for a name that does not resolve, which no NAT explains.
-async fn is_of_this_machine(address: &str) -> bool {
-    let Ok(Ok(found)) = timeout(PATIENCE, Names::default().resolve(address)).await else { return true };
-    found.iter().any(|address| std::net::UdpSocket::bind((address.ip(), 0)).is_ok())
 }
 
 /// What shows that a process has the key of a node that does not run on this folder.
@@ -158,21 +134,27 @@ async fn public_api(Member { api, key, .. }: &Member) -> Finding {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::Verdict, *};
+
+    fn verdict(answers: bool, is_heard: bool) -> Verdict {
+        judge_inbound("", String::new(), answers, Some(is_heard)).verdict
+    }
 
     #[test]
-    fn the_other_gateways_word_shows_an_outer_firewall_and_excuses_a_nat() {
-        let verdict =
-            |answers, is_local, is_heard| judge_inbound("", String::new(), answers, is_local, is_heard).verdict;
-        assert_eq!([verdict(true, true, Some(true)), verdict(true, true, Some(false))], [Verdict::Ok, Verdict::Wrong]);
-        assert_eq!(verdict(false, false, Some(true)), Verdict::Note);
-        assert_eq!([verdict(false, true, Some(true)), verdict(false, false, None)], [Verdict::Wrong; 2]);
+    fn the_other_gateways_word_shows_an_outer_firewall() {
+        assert_eq!([verdict(true, true), verdict(true, false)], [Verdict::Ok, Verdict::Wrong]);
+    }
+
+    /// A NAT that turns no call back looks the same, and so gets a false fault.
+    #[test]
+    fn a_wrong_address_is_a_fault_though_the_gateways_hear_the_node() {
+        assert_eq!(verdict(false, true), Verdict::Wrong);
     }
 
     /// Expected to fail. The node's own calls open such a firewall to the gateways, and a call from its machine does not pass it.
     #[test]
     #[should_panic = "it is missed"]
     fn an_outer_firewall_that_stops_only_new_callers_is_found() {
-        assert_ne!(judge_inbound("", String::new(), true, true, Some(true)).verdict, Verdict::Ok, "it is missed");
+        assert_ne!(verdict(true, true), Verdict::Ok, "it is missed");
     }
 }
