@@ -57,3 +57,8 @@ A replica goes on asking everyone while that call is out, and the call ends with
 **Tests.** In `crates/ledger/tests/ledger/rejoining.rs`, `four_of_five_can_restart_and_lose_their_disks_in_turn_while_one_is_dead` and `one_of_five_waits_for_all_the_others_unless_they_commit_without_it` were seen to fail without the fix.
 `two_old_disks_of_five_undo_no_block_while_its_third_holder_is_silent` passes with and without it. These replace a test that demanded the wait. No test plays a vote that is still on its way, or the old count of copies.
 The case is `settlement-stops-when-one-of-five-restarts-beside-a-dead-one`.
+
+**A second reader,** a model, upheld the bound for a crash within 30 s, with one more step. Gateways could keep a note that the dead replica is behind, but the ledger must also work with no gateway in reach.
+
+It refuted the bound for both survivors restarting together after a vote-out, on paper. Let each write on its disk that its binding is committed, and let starting replicas go on if a majority's disks say so with no later release.
+At most a minority's disks are old, so one of those is current, and it was in every quorum. An empty disk would wait as today. Two old backups that are restored while the third is silent would fork, where today they wait. This is left to try.
