@@ -26,7 +26,10 @@ An adoption needs upgraded replicas, so there must be a way on without one. A se
 
 **Cost.** Such a chain stands still until the published schedule has run out, which takes up to six minutes from the vote. Gateways that still run 0.4.0 do not wait.
 
-The simulator's operators now vote when a status asks for it. Its ten seconds for resuming then count from the first slot of version 6, provided that the board holds entries of an older one.
+The simulator's operators now vote when a status asks for it. Its ten seconds for resuming then count from the first slot of version 6, provided that the board holds entries of an older one which no witness can report.
+
+**What is left.** The command of 0.4.0 gives a second order with no `--give-up`, and so loses the tail unasked. The tester `b-ledger`, a model, showed that with `second-sign-off-by-the-earlier-command-gives-a-tail-up-unasked`.
+Under those rules the ledger has no place for that consent. Each gateway could keep its own operator's, which was not tried.
 
 **Tests.** `a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record`, `no_slot_of_the_old_rules_drops_that_tail_while_the_new_ones_are_on_their_way` and `a_second_sign_off_gives_that_tail_up_on_a_chain_that_cannot_adopt`.
 The case is `adopting-version-6-does-not-keep-a-stuck-chains-tail`.

@@ -9,7 +9,7 @@ Within two seconds the statuses name a higher one, since a quorum may have forgo
 
 Nothing was lost in 1100007462. Its fragment 162 lay above the floor because it had no certificate, and it settles once the chain goes on.
 
-**No safe fix exists.** A second order resumes the chain. Two attempts had each gateway raise its own operator's order, and both made the three seeds pass under version 5.
+**Not fixed.** A second order resumes the chain, unless that [waits for version 6](old-rules-lose-a-tail-on-copied-folders.md). Two attempts had each gateway raise its own operator's order, and both made the three seeds pass under version 5.
 
 | Attempt | Why it went |
 | --- | --- |
@@ -27,8 +27,10 @@ Take an order for slot N, on a chain where a quorum has lost its disks.
 
 What is left is an order that gives up every published slot beforehand. Operators can give that today, by naming the schedule's last slot. As the meaning of every order, it would let one lose more than the slot that it names, to save a second command.
 
-**The three seeds' plans were wrong.** The simulator's operators look again after a partition, as the manual says, but did so only if they had ordered before its end. These ordered 0 to 56 ms after it, when no word of the lost disks could have come.
-They now look again if they ordered within 150 ms of it. `statuses_count_the_lost_disks_soon_after_a_partition_has_ended` holds the statuses to that time.
+The tester `b-ledger`, a model, could not refute this for an order that has been given.
+
+**The three seeds still fail.** Their operators order within 56 ms of the partition's end, before any word of the lost disks can have come. With operators who then look again, all three pass (`b4d3a3af`). That was undone, since it is a weaker test.
+The command could wait for a steady status before it orders, which would cover them but no partition that ends later. That was not built.
 
 **Tests.** `one_order_is_enough_though_a_partition_hid_the_lost_disks` is expected to fail, and `a_second_order_resumes_the_chain_after_one_that_was_too_low` passes.
 The second run is `an_order_that_is_too_low_loses_nothing_of_the_later_slots_that_an_absent_follower_holds`. The first attempt fails

@@ -80,7 +80,8 @@ impl World<'_> {
         }
     }
 
-    /// Operators vote for the newest rules if a status says that only those can keep the last entries. The board must bear that out.
+    /// Operators vote for the newest rules if a status says that only those can keep the last entries. A needless wait gets no vote,
+    /// and so fails the run: the board must have such entries, with no witness left that can report them.
     fn adopt_for_tail(&mut self, board: &Board) {
         if self.visits.rules_asked_at.is_some() || self.ledger.outages > 0 || board.kept.is_empty() {
             return;
@@ -89,8 +90,16 @@ impl World<'_> {
             let status = host.process.as_ref().map(|process| process.machine.status(host.now(self.time)));
             status.is_some_and(|status| status.attendance.remedy == Remedy::Adoption)
         };
+        let since_the_order = self.visits.first_ordered_at.unwrap_or(0)..self.time;
+        let has_reporter = |slot: Slot| {
+            let witnesses = self.ledger.schedule.duty(slot).into_iter().flat_map(|duty| duty.witnesses);
+            witnesses.map(|id| &self.hosts[self.host_of(id)]).any(|host| {
+                !host.lied && host.can_speak_for(slot) && host.reached_ledger_through(since_the_order.clone())
+            })
+        };
         let is_at_stake = |id: &FragmentId| {
             board.drops(id.position)
+                && !has_reporter(id.position.slot)
                 && self.ledger.schedule.rules(id.position.slot).is_ok_and(|rules| rules < 5)
                 && self.oracle.fragments.get(&id.hash).is_some_and(|(fragment, _)| fragment.header().count > 0)
         };
@@ -108,7 +117,9 @@ impl World<'_> {
     pub fn rules_for_tail_begin_at(&self) -> u64 {
         let (Some(asked_at), schedule) = (self.visits.rules_asked_at, &self.ledger.schedule) else { return 0 };
         let first = schedule.epochs().find(|epoch| epoch.rules(schedule.genesis()) >= EVIDENCE_RULES);
-        first.map_or(asked_at + self.plan.epoch_slots * SLOT_MS * 1_000, |epoch| epoch.first_slot.0 * SLOT_MS * 1_000)
+        let after = |slots: u64| asked_at + slots * SLOT_MS * 1_000;
+        let latest = after(self.plan.lookahead_slots + 2 * self.plan.epoch_slots);
+        first.map_or(after(self.plan.epoch_slots), |epoch| latest.min(epoch.first_slot.0 * SLOT_MS * 1_000))
     }
 
     /// Whether a status names a slot above all that operators have ordered so far.

@@ -7,8 +7,6 @@ use crate::{Action::*, Mix, Plan, Target::*, plan::pick};
 
 /// [`Plan::pinned`] gives lower seeds none of this.
 pub const FIRST_SPELL_SEED: u64 = 100_000_000;
-/// A status counts the lost disks behind a partition within this time of its end. No word of them can come in no time.
-const NEWS_MS: u64 = 150;
 
 /// Gives most plans from genesis 3 on zones of any size, which need genesis 4, and one plan in four a spell.
 pub fn add(mut plan: Plan, mix: Mix) -> Plan {
@@ -42,7 +40,7 @@ pub fn add_partition(mut plan: Plan, mix: Mix) -> Plan {
         // No status can count the lost disks behind a partition. So, as the manual has it, operators who signed off during one
         // look again once it is over and that sign-off has taken effect.
         let ordered = plan.faults.iter().find(|fault| matches!(fault.action, SignOffHighest)).map(|fault| fault.at_ms);
-        if let Some(ordered_ms) = ordered.filter(|ordered_ms| *ordered_ms < at_ms + for_ms + NEWS_MS) {
+        if let Some(ordered_ms) = ordered.filter(|ordered_ms| *ordered_ms < at_ms + for_ms) {
             let again_ms = (at_ms + for_ms).max(ordered_ms + 6_000) + 3_000;
             plan.add(again_ms, All, SignOffIfHigher, None);
         }
