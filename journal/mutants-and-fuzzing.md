@@ -42,8 +42,8 @@ The last row is too few to show much.
 
 | Target | Minutes, and of those on the core | Inputs | Edges reached |
 | --- | --- | --: | --: |
-| `gateway` | 51, 33 | 200,000 | 24,343 |
-| `inbox` | 51, 33 | 88,000 | 9,396 |
-| `store` | 51, 36 | 1,360,000 | 3,272 |
+| `gateway` | 60, 42 | 252,917 | 24,390 |
+| `inbox` | 60, 42 | 108,547 | 9,483 |
+| `store` | 60, 44 | 1,680,650 | 3,272 |
 
 `store` had all but stopped reaching new code, and the other two had not.
