@@ -20,16 +20,15 @@ Versions 1 and 2 also hear passed-on reports when they count seals as releases b
 
 **Fix.** A leader under version 6 passes on the tails of any slot. Gateways refuse an earlier opening that drops entries which such a leader would keep. Their statuses then ask for that version, and the chain goes on once it begins.
 
-An adoption needs upgraded replicas, so there must be a way on without one. A second sign-off gives the tail up, unless version 6 is published. The command takes that order only with `--give-up`.
+A chain that cannot adopt it can go back to 0.4.0, which drops the tail.
 
-**Failed attempt.** At first operators had to adopt the version beforehand, and sign off every older slot. The tester `mandates`, a model, ordered the slot that the statuses named, and the takeover dropped the tail in a slot of the old version.
+**Failed attempts.** At first operators had to adopt the version beforehand, and sign off every older slot. The tester `mandates`, a model, ordered the slot that the statuses named, and the takeover dropped the tail in a slot of the old version.
+
+Then a second sign-off gave the tail up, and the command asked for `--give-up` (`b4d3a3af`). But those rules have no place for that consent on the ledger. The tester `b-ledger`, a model, lost the tail unasked with the command of 0.4.0. So no order gives it up any more.
 
 **Cost.** Such a chain stands still until the published schedule has run out, which takes up to six minutes from the vote. Gateways that still run 0.4.0 do not wait.
 
 The simulator's operators now vote when a status asks for it. Its ten seconds for resuming then count from the first slot of version 6, provided that the board holds entries of an older one which no witness can report.
 
-**What is left.** The command of 0.4.0 gives a second order with no `--give-up`, and so loses the tail unasked. The tester `b-ledger`, a model, showed that with `second-sign-off-by-the-earlier-command-gives-a-tail-up-unasked`.
-Under those rules the ledger has no place for that consent. Each gateway could keep its own operator's, which was not tried.
-
-**Tests.** `a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record`, `no_slot_of_the_old_rules_drops_that_tail_while_the_new_ones_are_on_their_way` and `a_second_sign_off_gives_that_tail_up_on_a_chain_that_cannot_adopt`.
-The case is `adopting-version-6-does-not-keep-a-stuck-chains-tail`.
+**Tests.** `a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record`, `no_slot_of_the_old_rules_drops_that_tail_while_the_new_ones_are_on_their_way` and `a_second_sign_off_does_not_give_that_tail_up`.
+The cases are `adopting-version-6-does-not-keep-a-stuck-chains-tail` and `second-sign-off-by-the-earlier-command-gives-a-tail-up-unasked`.

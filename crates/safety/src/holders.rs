@@ -3,13 +3,12 @@
 //! Every seal that names a sign-off carries its floor. The tails above it stay on the board: the next leader passes them on in
 //! its own seal, and nobody builds on an opening that would come out higher with them. Older rules hear only a slot's witnesses. There
 //! each of those reports the tail as its own, and no opening that drops it may leave out one that the board lists.
-//! If no such witness is left, the chain waits for newer rules, unless its operators give the tail up with a further sign-off.
+//! If no such witness is left, the chain waits for newer rules.
 
 use std::collections::BTreeSet;
 
 use tidewater_rules::{
-    Basis, EVIDENCE_RULES, Fragment, GatewayId, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal,
-    Slot, Vote,
+    Basis, Fragment, GatewayId, Hash, MAX_LIARS, MAX_REPORT_HEADERS, Opening, Position, Report, Seal, Slot, Vote,
     walk::{leader_passes_on, passes_tails_on, walk, walk_passing_on},
 };
 
@@ -68,16 +67,11 @@ impl Core {
     }
 
     /// The fragments with entries in those of the board's tails whose rules pass none on.
-    ///
-    /// A second sign-off gives them up, so that a chain which cannot adopt newer rules has a way on. It does not once those are published.
     fn entries_under_old_rules(&self) -> impl Iterator<Item = Position> {
-        let is_adopted = self.schedule.newest_terms().rules >= EVIDENCE_RULES;
-        let is_given_up =
-            move |at| !is_adopted && self.board.sign_offs.iter().filter(|each| each.drops(at)).count() > 1;
         let tails =
             self.tails.iter().flatten().filter(|tail| passes_tails_on(&self.schedule, tail.tip.slot) == Ok(false));
         let with_entries = tails.flat_map(Report::headers).filter(|header| header.count > 0);
-        with_entries.map(|header| header.position()).filter(move |at| !is_given_up(*at))
+        with_entries.map(|header| header.position())
     }
 
     /// Whether the board has entries above the log that no witness is left to report. See [`Objection::NeedsRules`].

@@ -1,7 +1,5 @@
 //! `tidewater sign-off`: shows who is missing and what may be lost, and gives the ledger this operator's order.
 
-mod old_rules;
-
 use std::io::{IsTerminal, Write, stderr, stdin};
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +11,6 @@ use tidewater_inbox::{Rejection, Request, StallRequest};
 use tidewater_ledger_client::{Client as Ledger, Error};
 use tidewater_rules::{Board, Missing, Position, Slot};
 
-use self::old_rules::KeptTail;
 use super::NodeArgs;
 
 #[derive(clap::Args)]
@@ -45,18 +42,14 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
     let (chain, ledger) = (genesis.chain(), Ledger::new(genesis));
     if dry_run {
         match ledger.board().await {
-            Ok(board) => {
-                board.missing.iter().for_each(|missing| println!("{}", choice(&board, missing)));
-                KeptTail::on(&ledger, &board).await?.iter().for_each(|tail| println!("{tail}"));
-            }
+            Ok(board) => board.missing.iter().for_each(|missing| println!("{}", choice(&board, missing))),
             Err(error) => eprintln!("The ledger cannot say what a sign-off lacks: {error}"),
         }
         return Ok(());
     }
     let read_board = async || ledger.board().await.context("a sign-off needs the ledger, so nothing was ordered");
     let mut board = read_board().await?;
-    let kept_tail = KeptTail::on(&ledger, &board).await.context("cannot read the board, so nothing was ordered")?;
-    if let Some(through) = give_up.filter(|_| !is_past(&board, slot) && kept_tail.is_none()) {
+    if let Some(through) = give_up.filter(|_| !is_past(&board, slot)) {
         let missing = board.missing.as_ref().filter(|_| board.ordered >= Some(slot));
         let missing =
             missing.with_context(|| format!("no sign-off of slot {slot} lacks anything, so nothing was given up"))?;
@@ -76,10 +69,6 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
         // Once a quorum has ordered, the others may find their gateways no longer waiting.
         let is_wanted = status.waiting_for.is_some() || board.ordered >= Some(slot) || slot < status.slot;
         ensure!(is_wanted, "{} is not waiting, so nothing was ordered", status.name);
-        if let Some(tail) = &kept_tail {
-            ensure!(give_up >= Some(tail.end), "that order could lose entries, so nothing was ordered.\n{tail}");
-            eprintln!("This gives up what the last sign-off has kept, unless a witness with its record reports it.");
-        }
         if stdin().is_terminal() {
             ask(&format!("Sign off slot {slot}?"))?;
             let now = rpc.status().await?;
@@ -92,7 +81,6 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
         board = submit(&ledger, order, slot).await?;
     }
     println!("{}", progress(&board, slot));
-    kept_tail.iter().filter(|_| give_up.is_none()).for_each(|tail| println!("{tail}"));
     Ok(())
 }
 

@@ -335,14 +335,11 @@ fn no_slot_of_the_old_rules_drops_that_tail_while_the_new_ones_are_on_their_way(
     assert_keeps_tails(&each_seed(2, |seed| plan(seed).with(2_000, All, Adopt, None)));
 }
 
-/// No gateway can run the newer rules, so the operators give the tail up. The checker knows of no excuse for that loss.
+/// The epoch is so long that the new rules are published only well after the second order.
 #[test]
-fn a_second_sign_off_gives_that_tail_up_on_a_chain_that_cannot_adopt() {
-    let plan = Plan { heal_ms: 28_000, ..no_witness_has_a_record(1) };
-    let plan = plan.with(100, All, OldProgram, Some(100_000)).with(25_000, All, SignOffSlot(12), None);
-    let violations = run(&plan, false).violations;
-    let is_the_loss = |found: &String| found.contains("honest copies and did not settle");
-    assert!(!violations.is_empty() && violations.iter().all(is_the_loss), "{violations:?}");
+fn a_second_sign_off_does_not_give_that_tail_up() {
+    let plan = |seed| Plan { epoch_slots: 20, heal_ms: 24_000, ..no_witness_has_a_record(seed) };
+    assert_keeps_tails(&each_seed(1, |seed| plan(seed).with(21_000, All, SignOffSlot(12), None)));
 }
 
 /// Slot 2 was armed before the order for slot 1. Its holders are only cut off, and its fate is for the operators to decide.
