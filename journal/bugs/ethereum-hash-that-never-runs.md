@@ -14,4 +14,8 @@ while their entry waits in the log. Their repeats are now checked for funds and 
 **Cost.** A transaction can run up to 30 blocks after the position that was promised for it. The pool is in memory, so a restart of the adapter still drops what is skipped.
 An account's new sends wait while its earlier ones lie in the log out of order.
 
-**Test.** `evm/test/kept.test.ts`, `a_transfer_waits_until_all_that_it_declares_is_left`, and the tests of `pool/queue.rs`.
+**Two mistakes in this fix** were found by the tester `b-evm`, a model. The pending nonce counted a kept transaction whose cap was under the base fee, so the wallet's next
+could not run (`pending-nonce-is-refused-as-too-high`). Blocks of a catch-up counted towards the 30, though nothing can be sent then
+(`skipped-transaction-is-dropped-untried-after-its-engine-was-down`). Neither counts now.
+
+**Test.** `evm/test/kept.test.ts`, `a_transfer_waits_until_all_that_it_declares_is_left`, and the tests in `pool/`.

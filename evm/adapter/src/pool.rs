@@ -214,7 +214,7 @@ impl Pool {
 
     pub async fn next_nonce(&self, address: Address) -> Result<u64, RpcError> {
         let (account, deadline) = (self.account(address), Instant::now() + PATIENCE);
-        let next = |_: &Block, state: &State| account.queue.lock().unused(state);
+        let next = |head: &Block, state: &State| account.queue.lock().unused(state, head.next_base_fee());
         self.at_head(address, &mut self.head.clone(), &mut None, deadline, next).await
     }
 
@@ -232,7 +232,8 @@ impl Pool {
         let ran: HashSet<_> =
             block.offers.iter().filter(|offer| offer.has_run).filter_map(|offer| offer.entry).collect();
         let is_open = |entry: &Transaction| !entries.contains(&entry.id()) && entry.fields().last_slot() > block.slot;
-        self.kept.lock().finalize(block.slot, is_open);
+        let can_send = self.head.clone().current().is_some();
+        self.kept.lock().finalize(block.slot, can_send, is_open);
         for (hash, held) in self.pending.lock().extract_if(|_, held| !is_open(&held.pending.entry)) {
             let Pending { ref transaction, from, ref entry, .. } = *held.pending;
             if !ran.contains(&entry.id()) {

@@ -57,6 +57,7 @@ pub(crate) struct Claim {
     pub nonce: u64,
     pub next_nonce: u64,
     pub cost: U256,
+    pub fee_cap: u128,
 }
 
 impl Claim {
@@ -71,7 +72,8 @@ impl Claim {
                 next_nonce = next_nonce.saturating_add(1);
             }
         }
-        let fee = U256::from(transaction.gas_limit()) * U256::from(transaction.max_fee_per_gas());
-        Claim { nonce, next_nonce, cost: fee.saturating_add(transaction.value()) }
+        let fee_cap = transaction.max_fee_per_gas();
+        let fee = U256::from(transaction.gas_limit()) * U256::from(fee_cap);
+        Claim { nonce, next_nonce, cost: fee.saturating_add(transaction.value()), fee_cap }
     }
 }

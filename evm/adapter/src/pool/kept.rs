@@ -22,7 +22,7 @@ use crate::{
     reader::PATIENCE,
 };
 
-/// For how many final blocks the pool goes on trying.
+/// For how many final blocks the pool goes on trying. Those that come while it cannot send do not count.
 const KEPT_BLOCKS: u64 = 30;
 /// For all that are kept. Each counts as its size and [`TASK_BYTES`].
 pub const KEPT_BYTES: usize = 256 << 20;
@@ -62,11 +62,14 @@ impl Keeping {
     }
 
     /// Counts a final block, and frees the nonces of entries that wait no longer. A replay counts nothing.
-    pub fn finalize(&mut self, slot: Slot, is_open: impl Fn(&Transaction) -> bool) {
+    pub fn finalize(&mut self, slot: Slot, can_send: bool, is_open: impl Fn(&Transaction) -> bool) {
         if slot <= self.slot {
             return;
         }
         (self.blocks, self.slot) = (self.blocks + 1, slot);
+        if !can_send {
+            self.all.values_mut().for_each(|kept| kept.last_block += 1);
+        }
         for Kept { submission, early, .. } in self.all.values_mut().filter(|kept| !kept.early.is_empty()) {
             early.retain_mut(|Early { entry, last_block, .. }| {
                 (last_block.is_none() && is_open(entry))
@@ -158,7 +161,7 @@ impl Pool {
     }
 
     /// Forgets a transaction if its nonce is used or has gone to another, if it is not paid for, or if its blocks are over.
-    fn let_go(&self, Submission { hash, claim, account, .. }: &Submission, state: Option<State>) -> bool {
+    pub(super) fn let_go(&self, Submission { hash, claim, account, .. }: &Submission, state: Option<State>) -> bool {
         let (mut keeping, mut queue) = (self.kept.lock(), account.queue.lock());
         let kept = &keeping.all[hash];
         let is_hopeless = keeping.blocks >= kept.last_block || state.is_some_and(|state| state.balance < claim.cost);

@@ -51,11 +51,12 @@ impl Queue {
         (next, cost)
     }
 
-    /// The nonce for a wallet to sign next.
-    pub fn unused(&self, state: &State) -> u64 {
+    /// The nonce for a wallet to sign next. Nothing could follow a kept transaction that `base_fee` rules out.
+    pub fn unused(&self, state: &State, base_fee: u64) -> u64 {
         let sent = |nonce| self.sent.get(&nonce).map(|(_, claim)| claim);
+        let may_run = |kept: &&Kept| kept.waits_in_log || kept.claim.fee_cap >= base_fee.into();
         let mut next = state.nonce;
-        while let Some(claim) = sent(next).or_else(|| self.kept.get(&next).map(|kept| &kept.claim)) {
+        while let Some(claim) = sent(next).or_else(|| self.kept.get(&next).filter(may_run).map(|kept| &kept.claim)) {
             next = claim.next_nonce;
         }
         next
@@ -133,7 +134,7 @@ mod tests {
     }
 
     fn claim(nonce: u64, cost: u64) -> Claim {
-        Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(cost) }
+        Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(cost), fee_cap: 7 }
     }
 
     fn queue(nonces: impl IntoIterator<Item = u64>) -> Queue {
@@ -164,14 +165,14 @@ mod tests {
         queue.keep(B256::ZERO, claim(1, 10), true);
         assert!(queue.check_free(1, B256::ZERO).is_ok() && queue.check_free(1, B256::repeat_byte(1)).is_err());
         assert!(queue.judge(claim(2, 10), &state(0, 19)).is_err());
-        assert_eq!([0, 1].map(|executed| queue.unused(&state(executed, 0))), [0, 2]);
+        assert_eq!([0, 1].map(|executed| queue.unused(&state(executed, 0), 8)), [0, 2]);
     }
 
     #[test]
     fn a_skipped_transaction_counts_as_pending_until_another_takes_its_nonce() {
         let (mut queue, other) = (queue([1]), B256::repeat_byte(1));
         queue.keep(B256::ZERO, claim(0, 10), false);
-        assert_eq!(queue.unused(&state(0, 0)), 2);
+        assert_eq!([7, 8].map(|base_fee| queue.unused(&state(0, 0), base_fee)), [2, 0]);
         queue.check_free(0, other).unwrap();
         queue.insert(other, claim(0, 10));
         assert!(!queue.keeps(0, B256::ZERO));

@@ -18,16 +18,28 @@ async fn engine() -> Engine {
     Engine::new(url.parse().unwrap(), JwtSecret::random()).unwrap()
 }
 
-/// Sends an early nonce that holds up reads, while so many bytes wait already.
-async fn assert_refused(version: u32, waiting_bytes: usize) {
+/// With a gateway that never answers.
+async fn pool(version: u32, head: &Head) -> (Arc<Pool>, TcpListener) {
     let genesis = read_genesis(std::path::Path::new("../../vectors/genesis.json")).unwrap();
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let gateways = [format!("http://{}", silent.local_addr().unwrap())];
     let client = Client::new(Genesis { version, grace_ms: 0, ..genesis }, gateways).unwrap();
+    (Arc::new(Pool::new(client, SecretKey::from_seed([1; 32]), CHAIN_ID, engine().await, head.subscribe())), silent)
+}
+
+fn early() -> TxEnvelope {
+    let early =
+        TxEip1559 { chain_id: CHAIN_ID, nonce: 1, gas_limit: 21_000, to: Address::ZERO.into(), ..Default::default() };
+    let signature = sign_message(B256::repeat_byte(1), early.signature_hash()).unwrap();
+    early.into_signed(signature).into()
+}
+
+/// Sends an early nonce that holds up reads, while so many bytes wait already.
+async fn assert_refused(version: u32, waiting_bytes: usize) {
     let head = Head::default();
     let closed: Cursor = format!("1.0.3.0.0.{0}.{0}", "00".repeat(32)).parse().unwrap();
     head.set(Some(&Block { gas_limit: 30_000, origin: closed.into(), ..Block::default() }));
-    let pool = Arc::new(Pool::new(client, SecretKey::from_seed([1; 32]), CHAIN_ID, engine().await, head.subscribe()));
+    let (pool, _gateway) = pool(version, &head).await;
     pool.ahead_room.forget_permits(waiting_bytes);
     let drive = async {
         for slot in 1.. {
@@ -36,10 +48,7 @@ async fn assert_refused(version: u32, waiting_bytes: usize) {
         }
     };
 
-    let early =
-        TxEip1559 { chain_id: CHAIN_ID, nonce: 1, gas_limit: 21_000, to: Address::ZERO.into(), ..Default::default() };
-    let signature = sign_message(B256::repeat_byte(1), early.signature_hash()).unwrap();
-    let raw = TxEnvelope::from(early.into_signed(signature)).encoded_2718().into();
+    let raw = early().encoded_2718().into();
     tokio::select! {
         sent = pool.submit(&raw, true) => assert_eq!(sent.err().map(|error| error.code), Some(RpcError::NONCE_GAP)),
         never = head.watch(|| async { Position::default() }) => match never {},
@@ -51,4 +60,18 @@ async fn assert_refused(version: u32, waiting_bytes: usize) {
 #[tokio::test]
 async fn an_early_nonce_is_refused_before_version_6_and_beyond_1_mib() {
     tokio::join!(assert_refused(WAITING_RULES - 1, 0), assert_refused(WAITING_RULES, WAITING_BYTES));
+}
+
+#[tokio::test]
+async fn a_skipped_transaction_outlasts_the_blocks_of_a_catch_up() {
+    let (pool, _gateway) = pool(WAITING_RULES, &Head::default()).await;
+    let (transaction, from, hash, raw) = (early(), Address::ZERO, B256::ZERO, Bytes::new());
+    let entry = Transaction::sign(pool.client.verifier().chain(), &pool.key, 0, Slot(1), b"raw").unwrap();
+    let (promise, has_left) = Default::default();
+    let pending = Arc::new(Pending { transaction: transaction.clone(), from, entry, promise, has_left });
+    let (claim, account) = (Claim::of(&transaction, from), pool.account(from));
+    let submission = Submission { raw, transaction, hash, from, claim, account };
+    pool.keep_skipped(&submission, &pending);
+    (1..100).for_each(|slot| pool.finalize(&Draft { slot: Slot(slot), ..Draft::default() }));
+    assert!(!pool.let_go(&submission, None));
 }
