@@ -606,7 +606,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A gateway at a limit refuses a repeat of what it has saved](bugs/repeats-are-refused-at-a-limit.md) | Fixed | |
 | [Replicas kept turning unready when a needed disk synced in a second](bugs/replicas-turn-unready-beside-a-slow-disk.md) | Fixed | |
 | [`send` failed while its address read the log](bugs/send-fails-while-its-address-reads-the-log.md) | Fixed | |
-| [Slow subscribers shut other readers out](bugs/slow-subscribers-shut-other-readers-out.md) | Fixed | |
+| [Slow subscribers shut other readers out](bugs/slow-subscribers-shut-other-readers-out.md) | **Open in part** | |
 | [A replica that was voted out cannot stand in for one that crashes (open)](bugs/voted-out-replica-cannot-stand-in.md) | **Open** | |
 | [Ethereum filters are lost when the engine restarts](bugs/ethereum-filters-are-lost-at-a-restart.md) | Fixed | |
 | [A wallet gets a hash, and its transaction never runs](bugs/ethereum-hash-that-never-runs.md) | Fixed | |

@@ -13,3 +13,5 @@
 **What stays.** Enough slow readers still fill the room: by the sums, about 500 subscribers, or 170 if all fragments have 100 kB. Readers by `tw_read` hold a full page each, as before.
 
 **Tests.** `hundreds_of_slow_subscribers_leave_room_for_a_page` in `crates/api/src/quota/tests.rs`, and the case of this file's name.
+
+The tester `b-evm`, a model, showed that 120 are still enough with fragments of 200 KiB, since a page is at least one fragment (`slow-subscribers-of-full-fragments-shut-other-readers-out`).
