@@ -6,7 +6,7 @@
 
 **Cause.** The API looks in its memory and the log. The stored promises go only to the protocol, and a power cut can take the newest of them.
 
-**Fix.** Until it has been ready once, a gateway says `unknown` in place of null or a refusal. One with no duties is never ready, so that also ends once its final log is 32 slots past its start.
+**Fix.** Until it has been ready once, a gateway says `unknown` in place of null or a refusal. One with no duties is never ready, so that also ends once it has [followed the log for 32 slots](slow-clock-ends-a-gateways-doubt.md).
 
 A first attempt said `unknown` on the binary stream too. Both clients of 0.4.0 read that as "expired": they would have stopped sending and searched the log, at every restart of a gateway. So the gateway closes the stream instead.
 

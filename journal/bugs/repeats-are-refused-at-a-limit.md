@@ -6,7 +6,7 @@
 
 **Cause.** The API turned those submissions away without asking the protocol.
 
-**Fix.** It asks first (`api/src/novelty.rs`). A repeat needs no application, so it gets its position. Where there is no room to follow it, it gets `unknown`. JSON-RPC's `rate_limited` stays, since it is no refusal and says nothing of the transaction.
+**Fix.** It asks first (`api/src/novelty.rs`). A repeat needs no application, so it gets its position. Where there is no room to follow it, a call gets `unknown`, and on a stream [it waits](repeats-are-reported-as-expired.md). JSON-RPC's `rate_limited` stays, since it is no refusal and says nothing of the transaction.
 
 **Cost.** A stream's submissions over the limit are hashed, and each read with some takes the protocol's lock once. Each batch is cloned before it is handed over, which counts a reference for each transaction.
 

@@ -15,7 +15,9 @@ use std::{
 use rustc_hash::FxHashMap;
 use tidewater_client::wire::{Conviction, LostTurn};
 use tidewater_protocol::{Event, Output, Ticket};
-use tidewater_rules::{Backing, Hash, MAX_GATEWAYS, Offence, Promise, Refusal, Schedule, SignedHeader, merkle::Tree};
+use tidewater_rules::{
+    Backing, Hash, MAX_GATEWAYS, Offence, Promise, Refusal, Schedule, SignedHeader, Transaction, merkle::Tree,
+};
 use tokio::sync::mpsc;
 
 use crate::{recent::Recent, status::name, stream::Stream};
@@ -51,7 +53,7 @@ pub(crate) enum Reply {
     /// With the application's reason.
     NotAdmitted(u32, String),
     /// It was not taken, but the node has the same bytes from an earlier submission.
-    Unknown(u32),
+    NoRoom(u32, Transaction),
     /// It was not taken, but an earlier process may have answered the same bytes as saved.
     NotCaughtUp,
 }
@@ -136,7 +138,7 @@ impl Answers {
                 self.place(tickets, Placement { fragment: header, backing: Backing::None, tree });
             }
             Output::Found { ticket, index } => self.dismiss(ticket, Reply::Found(ticket as u32, index)),
-            Output::Refused { ticket, refusal: Refusal::Unavailable } if self.recent.has_gap() => {
+            Output::Refused { ticket, refusal: Refusal::Unavailable } if self.recent.gap.is_open() => {
                 self.dismiss(ticket, Reply::NotCaughtUp);
             }
             Output::Refused { ticket, refusal } => {

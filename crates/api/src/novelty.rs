@@ -25,7 +25,7 @@ pub(crate) fn novelty<'a>(
     if transactions.is_empty() {
         return Vec::new();
     }
-    let other = if answers.recent.still_has_gap(backend) { Novelty::Uncertain } else { Novelty::New };
+    let other = if answers.recent.gap.is_still_open(backend) { Novelty::Uncertain } else { Novelty::New };
     // A node that has stopped gives no answers.
     let known = backend.knows(&transactions).into_iter().chain(std::iter::repeat(true));
     known.take(transactions.len()).map(|is_known| if is_known { Novelty::Repeat } else { other }).collect()
@@ -34,10 +34,10 @@ pub(crate) fn novelty<'a>(
 /// Answers submissions that the node or its admission has not taken.
 pub(crate) fn turn_away(submissions: &[Submission], refusal: Refusal, backend: &dyn Backend, answers: &Answers) {
     let novelties = novelty(submissions.iter().map(|submission| &submission.transaction), backend, answers);
-    for (&Submission { ticket, .. }, novelty) in submissions.iter().zip(novelties) {
+    for (&Submission { ticket, ref transaction, .. }, novelty) in submissions.iter().zip(novelties) {
         match novelty {
             Novelty::New => answers.deliver(Output::Refused { ticket, refusal }),
-            Novelty::Repeat => answers.dismiss(ticket, Reply::Unknown(ticket as u32)),
+            Novelty::Repeat => answers.dismiss(ticket, Reply::NoRoom(ticket as u32, transaction.clone())),
             Novelty::Uncertain => answers.dismiss(ticket, Reply::NotCaughtUp),
         }
     }

@@ -97,7 +97,7 @@ impl Peer {
 
     /// The strongest promise for a transaction that the node holds.
     pub async fn lookup(&self, id: Hash) -> Result<Option<Promise>, RpcError> {
-        let has_gap = self.answers.recent.still_has_gap(&*self.backend);
+        let has_gap = self.answers.recent.gap.is_still_open(&*self.backend);
         match self.search(id).await?.found {
             Ok(promise) => Ok(Some(promise)),
             Err(Miss::After(_)) if has_gap => Err(not_caught_up()),

@@ -5,22 +5,19 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
 use rustc_hash::FxHashSet;
 use tidewater_client::wire::{Stage, StageTime};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Hash, Lengths, Level, Promise, Slot, VALIDITY_SLOTS};
+use tidewater_rules::{Hash, Lengths, Level, Promise, Slot};
 use tidewater_store::Log;
 
 use crate::{
-    Backend,
     answers::{Placement, unix_us},
+    gap::Gap,
 };
 
 /// A transaction takes two notes of 64 bytes, so these 8 MiB last 100 s at a gateway's even share of the peak.
@@ -68,7 +65,7 @@ pub(crate) struct Recent {
     notes: Mutex<Notes>,
     placements: Mutex<VecDeque<Arc<Placement>>>,
     milestones: Mutex<VecDeque<Milestone>>,
-    has_gap: AtomicBool,
+    pub gap: Gap,
 }
 
 /// What the notes have on one transaction.
@@ -81,31 +78,7 @@ pub(crate) struct Submission {
 
 impl Recent {
     pub fn at_start() -> Recent {
-        Recent { has_gap: true.into(), ..Recent::default() }
-    }
-
-    /// Whether an earlier process may have given answers that the log lacks. A power cut can take every record of those,
-    /// so that holds until the gateway has caught up.
-    pub fn has_gap(&self) -> bool {
-        self.has_gap.load(SeqCst)
-    }
-
-    /// The same, by the node's present state. The protocol's own thread must not ask for that.
-    pub fn still_has_gap(&self, node: &dyn Backend) -> bool {
-        if self.has_gap() && node.status().ready {
-            self.has_gap.store(false, SeqCst);
-        }
-        self.has_gap()
-    }
-
-    /// Sees the gap close even if no client asks meanwhile. A gateway with no duties is never ready, so it also closes once
-    /// the final log has passed every expiry that an earlier process can have taken.
-    pub async fn watch_gap(&self, node: &dyn Backend) {
-        let last_expiry = node.schedule().genesis().slot_at(node.unix_ms()) + VALIDITY_SLOTS;
-        while self.still_has_gap(node) && node.log().checkpoint().header.slot <= last_expiry {
-            tokio::time::sleep(LOG_PAUSE).await;
-        }
-        self.has_gap.store(false, SeqCst);
+        Recent { gap: Gap::at_start(), ..Recent::default() }
     }
 
     fn note(&self, steps: impl IntoIterator<Item = (Ticket, Step)>) {

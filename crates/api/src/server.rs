@@ -66,7 +66,7 @@ impl Server {
         let readers = (cores / 4).clamp(1, READERS);
         if identity.gateway {
             let (recent, node) = (answers.recent.clone(), backend.clone());
-            tokio::spawn(async move { tokio::join!(recent.follow(node.log()), recent.watch_gap(&*node)) });
+            tokio::spawn(async move { tokio::join!(recent.follow(node.log()), recent.gap.watch(&*node)) });
         }
         let messages = Arc::<KeptMessages>::default();
         let (kept, node) = (messages.clone(), backend.clone());

@@ -33,7 +33,8 @@ use crate::{
     http_socket::PROBE_EVERY,
     listener::Peer,
     novelty::{Novelty, novelty},
-    quota::Lease,
+    postponed::{Offer, Postponed},
+    quota::{Lease, Quota},
     repeats::{Found, MAX_REPEATS, Repeat},
     server::Server,
     stream_input::Input,
@@ -46,6 +47,9 @@ const MAX_LOOKUPS: usize = 8;
 const SWEEP: Duration = Duration::from_secs(15);
 /// A submission is given up as unknown after 75 to 90 s, by which time it has expired.
 const MAX_SWEEPS: u8 = 6;
+/// Postponed repeats are tried this often, and so many at once.
+const RESUME_EVERY: Duration = Duration::from_millis(20);
+const MAX_RESUMED: usize = 512;
 
 pub(crate) struct Stream {
     pub peer: Peer,
@@ -83,7 +87,7 @@ type Searched = Result<Option<Promise>, Cause>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Flow {
     Reading,
-    /// Until the client has read its answers, and has not been refused too often.
+    /// Until the client has read its answers, has not been refused too often, and has few enough repeats postponed.
     Paused,
     /// The client has sent all that it will.
     Ended,
@@ -96,6 +100,7 @@ struct State {
     flow: Flow,
     pending: FxHashMap<u32, Pending>,
     next: u32,
+    postponed: Postponed,
     repeats: BTreeSet<Repeat>,
     searches: VecDeque<(u32, Search)>,
     output: BytesMut,
@@ -126,6 +131,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
         flow: Flow::Reading,
         pending,
         next: 0,
+        postponed: Postponed::new(&peer.quota),
         repeats,
         searches,
         output,
@@ -145,16 +151,20 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
     let (mut lookups, mut reads) = (JoinSet::new(), JoinSet::new());
     let mut sweep = interval_at(Instant::now() + SWEEP, SWEEP);
     sweep.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut resume = interval_at(Instant::now(), RESUME_EVERY);
+    resume.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let mut rest = None;
         let frame_due = stream.abandon_late_frame();
-        let blocked_at = {
+        let (blocked_at, has_postponed) = {
             let state = &mut *stream.state.lock().unwrap();
             stream.answer(state);
             match state.flow {
                 Flow::Broken(kind) => return Err(kind.into()),
-                Flow::Ended if state.pending.is_empty() && state.output.is_empty() => return Ok(()),
-                Flow::Paused if state.keeps_up() => {
+                Flow::Ended if state.pending.is_empty() && state.postponed.is_empty() && state.output.is_empty() => {
+                    return Ok(());
+                }
+                Flow::Paused if state.takes_more() => {
                     rest = stream.peer.quota.refusals.delay();
                     if rest.is_none() {
                         state.flow = Flow::Reading;
@@ -165,13 +175,14 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
             }
             stream.start_read(state, &mut reads);
             stream.start_lookups(state, &mut lookups);
-            state.blocked_at
+            (state.blocked_at, !state.postponed.is_empty())
         };
         tokio::select! {
             biased;
             _ = sweep.tick() => stream.state.lock().unwrap().sweep(),
             Some(Ok((number, outcome))) = lookups.join_next() => stream.state.lock().unwrap().searched(number, outcome),
             Some(Ok(found)) = reads.join_next() => stream.take_found(found),
+            _ = resume.tick(), if has_postponed && blocked_at.is_none() => stream.resume().await,
             room = stream.room(blocked_at) => room?,
             () = async { sleep(rest.unwrap_or_default()).await }, if rest.is_some() => {}
             () = async { sleep_until(frame_due.unwrap_or_else(Instant::now)).await }, if frame_due.is_some() => {}
@@ -230,10 +241,10 @@ impl Stream {
         let (quota, input) = (&self.peer.quota, &mut *self.input.lock().unwrap());
         let (server, mut tags, mut parsed, mut refused) = (&self.peer.server, Vec::new(), Vec::new(), Vec::new());
         let mut over_limit = Vec::new();
+        // Postponed repeats get the next room, or a client that stays at its limit would never have them answered.
+        let must_wait = !self.state.lock().unwrap().postponed.is_empty();
         input.feed(&buffer[..length], |Submission { tag, transaction }| {
-            let is_over = transaction
-                .as_ref()
-                .is_ok_and(|bytes| quota.admit_request().and_then(|()| quota.admit_submission(bytes.len())).is_err());
+            let is_over = transaction.as_ref().is_ok_and(|bytes| must_wait || !is_within_rates(quota, bytes.len()));
             match transaction.and_then(|bytes| server.parse(bytes)) {
                 Ok(transaction) if is_over => over_limit.push((tag, transaction)),
                 Ok(transaction) => {
@@ -250,8 +261,8 @@ impl Stream {
         let mut state = self.state.lock().unwrap();
         refused.into_iter().for_each(|(tag, refusal)| state.fail(tag, Cause::Refused(refusal)));
         for (tag, transaction) in tags.into_iter().zip(parsed) {
-            if let Some(number) = state.admit(tag, &transaction) {
-                tickets.push(self.session.ticket(number));
+            if state.lease.hold_submission(transaction.bytes().len(), Level::Saved).is_ok() {
+                tickets.push(self.session.ticket(state.number(tag, &transaction, 0)));
                 transactions.push(transaction);
             } else {
                 over_limit.push((tag, transaction));
@@ -261,10 +272,10 @@ impl Stream {
         let novelties =
             novelty(over_limit.iter().map(|(_, transaction)| transaction), &*server.backend, &server.answers);
         let state = &mut *self.state.lock().unwrap();
-        for ((tag, _), novelty) in over_limit.into_iter().zip(novelties) {
+        for ((tag, transaction), novelty) in over_limit.into_iter().zip(novelties) {
             match novelty {
                 Novelty::New => state.fail(tag, Cause::Refused(Refusal::Overloaded)),
-                Novelty::Repeat => state.fail(tag, Cause::Unknown),
+                Novelty::Repeat => state.postpone(Offer { tag, transaction, sweeps: 0 }),
                 Novelty::Uncertain => state.reply(Reply::NotCaughtUp),
             }
         }
@@ -275,7 +286,7 @@ impl Stream {
             self.answer(state);
         }
         if state.flow == Flow::Reading {
-            state.flow = if flow == Flow::Reading && (pestering || !state.keeps_up()) { Flow::Paused } else { flow };
+            state.flow = if flow == Flow::Reading && (pestering || !state.takes_more()) { Flow::Paused } else { flow };
         }
         if state.flow != Flow::Reading {
             self.peer.server.gatherer.unwatch(self);
@@ -284,6 +295,21 @@ impl Stream {
             self.chores.notify_one();
         }
         length
+    }
+
+    /// Submits the postponed repeats that the client's limits now have room for.
+    async fn resume(&self) {
+        let resumed = std::iter::from_fn(|| self.state.lock().unwrap().resume_one()).take(MAX_RESUMED);
+        let (numbers, transactions): (Vec<u32>, Vec<Transaction>) = resumed.unzip();
+        if numbers.is_empty() {
+            return;
+        }
+        let (transactions, verdicts) = self.peer.server.check_aside(transactions).await;
+        let tickets = numbers.iter().map(|number| self.session.ticket(*number));
+        let checked = tickets.zip(transactions.into_iter().zip(verdicts));
+        for (place, refusal) in self.peer.server.hand_over(|_| &self.peer, checked) {
+            self.post(Reply::Refused(numbers[place], refusal), false);
+        }
     }
 
     /// Never waits. If `at_once`, the caller has time to write the answer itself.
@@ -375,7 +401,15 @@ impl Stream {
     }
 }
 
+fn is_within_rates(quota: &Quota, bytes: usize) -> bool {
+    quota.admit_request().and_then(|()| quota.admit_submission(bytes)).is_ok()
+}
+
 impl State {
+    fn takes_more(&self) -> bool {
+        self.keeps_up() && !self.postponed.is_full()
+    }
+
     fn keeps_up(&self) -> bool {
         self.output.len() < MAX_UNWRITTEN_BYTES
     }
@@ -389,18 +423,39 @@ impl State {
     }
 
     fn needs_task(&self) -> bool {
-        self.flow != Flow::Reading || !self.output.is_empty() || !self.repeats.is_empty() || !self.searches.is_empty()
+        let is_idle = self.postponed.is_empty() && self.repeats.is_empty() && self.searches.is_empty();
+        self.flow != Flow::Reading || !self.output.is_empty() || !is_idle
     }
 
-    /// Gives the submission its number, unless the client has too much waiting.
-    fn admit(&mut self, tag: u64, transaction: &Transaction) -> Option<u32> {
-        let (length, number) = (transaction.bytes().len(), self.next);
-        self.lease.hold_submission(length, Level::Saved).ok()?;
-        let expiry = transaction.fields().last_slot();
-        let (id, bytes) = (transaction.id(), length as u32);
-        self.pending.insert(number, Pending { expiry, tag, id, bytes, sweeps: 0, is_astray: false });
+    /// Gives its number to a submission that the lease holds.
+    fn number(&mut self, tag: u64, transaction: &Transaction, sweeps: u8) -> u32 {
+        let (number, expiry) = (self.next, transaction.fields().last_slot());
+        let (id, bytes) = (transaction.id(), transaction.bytes().len() as u32);
+        self.pending.insert(number, Pending { expiry, tag, id, bytes, sweeps, is_astray: false });
         self.next = number.wrapping_add(1);
-        Some(number)
+        number
+    }
+
+    fn postpone(&mut self, offer: Offer) {
+        if !self.postponed.push(offer) {
+            self.flow = Flow::Broken(ErrorKind::OutOfMemory);
+        }
+    }
+
+    fn resume_one(&mut self) -> Option<(u32, Transaction)> {
+        let Offer { tag, transaction, sweeps } = self.postponed.pop_if(|offer| {
+            let bytes = offer.transaction.bytes().len();
+            // The rates come last, since a try that fails must not use them up.
+            if self.lease.hold_submission(bytes, Level::Saved).is_err() {
+                return false;
+            }
+            let is_taken = is_within_rates(self.lease.quota(), bytes);
+            if !is_taken {
+                self.lease.release(bytes);
+            }
+            is_taken
+        })?;
+        Some((self.number(tag, &transaction, sweeps), transaction))
     }
 
     /// Ends a submission, and gives its tag.
@@ -427,7 +482,11 @@ impl State {
             }
             Reply::Refused(number, Refusal::Expired) => self.searches.push_back((number, Search::Expired)),
             Reply::Refused(number, refusal) => self.conclude(number, Err(Cause::Refused(refusal))),
-            Reply::Unknown(number) => self.conclude(number, Err(Cause::Unknown)),
+            Reply::NoRoom(number, transaction) => {
+                let Some(&Pending { tag, sweeps, .. }) = self.pending.get(&number) else { return };
+                self.finish(number);
+                self.postpone(Offer { tag, transaction, sweeps });
+            }
             // Clients take a stream's `unknown` as a reason to stop sending and search the log. A lost connection sends them on.
             Reply::NotCaughtUp => self.flow = Flow::Broken(ErrorKind::ConnectionAborted),
             Reply::NotAdmitted(number, reason) => {
@@ -466,6 +525,10 @@ impl State {
     }
 
     fn sweep(&mut self) {
+        self.postponed.sweep();
+        while let Some(stale) = self.postponed.pop_if(|offer| offer.sweeps >= MAX_SWEEPS) {
+            self.fail(stale.tag, Cause::Unknown);
+        }
         self.pending.values_mut().for_each(|pending| pending.sweeps += 1);
         let stale = self.pending.iter().filter(|(_, pending)| pending.sweeps >= MAX_SWEEPS);
         for number in stale.map(|(number, _)| *number).collect::<Vec<_>>() {

@@ -87,7 +87,7 @@ impl Server {
         owners: &mut Vec<T>,
         transactions: &mut Vec<Transaction>,
     ) -> Vec<(T, Refusal)> {
-        if transactions.is_empty() || !self.answers.is_pressed() || self.answers.recent.has_gap() {
+        if transactions.is_empty() || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
             return Vec::new();
         }
         let refused = self.backend.screen(client, transactions);
@@ -176,7 +176,7 @@ impl Waiting {
             }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),
-            Some(Reply::Unknown(_)) => return Err(unknown("the gateway has no room for this repeat")),
+            Some(Reply::NoRoom(..)) => return Err(unknown("the gateway has no room for this repeat")),
             Some(Reply::NotCaughtUp) => return Err(not_caught_up()),
             None => return Err(unknown("the node is stopping")),
         };

@@ -195,16 +195,24 @@ impl Node {
     }
 
     pub fn with(world: &Arc<World>, log: Log, limits: Limits) -> Node {
-        Node::launch(world, log, limits, Answers::default(), Conduct::Honest)
+        Node::launch(world, log, limits, Answers::default(), Conduct::Honest, None)
     }
 
     /// A gateway that has not been ready since its start.
-    pub fn restarted(world: &Arc<World>, log: Log) -> Node {
-        Node::launch(world, log, Limits::default(), Answers::of_gateway(), Conduct::Refusing(Refusal::Unavailable))
+    pub fn restarted(world: &Arc<World>, log: Log, clock_ms: Option<u64>) -> Node {
+        let conduct = Conduct::Refusing(Refusal::Unavailable);
+        Node::launch(world, log, Limits::default(), Answers::of_gateway(), conduct, clock_ms)
     }
 
-    fn launch(world: &Arc<World>, log: Log, limits: Limits, answers: Answers, conduct: Conduct) -> Node {
-        let (conduct, clock_ms) = (Mutex::new(conduct), Mutex::default());
+    fn launch(
+        world: &Arc<World>,
+        log: Log,
+        limits: Limits,
+        answers: Answers,
+        conduct: Conduct,
+        clock_ms: Option<u64>,
+    ) -> Node {
+        let (conduct, clock_ms) = (Mutex::new(conduct), Mutex::new(clock_ms));
         let backend = Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, clock_ms });
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let listener = (runtime.enter(), tidewater_api::bind(own_address()).unwrap()).1;

@@ -166,7 +166,7 @@ async fn a_restarted_gateway_denies_and_refuses_nothing_until_it_has_caught_up()
     let [answered, unsent] = [1, 2].map(|nonce| payment(&world, nonce, Slot(30)));
     offer(&Node::start(&world).rpc(), &answered, 20_000).await.unwrap();
     let (_writer, log, _folder) = open_store(&world.chain);
-    let node = Node::restarted(&world, log);
+    let node = Node::restarted(&world, log, None);
     let rpc = node.rpc();
     let lookup = async |sought: &Transaction| rpc.call::<Option<Promise>>("tw_lookup", [sought.id()]).await;
     for answer in [lookup(&answered).await, offer(&rpc, &answered, 20_000).await.map(Some)] {
@@ -195,18 +195,62 @@ async fn a_gateway_at_a_limit_refuses_only_what_is_new() {
     assert_eq!(error.cause(), Cause::Unknown);
 
     let limits = Limits { client_submit_bytes_per_s: 1, trusted: Vec::new(), ..Limits::default() };
-    for node in [full, Node::with(&world, world.log.clone(), limits)] {
+    let limited = Node::with(&world, world.log.clone(), limits);
+    for node in [&limited, &full] {
         let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
-        let mut verdict = async |bytes: &[u8]| {
-            sender.push(7, bytes);
-            sender.flush().await.unwrap();
-            answers.next().await.unwrap().unwrap()
-        };
         // This uses up the rate.
-        verdict(&[0; 10_000]).await;
-        assert_eq!(verdict(new.bytes()).await, stream::Answer::Refused { tag: 7, refusal: Refusal::Overloaded });
-        assert_eq!(verdict(saved.bytes()).await, stream::Answer::Unknown { tag: 7 });
+        sender.push(0, &[0; 10_000]);
+        sender.flush().await.unwrap();
+        answers.next().await.unwrap();
+        sender.push(1, saved.bytes());
+        sender.push(2, new.bytes());
+        sender.flush().await.unwrap();
+        let refused = stream::Answer::Refused { tag: 2, refusal: Refusal::Overloaded };
+        assert_eq!(answers.next().await.unwrap(), Some(refused), "the repeat waits for room");
+        if node.url == full.url {
+            node.set_conduct(Conduct::Honest);
+            assert_eq!(placed_tags(answers.next().await.unwrap()), [1]);
+        }
     }
+}
+
+fn placed_tags(answer: Option<stream::Answer>) -> Vec<u64> {
+    let Some(stream::Answer::Placed(placed)) = answer else { panic!("it is not placed: {answer:?}") };
+    placed.runs.into_iter().flat_map(|run| run.tags).collect()
+}
+
+#[tokio::test]
+async fn repeats_over_a_limit_get_their_positions_on_a_stream() {
+    let world = World::new();
+    // More than may be postponed before the stream is left unread.
+    let saved = world.transactions(300, 2_000);
+    world.save(&saved);
+    let limits = Limits { trusted: Vec::new(), ..Limits::default() };
+    for limits in [Limits { client_in_flight: 20, ..limits.clone() }, Limits { client_requests_per_s: 200, ..limits }] {
+        let node = Node::with(&world, world.log.clone(), limits);
+        let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+        (0..).zip(&saved).for_each(|(tag, transaction)| sender.push(tag, transaction.bytes()));
+        let mut tags = Vec::new();
+        let read = async {
+            while tags.len() < saved.len() {
+                tags.extend(placed_tags(answers.next().await.unwrap()));
+            }
+        };
+        tokio::join!(sender.flush(), read).0.unwrap();
+        tags.sort_unstable();
+        assert_eq!(tags, Vec::from_iter(0..300));
+    }
+}
+
+#[tokio::test]
+async fn a_slow_clock_does_not_make_a_restarted_gateway_sure_of_its_log() {
+    let world = World::new();
+    run_to(&world, Slot(40), |_| Vec::new());
+    let node = Node::restarted(&world, world.log.clone(), Some(0));
+    tokio::time::sleep(SHORT).await;
+    let answer = node.rpc().call::<Option<Promise>>("tw_lookup", [payment(&world, 1, Slot(60)).id()]).await;
+    let Err(Error::Rpc(error)) = answer else { panic!("it claims to know: {answer:?}") };
+    assert_eq!(error.cause(), Cause::Unknown);
 }
 
 #[tokio::test]
