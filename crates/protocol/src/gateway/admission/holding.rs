@@ -31,7 +31,7 @@ impl Gateway {
             self.successors.add(base.ctx.now, submission);
         } else {
             let refusal = if predecessor == Whereabouts::Absent { self.why_absent(base) } else { Refusal::Overloaded };
-            self.refuse_with_successors(base, submission, refusal);
+            self.refuse_held(base, submission, refusal);
         }
         self.release_successors(base);
     }
@@ -65,7 +65,7 @@ impl Gateway {
     fn enqueue(&mut self, base: &mut Base, submission: Submission) {
         let after = submission.transaction.fields().after();
         if after.is_some_and(|after| !self.outbox.leads_up_to(after, &base.chain, &self.seen)) {
-            return self.refuse_with_successors(base, submission, self.why_absent(base));
+            return self.refuse_held(base, submission, self.why_absent(base));
         }
         self.successors.wake(&submission.transaction);
         self.outbox.push(&base.ctx, submission.client, Some(submission.ticket), submission.transaction);
@@ -93,8 +93,7 @@ impl Gateway {
             let has_time = base.ctx.since(waiting.came_at) < PREDECESSOR_WAIT;
             let (client, after) = (waiting.submission.client, waiting.submission.transaction.fields().after());
             let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(base, client, after));
-            let was_refused = after.is_some_and(|after| self.refused.contains(&after.id));
-            let may_come = predecessor == Whereabouts::Absent && has_time && !was_refused;
+            let may_come = predecessor == Whereabouts::Absent && has_time;
             if let Some(after) = after.filter(|_| may_come || predecessor == Whereabouts::Beside) {
                 self.successors.put_to_sleep(number, after);
                 continue;
@@ -103,12 +102,9 @@ impl Gateway {
             let Some(submission) = self.answer_if_decided(base, submission) else { continue };
             if predecessor == Whereabouts::Ahead {
                 self.submit(base, submission);
-            } else if was_refused {
-                self.refuse_with_successors(base, submission, self.why_absent(base));
             } else {
-                let refusal = self.why_absent(base);
                 self.successors.wake(&submission.transaction);
-                base.ctx.outputs().push(Output::Refused { ticket: submission.ticket, refusal });
+                self.refuse_held(base, submission, self.why_absent(base));
             }
         }
     }
@@ -120,14 +116,15 @@ impl Gateway {
         let held = self.outbox.clients.take_held_before(began_at);
         for submission in held.into_iter().chain(self.successors.take_before(began_at)) {
             if let Some(submission) = self.answer_if_decided(base, submission) {
-                self.refuse_with_successors(base, submission, Refusal::Overloaded);
+                self.refuse_held(base, submission, Refusal::Overloaded);
             }
         }
     }
 
-    /// Its successors will share the refusal without a wait.
-    fn refuse_with_successors(&mut self, base: &mut Base, submission: Submission, refusal: Refusal) {
-        self.refused.insert(base.ctx.now, &submission.transaction.id());
+    fn refuse_held(&mut self, base: &mut Base, submission: Submission, refusal: Refusal) {
+        if refusal == Refusal::Overloaded {
+            self.refused.insert(base.ctx.now, &submission.transaction.id());
+        }
         base.ctx.outputs().push(Output::Refused { ticket: submission.ticket, refusal });
     }
 }

@@ -80,8 +80,8 @@ impl Outbox {
             let offset = if must_search { self.move_to_end(offset) } else { offset };
             self.orphans.parked.insert(offset, since);
         }
-        if has_parked && !held_up.is_empty() {
-            // A leader may hold a later piece behind a gap, which would now be filled without the orphan.
+        if has_parked {
+            // A leader may hold a later piece behind a gap, which would now be filled without what has moved.
             self.start_streams_again();
         }
         self.clients.hold_up(held_up);

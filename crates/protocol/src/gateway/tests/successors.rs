@@ -125,12 +125,14 @@ fn a_successor_that_waits_in_vain_is_refused_by_name_and_never_forwarded() {
 }
 
 #[test]
-fn the_successors_of_a_refused_transaction_are_refused_at_once() {
+fn the_successors_of_a_refused_transaction_wait_for_another_gateway_to_save_it() {
     let mut rig = running();
     let [a, b, c] = chain_of(&rig, [9; 3]);
     rig.gateway.refused.insert(rig.base.ctx.now, &a.id());
     submit(&mut rig, &[&b, &c]);
-    assert_eq!(refusals(&mut rig), [Refusal::PredecessorMissing; 2]);
+    wait(&mut rig, 450);
+    grow(&mut rig, 1, &[a]);
+    assert_eq!((refusals(&mut rig), forwarded(&mut rig)), (Vec::new(), vec![b, c]));
 }
 
 #[test]

@@ -132,6 +132,23 @@ fn an_orphan_whose_predecessor_has_missed_its_slots_holds_up_nothing() {
     assert_eq!(forwarded(&mut rig), [x]);
 }
 
+/// A leader that lacked `x` and held `y` would be sent nothing for the gap, and order `y` first.
+#[test]
+fn what_moves_in_the_queue_for_an_orphan_goes_in_a_new_stream() {
+    let mut rig = running();
+    let ([a, b, c], [x, y]) = (chain_of(&rig, [1, 9, 9]), [1, 2].map(|nonce| sign(&rig, nonce, 9, None)));
+    let stream_to_the_next_leader = |rig: &mut Rig| {
+        rig.base.ctx.now += 20 * MS;
+        rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(2)), None, false);
+        let stream_of = |message| if let Message::Forward { stream, .. } = message { Some(stream) } else { None };
+        rig.sent().into_iter().find_map(stream_of).unwrap()
+    };
+    submit(&mut rig, &[&a, &b, &c, &x, &y]);
+    let first = stream_to_the_next_leader(&mut rig);
+    grow(&mut rig, 2, &[]);
+    assert_ne!(stream_to_the_next_leader(&mut rig), first);
+}
+
 #[test]
 fn successors_count_as_pending_wherever_they_wait() {
     let mut rig = running();
