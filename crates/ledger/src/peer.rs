@@ -116,6 +116,10 @@ impl Peers {
         &self.ways[replica].dial
     }
 
+    pub fn usual_trip(&self, replica: usize) -> Duration {
+        self.ways.get(replica).map_or(Duration::ZERO, |way| way.dial.line.usual_trip())
+    }
+
     /// The [`Line::repair_time`] of the way to a replica.
     pub fn repair_time(&self, replica: usize) -> Duration {
         self.ways.get(replica).map_or(Duration::ZERO, |way| way.dial.line.repair_time())

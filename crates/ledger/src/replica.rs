@@ -575,7 +575,9 @@ impl Shared {
                 }
                 let yielding = self.contacts.lock().should_yield(Instant::now());
                 if self.yielding.swap(yielding, Relaxed) != yielding && yielding {
-                    tracing::warn!("calls to or from most other replicas fail, so this one leaves the lead to others");
+                    tracing::warn!(
+                        "calls to or from most other replicas fail or take too long, so this one leaves the lead to others"
+                    );
                 }
                 // New entries would renew its lease too, but a replica that is not ready takes no request.
                 let (is_fit, silence) = (!stalled && !yielding, self.silence(&raft));

@@ -3,6 +3,7 @@
 //! Raft's heartbeats are small, and go over connections that the leader has opened. They keep a leader in place that nobody
 //! can call, or whose batches get nowhere. So replicas probe each other with large messages on new connections. Two are
 //! *linked* while both their probes arrive, and one is *central* while it is linked to a majority, itself included.
+//! A link must also be short enough for Raft's lease, or a leader would be heard and yet take no entry.
 //!
 //! A replica that is not central leaves the lead to one that is. Any two majorities share a replica, so a client that
 //! reaches a central replica reaches the leader through that one and at most one more.
@@ -14,6 +15,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use super::LEASE_MS;
+
 pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// More than a jumbo frame.
 pub const PROBE_BYTES: usize = 10 << 10;
@@ -23,6 +26,10 @@ pub const MEMORY: Duration = Duration::from_secs(4);
 pub const SILENCE: Duration = Duration::from_secs(30);
 /// Links that come up together are found up to a probe apart.
 const GRACE: Duration = Duration::from_millis(1_500);
+/// One heartbeat is out at a time, so a leader's lease has no gaps up to this round trip.
+const NEAR: Duration = Duration::from_millis(LEASE_MS / 2);
+/// Only past this one does a replica give way, so that those on equal lines do not take turns.
+const FAR: Duration = Duration::from_millis(LEASE_MS * 2 / 3);
 /// How long after another replica this one may get a block.
 const LAG: Duration = Duration::from_secs(2);
 
@@ -65,6 +72,7 @@ struct Other {
     probed_at: Option<Instant>,
     probed_by_at: Option<Instant>,
     word: Option<(Instant, Word)>,
+    trip: Duration,
 }
 
 fn is_recent(at: Option<Instant>, now: Instant) -> bool {
@@ -109,6 +117,10 @@ impl Contacts {
         self.others.get_mut(replica).into_iter().for_each(|other| other.probed_by_at = Some(now));
     }
 
+    pub fn note_trip(&mut self, replica: usize, trip: Duration) {
+        self.others.get_mut(replica).into_iter().for_each(|other| other.trip = trip);
+    }
+
     pub fn hear(&mut self, word: Word, now: Instant) {
         if self.heights.back().is_none_or(|(_, height)| *height < word.height) {
             self.heights.push_back((now, word.height));
@@ -148,14 +160,20 @@ impl Contacts {
     }
 
     pub fn is_central(&self, now: Instant) -> bool {
-        let is_linked = |other: &&Other| other.word(now).is_some_and(|word| word.takes_part) && other.is_probed(now);
+        self.has_majority_within(NEAR, now)
+    }
+
+    fn has_majority_within(&self, trip: Duration, now: Instant) -> bool {
+        let is_linked = |other: &&Other| {
+            other.trip <= trip && other.word(now).is_some_and(|word| word.takes_part) && other.is_probed(now)
+        };
         2 * (1 + self.others.iter().filter(is_linked).count()) > self.others.len()
     }
 
     /// Whether to leave the lead to others. If none is central, as when every port is swamped, a change would gain nothing.
     pub fn should_yield(&mut self, now: Instant) -> bool {
         let another = self.others.iter().any(|other| other.word(now).is_some_and(|word| word.central));
-        self.outdone_at = (another && !self.is_central(now)).then(|| self.outdone_at.unwrap_or(now));
+        self.outdone_at = (another && !self.has_majority_within(FAR, now)).then(|| self.outdone_at.unwrap_or(now));
         self.outdone_at.is_some_and(|at| at + GRACE <= now)
     }
 
@@ -194,6 +212,21 @@ mod tests {
         assert!(!yields(10, word(1, true, None), false) && yields(12, word(1, true, None), false));
         assert!(yields(13, Word { takes_part: false, ..word(1, true, None) }, true));
         assert!(!yields(14, word(1, true, None), true));
+    }
+
+    #[test]
+    fn a_replica_that_is_too_far_for_the_lease_yields_to_one_that_is_near() {
+        let stance = |trip_ms: u64, other_is_central: bool| {
+            let (mut contacts, now) = (Contacts::new(3), Instant::now());
+            contacts.hear(word(1, other_is_central, None), now);
+            contacts.note_probe_of(1, now);
+            contacts.note_probe_by(1, now);
+            contacts.note_trip(1, Duration::from_millis(trip_ms));
+            contacts.should_yield(now);
+            (contacts.is_central(now), contacts.should_yield(now + GRACE))
+        };
+        assert_eq!([700, 900, 1_600].map(|ms| stance(ms, true)), [(true, false), (false, false), (false, true)]);
+        assert_eq!(stance(1_600, false), (false, false));
     }
 
     #[test]

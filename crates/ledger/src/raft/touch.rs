@@ -52,7 +52,9 @@ impl Shared {
         let mut word: Word = postcard::from_bytes(bytes).ok()?;
         // If the sender took this replica for silent, those that it names are not on their own.
         word.heirs.iter_mut().filter(|heirs| !heirs.contains(&(self.me as u64))).for_each(|heirs| heirs.clear());
-        self.contacts.lock().hear(word.clone(), self.fresh_until(word.from));
+        let contacts = &mut *self.contacts.lock();
+        contacts.note_trip(word.from, self.peers.usual_trip(word.from));
+        contacts.hear(word.clone(), self.fresh_until(word.from));
         Some(word)
     }
 

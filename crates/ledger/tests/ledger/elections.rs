@@ -80,10 +80,12 @@ async fn no_vote_counts_before_it_is_on_the_disk() {
         let has_won = |it: Status| it.is_leader && it.term > term;
         let won = tokio::time::timeout(2 * SEVERAL_ELECTIONS, until(|| has_won(cluster.status(candidate)))).await;
         disk.set_hung(false);
-        assert!(won.is_err(), "it leads on a vote that no disk has (its own: {candidate_hangs})");
         until(|| cluster.status(candidate).ready).await;
+        won.is_ok()
     };
-    tokio::join!(elect(false), elect(true));
+    // A panic while the other half's disk hangs would keep the runtime from ending.
+    let has_won = tokio::join!(elect(false), elect(true));
+    assert_eq!(has_won, (false, false), "it leads on a vote that no disk has: the voter's, or its own");
 }
 
 #[tokio::test(flavor = "multi_thread")]
