@@ -16,3 +16,6 @@ The send does not wait for that. Counting only plain transfers as cheap would ha
 **Third try.** Trials are back, now that the pool [sends what is skipped again](ethereum-hash-that-never-runs.md). None is made for a recipient that a deployment or a
 delegation under way may give its first code. A sixteenth of the declared gas always counts, so wrong trials put at most about nine blocks' worth into one slot.
 Those cost the slot's last entries their promised places, and not their runs. `code_needs_room_only_for_the_gas_that_it_uses` passes, and `kept.test.ts` has wrong trials.
+
+**That bound held only for one slot,** as the tester `b-evm`, a model, showed with `calls-with-wrong-trials-get-hashes-and-never-run`: 285 of 600 were dropped. Now no trial
+is made while a skipped transaction is kept (`no_trial_counts_after_an_overfilled_block`), and one that only lacks room gets its 30 blocks anew.

@@ -184,7 +184,7 @@ impl Pool {
             match self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await?? {
                 (Verdict::Next, head_number, block_gas) => {
                     let room = timeout_at(deadline, self.room.take(transaction, head_number, block_gas)).await;
-                    let room = room.map_err(|_| RpcError::overloaded("txpool is full"))?;
+                    let room = room.map_err(|_| no_room())?;
                     // Blocks have come meanwhile, and full ones raise the base fee.
                     let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await??;
                     if !matches!(verdict, Verdict::Next) {
@@ -242,6 +242,7 @@ impl Pool {
                 self.keep_skipped(&Submission { raw, transaction, hash, from, claim, account }, &held.pending);
             }
         }
+        self.room.set_overfilled(self.kept.lock().has_skipped());
     }
 
     fn account(&self, address: Address) -> Arc<Account> {
@@ -318,6 +319,10 @@ impl Pool {
         }
         pending.resolve(promise);
     }
+}
+
+fn no_room() -> RpcError {
+    RpcError::overloaded("txpool is full")
 }
 
 fn refused(why: anyhow::Error) -> RpcError {

@@ -3,7 +3,10 @@
 //! That should fit in one block, so that transactions run at their places, and the engine cannot fall far behind. As in a
 //! block, each needs room for all the gas that it declares, and then gives back what it is not expected to use.
 
-use std::sync::{Arc, Weak};
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use alloy_consensus::{Transaction, TxEnvelope, constants::KECCAK_EMPTY, transaction::SignerRecoverable};
 use alloy_eips::Encodable2718;
@@ -37,6 +40,7 @@ pub struct Room {
     /// The same for those that have no recipient, and so are meant to make one.
     deployments: Arc<()>,
     trials: Arc<Semaphore>,
+    is_overfilled: AtomicBool,
 }
 
 /// To be kept until its transaction is final, since the head may lack the code that it makes until then.
@@ -78,7 +82,13 @@ impl Room {
     pub fn new(engine: Engine) -> Room {
         let free = Arc::new(Semaphore::new(ROOM as usize));
         let [creations, delegations, deployments] = [(); 3].map(Arc::new);
-        Room { engine, free, creations, delegations, deployments, trials: Arc::new(Semaphore::new(MAX_TRIALS)) }
+        let (trials, is_overfilled) = (Arc::new(Semaphore::new(MAX_TRIALS)), AtomicBool::new(false));
+        Room { engine, free, creations, delegations, deployments, trials, is_overfilled }
+    }
+
+    /// While skipped transactions wait, no trial is made, so that wrong ones cannot add to them slot after slot.
+    pub fn set_overfilled(&self, is_overfilled: bool) {
+        self.is_overfilled.store(is_overfilled, Relaxed);
     }
 
     pub async fn take(&self, transaction: &TxEnvelope, head_number: u64, block_gas: u64) -> Share {
@@ -95,7 +105,7 @@ impl Room {
         match code {
             Code::None => drop(permit.lock().split(spare(intrinsic_gas(transaction)))),
             // A trial is work for the engine, so it is made only if room is short.
-            Code::AsAtHead if self.free.available_permits() as u64 <= ROOM / 2 => {
+            Code::AsAtHead if self.free.available_permits() as u64 <= ROOM / 2 && !self.is_overfilled.load(Relaxed) => {
                 let spare = move |used: u64| spare((MARGIN * used).max(gas / LEAST_PART));
                 tokio::spawn(self.trial(transaction.clone(), Arc::downgrade(&permit), spare));
             }

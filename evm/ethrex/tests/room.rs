@@ -75,3 +75,15 @@ async fn code_needs_room_only_for_the_gas_that_it_uses() {
     has_room_after(&[(creation(bytes!("5f5ffd")), 800)]).await;
     has_room_after(&[(call(BEACON_ROOTS_ADDRESS), 400), (call(Address::ZERO), 400)]).await;
 }
+
+#[tokio::test]
+async fn no_trial_counts_after_an_overfilled_block() {
+    let ethrex = Ethrex::new(&with_funds(CHAIN_ID, [SENDER.address()])).await;
+    let (room, mut shares) = (Room::new(ethrex.engine.clone()), Vec::new());
+    let cheap = decode(&SENDER.sign(call(BEACON_ROOTS_ADDRESS)), CHAIN_ID).unwrap();
+    room.set_overfilled(true);
+    for _ in 0..125 {
+        shares.push(room.take(&cheap, 0, GAS_LIMIT).await);
+    }
+    assert!(timeout(Duration::from_secs(1), room.take(&cheap, 0, GAS_LIMIT)).await.is_err());
+}

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Pending, Pool, Submission, states::State};
+use super::{Pending, Pool, Submission, no_room, states::State};
 use crate::{
     block::Block,
     carry::{WAITING_BLOCKS, WAITING_RULES, waiting_nonce},
@@ -55,6 +55,10 @@ struct Early {
 impl Keeping {
     pub fn get(&self, hash: &B256) -> Option<Arc<Pending>> {
         self.all.get(hash).map(|kept| kept.pending.clone())
+    }
+
+    pub fn has_skipped(&self) -> bool {
+        self.all.values().any(|kept| kept.early.is_empty())
     }
 
     pub fn renew(&mut self, hash: B256) {
@@ -148,8 +152,10 @@ impl Pool {
     /// One that waits in the log is sent again too. It would run only at a block's end, after the account's later nonces.
     async fn see_through(self: Arc<Self>, submission: Submission) {
         loop {
-            if let Ok(again) = self.send_in_turn(&submission, PATIENCE).await {
-                again.has_left.wait().await;
+            match self.send_in_turn(&submission, PATIENCE).await {
+                Ok(again) => _ = again.has_left.wait().await,
+                Err(error) if error == no_room() => self.kept.lock().renew(submission.hash),
+                Err(_) => {}
             }
             let (mut heads, deadline) = (self.head.clone(), Instant::now() + PATIENCE);
             let state = self.at_head(submission.from, &mut heads, &mut None, deadline, |_: &Block, state| *state).await;
