@@ -623,3 +623,9 @@ The last column names later entries that have changed or replaced the fix.
 | [A stall of the ledger failed any test that gave an order](bugs/a-stalled-ledger-fails-tests-of-commands.md) | Fixed | |
 | [Cases that failed, or could not set up, by chance](bugs/cases-that-failed-by-chance.md) | Fixed | |
 | [`doctor` allowed a stop that left no slot its witnesses](bugs/doctor-allows-a-stop-that-leaves-no-slot-its-witnesses.md) | Fixed | |
+| [The ledger's leader is never replaced when only its line gets long](bugs/far-ledger-leader-is-never-replaced.md) | Fixed | |
+| [A repeat over a limit is reported as expired](bugs/repeats-are-reported-as-expired.md) | Fixed | |
+| [A gateway that restarts on a slow clock denies its own saved answer](bugs/slow-clock-ends-a-gateways-doubt.md) | Fixed | |
+| [A successor is refused without its half second](bugs/successor-is-refused-without-its-wait.md) | Fixed | |
+| [The test of hung appends hangs now and then](bugs/test-of-hung-appends-hangs.md) | Fixed | |
+| [Plain transactions swap places behind an orphan](bugs/transactions-swap-behind-an-orphan.md) | Fixed | |

@@ -28,6 +28,16 @@ Three fixes touch the saving path, and were timed only together: the leader's wr
 There was no violation. The processor time is 4% higher, and outside the spread. Three more fixes touch the path, again timed only together: a thread that writes each promise's record (`c499b6ac`),
 a copy of each batch (`42358065`), and an index of what waits (`93fbf992`).
 
+`f6f5b575` adds padded checkpoints (`08da2040`), one more lock on a stream (`c73f4cb2`) and forwarding after an orphan (`d9ecaa24`):
+
+| | 0.4.0 | With the fixes |
+| --- | --- | --- |
+| p50, ms | 5.93, 6.24, 5.87 | 6.33, 6.64, 6.21 |
+| p99, ms | 31.6, 28.9, 24.3 | 21.4, 36.9, **59.9** |
+| Processor seconds for a million transactions | 266, 276, 279 | 294, 300, 286 |
+
+Again there was no violation. The median is 0.4 ms longer in each pair, and the processor time 7% higher. One p99 misses the aim of 50 ms. It was not traced.
+
 ## Changed tests
 
 Six testers and a reader, all models, each read changes that they had not written. They found these less strict. The other changes that they read were as strict or stricter.

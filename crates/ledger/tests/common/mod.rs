@@ -80,6 +80,8 @@ impl Drop for Node {
     fn drop(&mut self) {
         if let Some(replica) = self.replica.as_ref().filter(|_| std::thread::panicking()) {
             eprintln!("{}: {:?}", self.config.listen, replica.status());
+            // The runtime would wait for a hung call, and the test would never end.
+            self.disk.set_hung(false);
         }
     }
 }

@@ -387,14 +387,17 @@ async fn replicas_that_have_all_lost_their_journals_do_not_start_a_second_chain(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_disk_hangs_in_an_append_says_so() {
-    let cluster = Cluster::running(3).await;
+    let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 3_000).started().await;
+    cluster.settle().await;
+    // The disks hang between two blocks. During one, a replica may have synced the last entry that it will be sent.
+    let height = (0..3).map(|n| cluster.status(n).height).max().unwrap();
+    until(|| (0..3).all(|n| cluster.status(n).height > height)).await;
     let says_so = |n: usize| {
         let is_stalled = cluster.nodes[n].replica.as_ref().unwrap().disk_is_stalled();
         is_stalled && cluster.status(n).waiting_for.is_some_and(|why| why.contains("disk"))
     };
     cluster.nodes.iter().for_each(|node| node.disk.set_hung(true));
-    let told = tokio::time::timeout(Duration::from_secs(60), until(|| (0..3).all(says_so))).await;
+    until(|| (0..3).all(says_so)).await;
     cluster.nodes.iter().for_each(|node| node.disk.set_hung(false));
-    told.unwrap();
     until(|| !(0..3).any(says_so)).await;
 }
