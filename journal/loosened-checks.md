@@ -28,7 +28,7 @@ Their deadlines also grew by the ledger's grace period, which did not exist befo
 | A log beyond the sign-off's floor (seed 820001415) | Sound | Only a certified end above the signed-off slots is passed over, and that must settle. |
 | A refuted disk is no record (`bc6012a6`), nor is a liar's | Sound | The gateway's word counts only if the simulator has rolled its disk back, or made it lie. |
 | Operators give up missing entries unasked | Sound | It is a violation if an honest node in reach has that log. Copies that only witnesses hold fall to `missed_sign_off`. |
-| A second sign-off in `losses` (`9cf92618`), later also within 150 ms of a partition's end | **Weaker, and listed** | The seeds pass because the operators do more. `one_order_is_enough_though_…` still shows the bug. |
+| A second sign-off in `losses` (`9cf92618`) | **Weaker, and listed** | The seeds pass because the operators do more. `one_order_is_enough_though_…` still shows the bug. |
 | Audit: a range for signed payments (`42282cd3`) | Looser by need | The amount stays exact unless the pool runs short. No record then shows which gateway claimed. |
 | Audit: no stranger's sign-off | Sound | The method is gone, and `strangers_order_nothing_…` tests the ledger in its place. |
 | Recorder: no runnable slot | Sound | It works the runnable slots out itself, and allows the promised 10 s. |
@@ -61,3 +61,19 @@ Their deadlines also grew by the ledger's grace period, which did not exist befo
 | `doctor`: "calls arrive" | Sound | The check [killed starting nodes](bugs/doctor-kills-a-node-that-is-starting.md). The test demands that it is not tried. |
 | An early Ethereum nonce before version 6 | **Was missing; added** | `an_early_nonce_is_refused_before_version_6_…` |
 | `claimed` in a slashing's late window | **Was missing; added** | `vectors/charges.json` has it again. The TypeScript client and the audit agree with it. |
+
+## Loosened by later fixes
+
+Readers that had not written these changes, all models, found them less strict. Each is still so.
+
+| Change | What it lets pass |
+| --- | --- |
+| The cluster tests' harness repeats a command after a stall (`6e24dfeb`) | A ledger that stalls for up to 90 s, even by the product's fault |
+| The simulator excuses an old chain's wait for version 6 | Every stall until that begins, also after a witness has returned |
+| The simulator does not count a liar that says it has no record | A wait for slots that were wished for by then |
+| The simulator's limit on a save, behind a successor that waits | Up to 550 ms more |
+| `one-empty-disk-in-an-early-slot-needs-a-sign-off` has one more gateway up | The old case was right, and is now the expected failure `one-empty-disk-stops-a-bare-quorum`. |
+| `emptied-disks-that-ran-once-bear-backups-out` has a new set-up | It may have lost its trigger, and was not run without its fix. |
+| `distance_is_not_taken_for_a_slow_line` sets its own allowance | A wrong default |
+| `a_sign_off_is_named_only_where_it_would_help` is handed its remedy | A node that picks the wrong one |
+| `what_may_run_code_overfills_no_slot` calls a contract that burns its gas | Cheap calls, which another test has |
