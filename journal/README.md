@@ -629,3 +629,4 @@ The last column names later entries that have changed or replaced the fix.
 | [A successor is refused without its half second](bugs/successor-is-refused-without-its-wait.md) | Fixed | |
 | [The test of hung appends hangs now and then](bugs/test-of-hung-appends-hangs.md) | Fixed | |
 | [Plain transactions swap places behind an orphan](bugs/transactions-swap-behind-an-orphan.md) | Fixed | |
+| [Two old disks stall a chain that restarted on fast clocks (open)](bugs/old-disks-stall-a-chain-that-is-ahead.md) | **Open** | |
