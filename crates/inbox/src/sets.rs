@@ -130,12 +130,16 @@ impl<'a> Set<'a> {
     /// A zone's size decides its seats in each slot, so even a dead member can be what gives the live ones enough of them.
     fn needs_seat_of(&self, dead: &Gateway, joiner: Option<&'a Gateway>) -> bool {
         self.rules >= DATED_TRIAL_RULES && {
-            let mut changed = self.clone();
-            changed.change(self.seat_of(dead.member.id), joiner);
-            let up = changed.known_up();
-            let (before, after) = (self.trial(), changed.trial().runs(|id| up.contains(&id)));
-            2 * after < before.runs(|id| up.contains(&id)).min(before.slots() / RUNNABLE_SHARE)
+            let changed = self.changed(self.seat_of(dead.member.id), joiner);
+            let (before, after) = self.runs_before_and_after(&changed, &changed.known_up());
+            2 * after < before
         }
+    }
+
+    /// How many slots of a trial those in `up` can run, here and in `changed`. The first counts only as far as is plenty.
+    fn runs_before_and_after(&self, changed: &Set, up: &BTreeSet<GatewayId>) -> (usize, usize) {
+        let (trial, is_up) = (changed.trial(), |id| up.contains(&id));
+        (self.trial().runs(is_up).min(trial.slots() / RUNNABLE_SHARE), trial.runs(is_up))
     }
 
     fn first_to_go(&self, may_go: impl Fn(&Gateway) -> bool, joiner: Option<&Gateway>) -> Option<usize> {
@@ -164,6 +168,12 @@ impl<'a> Set<'a> {
         self.asked_at = self.asked_at.max(self.date_of(going, joiner));
         let end = self.members.len();
         self.members.splice(going.map_or(end..end, |at| at..at + 1), joiner);
+    }
+
+    fn changed(&self, going: Option<usize>, joiner: Option<&'a Gateway>) -> Set<'a> {
+        let mut changed = self.clone();
+        changed.change(going, joiner);
+        changed
     }
 
     fn in_order(&self) -> Vec<Member> {

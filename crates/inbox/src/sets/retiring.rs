@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tidewater_rules::{GatewayId, MAX_LIARS, MIN_GATEWAYS, quorum};
 
-use super::{RUNNABLE_SHARE, Set};
+use super::Set;
 use crate::{Gateway, Standing, registry::Registry};
 
 impl<'a> Set<'a> {
@@ -43,12 +43,11 @@ impl<'a> Set<'a> {
             gateway.is_live() && since.is_none_or(|since| self.doubt.has_signed_after(gateway.member.id, since))
         };
         let up = BTreeSet::from_iter(self.members.iter().filter(is_up).map(|gateway| gateway.member.id));
-        let mut changed = self.clone();
-        changed.change(Some(at), successor);
+        let changed = self.changed(Some(at), successor);
         let has_quorum = changed.ids().iter().filter(|id| up.contains(id)).count() >= quorum(changed.members.len());
         has_quorum && self.bears(Some(at), successor) && {
-            let (before, after) = (self.trial().runs(|id| up.contains(&id)), changed.trial());
-            after.runs(|id| up.contains(&id)) >= before.clamp(1, after.slots() / RUNNABLE_SHARE)
+            let (before, after) = self.runs_before_and_after(&changed, &up);
+            after >= before.max(1)
         }
     }
 
