@@ -620,6 +620,7 @@ The last column names later entries that have changed or replaced the fix.
 | [An emptied gateway waits for minutes beside seven voters](bugs/emptied-gateway-waits-beside-seven-voters.md) | Fixed | |
 | [An engine that is killed at its first block never starts again](bugs/engine-killed-at-its-first-block.md) | Fixed | |
 | [The exchange's admission counts a repeated predecessor twice](bugs/exchange-counts-a-repeated-predecessor-twice.md) | Fixed | |
+| [The exchange's admission forgets a predecessor that a rewind takes back](bugs/exchange-forgets-a-rewound-predecessor.md) | Fixed | |
 | [A stall of the ledger failed any test that gave an order](bugs/a-stalled-ledger-fails-tests-of-commands.md) | Fixed | |
 | [Cases that failed, or could not set up, by chance](bugs/cases-that-failed-by-chance.md) | Fixed | |
 | [`doctor` allowed a stop that left no slot its witnesses](bugs/doctor-allows-a-stop-that-leaves-no-slot-its-witnesses.md) | Fixed | |

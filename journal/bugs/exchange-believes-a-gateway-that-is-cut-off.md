@@ -9,3 +9,6 @@
 **Fix.** A gateway counts only while it hears a quorum, and the end includes the entries that it has heard of and lacks. The TypeScript client's status has `lag` and `margin` for that.
 
 **Test.** "a copy is not current beside a gateway that is cut off, or that has heard of more than it holds".
+
+**That fix refused a sound gateway** whose margin was that of a coming set with no quorum, as we saw on rereading it. The copy then admitted nobody. Such a gateway now counts while its log grows.
+The test "a gateway counts though a coming set lacks its quorum" failed before.

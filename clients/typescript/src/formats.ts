@@ -247,7 +247,8 @@ export const Status = struct(
     witnesses: list(text),
     ...lengths,
     lag: defaulted(u64, 0),
-    margin: option(struct({ up: u64, quorum: u64 }, "ignore")),
+    idle_ms: defaulted(u64, 0),
+    margin: option(struct({ up: u64, quorum: u64, from_slot: option(u64) }, "ignore")),
   },
   "ignore",
 );

@@ -18,20 +18,35 @@ export interface Shown {
 }
 
 type Step = Omit<Shown, "payload"> & { command: Command | undefined };
+/** Ids in the log's order, each with its step if it was admitted here. */
+type Executed = Map<string, Step | undefined>;
+const noneExecuted = (): Executed => new Map();
 
 export class Judge {
   /** What it has admitted and the exchange has not run, by id and oldest first. */
   readonly #admitted = new Map<string | undefined, Step>();
   /** What it has run lately, and before that. A repeat of one of these will not run again. */
-  #executed: [Set<string>, Set<string>] = [new Set(), new Set()];
+  #executed: [Executed, Executed] = [noneExecuted(), noneExecuted()];
   #stepsLeft = 0;
 
   constructor(private readonly exchange: Exchange) {}
 
   noteExecuted(entries: { id: string }[]) {
     for (const { id } of entries) {
+      const latest = this.#executed[0].set(id, this.#admitted.get(id));
+      if (latest.size >= MAX_EXECUTED) this.#executed = [noneExecuted(), latest];
       this.#admitted.delete(id);
-      if (this.#executed[0].add(id).size >= MAX_EXECUTED) this.#executed = [new Set(), this.#executed[0]];
+    }
+  }
+
+  /** A rewind has taken the last `count` entries back, and their gateways have them ordered again. */
+  noteUndone(count: number) {
+    for (const executed of this.#executed) {
+      for (const [id, step] of [...executed].reverse()) {
+        if (count-- <= 0) return;
+        executed.delete(id);
+        if (step) this.#admitted.set(id, step);
+      }
     }
   }
 

@@ -4,6 +4,12 @@ import type { Status } from "@tidewater/client";
 
 /** A copy that is further behind would turn funded users away. */
 const MAX_LAG_MS = 10_000;
+const MAX_IDLE_MS = 1000;
+
+/** The margin may be that of a coming set, which says nothing of the running one. */
+function hearsQuorum({ margin, idle_ms = 0 }: Partial<Status>): boolean {
+  return !margin || margin.up >= margin.quorum || (margin.from_slot !== null && idle_ms < MAX_IDLE_MS);
+}
 
 export interface Progress {
   slot: number;
@@ -18,8 +24,9 @@ export class Lag {
   #own = { slot: 0, saved: 0, atMs: -Infinity };
 
   /** A node that is not ready may be far behind itself. But no gateway is ready until its admission works, so one counts while it hears a quorum. */
-  noteEnd({ slot, saved, role, ready, lag = 0, margin }: Progress & Partial<Status>, askedMs: number, node = 0) {
-    if (role === "follower" ? !ready : margin && margin.up < margin.quorum) return;
+  noteEnd(status: Progress & Partial<Status>, askedMs: number, node = 0) {
+    const { slot, saved, role, ready, lag = 0 } = status;
+    if (role === "follower" ? !ready : !hearsQuorum(status)) return;
     this.#ends = [...this.#recentEnds(askedMs), { slot, saved: saved + lag, askedMs, node }];
   }
 

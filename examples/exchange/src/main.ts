@@ -53,6 +53,7 @@ if (admit) {
 
 let saveAt = 0;
 for await (const event of client.feed({ after: resumed?.cursor, onError })) {
+  const before = replica.at.entries;
   replica.apply(event);
   if (event.event === "fragment") {
     judge.noteExecuted(event.entries);
@@ -62,6 +63,7 @@ for await (const event of client.feed({ after: resumed?.cursor, onError })) {
     const [bid, ask] = [exchange.book.best("buy")?.price ?? null, exchange.book.best("sell")?.price ?? null];
     console.log(JSON.stringify({ slot: event.slot, time_ms, entries, hash, trades, bid, ask }));
   } else if (event.event === "rewind") {
+    judge.noteUndone(before - event.length);
     console.log(JSON.stringify({ rewind: event.length }));
   } else if (event.event === "final" && state && performance.now() >= saveAt) {
     const began = performance.now();

@@ -117,11 +117,17 @@ test("admission takes what a predecessor will fund, and leaves the state as it w
   assert.deepEqual(verdicts, [...run.map(() => true), "too little USD"], "a long run lets no stranger in");
   assert.deepEqual([exchange.journal.length, exchange.balance(carl, "USD")], [changes, 0]);
 
+  const { cursor, entries: length } = bench.replica.at;
   bench.fragment(2, issue, pay(600));
   judge.noteExecuted([{ id: hash(4) }, { id: hash(5) }]);
   assert.deepEqual(judge.verdicts([shown(11, 5, pay(301))]), ["too little USD"], "nothing counts twice");
   const repeat = [shown(4, undefined, issue), shown(12, 4, pay(301))];
   assert.deepEqual(judge.verdicts(repeat), [true, "too little USD"], "nor does a repeat");
+
+  bench.give({ event: "rewind", cursor, length });
+  judge.noteUndone(2);
+  const afterRewind = judge.verdicts([shown(13, 5, pay(300)), shown(14, 5, pay(301))]);
+  assert.deepEqual(afterRewind, [true, "too little USD"], "what a rewind has taken back will run again");
 });
 
 test("through rewinds and restarts, random traffic gives the state of a plain run, and creates no money", () => {
@@ -260,9 +266,22 @@ test("with several nodes, a copy is current once it keeps up with each that coun
 test("a copy is not current beside a gateway that is cut off, or that has heard of more than it holds", () => {
   const isCurrent = (up: number, behind: number) => {
     const lag = new Lag();
-    lag.noteEnd({ slot: 7, saved: 1, role: "gateway", ready: false, lag: behind, margin: { up, quorum: 6 } }, 0);
+    lag.noteEnd(
+      { slot: 7, saved: 1, role: "gateway", ready: false, lag: behind, margin: { up, quorum: 6, from_slot: null } },
+      0,
+    );
     lag.noteExecuted({ slot: 7, saved: 1 }, 0);
     return lag.isCurrent(0);
   };
   assert.deepEqual([isCurrent(6, 0), isCurrent(1, 0), isCurrent(6, 9)], [true, false, false]);
+});
+
+test("a gateway counts though a coming set lacks its quorum, as long as its log grows", () => {
+  const isCurrent = (idle_ms: number) => {
+    const [lag, margin] = [new Lag(), { up: 6, quorum: 7, from_slot: 150 }];
+    lag.noteEnd({ slot: 7, saved: 1, role: "gateway", ready: false, idle_ms, margin }, 0);
+    lag.noteExecuted({ slot: 7, saved: 1 }, 0);
+    return lag.isCurrent(0);
+  };
+  assert.deepEqual([isCurrent(40), isCurrent(5000)], [true, false]);
 });
