@@ -9,3 +9,5 @@
 **Fix.** Admission remembers the last 250,000 to 500,000 ids that have run since its start, and notes no repeat of those.
 
 **Test.** The last lines of "admission takes what a predecessor will fund".
+
+**A restart forgot those ids,** as the tester `t-clients`, a model, showed with `restarted-exchange-counts-a-repeated-predecessor-twice`. With `--admit`, the state now has the last 96 bits of each, which adds up to 14 MB.

@@ -18,23 +18,35 @@ export interface Shown {
 }
 
 type Step = Omit<Shown, "payload"> & { command: Command | undefined };
-/** Ids in the log's order, each with its step if it was admitted here. */
+/** Short ids in the log's order, each with its step if it was admitted here. */
 type Executed = Map<string, Step | undefined>;
-const noneExecuted = (): Executed => new Map();
+const executedOf = (shortIds: string[]): Executed => new Map(shortIds.map((id) => [id, undefined]));
+const short = (id: string) => id.slice(-24);
 
 export class Judge {
   /** What it has admitted and the exchange has not run, by id and oldest first. */
   readonly #admitted = new Map<string | undefined, Step>();
   /** What it has run lately, and before that. A repeat of one of these will not run again. */
-  #executed: [Executed, Executed] = [noneExecuted(), noneExecuted()];
+  #executed: [Executed, Executed];
   #stepsLeft = 0;
 
-  constructor(private readonly exchange: Exchange) {}
+  constructor(
+    private readonly exchange: Exchange,
+    executed: string[] = [],
+  ) {
+    this.#executed = [executedOf([]), executedOf(executed)];
+  }
+
+  /** For the judge of a copy that resumes before the last `count` entries. */
+  executedBefore(count: number): string[] {
+    const [latest, older] = this.#executed;
+    return [...older.keys(), ...latest.keys()].slice(0, Math.max(0, older.size + latest.size - count));
+  }
 
   noteExecuted(entries: { id: string }[]) {
     for (const { id } of entries) {
-      const latest = this.#executed[0].set(id, this.#admitted.get(id));
-      if (latest.size >= MAX_EXECUTED) this.#executed = [noneExecuted(), latest];
+      const latest = this.#executed[0].set(short(id), this.#admitted.get(id));
+      if (latest.size >= MAX_EXECUTED) this.#executed = [executedOf([]), latest];
       this.#admitted.delete(id);
     }
   }
@@ -45,7 +57,7 @@ export class Judge {
       for (const [id, step] of [...executed].reverse()) {
         if (count-- <= 0) return;
         executed.delete(id);
-        if (step) this.#admitted.set(id, step);
+        if (step) this.#admitted.set(step.id, step);
       }
     }
   }
@@ -55,7 +67,7 @@ export class Judge {
     const verdicts = transactions.map(({ id, sender, after, payload }) => {
       const step = { id, sender, after, command: parseCommand(Buffer.from(payload, "hex")) };
       const objection = this.#objection(step);
-      if (!objection && !this.#executed.some((ids) => ids.has(id))) this.#admitted.set(id, step);
+      if (!objection && !this.#executed.some((ids) => ids.has(short(id)))) this.#admitted.set(id, step);
       return objection ?? true;
     });
     for (const id of this.#admitted.keys()) {

@@ -13,6 +13,8 @@ import { isComplete, Replica, type Snapshot } from "./replica.js";
 
 const USAGE = "usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]... [--state FILE] [--admit PORT]";
 
+type State = Snapshot & { chain: string; executed?: string[] };
+
 function fail(why: string): never {
   console.error(why);
   process.exit(2);
@@ -27,14 +29,13 @@ const genesisText = readFileSync(genesis, "utf8");
 const client = new Client(genesisText, node);
 const { verifier } = client;
 const { chain } = verifier;
-const saved =
-  state && existsSync(state) ? (JSON.parse(readFileSync(state, "utf8")) as Snapshot & { chain: string }) : undefined;
+const saved = state && existsSync(state) ? (JSON.parse(readFileSync(state, "utf8")) as State) : undefined;
 if (saved && (saved.chain !== chain || saved.issuer !== issuer))
   fail(`${state} is the state of another chain or issuer`);
 const resumed = saved && isComplete(saved, verifier.genesis) ? saved : undefined;
 const replica = new Replica(issuer, (slot) => verifier.epoch(slot).terms?.rules ?? verifier.genesis.version, resumed);
 const [{ exchange }, lag] = [replica, new Lag()];
-const judge = new Judge(exchange);
+const judge = new Judge(exchange, resumed?.executed);
 const onError = (error: Error) => console.error(error.message);
 
 async function watchEnd(asked: Client, place: number) {
@@ -67,7 +68,9 @@ for await (const event of client.feed({ after: resumed?.cursor, onError })) {
     console.log(JSON.stringify({ rewind: event.length }));
   } else if (event.event === "final" && state && performance.now() >= saveAt) {
     const began = performance.now();
-    writeFileSync(`${state}.new`, JSON.stringify({ chain, ...replica.snapshot() }), { flush: true });
+    const snapshot = replica.snapshot();
+    const executed = admit ? judge.executedBefore(replica.at.entries - snapshot.entries) : [];
+    writeFileSync(`${state}.new`, JSON.stringify({ chain, ...snapshot, executed }), { flush: true });
     renameSync(`${state}.new`, state);
     // However large the state, saving it takes a fiftieth of the time.
     saveAt = began + 50 * (performance.now() - began);

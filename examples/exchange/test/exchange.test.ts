@@ -123,6 +123,12 @@ test("admission takes what a predecessor will fund, and leaves the state as it w
   assert.deepEqual(judge.verdicts([shown(11, 5, pay(301))]), ["too little USD"], "nothing counts twice");
   const repeat = [shown(4, undefined, issue), shown(12, 4, pay(301))];
   assert.deepEqual(judge.verdicts(repeat), [true, "too little USD"], "nor does a repeat");
+  const restarted = new Judge(exchange, judge.executedBefore(0));
+  assert.deepEqual(restarted.verdicts(repeat), [true, "too little USD"], "also after a restart");
+  assert.deepEqual(
+    [1, 2, 3].map((count) => judge.executedBefore(count).length),
+    [1, 0, 0],
+  );
 
   bench.give({ event: "rewind", cursor, length });
   judge.noteUndone(2);
