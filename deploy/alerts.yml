@@ -151,7 +151,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} hears barely a quorum of gateways that can vote, or less."
+          summary: "{{ $labels.instance }} finds that the chain can spare one gateway at most."
       - alert: TidewaterSlowSaving
         expr: histogram_quantile(0.99, rate(tidewater_stage_seconds_bucket{stage="save"}[5m])) > 0.05
         for: 5m

@@ -8,6 +8,6 @@
 
 **Fix.** It goes through the duties of each known epoch without its own gateway. The line is `ok` only if no more than 16 slots in a row cannot run. The manual now goes by that word.
 
-**What stays.** The status's `margin`, the metrics and the alerts count only the quorum.
+[Later](status-overstates-how-many-gateways-may-stop.md) the gateways took this check over.
 
-**Tests.** `a_quorum_in_two_capped_zones_runs_no_slot` in `crates/tidewater/src/operator/doctor/duties.rs`, and the case of this file's name.
+**Tests.** `a_quorum_in_two_capped_zones_runs_no_slot` in `crates/rules/src/margin/tests.rs`, and the case of this file's name.

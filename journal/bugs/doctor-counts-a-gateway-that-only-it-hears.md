@@ -14,6 +14,8 @@ The `inbound` line uses the same views. A node that answers its own machine, and
 **A failed attempt.** 14f76875 gave only a note if they heard a node whose address did not answer from its own machine, as behind some NATs. The tester `b-evm`, a model, showed that this passed a gateway with wrong
 published addresses (`doctor-passes-a-gateway-with-wrong-published-addresses`). The two look alike from there, and a missed fault is worse than a false one, so we took it out.
 
-**What stays.** The status and the metrics give one gateway's own count. A firewall further out that passes the answers to the node's own calls is still missed: only a caller outside can show it.
+[Later](status-overstates-how-many-gateways-may-stop.md) the gateways took the count over.
 
-**Tests.** `only_gateways_that_hear_each_other_are_counted` and `the_other_gateways_word_…` in `crates/tidewater/src/operator/doctor/`, and the case `doctor-counts-a-gateway-that-only-its-own-node-hears`.
+**What stays.** A firewall further out that passes the answers to the node's own calls is still missed: only a caller outside can show it.
+
+**Tests.** `only_gateways_that_hear_each_other_are_counted` in `crates/rules`, `the_other_gateways_word_…` in `crates/tidewater/src/operator/doctor/`, and the case `doctor-counts-a-gateway-that-only-its-own-node-hears`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::wire::{PeerStatus, Registration};
+use tidewater_client::wire::{Margin, PeerStatus, Registration};
 use tidewater_protocol::{Client, Status, Submission};
 use tidewater_rules::{
     ArmVote, Block, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
@@ -48,6 +48,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The gateways of [`Status::attendance`], with their names and links.
     fn peers(&self, _status: &Status) -> Vec<PeerStatus> {
         Vec::new()
+    }
+
+    /// How many gateways may stop, if this node can tell.
+    fn margin(&self, _status: &Status) -> Option<Margin> {
+        None
     }
 
     /// The latest block of the ledger that the node has heard of.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{
-    Cause, Conviction, KnownOffence, Margin, NextDuty, Remedy, RpcError, RulesStatus, SlotDuty, Slots, Status,
+    Cause, Conviction, KnownOffence, NextDuty, Remedy, RpcError, RulesStatus, SlotDuty, Slots, Status,
 };
 use tidewater_protocol::Hindrance;
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
@@ -78,11 +78,7 @@ impl Server {
             next_duty: node.id.and_then(|id| next_duty(&schedule, id, node.slot, now)),
             pending: node.pending as u64,
             gateways_alive: node.gateways_alive as u64,
-            margin: node.attendance.margin.map(|tidewater_protocol::Margin { up, quorum, from_slot }| Margin {
-                up,
-                quorum,
-                from_slot,
-            }),
+            margin: self.backend.margin(&node),
             ledger_height: Some(self.backend.ledger_head().borrow().as_ref().map_or(0, |block| block.height)),
             remedy: node.waiting_for.is_some().then(|| remedy(&node)),
             waiting_for: node.waiting_for,

@@ -18,8 +18,9 @@ pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState, fits_a_c
 pub use outcome::{Finding, OutcomeOf, Progress, Stage, StageTime};
 pub use page::{Entry, Page, PageFragment};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-pub use status::{KnownOffence, Margin, NextDuty, Remedy, RulesStatus, SlotDuty, Status};
+pub use status::{KnownOffence, NextDuty, Remedy, RulesStatus, SlotDuty, Status};
 pub use tidewater_rules::Lengths;
+pub use tidewater_rules::Margin;
 use tidewater_rules::{GatewayId, Hash, Level, Offence, Promise, SignedHeader, Slot};
 
 /// Bytes that JSON shows as hex. Like a [`Hash`](struct@Hash), they are read in either case, with or without `0x`.

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
-use tidewater_client::wire::{PeerStatus, Registration};
+use tidewater_client::wire::{Margin, PeerStatus, Registration};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_protocol::{Client, LedgerWord, Message, Status, Submission};
 use tidewater_rules::{ArmVote, Block, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
@@ -15,7 +15,7 @@ use tidewater_runtime::Source;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
-use crate::{Core, attendance, metrics, registration::OwnRegistration};
+use crate::{Core, attendance, checkup::hearing, metrics, registration::OwnRegistration};
 
 /// Taking the status holds up the protocol, so clients get one that is up to this old.
 const STATUS_MICROS: u64 = 2_000;
@@ -143,6 +143,10 @@ impl Backend for NodeBackend {
 
     fn peers(&self, status: &Status) -> Vec<PeerStatus> {
         attendance::peers(&self.core.shared, status)
+    }
+
+    fn margin(&self, status: &Status) -> Option<Margin> {
+        hearing::margin(&self.core.shared, status)
     }
 
     fn ledger_head(&self) -> tokio::sync::watch::Receiver<Option<Block>> {

@@ -17,6 +17,7 @@ use tidewater_runtime::{
 };
 
 use crate::{
+    checkup,
     driver::Command,
     lane::{Lane, Spec},
     queue::Bounds,
@@ -187,7 +188,8 @@ impl Inbound {
             None if relayed && !shared.gateway && shared.network().is_feeder(from) => {
                 (&self.shards, INLINE_SHARD_BYTES)
             }
-            None if !relayed => return Route::Nowhere,
+            None if checkup::is_note(bytes) && shared.peers.is_gateway(from) => return Route::Here,
+            None if !relayed && !checkup::is_note(bytes) => return Route::Nowhere,
             Some(Channel::Proofs) if shared.peers.is_gateway(from) || self.has_room_for_proof(bytes.len()) => {
                 (&self.proofs, 0)
             }
@@ -249,6 +251,10 @@ fn decode(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) -> Decoded {
         if is_relayed(&bytes) {
             job_bytes += bytes.len() + size_of::<Job>();
             jobs.push(Job::Receive(from, bytes));
+            continue;
+        }
+        if checkup::is_note(&bytes) {
+            checkup::hear(shared, from, &bytes);
             continue;
         }
         shared.runtime.note(Work::Decode, bytes.len());

@@ -8,6 +8,7 @@ mod answering;
 mod attendance;
 mod backend;
 mod blame;
+mod checkup;
 mod claiming;
 mod clock_watch;
 pub mod cluster;

@@ -255,10 +255,17 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
         let quorum = schedule.epoch(status.slot).map_or(0, |epoch| epoch.quorum());
         sheet.gauge("pending_transactions", "Submissions that are not saved yet", status.pending as u64);
         // The set does not speak to an outsider, whose count would say nothing of it.
-        if let Some(margin) = status.attendance.margin {
+        if let Some(margin) = crate::checkup::hearing::margin(shared, &status) {
             sheet.gauge("gateways_alive", "Gateways of the running set that can vote", status.gateways_alive as u64);
-            let help = "Gateways that can vote beyond a quorum, in the running or a coming set";
-            sheet.level("tidewater_gateways_to_spare", help, margin.spare() as f64);
+            sheet.level(
+                "tidewater_gateways_to_spare",
+                "How many gateways may stop, whichever they are",
+                margin.spare as f64,
+            );
+            let help = "Gateways that can vote, but are out of touch with some of the others";
+            sheet.gauge("gateways_apart", help, margin.apart.len() as u64);
+            let help = "Gateways that are counted, though they have not said whom they hear";
+            sheet.gauge("gateways_unchecked", help, margin.unchecked.len() as u64);
         }
         sheet.gauge("gateways_declining", "Gateways that decline to lead", status.declining.len() as u64);
         sheet.gauge(

@@ -23,6 +23,7 @@ use crate::{
     answering::AnswerQueue,
     attendance,
     backend::{NodeBackend, ask_inbox, watch_ledger},
+    checkup::hearing,
     claiming::Claiming,
     clock_watch, data_folder,
     incarnation::Incarnations,
@@ -169,6 +170,7 @@ fn start(
             config.name.clone(),
             key,
         ));
+        tokio::spawn(hearing::tell(core.shared.clone()));
         tokio::spawn(attendance::log_changes(core.shared.clone()));
     }
     let saved = log.lengths().saved;

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     blame,
+    checkup::hearing::Hearing,
     connectivity::{Connectivity, Trouble},
     driver::{Command, Driver},
     environment::Clocks,
@@ -42,6 +43,7 @@ pub struct Shared {
     pub log: Arc<dyn StoredLog>,
     pub metrics: Metrics,
     pub connectivity: Mutex<Connectivity>,
+    pub hearing: Hearing,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
     /// The size of the shards that wait in a follower's lane.

@@ -100,6 +100,7 @@ impl Unconnected {
             log: parts.log.into(),
             metrics: Metrics::new(),
             connectivity: Default::default(),
+            hearing: Default::default(),
             read_delay: Default::default(),
             unread_bytes: Default::default(),
             assembling_since: Default::default(),

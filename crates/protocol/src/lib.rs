@@ -24,7 +24,7 @@ mod repair;
 mod time;
 
 pub use dealing::{ShardList, deal};
-pub use gateway::attendance::{Attendance, Attendee, Condition, Margin, Remedy};
+pub use gateway::attendance::{Attendance, Attendee, Condition, Remedy};
 pub use hindrance::Hindrance;
 pub use io::{
     Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised, Status,

@@ -2,8 +2,8 @@
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use tidewater_protocol::{Input, Machine, Status};
-use tidewater_rules::{LATEST_RULES, Slot};
+use tidewater_protocol::{Condition, Input, Machine, Status};
+use tidewater_rules::{LATEST_RULES, Margin, Slot};
 
 use crate::{Action::*, Fault, Plan, Target::*, world::World};
 
@@ -13,6 +13,20 @@ impl World<'_> {
     fn status_of(&self, index: usize) -> Status {
         let host = &self.hosts[index];
         host.process.as_ref().unwrap().machine.status(host.now(self.time))
+    }
+
+    /// As a node works it out, from its own status and the other gateways' word.
+    fn margin_of(&self, index: usize) -> Option<Margin> {
+        let misses = |id| {
+            let peers = self.status_of(id as usize).attendance.peers.into_iter();
+            peers
+                .filter(|peer| matches!(peer.condition, Condition::Down | Condition::Unheard))
+                .map(|peer| peer.id)
+                .collect()
+        };
+        let status = self.status_of(index);
+        let voters = status.attendance.voters?.into_iter().map(|id| (id, Some(misses(id)))).collect();
+        Margin::of(&self.hosts[index].schedule, status.slot, &voters)
     }
 
     /// Runs for `ms`, or until `done` holds after any happening, which it says.
@@ -67,7 +81,7 @@ fn troubled(seed: u64) -> Plan {
 fn bears_a_stop(plan: &Plan) -> Option<bool> {
     let mut world = world_at(plan, 16_000);
     let status = world.status_of(0);
-    status.attendance.margin.filter(|margin| margin.spare() > 0 && status.waiting_for.is_none())?;
+    world.margin_of(0).filter(|margin| margin.spare > 0 && status.waiting_for.is_none())?;
     let (now, last_slot) = (world.hosts[0].now(world.time), world.ledger.schedule.end_slot());
     world.hosts[0].process.as_mut().unwrap().machine.handle(now, Input::Drain);
     world.run_for(10_000, |world| world.status_of(0).safe_to_stop);

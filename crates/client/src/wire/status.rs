@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::{AdoptionStatus, Program};
-use tidewater_rules::{GatewayId, Hash, LATEST_RULES, Lengths, PublicKey, Schedule, Slot, Terms};
+use tidewater_rules::{GatewayId, Hash, LATEST_RULES, Lengths, Margin, PublicKey, Schedule, Slot, Terms};
 
 use super::{LostTurn, PeerStatus, Registration};
 
@@ -43,7 +43,7 @@ pub struct Status {
     pub pending: u64,
     /// The gateways of the running set that can vote.
     pub gateways_alive: u64,
-    /// That of the running or a coming set, whichever can spare the fewest. Only a scheduled gateway has one.
+    /// How many gateways may stop. Only a scheduled gateway can tell.
     pub margin: Option<Margin>,
     /// The last block of the ledger that it has seen, or 0. Releases up to 0.4.0 do not say.
     pub ledger_height: Option<u64>,
@@ -83,15 +83,6 @@ pub enum Remedy {
     Upgrade,
     /// The operators' vote for newer rules, and then their first slot.
     Adoption,
-}
-
-/// How many gateways of a set can vote, and how many have to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Margin {
-    pub up: usize,
-    pub quorum: usize,
-    /// Where the set begins, if it has yet to.
-    pub from_slot: Option<Slot>,
 }
 
 /// The rules in force, and any change of them that is under way.

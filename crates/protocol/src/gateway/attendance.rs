@@ -1,4 +1,4 @@
-//! Tells the operator which gateways can vote, how many the chain can spare, and which a chain that has stopped waits for.
+//! Tells the operator which gateways can vote, and which a chain that has stopped waits for.
 
 use serde::Serialize;
 use tidewater_rules::{Epoch, GatewayId, Slot, walk::Unresolved};
@@ -16,8 +16,8 @@ pub struct Attendance {
     pub declines: Option<&'static str>,
     /// The other members of every epoch that is not over, in order of id.
     pub peers: Vec<Attendee>,
-    /// That of the running or a coming set, whichever can spare the fewest. An outsider is not spoken to, and has none.
-    pub margin: Option<Margin>,
+    /// Those of them that can vote, and itself if it can. An outsider is not spoken to, and cannot tell.
+    pub voters: Option<Vec<GatewayId>>,
     /// Goes with [`crate::Status::waiting_for`].
     pub remedy: Remedy,
 }
@@ -39,21 +39,6 @@ pub enum Remedy {
 impl From<Unresolved> for Remedy {
     fn from((Unresolved::Quorum(slot) | Unresolved::Witnesses(slot)): Unresolved) -> Remedy {
         Remedy::SignOff(slot)
-    }
-}
-
-/// How many gateways of a set can vote, and how many have to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Margin {
-    pub up: usize,
-    pub quorum: usize,
-    /// Where the set begins, if it has yet to.
-    pub from_slot: Option<Slot>,
-}
-
-impl Margin {
-    pub fn spare(&self) -> i64 {
-        self.up as i64 - self.quorum as i64
     }
 }
 
@@ -92,7 +77,7 @@ struct Needed {
 impl Gateway {
     /// `stopped_by` is the highest slot that may have begun, if the chain has stopped.
     pub(super) fn attendance(&self, base: &Base, stopped_by: Option<Slot>) -> Attendance {
-        let (ctx, running) = (&base.ctx, base.chain.running());
+        let ctx = &base.ctx;
         let needed = stopped_by.and_then(|top| self.needed(base, top));
         let attendee = |id: GatewayId| {
             let silent_for = ctx.since(self.last_sign(id).unwrap_or(Moment::START));
@@ -112,24 +97,27 @@ impl Gateway {
         if peers.iter().any(|peer| peer.missing && !only_waits(peer)) {
             peers.iter_mut().for_each(|peer| peer.missing &= !only_waits(peer));
         }
-        let epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > running && self.is_scheduled(ctx));
-        let margin = epochs.map(|epoch| self.margin(base, epoch)).min_by_key(Margin::spare);
-        Attendance { declines: self.strain.reason(), peers, margin, remedy: Remedy::default() }
+        let voters = self.roster.audience.iter().copied().filter(|id| self.can_vote(base, *id));
+        let voters = self.is_scheduled(ctx).then(|| voters.collect());
+        Attendance { declines: self.strain.reason(), peers, voters, remedy: Remedy::default() }
     }
 
-    pub(super) fn margin(&self, base: &Base, epoch: &Epoch) -> Margin {
-        let can_vote = |id| matches!(self.condition(base, id, None), Condition::Up | Condition::Declining);
-        Margin {
-            up: epoch.members.iter().filter(|member| can_vote(member.id)).count(),
-            quorum: epoch.quorum(),
-            from_slot: Some(epoch.first_slot).filter(|first| *first > base.chain.running()),
-        }
+    fn can_vote(&self, base: &Base, id: GatewayId) -> bool {
+        matches!(self.condition(base, id, None), Condition::Up | Condition::Declining)
+    }
+
+    pub(super) fn voters_in(&self, base: &Base, epoch: &Epoch) -> usize {
+        epoch.members.iter().filter(|member| self.can_vote(base, member.id)).count()
     }
 
     /// Whether nothing becomes final for want of votes. The count alone does not show that: one that is stopping still votes.
     pub fn lacks_voters(&self, base: &Base) -> bool {
         base.ctx.since(self.final_at) > 3 * BEHIND
-            && base.ctx.schedule.epoch(base.chain.running()).is_ok_and(|epoch| self.margin(base, epoch).spare() < 0)
+            && base
+                .ctx
+                .schedule
+                .epoch(base.chain.running())
+                .is_ok_and(|epoch| self.voters_in(base, epoch) < epoch.quorum())
     }
 
     fn last_sign(&self, id: GatewayId) -> Option<Moment> {

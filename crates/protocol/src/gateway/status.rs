@@ -136,7 +136,7 @@ impl Gateway {
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting() + self.successors.len();
         status.stand_in_ms = self.roster.stand_in_ms(ctx);
-        status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.margin(base, epoch).up);
+        status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.voters_in(base, epoch));
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
         status.busiest = carriage::busiest(ctx, &self.roster);
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;

@@ -4,7 +4,6 @@
 //! the genesis and the schedule.
 
 mod chain;
-mod duties;
 mod finding;
 mod ledger;
 mod machine;
@@ -89,7 +88,6 @@ async fn examine(patient: &Patient) -> Vec<Finding> {
         chain::view(patient, &process, &ledger),
     );
     let chain = chain::examine(patient, &ledger, view.as_ref());
-    let chain = duties::qualify(chain, patient, &ledger.schedule, view.as_ref().map(|view| &view.status));
     let others = [files, machine::buffers(), outbound, chain].into_iter().chain(ledger.findings(patient, &process));
     let others = others.chain(settling::examine(patient, &process, &ledger, view.as_ref().map(|view| &view.status)));
     others.chain(life).chain(disk).chain(inbound).collect()

@@ -14,8 +14,9 @@ use rustix::{
 };
 use tidewater_client::{Rpc, read_genesis, wire::PeerState};
 use tidewater_inbox::Standing;
+use tidewater_node::{Config, cluster::Ports};
 
-use crate::harness::*;
+use crate::{doctor::diagnosed, harness::*};
 
 /// Runs `tidewater LINE` with a terminal as its input, on which `answer` is typed.
 fn at_a_terminal(dir: &Path, line: &str, answer: &str) -> Output {
@@ -25,6 +26,32 @@ fn at_a_terminal(dir: &Path, line: &str, answer: &str) -> Output {
     let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
     writeln!(keyboard, "{answer}").unwrap();
     command(dir, line).stdin(terminal).output().unwrap()
+}
+
+#[tokio::test]
+async fn two_gateways_that_do_not_hear_each_other_count_as_one_everywhere() {
+    let (mut bench, spare) = (Bench::planned(8, 0, |_| {}), Ports::claim(2).unwrap());
+    // Neither is where it is published, so each hears only those that it can call.
+    for (name, port) in ["gateway-6", "gateway-7"].into_iter().zip(spare.list()) {
+        let mut config = Config::load(&bench.node(name).config).unwrap();
+        config.network.listen.set_port(*port);
+        fs::write(&bench.node(name).config, config.to_toml().unwrap()).unwrap();
+    }
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    let own = bench.node("gateway-0");
+    let shows_it = async || {
+        let status = ready(&own.api).await;
+        let margin = status.margin.filter(|margin| margin.apart == [7] && margin.unchecked.is_empty())?;
+        ((status.gateways_alive, margin.up, margin.spare) == (8, 7, 1)).then_some(())
+    };
+    eventually("the status shows it", shows_it).await;
+    let shows_it = async || {
+        let metrics = get(&own.api, "/metrics").await?;
+        let has = |line| metrics.contains(&format!("tidewater_gateways_{line}\n"));
+        ["alive 8", "to_spare 1", "apart 1", "unchecked 0"].into_iter().all(has).then_some(())
+    };
+    eventually("the metrics show it", shows_it).await;
+    diagnosed(&own.config, &[], "chain", "gateway-7; it can spare 1").await;
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use tidewater_client::{
     Rpc,
     wire::{Margin, PeerState, PeerStatus, Remedy, Status},
 };
-use tidewater_rules::{GatewayId, Member, Slot};
+use tidewater_rules::{GatewayId, Member, Schedule, Slot, Voters};
 
 use super::{Check, Finding, Ledger, Patient, Process, finding::listed};
 
@@ -32,7 +32,12 @@ pub async fn view(patient: &Patient, process: &Process, ledger: &Ledger) -> Opti
         let own_tells = status.key == patient.key && (status.margin.is_some() || status.waiting_for.is_some());
         (!own_tells, status.waiting_for.is_some(), status.idle_ms >= STILL_MS, status.margin.is_none(), !status.ready)
     });
-    (!others.is_empty()).then(|| View { status: others.remove(0), others })
+    let status = (!others.is_empty()).then(|| others.remove(0))?;
+    let unchecked =
+        status.margin.iter().flat_map(|margin| &margin.unchecked).filter_map(|id| ledger.schedule.member(*id));
+    let further = ask(unchecked.filter(|gateway| others.iter().all(|other| other.key != gateway.key))).await;
+    others.extend(further);
+    Some(View { status, others })
 }
 
 pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&View>) -> Finding {
@@ -47,16 +52,9 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&View>) -> Findi
             return Check::Chain.wrong(found, "Stop no gateway, and ask again in ten seconds.");
         }
         let state = format!("it is in slot {}", status.slot);
-        let id_of = |other: &Status| {
-            ledger.gateways().iter().find(|gateway| gateway.key == other.key).map(|gateway| gateway.id)
-        };
-        let apart = out_of_touch(&status.peers, others.iter().filter_map(|other| Some((id_of(other)?, &*other.peers))));
-        let margin = status.margin.map(|margin| Margin { up: margin.up.saturating_sub(apart.len()), ..margin });
-        let remark = match &apart[..] {
-            [] => whose,
-            _ => format!("{whose}; not counted, as out of touch with some of the others: {}", listed(&apart)),
-        };
-        return judge_margin(&state, margin, &remark, !others.is_empty());
+        let margin = status.margin.clone().map(|margin| check_further(margin, &ledger.schedule, status, others));
+        let name = |id: &GatewayId| ledger.schedule.member(*id).map_or(id.to_string(), |member| member.name.clone());
+        return judge_margin(&state, margin, &whose, &|ids| listed(&Vec::from_iter(ids.iter().map(name))));
     };
     let missing =
         if status.missing.is_empty() { String::new() } else { format!("; missing: {}", listed(&status.missing)) };
@@ -73,55 +71,69 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&View>) -> Findi
     Check::Chain.wrong(format!("it waits for {what}{missing}{whose}"), step)
 }
 
-/// The names of the fewest that it finds among those up in `peers` without which the rest all hear each other, going by the `views`
-/// of some of them. A gateway that says it hears nobody costs only itself.
-fn out_of_touch<'a>(
-    peers: &'a [PeerStatus],
-    views: impl Iterator<Item = (GatewayId, &'a [PeerStatus])>,
-) -> Vec<&'a str> {
-    let up = Vec::from_iter(peers.iter().filter(|peer| matches!(peer.state, PeerState::Up | PeerState::Declining)));
-    let silences =
-        views.flat_map(|(id, seen)| seen.iter().filter(|peer| peer.is_silent()).map(move |peer| [id, peer.id]));
-    let mut broken = Vec::from_iter(silences.filter(|pair| pair.iter().all(|id| up.iter().any(|peer| peer.id == *id))));
-    let mut apart = Vec::new();
-    while !broken.is_empty()
-        && let Some(worst) = up.iter().max_by_key(|peer| broken.iter().filter(|pair| pair.contains(&peer.id)).count())
-    {
-        broken.retain(|pair| !pair.contains(&worst.id));
-        apart.push(&*worst.name);
+/// A gateway that has not told the node whom it hears, as none of release 0.4.0 does, shows that in its own status.
+fn check_further(margin: Margin, schedule: &Schedule, status: &Status, others: &[Status]) -> Margin {
+    if margin.unchecked.is_empty() {
+        return margin;
     }
-    apart
+    let misses = |id: GatewayId| {
+        if !margin.unchecked.contains(&id) {
+            return Some(Vec::new());
+        }
+        let own = others.iter().find(|other| schedule.id_of(&other.key) == Some(id))?;
+        Some(own.peers.iter().filter(|peer| peer.is_silent()).map(|peer| peer.id).collect())
+    };
+    let peers = status.peers.iter().filter(|peer| matches!(peer.state, PeerState::Up | PeerState::Declining));
+    let up = peers.map(|peer| peer.id).chain(schedule.id_of(&status.key).filter(|_| status.ready));
+    let counted = Voters::from_iter(up.filter(|id| !margin.apart.contains(id)).map(|id| (id, misses(id))));
+    let Some(checked) = Margin::of(schedule, status.slot, &counted) else { return margin };
+    // The node may know of sets that this command could not read from the ledger.
+    let spare = checked.spare.min(margin.spare.saturating_sub(checked.apart.len() as i64));
+    Margin { spare, apart: [margin.apart, checked.apart].concat(), ..checked }
 }
 
-/// `is_compared` if the count rests on the views of several gateways.
-fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, is_compared: bool) -> Finding {
-    let Some(Margin { up, quorum, from_slot }) = margin else {
+fn judge_margin(state: &str, margin: Option<Margin>, whose: &str, names: &dyn Fn(&[GatewayId]) -> String) -> Finding {
+    let Some(Margin { spare, up, quorum, from_slot, apart, unchecked }) = margin else {
         return Check::Chain
             .note(format!("{state}{whose}; how many gateways it can spare is unknown, since none that was asked says"))
             .then("Before you stop one, see that `tidewater status` shows the others as up.");
     };
     let set = from_slot.map_or(String::new(), |slot| format!(" in the set that begins at slot {slot}"));
-    let found = format!("{state}, with {up} gateways up where a quorum is {quorum}{set}{whose}");
+    let mut found = format!("{state}, with {up} gateways up where a quorum is {quorum}{set}{whose}");
+    if !apart.is_empty() {
+        found += &format!("; not counted, as out of touch with some of the others: {}", names(&apart));
+    }
+    if !unchecked.is_empty() {
+        found += &format!("; whether these hear the others is unknown: {}", names(&unchecked));
+    }
+    let sure = spare.saturating_sub(unchecked.len() as i64);
     let step = "Stop no gateway that is up. `tidewater status` shows which are not: have their operators mend them.";
     match up.cmp(&quorum) {
-        Ordering::Greater if is_compared => Check::Chain.ok(found),
-        Ordering::Greater => Check::Chain
-            .note(format!("{found}; whether they hear each other is unknown, since no other gives its status"))
-            .then("Before you stop one, see that another gateway's `tidewater status` shows as many as up."),
-        Ordering::Equal => Check::Chain.note(found).then(step),
         Ordering::Less => Check::Chain.wrong(found, step),
+        Ordering::Equal => Check::Chain.note(found).then(step),
+        _ if spare < 1 => Check::Chain
+            .note(format!("{found}; but a stop could leave too few slots with a leader and enough witnesses"))
+            .then(step),
+        _ if sure > 0 => Check::Chain.ok(format!("{found}; it can spare {sure}")),
+        _ => Check::Chain
+            .note(found)
+            .then("Before you stop one, have their operators see that `tidewater status` shows the others as up."),
     }
 }
 
-/// The statuses of some other gateways that are not cut off themselves.
-pub async fn ask_others<'a>(patient: &Patient, ledger: &'a Ledger) -> Vec<Status> {
+/// The statuses of some other gateways.
+pub async fn ask_others(patient: &Patient, ledger: &Ledger) -> Vec<Status> {
+    let others = ledger.gateways().iter().filter(|gateway| gateway.key != patient.key);
+    ask(others.sample(&mut rand::rng(), ASKED).into_iter()).await
+}
+
+/// Leaves out those that are cut off themselves.
+async fn ask<'a>(gateways: impl Iterator<Item = &'a Member>) -> Vec<Status> {
     let ask = async |gateway: &'a Member| {
         let status = Rpc::new(&gateway.api).ok()?.status().await.ok()?;
         (status.key == gateway.key && hears_peers(&status)).then_some(status)
     };
-    let others = ledger.gateways().iter().filter(|gateway| gateway.key != patient.key);
-    let answers = join_all(others.sample(&mut rand::rng(), ASKED).into_iter().map(ask)).await;
-    answers.into_iter().flatten().collect()
+    join_all(gateways.map(ask)).await.into_iter().flatten().collect()
 }
 
 fn hears_peers(status: &Status) -> bool {
@@ -150,38 +162,27 @@ fn step_while_waiting(remedy: Option<Remedy>, dry_run: &dyn Fn(Slot) -> String) 
 mod tests {
     use super::{super::Verdict, *};
 
-    #[test]
-    fn the_chain_is_ok_only_with_a_gateway_to_spare() {
-        let verdict = |up: Option<usize>| {
-            judge_margin("", up.map(|up| Margin { up, quorum: 6, from_slot: None }), "", true).verdict
-        };
-        assert_eq!(
-            [Some(7), Some(6), Some(5), None].map(verdict),
-            [Verdict::Ok, Verdict::Note, Verdict::Wrong, Verdict::Note]
-        );
+    fn of_eight(up: usize) -> Margin {
+        Margin { spare: up as i64 - 6, up, quorum: 6, from_slot: None, apart: Vec::new(), unchecked: Vec::new() }
+    }
+
+    fn verdict(margin: Option<Margin>) -> Verdict {
+        judge_margin("", margin, "", &|_| String::new()).verdict
     }
 
     #[test]
-    fn only_gateways_that_hear_each_other_are_counted() {
-        let apart = |hears: fn(GatewayId, GatewayId) -> bool| {
-            let peer = |own, id| PeerStatus {
-                id,
-                name: id.to_string(),
-                zone: String::new(),
-                state: if id != 6 && hears(own, id) { PeerState::Up } else { PeerState::Down },
-                missing: false,
-                silent_ms: 0,
-                round_trip_ms: None,
-                loss: None,
-            };
-            let view = |own| Vec::from_iter((0..8).filter(|id| *id != own).map(|id| peer(own, id)));
-            let (own, others) = (view(0), [1, 2, 3, 4, 5, 7].map(|id| (id, view(id))));
-            out_of_touch(&own, others.iter().map(|(id, seen)| (*id, &**seen))).join(" ")
-        };
-        assert_eq!(apart(|_, _| true), "");
-        assert_eq!(apart(|own, id| id != 7 || own == 0), "7");
-        assert_eq!(apart(|own, id| own != 3 || id == 0), "3");
-        assert_eq!(apart(|own, id| own == 0 || id == 0 || (own < 3) == (id < 3)), "2 1");
+    fn the_chain_is_ok_only_with_a_gateway_to_spare() {
+        assert_eq!(
+            [Some(7), Some(6), Some(5), None].map(|up| verdict(up.map(of_eight))),
+            [Verdict::Ok, Verdict::Note, Verdict::Wrong, Verdict::Note]
+        );
+        assert_eq!(verdict(Some(Margin { spare: 0, ..of_eight(7) })), Verdict::Note);
+    }
+
+    #[test]
+    fn a_gateway_that_could_not_be_checked_is_not_the_one_to_spare() {
+        let beside_one = |up| verdict(Some(Margin { unchecked: vec![3], ..of_eight(up) }));
+        assert_eq!([7, 8].map(beside_one), [Verdict::Note, Verdict::Ok]);
     }
 
     #[test]
