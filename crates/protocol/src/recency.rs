@@ -62,7 +62,10 @@ impl Recency {
         if self.wall_age_ms <= FRESH_MS {
             self.round_trips.forget();
             self.unproved_until = Some(Moment::START);
-        } else if let Some(current_at) = self.round_trips.reach(self.end.0, now) {
+        } else if let Some(current_at) = self.round_trips.reach(self.end.0, now)
+            // An answer may be late by itself, so it stands in only for want of a better measure.
+            && (!self.round_trips.was_late || self.unproved_until != Some(Moment::START))
+        {
             (self.promptest, self.late_since, self.unproved_until) =
                 ((self.earliest_ms, current_at), None, Some(Moment::START));
         }
@@ -90,7 +93,7 @@ impl Recency {
 
     pub fn hear(&mut self, now: Moment, sent_ms: u64, end: Position, age_ms: u32) {
         if sent_ms <= now.ms() {
-            self.round_trips.hear(end, Moment::from_ms(sent_ms.saturating_sub(age_ms.into())));
+            self.round_trips.hear(now, end, Moment::from_ms(sent_ms.saturating_sub(age_ms.into())));
         }
     }
 
@@ -106,6 +109,9 @@ impl Recency {
         // It asks only while the log grows, so after a break the wait for a first answer begins again.
         self.unproved_until.take_if(|until| *until > grew_at && !is_unbroken);
         self.is_capped = time_ms >= slot_ms[1];
+        if time_ms != self.time_ms {
+            self.round_trips.expire(now);
+        }
         if time_ms != self.time_ms || !is_unbroken {
             // Without times in headers, so long a slot is the only sign that the gateways' clocks have gone back.
             let has_waited = end.time_ms == 0 && grew_at.since(self.time_since).ms() > LATE_MS + BEHIND.ms();
@@ -198,6 +204,35 @@ mod tests {
             recency.is_late(now, ms)
         };
         Vec::from_iter((10_000..60_000).step_by(100).map(verdict)).split_off(400)
+    }
+
+    /// Whether a log is called late in the last ten seconds of a minute, by a fast clock. It comes 8 s late from `late_from_ms` on, and
+    /// `last_ms` late in the second half. Answers end after 25 s.
+    fn once_answers_end(late_from_ms: u64, last_ms: u64) -> Vec<bool> {
+        let (genesis, mut recency) = (Genesis::new("rig", 0, Vec::new(), Vec::new()), Recency::default());
+        let made_at = |time_ms: u64| {
+            let (slot, sequence) = (genesis.slot_at(time_ms), (time_ms / 100) as u32);
+            Header { slot, sequence, time_ms, ..Header::genesis(&genesis.chain()) }
+        };
+        let mut made_ms = 0;
+        let verdict = |ms: u64| {
+            let delay_ms = if ms < 30_000 { 8_000 * u64::from(ms >= late_from_ms) } else { last_ms };
+            made_ms = made_ms.max(ms - delay_ms);
+            if ms < 25_000 && ms.is_multiple_of(500) {
+                recency.hear(Moment::from_ms(ms), ms, made_at(ms).position(), 0);
+            }
+            recency.follow(&genesis, &made_at(made_ms), Moment::from_ms(ms), ms + 60_000);
+            recency.is_late(Moment::from_ms(ms), ms + 60_000)
+        };
+        Vec::from_iter((10_000..60_000).step_by(100).map(verdict)).split_off(400)
+    }
+
+    #[test]
+    fn once_answers_end_the_headers_show_whether_a_delay_has_passed() {
+        for late_from_ms in [0, 12_000] {
+            assert_eq!(once_answers_end(late_from_ms, 100), [false; 100]);
+            assert_eq!(once_answers_end(late_from_ms, 8_000), [true; 100]);
+        }
     }
 
     #[test]

@@ -14,6 +14,8 @@ use crate::{
 const ASK_EVERY: Span = Span::from_ms(500);
 /// After so many questions with no prompt answer, the next gateway is asked.
 const TRIES: usize = 4;
+/// The last answer stands for this long, which is the time to try two more gateways.
+const STANDS_FOR: Span = Span::from_ms(5_000);
 /// More than can come while the log is still in time for the first.
 const MAX_UNREACHED: usize = 32;
 
@@ -27,7 +29,8 @@ pub(super) struct RoundTrips {
     /// The latest such moment of an end that it has reached.
     current_at: Option<Moment>,
     /// It reached that end late.
-    was_late: bool,
+    pub was_late: bool,
+    answered_at: Moment,
 }
 
 impl RoundTrips {
@@ -46,22 +49,22 @@ impl RoundTrips {
         self.in_vain += 1;
     }
 
-    pub fn hear(&mut self, end: Position, as_of: Moment) {
+    pub fn hear(&mut self, now: Moment, end: Position, as_of: Moment) {
+        self.answered_at = now;
         if Some(as_of) > self.current_at {
             self.unreached.push_back((end, as_of));
             self.unreached.drain(..self.unreached.len().saturating_sub(MAX_UNREACHED));
         }
     }
 
-    /// Notes that the log ends at `own`. If that meets an answer in time, gives the moment as of which the log is whole.
+    /// Notes that the log ends at `own`. If that meets an answer, gives the moment as of which the log is whole.
     pub fn reach(&mut self, own: Position, now: Moment) -> Option<Moment> {
         let current_at = self.unreached.iter().filter(|(end, _)| *end <= own).map(|(_, as_of)| *as_of).max()?;
         self.unreached.retain(|(_, as_of)| *as_of > current_at);
         (self.current_at, self.was_late) = (Some(current_at), now.since(current_at).ms() > LATE_MS);
-        if self.was_late {
-            return None;
+        if !self.was_late {
+            self.in_vain -= self.in_vain % TRIES;
         }
-        self.in_vain -= self.in_vain % TRIES;
         Some(current_at)
     }
 
@@ -71,6 +74,11 @@ impl RoundTrips {
 
     pub fn show_delay(&self, now: Moment) -> bool {
         self.was_late || self.unreached.iter().any(|(_, as_of)| now.since(*as_of).ms() > LATE_MS)
+    }
+
+    /// A header has a new time. If gateways no longer answer, that is the better evidence.
+    pub fn expire(&mut self, now: Moment) {
+        self.was_late &= now.since(self.answered_at) < STANDS_FOR;
     }
 
     pub fn forget(&mut self) {
