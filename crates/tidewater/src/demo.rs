@@ -34,7 +34,7 @@ impl User {
             let (took, slot) = (started.elapsed().as_secs_f64() * 1e3, promise.fragment.slot);
             let member = self.schedule.member(self.schedule.duty(slot)?.leader);
             leader = member.context("the leader is not in the genesis")?.name.clone();
-            println!("  {payload}: saved at index {} in {took:.1} ms (slot {slot}, led by {leader})", promise.index);
+            say!("  {payload}: saved at index {} in {took:.1} ms (slot {slot}, led by {leader})", promise.index);
             self.promises.push(promise);
         }
         Ok(leader)
@@ -51,7 +51,7 @@ impl User {
                 let promised = open.remove(&entry.index);
                 ensure!(promised == Some(entry.transaction.id()), "index {} settled against its promise", entry.index);
                 let payload = String::from_utf8_lossy(entry.transaction.fields().payload());
-                println!("  {payload}: settled at index {}, as promised", entry.index);
+                say!("  {payload}: settled at index {}, as promised", entry.index);
             }
         }
         Ok(())
@@ -59,7 +59,7 @@ impl User {
 }
 
 async fn show(args: &Args) -> Result<()> {
-    println!("Starting 10 gateways, a follower and 3 ledger replicas.");
+    say!("Starting 10 gateways, a follower and 3 ledger replicas.");
     let mut devnet = Devnet::open(args).await?;
     devnet.start().await?;
     let genesis = read_genesis(&devnet.cluster.genesis)?;
@@ -67,15 +67,15 @@ async fn show(args: &Args) -> Result<()> {
     let (client, reader) = (client(Role::Gateway)?, client(Role::Follower)?);
     let mut user = User { client, key: keys::generate(), schedule: Schedule::new(genesis), promises: Vec::new() };
 
-    println!("Sending transactions. Each answer carries five witnesses' receipts, verified from the genesis file.");
+    say!("Sending transactions. Each answer carries five witnesses' receipts, verified from the genesis file.");
     let leader = user.pay().await?;
     devnet.supervisor.kill(&leader)?;
-    println!("Killed the leader, {leader}, with SIGKILL. Sending more.");
+    say!("Killed the leader, {leader}, with SIGKILL. Sending more.");
     ensure!(user.pay().await? != leader, "the dead leader's slot went on");
 
-    println!("Waiting for the base ledger's next block, and reading the settled log from the follower.");
+    say!("Waiting for the base ledger's next block, and reading the settled log from the follower.");
     tokio::time::timeout(SETTLE_WAIT, user.audit(&reader)).await.context("the transactions did not settle")??;
-    println!("All {} promises were kept.", user.promises.len());
+    say!("All {} promises were kept.", user.promises.len());
     Ok(())
 }
 

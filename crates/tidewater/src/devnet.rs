@@ -20,7 +20,7 @@ use tidewater_node::{
 use crate::{
     funding::write_funded,
     operator::first_boots,
-    supervisor::{Signals, Supervisor, announce},
+    supervisor::{Signals, Supervisor},
 };
 
 /// The cluster as it was laid out. `cluster.json` exists only while it runs.
@@ -122,11 +122,9 @@ impl Devnet {
         let [gateways, followers, replicas] =
             [Role::Gateway, Role::Follower, Role::Ledger].map(|role| cluster.with_role(role).count());
         let gateway = cluster.with_role(Role::Gateway).next().context("the cluster has no gateway")?;
-        announce(&format!(
-            "Ready: {gateways} gateways, {followers} followers, {replicas} ledger replicas. Ctrl-C stops them."
-        ));
-        announce(&format!("  --node {} --genesis {}", gateway.api, cluster.genesis.display()));
-        announce(&format!("  All nodes: {}", self.dir.join(Cluster::FILE).display()));
+        say!("Ready: {gateways} gateways, {followers} followers, {replicas} ledger replicas. Ctrl-C stops them.");
+        say!("  --node {} --genesis {}", gateway.api, cluster.genesis.display());
+        say!("  All nodes: {}", self.dir.join(Cluster::FILE).display());
         self.supervisor.watch().await
     }
 }

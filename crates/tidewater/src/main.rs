@@ -1,5 +1,8 @@
 //! The `tidewater` command.
 
+#[macro_use]
+mod output;
+
 mod demo;
 mod devnet;
 mod funding;
@@ -7,10 +10,7 @@ mod operator;
 mod supervisor;
 mod user;
 
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -53,8 +53,7 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            // The status must say why it ended, even if the output has closed.
-            _ = writeln!(io::stderr(), "error: {error:#}");
+            remark!("error: {error:#}");
             ExitCode::FAILURE
         }
     }

@@ -3,7 +3,6 @@
 use std::{
     convert::Infallible,
     fs::File,
-    io::{self, Write},
     os::unix::process::CommandExt,
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -193,13 +192,8 @@ pub async fn readiness(api: &str) -> Result<()> {
     tokio::time::timeout(READINESS_WAIT, ask).await?
 }
 
-/// Prints a line. Unlike `println!`, it does not end this process, and the nodes with it, if the output has closed.
-pub fn announce(line: &str) {
-    _ = writeln!(io::stdout(), "{line}");
-}
-
 fn report(endings: Vec<String>) {
-    endings.iter().for_each(|ending| _ = writeln!(io::stderr(), "{ending}"));
+    endings.iter().for_each(|ending| remark!("{ending}"));
 }
 
 fn log_file(node: &NodeEntry) -> PathBuf {

@@ -8,7 +8,7 @@ use tidewater_node::{Config, Role};
 use tidewater_rules::naming::{check_address, check_label};
 
 pub fn run(path: &Path) -> Result<()> {
-    print!("{}", load(path)?.to_toml()?);
+    show!("{}", load(path)?.to_toml()?.trim_end())?;
     Ok(())
 }
 

@@ -43,9 +43,9 @@ pub async fn run(Args { genesis, key, amount, json, retry, payload }: Args) -> R
         bail!("the ledger has taken the order, and has not said the message's number");
     };
     if json {
-        println!("{}", json!({ "number": number, "sender": key.public(), "amount": amount }));
+        say!("{}", json!({ "number": number, "sender": key.public(), "amount": amount }));
     } else {
-        println!("Queued as message {number}. The next block commits to it.");
+        say!("Queued as message {number}. The next block commits to it.");
     }
     Ok(())
 }

@@ -107,7 +107,7 @@ pub fn describe(args: DescribeArgs) -> Result<()> {
     let text = serde_json::to_string_pretty(&descriptor)?;
     let mut alone = Genesis::new("", 0, Vec::new(), Vec::new());
     descriptor.add_to(&mut alone).and_then(|()| founders::check(&alone)).context("cannot describe the node")?;
-    println!("{text}");
+    show!("{text}")?;
     Ok(())
 }
 
@@ -133,6 +133,6 @@ pub fn genesis(args: GenesisArgs) -> Result<()> {
     };
     check().context("these nodes do not make a valid genesis")?;
     write_json(&args.out, &genesis)?;
-    println!("Wrote {} for the chain {}, with time_ms {}.", args.out.display(), genesis.chain().hash, genesis.time_ms);
+    say!("Wrote {} for the chain {}, with time_ms {}.", args.out.display(), genesis.chain().hash, genesis.time_ms);
     Ok(())
 }

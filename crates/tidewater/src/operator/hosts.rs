@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::{first_boots, founders};
 use crate::{
     funding::{FUNDED_KEY, write_funded},
-    supervisor::{Signals, Supervisor, announce},
+    supervisor::{Signals, Supervisor},
 };
 
 #[derive(clap::Subcommand)]
@@ -86,9 +86,9 @@ fn new(args: NewArgs) -> Result<()> {
     let cluster = write_funded(plan, &args.out, args.run_dir.as_deref().unwrap_or(&args.out), &program)?;
     let path = args.out.join(Cluster::FILE);
     cluster.write(&path)?;
-    println!("Wrote {} nodes; see {}.", cluster.nodes.len(), path.display());
-    println!("Give each host genesis.json, cluster.json and the folders of its own nodes.");
-    println!("Keep {} safe: its balance pays the stakes of gateways that join.", args.out.join(FUNDED_KEY).display());
+    say!("Wrote {} nodes; see {}.", cluster.nodes.len(), path.display());
+    say!("Give each host genesis.json, cluster.json and the folders of its own nodes.");
+    say!("Keep {} safe: its balance pays the stakes of gateways that join.", args.out.join(FUNDED_KEY).display());
     Ok(())
 }
 
@@ -101,10 +101,10 @@ async fn run_host(args: &RunArgs, supervisor: &mut Supervisor) -> Result<Infalli
         first_boots::mark_nodes(&nodes).await?;
     }
     for node in &nodes {
-        announce(&format!("Started {} as process {}, at {}.", node.name, supervisor.start(node)?, node.api));
+        say!("Started {} as process {}, at {}.", node.name, supervisor.start(node)?, node.api);
     }
     supervisor.watch_until_ready().await?;
-    announce("Ready.");
+    say!("Ready.");
     supervisor.watch().await
 }
 

@@ -18,6 +18,8 @@ use tidewater_rules::{
 };
 
 use self::folder::{API_PORT, Folder};
+use tokio::time::timeout;
+
 use super::{
     membership::{Addresses, registration},
     moving,
@@ -88,18 +90,18 @@ pub async fn run(args: Args) -> Result<()> {
         _ => error,
     })?;
     let config = shell_word(&folder.config_file());
-    println!("Back up {}. Start the gateway now, on this machine alone, and check it:", shell_word(&folder.key_file));
-    println!("  tidewater run --config {config}\n  tidewater doctor --config {config}");
+    say!("Back up {}. Start the gateway now, on this machine alone, and check it:", shell_word(&folder.key_file));
+    say!("  tidewater run --config {config}\n  tidewater doctor --config {config}");
     Ok(())
 }
 
 async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: Option<&SecretKey>) -> Result<()> {
     let (key, name, api) = (&folder.key, &args.name, args.api());
-    let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
+    let gateways = registry_for(ledger, key.public()).await?;
     if let Some(entry) = gateways.iter().rfind(|gateway| gateway.member.key == key.public()) {
         check_entry(args, ledger, entry).await?;
         folder.configure(args)?;
-        println!("{name} is registered already, as gateway {}.", entry.member.id);
+        say!("{name} is registered already, as gateway {}.", entry.member.id);
         return Ok(());
     }
     // Only now, since a stake that has been raised does not bind a gateway which is registered.
@@ -120,8 +122,20 @@ async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: 
     let entry =
         entry.ok_or(LedgerError::Unavailable("it has taken the registration, but no block shows it yet".into()))?;
     check_entry(args, ledger, &entry).await?;
-    println!("Registered as gateway {}.", entry.member.id);
+    say!("Registered as gateway {}.", entry.member.id);
     Ok(())
+}
+
+/// A key that the last block shows as leaving may have withdrawn since, so then the next block decides.
+async fn registry_for(ledger: &Client, key: PublicKey) -> Result<Vec<Gateway>> {
+    let Some((block, page)) = ledger.query(Query::GATEWAYS).await? else { return Ok(Vec::new()) };
+    if !page.gateways.iter().any(|entry| entry.member.key == key && entry.standing == Standing::Leaving) {
+        return Ok(page.gateways);
+    }
+    timeout(moving::patience(ledger), ledger.wait_above(block.value.height))
+        .await
+        .context("the next block is overdue")??;
+    Ok(ledger.query(Query::GATEWAYS).await?.map_or(page, |(_, later)| later).gateways)
 }
 
 /// An earlier run may have registered the key with other details.
@@ -141,7 +155,7 @@ async fn check_entry(args: &Args, ledger: &Client, Gateway { member, standing, .
     );
     match (ledger.ownership(member.id).await?.1.owner, args.owner) {
         (None, None) => {
-            println!("It has no owner, so a copy of its key can take the stake: see `tidewater gateway name-owner`.")
+            say!("It has no owner, so a copy of its key can take the stake: see `tidewater gateway name-owner`.")
         }
         (owner, Some(OwnerKey(wanted))) if owner != Some(wanted) => {
             bail!(
@@ -172,7 +186,8 @@ async fn register(
         let amount = match ledger.order(key, action.clone()).await {
             Ok(_) => return Ok(()),
             Err(LedgerError::Rejected(Rejection::Taken(what))) if what == "key" => return Ok(()),
-            Err(LedgerError::Rejected(Rejection::NoAccount)) => stake,
+            // Only a payment opens an account.
+            Err(LedgerError::Rejected(Rejection::NoAccount)) => stake.max(1),
             Err(LedgerError::Rejected(Rejection::Funds { have, need })) => need.saturating_sub(have).min(stake),
             Err(error) => return Err(error.into()),
         };
@@ -191,6 +206,6 @@ async fn pay(ledger: &Client, payer: &SecretKey, id: OrderId, to: PublicKey, amo
     match ledger.submit(&order).await {
         Err(LedgerError::Rejected(Rejection::WrongNonce { .. })) => Ok(()),
         Ok(Outcome::Refused(rejection)) => Err(rejection.into()),
-        outcome => outcome.map(|_| println!("Paid {amount} to the gateway's key, {to}.")),
+        outcome => outcome.map(|_| say!("Paid {amount} to the gateway's key, {to}.")),
     }
 }

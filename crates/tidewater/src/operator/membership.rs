@@ -113,7 +113,7 @@ pub struct TransferArgs {
 pub async fn transfer(TransferArgs { genesis, key, to, amount, retry }: TransferArgs) -> Result<()> {
     let (ledger, key) = (Client::new(read_genesis(&genesis)?), keys::load(&key)?);
     retry.place(&ledger, &key, Action::Transfer { to, amount }, &[], Repeat::as_typed()).await?;
-    println!("Paid {amount} to {to}. The next block shows it.");
+    say!("Paid {amount} to {to}. The next block shows it.");
     Ok(())
 }
 
@@ -172,7 +172,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             let Addresses { address, api } = addresses;
             let action = Action::ChangeAddress { address: address.clone(), api: api.clone() };
             retry.place(&ledger, &key, action, &[], repeat).await?;
-            println!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
+            say!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
             return moving::until_listed(&ledger, key.public(), &address, &api).await;
         }
         NameOwner { owner: Some(OwnerKey(owner)), .. } => {
@@ -185,13 +185,13 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
         Show(_) => {
             let entry = registered(&ledger, key.public()).await?;
             let (gateway, _) = entry.context("the latest block does not list this key; an order shows in the next")?;
-            println!("{}", serde_json::to_string_pretty(&gateway)?);
+            show!("{}", serde_json::to_string_pretty(&gateway)?)?;
             return Ok(());
         }
     };
     match retry.place(&ledger, &key, action, &earlier, repeat).await? {
-        Outcome::Done { gateway: Some(id) } => println!("Accepted, as gateway {id}. {effect}"),
-        _ => println!("Accepted. {effect}"),
+        Outcome::Done { gateway: Some(id) } => say!("Accepted, as gateway {id}. {effect}"),
+        _ => say!("Accepted. {effect}"),
     }
     Ok(())
 }

@@ -97,7 +97,7 @@ impl Command {
             Command::Init(node) => block_on(init(&node.config)),
             Command::Move(node) => mark_move(&node.gateway()?),
             Command::Config(ConfigCommand::Defaults) => {
-                print!("{}", tidewater_node::config::DEFAULTS);
+                show!("{}", tidewater_node::config::DEFAULTS.trim_end())?;
                 Ok(())
             }
             Command::Config(ConfigCommand::Check { file }) => check::run(&file),
@@ -117,13 +117,13 @@ impl Command {
 async fn init(path: &Path) -> Result<()> {
     let config = Config::load(path)?;
     first_boots::mark(std::slice::from_ref(&config)).await?;
-    println!("Initialised {} in {}.", config.name, config.data_dir.display());
+    say!("Initialised {} in {}.", config.name, config.data_dir.display());
     Ok(())
 }
 
 fn mark_move(config: &Config) -> Result<()> {
     tidewater_node::mark_move(config)?;
-    println!("Marked {}. Move or copy it whole, and start {} on it.", config.data_dir.display(), config.name);
+    say!("Marked {}. Move or copy it whole, and start {} on it.", config.data_dir.display(), config.name);
     Ok(())
 }
 

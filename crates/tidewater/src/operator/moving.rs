@@ -15,11 +15,16 @@ const POLL: Duration = Duration::from_millis(250);
 /// How long a block may be overdue.
 const GRACE: Duration = Duration::from_secs(15);
 
+/// How long to wait for the next block.
+pub fn patience(ledger: &Client) -> Duration {
+    Duration::from_millis(ledger.genesis().block_ms) + GRACE
+}
+
 /// Waits for the block that has the gateway at `address` and `api`. The order stands even if none comes.
 pub async fn until_listed(ledger: &Client, key: PublicKey, address: &str, api: &str) -> Result<()> {
     match await_entry(ledger, key, |member| member.address == address && member.api == api).await? {
-        Some(_) => println!("A block has it."),
-        None => eprintln!("No block has it yet. Move no other gateway until `gateway show` does."),
+        Some(_) => say!("A block has it."),
+        None => remark!("No block has it yet. Move no other gateway until `gateway show` does."),
     }
     Ok(())
 }
@@ -34,6 +39,5 @@ pub async fn await_entry(ledger: &Client, key: PublicKey, fits: impl Fn(&Member)
             }
         }
     };
-    let patience = Duration::from_millis(ledger.genesis().block_ms) + GRACE;
-    Ok(until_interrupted(async { Ok(timeout(patience, listed).await.ok()) }).await?.flatten())
+    Ok(until_interrupted(async { Ok(timeout(patience(ledger), listed).await.ok()) }).await?.flatten())
 }

@@ -5,7 +5,7 @@ mod key;
 mod order_file;
 
 use std::{
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
 };
 
@@ -98,9 +98,9 @@ pub enum Order {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::New { file } => println!("{}", OwnerKey(keys::create(&file)?.public())),
-        Command::Key { file } => println!("{}", OwnerKey(keys::load(&file)?.public())),
-        Command::Show(target) => println!("{}", target.find().await?.describe()),
+        Command::New { file } => say!("{}", OwnerKey(keys::create(&file)?.public())),
+        Command::Key { file } => show!("{}", OwnerKey(keys::load(&file)?.public()))?,
+        Command::Show(target) => show!("{}", target.find().await?.describe())?,
         Command::Draft { target, out, days, order } => draft(&target, &out, days, order).await?,
         Command::Sign { order, key } => sign(&order, &key)?,
         Command::Submit(order) => submit(&order).await?,
@@ -141,7 +141,7 @@ async fn draft(target: &Target, out: &Path, days: u64, order: Order) -> Result<(
     let order = OwnerOrder { owner, gateway: staker, name, number: ownership.orders, until_ms, action };
     let file = OrderFile::draft(ledger.genesis(), order, meant);
     file.create(out)?;
-    println!("{}\nWrote {}. Take it to `tidewater owner sign`.", file.describe(ledger.genesis()), out.display());
+    say!("{}\nWrote {}. Take it to `tidewater owner sign`.", file.describe(ledger.genesis()), out.display());
     Ok(())
 }
 
@@ -150,14 +150,14 @@ fn sign(OrderPath { genesis, file: path }: &OrderPath, key: &Path) -> Result<()>
     let mut file = OrderFile::read(path, &genesis)?;
     let (wanted, given) = (OwnerKey(file.order.owner), OwnerKey(key.public()));
     ensure!(wanted == given, "the order is for {wanted} to sign, and this key is {given}");
-    println!("{}", file.describe(&genesis));
+    show!("{}", file.describe(&genesis))?;
     if io::stdin().is_terminal() {
-        eprint!("Type yes to sign it: ");
+        io::stderr().write_all(b"Type yes to sign it: ")?;
         ensure!(io::stdin().lines().next().transpose()?.is_some_and(|line| line.trim() == "yes"), "not signed");
     }
     file.signature = Some(file.order.sign(&genesis.chain(), &key));
     file.replace(path)?;
-    println!("Signed {}. Whoever has that file can give it to `tidewater owner submit`.", path.display());
+    say!("Signed {}. Whoever has that file can give it to `tidewater owner submit`.", path.display());
     Ok(())
 }
 
@@ -178,7 +178,7 @@ async fn submit(OrderPath { genesis, file: path }: &OrderPath) -> Result<()> {
         require_open(&ledger, &order, &vote).await?;
     }
     match ledger.owner_order(order, signature).await {
-        Ok(_) => println!("Accepted. {next}"),
+        Ok(_) => say!("Accepted. {next}"),
         Err(Error::Rejected(Rejection::Forgotten)) => bail!(
             "the gateway has had later orders, so the ledger cannot tell whether this one was carried out. \
              It can no longer run. `tidewater owner show` says how the gateway stands."

@@ -91,7 +91,7 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Show { genesis, json } => {
             let status = Client::new(read_genesis(&genesis)?).adoption().await?;
-            println!("{}", if json { serde_json::to_string(&status)? } else { describe(&status) });
+            show!("{}", if json { serde_json::to_string(&status)? } else { describe(&status) })?;
             Ok(())
         }
         Command::Adopt { node, changes, retry } => cast(&node, retry, |status| changes.vote(status)).await,
@@ -117,11 +117,7 @@ async fn cast(
         vote.require_open(&status.terms, status.ordered.as_ref()).context("the vote is not sent again")?;
         retry.place(&ledger, &key, bare, &[], repeat).await?;
     }
-    println!(
-        "Voted for {}. It takes {} such votes; `tidewater rules show` counts them.",
-        words(&vote.to),
-        status.quorum
-    );
+    say!("Voted for {}. It takes {} such votes; `tidewater rules show` counts them.", words(&vote.to), status.quorum);
     Ok(())
 }
 

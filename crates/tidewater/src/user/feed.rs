@@ -47,7 +47,7 @@ impl Feed {
                 Ok((cursor, event)) => write_text(&mut out, cursor, event)?,
                 Err(error @ Error::LostCursor) => return Err(error.into()),
                 Err(error) if !self.follow && failures == MAX_FAILURES => return Err(error.into()),
-                Err(error) if failures == 1 => eprintln!("warning: {error}; trying again"),
+                Err(error) if failures == 1 => remark!("warning: {error}; trying again"),
                 Err(_) => {}
             }
             if !feed.has_ready() {

@@ -30,7 +30,7 @@ pub fn describe(fate: Fate) -> String {
 pub fn warn_if_stale(client: &Client, block: &Block) {
     if client.is_stale(block) {
         let (height, age) = (block.height, unix_ms().saturating_sub(block.time_ms) / 1000);
-        eprintln!("warning: block {height} is {age} s old by this machine's clock, and no node shows a newer one");
+        remark!("warning: block {height} is {age} s old by this machine's clock, and no node shows a newer one");
     }
 }
 
@@ -64,7 +64,7 @@ impl Claim {
             fate @ Fate::Claimed { gateway, closes_height }
                 if !self.no_wait && !client.is_late(closes_height).await? =>
             {
-                eprintln!("{}; waiting", describe(fate));
+                remark!("{}; waiting", describe(fate));
                 Fate::Paid { gateway, amount: client.payment(&preconfirmation.evidence).await? }
             }
             fate => fate,

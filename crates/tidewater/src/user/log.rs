@@ -53,7 +53,7 @@ impl Log {
                 Ok(Update::Rewind { index }) => self.output.print(&serde_json::json!({ "rewind": index }), || {
                     format!("rewind: the entries from {index} on were replaced")
                 })?,
-                Err(error) if !std::mem::replace(&mut warned, true) => eprintln!("warning: {error}; trying again"),
+                Err(error) if !std::mem::replace(&mut warned, true) => remark!("warning: {error}; trying again"),
                 Err(_) => {}
             }
         }

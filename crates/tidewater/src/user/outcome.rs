@@ -40,7 +40,7 @@ impl Lookup {
             Finding::Ordered { promise } => {
                 print(&self.output, &with_transaction(&client, *promise).await?)?;
                 if !stages.is_empty() {
-                    eprintln!("{stages}");
+                    remark!("{stages}");
                 }
                 Ok(())
             }
@@ -64,7 +64,7 @@ impl Lookup {
         let (block, fate) = client.fate_as_of(&read.evidence).await?;
         warn_if_stale(client, &block);
         if !matches!(fate, Fate::Pending | Fate::Settled) {
-            eprintln!("note: the transaction may have been ordered again; `tidewater outcome` tells");
+            remark!("note: the transaction may have been ordered again; `tidewater outcome` tells");
         }
         self.output.print(&fate, || describe(fate))
     }

@@ -65,7 +65,7 @@ impl Send {
                     .with_context(|| format!("transaction {id} has a promise, which cannot be printed"));
             }
             Some(Err(ref error @ Error::Unknown { broken: None, held: Some(ref held), .. })) => {
-                eprintln!("warning: the promise is only {}; keep it, in case it is broken", level_name(held.level()));
+                remark!("warning: the promise is only {}; keep it, in case it is broken", level_name(held.level()));
                 show(*held.clone()).await.ok();
                 (None, doubt(error))
             }
@@ -75,7 +75,7 @@ impl Send {
             None => (None, doubt(&format!("interrupted: transaction {id} may or may not be ordered"))),
         };
         if let Some(broken) = broken {
-            eprintln!("warning: the promise of index {} was broken; it is printed for `tidewater claim`", broken.index);
+            remark!("warning: the promise of index {} was broken; it is printed for `tidewater claim`", broken.index);
             show(*broken).await.ok();
         }
         Err(failure)

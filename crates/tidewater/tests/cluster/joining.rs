@@ -15,8 +15,12 @@ const STAKE: u64 = 1_000_000_000;
 const BANK: [u8; 32] = [7; 32];
 
 async fn funded_chain() -> Bench {
+    chain_with_stake(STAKE).await
+}
+
+async fn chain_with_stake(stake: u64) -> Bench {
     let mut bench = Bench::planned(8, 0, |plan| {
-        (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (2, 4);
+        (plan.genesis.epoch_slots, plan.genesis.lookahead_slots, plan.genesis.stake) = (2, 4, stake);
         plan.genesis.balances.push((SecretKey::from_seed(BANK).public(), 5 * STAKE));
     });
     keys::create_from_seed(&bench.folder.path().join("bank.key"), BANK).unwrap();
@@ -126,4 +130,10 @@ async fn a_join_can_be_repeated_after_the_stake_has_been_raised() {
         .await;
     says(&bench, &line("oslo"), "registered already").await;
     says(&bench, &line("bergen"), "must be at least").await;
+}
+
+#[tokio::test]
+async fn a_gateway_joins_a_chain_that_asks_for_no_stake() {
+    let (bench, ports) = (chain_with_stake(0).await, Ports::claim(2).unwrap());
+    says(&bench, &format!("{} --key bank.key", join_line(&ports, "oslo", "oslo")), "as gateway 8").await;
 }

@@ -164,6 +164,23 @@ impl Bank {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_cannot_be_printed_succeeds_and_says_so() {
+    let bank = Bank::open(10).await;
+    let to_full_disk = |line| {
+        command(bank.folder.path(), line)
+            .stdout(fs::File::create("/dev/full").unwrap())
+            .stderr(Stdio::piped())
+            .output()
+            .unwrap()
+    };
+    let transfer = bank.transfer();
+    let paid = to_full_disk(&transfer);
+    assert!(paid.status.success() && paid.stderr.starts_with(b"Paid"), "{paid:?}");
+    assert_eq!(bank.payments().await, 1);
+    assert_eq!(to_full_disk("owner key payer.key").status.code(), Some(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn equal_transfers_that_sign_under_one_nonce_each_pay() {
     let bank = Bank::open(10).await;
     let held_up = bank.start_on(Line::LosesRequest).await;
