@@ -8,7 +8,8 @@ const MAX_IDLE_MS = 1000;
 
 /** The margin may be that of a coming set, which says nothing of the running one. */
 function hearsQuorum({ margin, idle_ms = 0 }: Partial<Status>): boolean {
-  return !margin || margin.up >= margin.quorum || (margin.from_slot !== null && idle_ms < MAX_IDLE_MS);
+  if (!margin) return true;
+  return margin.up + margin.apart.length >= margin.quorum || (margin.from_slot !== null && idle_ms < MAX_IDLE_MS);
 }
 
 export interface Progress {

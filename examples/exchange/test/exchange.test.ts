@@ -273,18 +273,25 @@ test("a copy is not current beside a gateway that is cut off, or that has heard 
   const isCurrent = (up: number, behind: number) => {
     const lag = new Lag();
     lag.noteEnd(
-      { slot: 7, saved: 1, role: "gateway", ready: false, lag: behind, margin: { up, quorum: 6, from_slot: null } },
+      {
+        slot: 7,
+        saved: 1,
+        role: "gateway",
+        ready: false,
+        lag: behind,
+        margin: { up, quorum: 6, apart: ["gateway-2"], from_slot: null },
+      },
       0,
     );
     lag.noteExecuted({ slot: 7, saved: 1 }, 0);
     return lag.isCurrent(0);
   };
-  assert.deepEqual([isCurrent(6, 0), isCurrent(1, 0), isCurrent(6, 9)], [true, false, false]);
+  assert.deepEqual([isCurrent(5, 0), isCurrent(1, 0), isCurrent(6, 9)], [true, false, false]);
 });
 
 test("a gateway counts though a coming set lacks its quorum, as long as its log grows", () => {
   const isCurrent = (idle_ms: number) => {
-    const [lag, margin] = [new Lag(), { up: 6, quorum: 7, from_slot: 150 }];
+    const [lag, margin] = [new Lag(), { up: 6, quorum: 7, apart: [], from_slot: 150 }];
     lag.noteEnd({ slot: 7, saved: 1, role: "gateway", ready: false, idle_ms, margin }, 0);
     lag.noteExecuted({ slot: 7, saved: 1 }, 0);
     return lag.isCurrent(0);
