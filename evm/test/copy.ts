@@ -20,6 +20,8 @@ export class Copy {
   readonly passed = new Set<string>();
   /** Leaves the engine's folder as an earlier release would. */
   forgetsDeposits = false;
+  /** Changes each request on its way to the engine. */
+  rewrite = (body: string) => body;
   private readonly proxy: Server;
 
   private constructor(
@@ -31,11 +33,13 @@ export class Copy {
       const fail = () => outgoing.destroy();
       text(incoming).then((body) => {
         for (const [, method = ""] of body.matchAll(/"method":"(.*?)"/g)) this.passed.add(method);
-        request(this.engine.url, { method: "POST", headers: incoming.headers }, (answer) => {
+        const sent = this.forgetsDeposits ? body.replace("tw_keepDeposits", "tw_keptDeposits") : this.rewrite(body);
+        const headers = { ...incoming.headers, "content-length": String(Buffer.byteLength(sent)) };
+        request(this.engine.url, { method: "POST", headers }, (answer) => {
           pipeline(answer, outgoing.writeHead(answer.statusCode ?? 502), () => undefined);
         })
           .on("error", fail)
-          .end(this.forgetsDeposits ? body.replace("tw_keepDeposits", "tw_keptDeposits") : body);
+          .end(sent);
       }, fail);
     });
     this.proxy.keepAliveTimeout = 0;

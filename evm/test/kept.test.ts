@@ -52,6 +52,10 @@ test("what a block skips is sent again", async (t) => {
   const stranger = unfunded();
   const forced = await payment(stranger, stranger.address, 1);
   await tidewater.ordered(Key.generate()).send(hexToBytes(forced));
+  // The engine is not shown this one, so it has no note of it, as in release 0.4.0.
+  const unnoted = await payment(unfunded(), stranger.address, 0);
+  copy.rewrite = (body) => body.replace(unnoted, "0x");
+  const { index: unnotedIndex } = await tidewater.ordered(Key.generate()).send(hexToBytes(unnoted));
   await runs(await send(await sign(0, { to: stranger.address, value: 10n ** 18n })));
 
   await t.test("after others have filled its block, with the nonce that follows it", async () => {
@@ -91,6 +95,9 @@ test("what a block skips is sent again", async (t) => {
     for (const hash of hashes) if (hash) await runs(hash);
   });
 
+  const stranded = await sign(3, {}, 1);
+  assert.equal((await sendWithRead(stranded))?.result, keccak256(stranded));
+
   await t.test("an early nonce can be replaced after its ten blocks", async () => {
     const early = await sign(0, {}, 1);
     const sent = await sendWithRead(early);
@@ -103,6 +110,24 @@ test("what a block skips is sent again", async (t) => {
     assert(await call(copy.url, "eth_getTransactionByHash", keccak256(other)));
     await send(first);
     await runs(keccak256(other));
+  });
+
+  // This tells the engine that it has no notes of its blocks so far.
+  const lacking = `"method":"tw_noteEarlier","params":[${await height("safe")},[]]`;
+  await copy.adapter.stop();
+  copy.rewrite = (body) => body.replace('"method":"tw_unnotedThrough","params":[]', lacking);
+  await copy.startAdapter();
+  await copy.ready();
+
+  // See docs/known-issues.md.
+  await t.test("but not by an adapter that has restarted", async () => {
+    assert.equal(await call(copy.url, "eth_getTransactionByHash", keccak256(stranded)), null);
+  });
+
+  await t.test("one that an earlier release has skipped keeps its preconfirmation", async () => {
+    const ask = () => call(copy.url, "tw_getPreconfirmation", keccak256(unnoted)).then((found) => ({ found }));
+    assert((await until("an answer", () => ask().catch(() => undefined), PATIENCE_MS)).found);
+    assert.equal(await place(keccak256(unnoted)), unnotedIndex);
   });
 
   await t.test("one that is forced in long after it was skipped keeps its preconfirmation", async () => {

@@ -153,6 +153,18 @@ test("reads through an adapter that is not at the log's end", async (t) => {
     await copy.ready();
   });
 
+  await t.test("a poll that a hung engine holds up fails, and loses no log", { timeout: 60_000 }, async (t) => {
+    const logs = await call<unknown[]>(copy.url, "eth_getLogs", { fromBlock: "0x0" });
+    const filter = await call(copy.url, "eth_newFilter", { fromBlock: "0x0" });
+    copy.engine.signal("SIGSTOP");
+    t.after(() => copy.engine.signal("SIGCONT"));
+    await assert.rejects(call(copy.url, "eth_getFilterChanges", filter), /caught up/);
+    copy.engine.signal("SIGCONT");
+    await copy.ready();
+    assert(logs.length > 0);
+    assert.deepEqual(await call(copy.url, "eth_getFilterChanges", filter), logs);
+  });
+
   await t.test("its node is dead", async () => {
     process.kill(follower.pid, "SIGKILL");
     await checkUnready();

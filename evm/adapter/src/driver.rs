@@ -2,6 +2,7 @@
 //!
 //! There is one way to recover, from any failure of either program: read on from the cursor in the engine's `safe` block.
 
+mod earlier;
 mod resume;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -45,6 +46,7 @@ impl Driver {
         tokio::select! {
             error = self.drive() => error,
             never = self.head.watch(end) => match never {},
+            never = self.note_earlier_blocks() => match never {},
         }
     }
 

@@ -2,7 +2,9 @@
 //!
 //! One that is behind would call a balance zero and a transaction unknown, where it cannot tell.
 
-use std::time::Duration;
+mod polls;
+
+use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, U64};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -11,6 +13,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
+use self::polls::LeftPolls;
 use crate::{engine::Engine, error::RpcError, head::Heads};
 
 /// How long a call waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
@@ -21,7 +24,8 @@ const MAX_READS: usize = 16;
 pub struct Reader {
     pub engine: Engine,
     pub heads: Heads,
-    turns: Semaphore,
+    turns: Arc<Semaphore>,
+    left_polls: LeftPolls,
 }
 
 #[derive(Deserialize)]
@@ -32,7 +36,7 @@ struct Executed {
 
 impl Reader {
     pub fn new(engine: Engine, heads: Heads) -> Reader {
-        Reader { engine, heads, turns: Semaphore::new(MAX_READS) }
+        Reader { engine, heads, turns: Arc::new(Semaphore::new(MAX_READS)), left_polls: LeftPolls::default() }
     }
 
     pub async fn read<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
@@ -50,13 +54,6 @@ impl Reader {
             }
             timeout_at(deadline, heads.changed()).await.map_err(|_| RpcError::behind())?;
         }
-    }
-
-    /// A poll gives its logs only once, so no answer may be thrown away. An engine that has crashed has no filters.
-    pub async fn poll<T: DeserializeOwned>(&self, params: impl Serialize) -> Result<T, RpcError> {
-        self.head(&mut self.heads.clone(), Instant::now()).await?;
-        let _turn = self.turns.acquire().await;
-        self.engine.call("eth_getFilterChanges", params).await
     }
 
     /// For an answer that is right however far the engine is behind.

@@ -7,7 +7,7 @@ use ethrex_blockchain::{Blockchain, BlockchainOptions};
 use ethrex_common::types::{BlockHeader, Genesis};
 use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store, api::tables::MISC_VALUES};
 
-use crate::secret::remove_if_empty;
+use crate::{notes, secret::remove_if_empty};
 
 pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain>)> {
     ensure!(
@@ -29,6 +29,9 @@ pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain
     let blockchain = Arc::new(Blockchain::new(store.clone(), options));
     let head = header(&store, store.get_latest_block_number().await?)?;
     regenerate_state(&store, &blockchain, head.number).await?;
+    if notes::unnoted_through(&store)?.is_none() {
+        notes::set_unnoted_through(head.number, &store)?;
+    }
 
     // Fork choices reach the disk before their blocks do.
     let at_most_head = |number: Option<u64>| Some(number.unwrap_or(0).min(head.number));

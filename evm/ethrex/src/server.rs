@@ -81,6 +81,8 @@ async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &
         }
         "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),
         "tw_keptDeposits" => notes::kept_deposits(store),
+        "tw_unnotedThrough" => notes::unnoted_through(store).map(Value::from).map_err(RpcErr::from),
+        "tw_noteEarlier" => written(notes::note_earlier(&call, store).await, store),
         "tw_skippedBy" => notes::skipped_by(&call, store),
         "tw_offeredTo" => view.read(|| notes::offered_to(&call, store)).await,
         "eth_newFilter" => filters.install(&call, view, context).await,

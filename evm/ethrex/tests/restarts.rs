@@ -4,7 +4,7 @@ mod support;
 
 use std::{fs, time::Duration};
 
-use alloy_primitives::{Address, U64, keccak256};
+use alloy_primitives::{Address, B256, U64, keccak256};
 use alloy_rpc_types_engine::ForkchoiceState;
 use ethrex_common::{H256, types::BlockHeader};
 use ethrex_storage::{
@@ -81,9 +81,8 @@ async fn an_engine_that_cannot_write_ends_and_resumes() {
     pay(&mut Ethrex::open(ethrex.dir).await).await;
 }
 
-/// Expected to fail: see docs/known-issues.md. The engine of 0.4.0 left no note of what it skipped.
+/// The engine of 0.4.0 left no note of what it skipped.
 #[tokio::test]
-#[should_panic(expected = "its block is unknown")]
 async fn what_an_earlier_release_has_skipped_can_be_found() {
     let (mut ethrex, early) = (Ethrex::open(folder()).await, PAYER.sign(payment(Address::ZERO, 1)));
     let offered_to = async |ethrex: &Ethrex| -> Option<U64> {
@@ -94,6 +93,12 @@ async fn what_an_earlier_release_has_skipped_can_be_found() {
     ethrex.process.kill().await.unwrap();
     let store = Store::new(ethrex.dir.path().join("data"), EngineType::RocksDB).unwrap();
     store.delete(MISC_VALUES, [b"tidewater/skips/", &keccak256(&early)[..]].concat()).unwrap();
+    store.delete(MISC_VALUES, b"tidewater/unnoted".into()).unwrap();
     drop(store);
-    offered_to(&Ethrex::open(ethrex.dir).await).await.expect("its block is unknown");
+
+    let ethrex = Ethrex::open(ethrex.dir).await;
+    let unknown = async |hash: B256| ethrex.engine.call::<Option<U64>>("tw_offeredTo", [hash]).await;
+    assert!(unknown(keccak256(&early)).await.unwrap_err().to_string().contains("cannot tell"));
+    ethrex.engine.call::<u64>("tw_noteEarlier", (0, [[keccak256(&early)]])).await.unwrap();
+    assert_eq!((offered_to(&ethrex).await, unknown(B256::ZERO).await), (Some(U64::ONE), Ok(None)));
 }

@@ -54,7 +54,7 @@ impl Driver {
     }
 
     /// Gives the drafts of the final blocks after the one numbered `parent`, up to `last`.
-    async fn read_again(&self, parent: u64, last: u64, mut take: impl FnMut(&Draft)) -> Result<()> {
+    pub(super) async fn read_again(&self, parent: u64, last: u64, mut take: impl FnMut(&Draft)) -> Result<()> {
         let after = self.engine.block(parent.into()).await?.closed()?;
         let mut feed = self.client.feed(FeedOptions { after, level: Level::Final, until: None });
         for _ in parent..last {

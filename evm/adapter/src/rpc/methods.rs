@@ -67,6 +67,7 @@ impl Methods {
                 reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
             }
             "eth_getTransactionByHash" => self.transaction(param(params, 0)?).await,
+            "eth_getFilterChanges" => reply(self.reader.poll(param(params, 0)?).await?),
             "eth_accounts" => reply(NO_PARAMS),
             "eth_syncing" => self.syncing().await,
             "tw_getPreconfirmation" => {
@@ -80,7 +81,6 @@ impl Methods {
 
     async fn pass(&self, method: &str, params: impl Serialize) -> Result<Option<Raw>, RpcError> {
         match method {
-            "eth_getFilterChanges" => self.reader.poll(params).await,
             _ if OF_NO_BLOCK.contains(&method) => self.reader.at_any_head(method, params).await,
             _ if OF_THE_CHAIN.contains(&method) => self.reader.read(method, params).await,
             _ => Err(RpcError::no_such_method(method)),
