@@ -10,7 +10,7 @@ import { Copy } from "./copy.js";
 import { Engine } from "./engine.js";
 import { PATIENCE_MS } from "./programs.js";
 import { CONTRACT, FIRST, type Kind, misreads, SENDER, type Verdict } from "./reads.js";
-import { call, payment, unfunded } from "./wallet.js";
+import { call, payment, range, unfunded } from "./wallet.js";
 
 const GONE: Partial<Record<Kind, Verdict[]>> = { state: ["error"], block: ["null"], range: ["error"] };
 
@@ -68,6 +68,22 @@ test("one high tip changes no advice, and a small balance gets an estimate", asy
     assert(Number(await call(engine.url, "eth_estimateGas", trial)) < 22_000);
     await assert.rejects(call(engine.url, "eth_estimateGas", { ...trial, value: toHex(high) }), /funds/);
   });
+});
+
+test("a contract can be a call's sender, and reads its block's own gas limit", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  // It gives the block's gas limit, the size of its caller's code, and the gas that it has left.
+  const data = "0x70455f52333b6020525a60405260605ff3005f526011600ff3";
+  await engine.add(await payment(SENDER, CONTRACT, 0, { to: null, data, gas: 100_000n }));
+  const { gasLimit } = await call<{ gasLimit: Hex }>(engine.url, "eth_getBlockByNumber", "latest", false);
+  const trial = { from: CONTRACT, to: CONTRACT };
+  const output = await call<Hex>(engine.url, "eth_call", { ...trial, gas: toHex(2n ** 62n) });
+  const [limit, size, left = Infinity] = range(3).map((word) => parseInt(output.slice(2 + 64 * word).slice(0, 64), 16));
+  assert.deepEqual([limit, size, left < Math.max(50e6, Number(gasLimit))], [Number(gasLimit), 17, true]);
+  const gas = await call<Hex>(engine.url, "eth_estimateGas", trial);
+  assert.deepEqual(await call(engine.url, "eth_createAccessList", trial), { accessList: [], gasUsed: gas });
+  await assert.rejects(call(engine.url, "eth_call", { ...trial, gas: toHex(Number(gas) - 1) }), /out of gas/i);
 });
 
 test("a transaction of each type reads back as it was signed", async (t) => {

@@ -181,12 +181,14 @@ impl Pool {
                 account.queue.lock().check_free(claim.nonce, hash)?;
                 account.queue.lock().judge(claim, state).map(|verdict| (verdict, head.number, head.gas_limit))
             };
-            match self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await?? {
+            // A sound engine is not to blame for the time that the turn and the room have taken.
+            let read_by = || self.head.clone().current().map_or(deadline, |_| Instant::now() + PATIENCE);
+            match self.at_head(from, &mut heads, &mut turn.state, read_by(), judge).await?? {
                 (Verdict::Next, head_number, block_gas) => {
                     let room = timeout_at(deadline, self.room.take(transaction, head_number, block_gas)).await;
                     let room = room.map_err(|_| no_room())?;
                     // Blocks have come meanwhile, and full ones raise the base fee.
-                    let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, deadline, judge).await??;
+                    let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, read_by(), judge).await??;
                     if !matches!(verdict, Verdict::Next) {
                         continue;
                     }

@@ -12,6 +12,7 @@ mod receipts;
 mod recovery;
 mod secret;
 mod server;
+mod trial;
 mod view;
 
 use std::{fs, io::IsTerminal, net::SocketAddr, path::PathBuf};

@@ -10,7 +10,7 @@ use ethrex_rpc::{
 use ethrex_storage::Store;
 use serde_json::{Value, json};
 
-use crate::{correct, fees};
+use crate::{correct, fees, trial::Trial};
 
 /// Ethrex has the state of its head, and of so many blocks before it.
 const STATE_BLOCKS: u64 = 128;
@@ -57,12 +57,15 @@ async fn of_state(mut call: RpcRequest, place: usize, context: &RpcApiContext) -
         params.push(Value::Null);
     }
     let block = pin(param(&mut call, place)?, store).await?;
+    let trial = |call: &RpcRequest| match call.params.as_deref() {
+        Some([asked, _]) => Ok(Trial { call: serde_json::from_value(asked.clone())?, block: &block, context }),
+        _ => Err(RpcErr::BadParams("expected a call and a block; overrides are not supported".into())),
+    };
     let answer = match call.method.as_str() {
         "eth_getAccount" => account(param(&mut call, 0)?.take(), block.number, store).await,
-        "eth_createAccessList" | "eth_estimateGas" => {
-            fees::cap_gas(param(&mut call, 0)?, &block, store).await?;
-            map_http_requests(&call, context.clone()).await
-        }
+        "eth_call" => trial(&call)?.output(),
+        "eth_createAccessList" => trial(&call)?.access_list().await,
+        "eth_estimateGas" => trial(&call)?.estimate().await,
         _ => map_http_requests(&call, context.clone()).await,
     };
     // The state can go during the read. The head moves before that, and the root is dropped after it.

@@ -40,6 +40,8 @@ struct Kept {
     submission: Submission,
     pending: Arc<Pending>,
     last_block: u64,
+    /// Its account's, when its blocks began.
+    account_nonce: Option<u64>,
     early: Vec<Early>,
     _room: OwnedSemaphorePermit,
 }
@@ -140,6 +142,7 @@ impl Pool {
                 submission: submission.clone(),
                 pending: pending.clone(),
                 last_block,
+                account_nonce: None,
                 early: Vec::new(),
                 _room: room,
             }
@@ -167,10 +170,19 @@ impl Pool {
     }
 
     /// Forgets a transaction if its nonce is used or has gone to another, if it is not paid for, or if its blocks are over.
+    /// It gets them anew while it only waits for earlier nonces, and those are running.
     pub(super) fn let_go(&self, Submission { hash, claim, account, .. }: &Submission, state: Option<State>) -> bool {
         let (mut keeping, mut queue) = (self.kept.lock(), account.queue.lock());
-        let kept = &keeping.all[hash];
-        let is_hopeless = keeping.blocks >= kept.last_block || state.is_some_and(|state| state.balance < claim.cost);
+        let Keeping { all, blocks, .. } = &mut *keeping;
+        let kept = all.get_mut(hash).expect("only this forgets it");
+        if let Some(state) = state
+            && *kept.account_nonce.get_or_insert(state.nonce) < state.nonce
+            && *blocks >= kept.last_block
+            && queue.unused(&state, 0) >= claim.nonce
+        {
+            (kept.last_block, kept.account_nonce) = (*blocks + KEPT_BLOCKS, Some(state.nonce));
+        }
+        let is_hopeless = state.is_some_and(|state| *blocks >= kept.last_block || state.balance < claim.cost);
         let is_over = state.is_some_and(|state| state.nonce > claim.nonce)
             || !queue.keeps(claim.nonce, *hash)
             || (is_hopeless && kept.early.is_empty());

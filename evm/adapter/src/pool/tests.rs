@@ -62,16 +62,37 @@ async fn an_early_nonce_is_refused_before_version_6_and_beyond_1_mib() {
     tokio::join!(assert_refused(WAITING_RULES - 1, 0), assert_refused(WAITING_RULES, WAITING_BYTES));
 }
 
-#[tokio::test]
-async fn a_skipped_transaction_outlasts_the_blocks_of_a_catch_up() {
-    let (pool, _gateway) = pool(WAITING_RULES, &Head::default()).await;
-    let (transaction, from, hash, raw) = (early(), Address::ZERO, B256::ZERO, Bytes::new());
+fn keep_early(pool: &Arc<Pool>, nonce: u64) -> Submission {
+    let (transaction, from, hash, raw) = (early(), Address::ZERO, B256::with_last_byte(nonce as u8), Bytes::new());
     let entry = Transaction::sign(pool.client.verifier().chain(), &pool.key, 0, Slot(1), b"raw").unwrap();
     let (promise, has_left) = Default::default();
     let pending = Arc::new(Pending { transaction: transaction.clone(), from, entry, promise, has_left });
-    let (claim, account) = (Claim::of(&transaction, from), pool.account(from));
+    let (claim, account) =
+        (Claim { nonce, next_nonce: nonce + 1, ..Claim::of(&transaction, from) }, pool.account(from));
     let submission = Submission { raw, transaction, hash, from, claim, account };
     pool.keep_skipped(&submission, &pending);
+    submission
+}
+
+#[tokio::test]
+async fn a_skipped_transaction_outlasts_the_blocks_of_a_catch_up() {
+    let (pool, _gateway) = pool(WAITING_RULES, &Head::default()).await;
+    let submission = keep_early(&pool, 1);
     (1..100).for_each(|slot| pool.finalize(&Draft { slot: Slot(slot), ..Draft::default() }));
-    assert!(!pool.let_go(&submission, None));
+    assert!(!pool.let_go(&submission, at_nonce(0)));
+}
+
+#[tokio::test]
+async fn a_transaction_is_kept_for_as_long_as_the_nonces_before_it_are_running() {
+    let (pool, _gateway) = pool(WAITING_RULES, &Head::default()).await;
+    let [_, behind, past_a_gap] = [1, 2, 4].map(|nonce| keep_early(&pool, nonce));
+    let dropped_at = |slot: u64, nonce: u64| {
+        (1..slot).for_each(|slot| pool.kept.lock().finalize(Slot(slot), true, |_| false));
+        [&behind, &past_a_gap].map(|kept| pool.get(&kept.hash).is_none() || pool.let_go(kept, at_nonce(nonce)))
+    };
+    assert_eq!([dropped_at(1, 0), dropped_at(40, 1), dropped_at(80, 1)], [[false, false], [false, true], [true, true]]);
+}
+
+fn at_nonce(nonce: u64) -> Option<State> {
+    Some(State { block: 0, nonce, balance: alloy_primitives::U256::MAX })
 }
