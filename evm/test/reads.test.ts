@@ -66,7 +66,7 @@ test("one high tip changes no advice, and a small balance gets an estimate", asy
   await t.test("the estimate", async () => {
     const trial = { from, to: SENDER.address, value: "0x1", maxFeePerGas: toHex(2e9) };
     assert(Number(await call(engine.url, "eth_estimateGas", trial)) < 22_000);
-    await assert.rejects(call(engine.url, "eth_estimateGas", { ...trial, value: toHex(high) }), /funds/);
+    await assert.rejects(call(engine.url, "eth_estimateGas", { ...trial, value: toHex(high) }), /insufficient funds/);
   });
 });
 

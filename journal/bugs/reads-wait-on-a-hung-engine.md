@@ -4,8 +4,9 @@
 
 **Cause.** A call to the engine had only the time limit that is meant for blocks. `eth_syncing` waited too.
 
-**Fix.** After 8 s, a read fails as soon as the head is withdrawn. A filter's poll still waits, since its answer is given only once.
+**Fix.** After 8 s, a read fails as soon as the head is withdrawn.
+A filter's poll at first still waited, since its answer is given only once. So a wallet that gave up lost those logs. Now the poll goes on by itself, and its answer goes to the filter's next poll.
 
 **Cost.** A slow read fails if the adapter stops being ready meanwhile.
 
-**Test.** `its engine hangs` in `evm/test/reads.test.ts`.
+**Test.** `its engine hangs` and `a poll that a hung engine holds up…`, which timed out before, in `evm/test/reads.test.ts`.

@@ -15,7 +15,7 @@ use ethrex_common::{
 use ethrex_crypto::NativeCrypto;
 use ethrex_levm::{
     EVMConfig, Environment,
-    errors::{ContextResult, VMError},
+    errors::{ContextResult, TxValidationError, VMError},
     hooks::{
         default_hook::{DefaultHook, set_bytecode_and_code_address},
         hook::Hook,
@@ -102,7 +102,7 @@ impl Trial<'_> {
         let tracer = LevmCallTracer::disabled();
         let mut vm = VM::new(self.environment(gas)?, &mut evm.db, &transaction, tracer, VMType::L1, &NativeCrypto)?;
         vm.hooks = vec![Rc::new(RefCell::new(Lenient))];
-        Ok((vm.execute()?.into(), vm.substate.make_access_list()))
+        Ok((vm.execute().map_err(in_known_words)?.into(), vm.substate.make_access_list()))
     }
 
     /// The machine takes the sender, the gas and the fees from its environment.
@@ -160,6 +160,21 @@ impl Trial<'_> {
             ..Environment::default()
         })
     }
+}
+
+/// Wallets go by geth's words, and take any others for a revert.
+fn in_known_words(error: VMError) -> EvmError {
+    use TxValidationError::*;
+    let words = match error {
+        VMError::TxValidation(InsufficientAccountFunds) => "insufficient funds for gas * price + value",
+        VMError::TxValidation(IntrinsicGasTooLow | IntrinsicGasBelowFloorGasCost) => "intrinsic gas too low",
+        VMError::TxValidation(InsufficientMaxFeePerGas) => "max fee per gas less than block base fee",
+        VMError::TxValidation(PriorityGreaterThanMaxFeePerGas { .. }) => {
+            "max priority fee per gas higher than max fee per gas"
+        }
+        other => return other.into(),
+    };
+    EvmError::Transaction(words.into())
 }
 
 /// Checks a call as a transaction, but lets a contract send it, and lets it have more gas than a block.

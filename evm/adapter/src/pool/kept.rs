@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Pending, Pool, Submission, no_room, states::State};
+use super::{Pending, Pool, Submission, states::State};
 use crate::{
     block::Block,
     carry::{WAITING_BLOCKS, WAITING_RULES, waiting_nonce},
@@ -22,7 +22,7 @@ use crate::{
     reader::PATIENCE,
 };
 
-/// For how many final blocks the pool goes on trying. Those that come while it cannot send do not count.
+/// For how many final blocks the pool goes on trying. They begin anew when it cannot send.
 const KEPT_BLOCKS: u64 = 30;
 /// For all that are kept. Each counts as its size and [`TASK_BYTES`].
 pub const KEPT_BYTES: usize = 256 << 20;
@@ -155,10 +155,15 @@ impl Pool {
     /// One that waits in the log is sent again too. It would run only at a block's end, after the account's later nonces.
     async fn see_through(self: Arc<Self>, submission: Submission) {
         loop {
-            match self.send_in_turn(&submission, PATIENCE).await {
-                Ok(again) => _ = again.has_left.wait().await,
-                Err(error) if error == no_room() => self.kept.lock().renew(submission.hash),
-                Err(_) => {}
+            let was_judged = match self.send_in_turn(&submission, PATIENCE).await {
+                Ok(again) => {
+                    again.has_left.wait().await;
+                    again.promise.get().is_some_and(Result::is_ok)
+                }
+                Err(error) => is_verdict(&error),
+            };
+            if !was_judged {
+                self.kept.lock().renew(submission.hash);
             }
             let (mut heads, deadline) = (self.head.clone(), Instant::now() + PATIENCE);
             let state = self.at_head(submission.from, &mut heads, &mut None, deadline, |_: &Block, state| *state).await;
@@ -192,4 +197,9 @@ impl Pool {
         }
         is_over
     }
+}
+
+/// Whether the transaction itself is at fault, and not the room, the engine or the gateways.
+pub(super) fn is_verdict(error: &RpcError) -> bool {
+    [RpcError::REFUSED, RpcError::NONCE_GAP].contains(&error.code)
 }

@@ -93,6 +93,18 @@ async fn a_transaction_is_kept_for_as_long_as_the_nonces_before_it_are_running()
     assert_eq!([dropped_at(1, 0), dropped_at(40, 1), dropped_at(80, 1)], [[false, false], [false, true], [true, true]]);
 }
 
+#[test]
+fn only_its_own_faults_use_up_a_kept_transactions_blocks() {
+    let errors = [
+        RpcError::refused("fee"),
+        RpcError::nonce_gap(0, 1),
+        no_room(),
+        RpcError::behind(),
+        RpcError::unavailable("down"),
+    ];
+    assert_eq!(errors.map(|error| kept::is_verdict(&error)), [true, true, false, false, false]);
+}
+
 fn at_nonce(nonce: u64) -> Option<State> {
     Some(State { block: 0, nonce, balance: alloy_primitives::U256::MAX })
 }
