@@ -41,7 +41,9 @@ pub(super) fn credible(ctx: &Context, roster: &Roster, mut wishes: Vec<Slot>) ->
     wishes.sort_unstable();
     let unix_ms = roster.times_ms(ctx).get(MAX_LIARS).copied().unwrap_or(0).max(ctx.unix_ms);
     let by_the_clock = furthest_wish(ctx.schedule.genesis(), unix_ms);
-    wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(Slot(0)).max(by_the_clock)
+    let vouched = wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(Slot(0));
+    // A chain that is ahead of the clock counts its early slots from where it is.
+    if vouched > by_the_clock { vouched.saturating_add(1 + MAX_EARLY_SLOTS) } else { by_the_clock }
 }
 
 /// The sets that run any of `slots`.
@@ -235,7 +237,7 @@ impl Rejoin {
 
     /// A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
     fn highest_horizon(&self, ctx: &Context, roster: &Roster, running: Slot) -> Slot {
-        credible(ctx, roster, self.own_wishes().into_values().collect()).max(running)
+        credible(ctx, roster, self.own_wishes().into_values().map(|wish| wish.max(running)).collect()).max(running)
     }
 
     /// What a gateway without a record takes in place of the horizon that [`Self::poll`] gives. It has none until it is sure.

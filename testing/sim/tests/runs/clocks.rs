@@ -196,3 +196,15 @@ fn a_restart_of_all_adds_nothing_to_the_head_start_of_a_chain_that_started_on_fa
 fn an_emptied_gateway_counts_among_those_that_show_a_lead() {
     each_seed(1, |_| Plan { version: 5, ..Plan::of(2_270_109_285, Mix::Liars) });
 }
+
+/// The two that stay up wish for the next slot. Only six can answer, so each of the others must take that for its horizon.
+#[test]
+fn gateways_rejoin_a_chain_that_is_ahead_though_only_two_have_wished_for_its_next_slot() {
+    for seconds in [40, 120] {
+        each_seed(4, |seed| {
+            let plan = start_ahead(seed, 8, seconds, 1_000).with(6_500, All, PowerLoss, Some(100));
+            let plan = plan.with(9_000, Leader, PowerLoss, Some(900)).with(9_000, Holders(3), PowerLoss, Some(900));
+            plan.with(9_000, Holders(2), Wipe, Some(900))
+        });
+    }
+}

@@ -224,17 +224,27 @@ fn an_early_slot_is_ended_for_one_restarted_gateway_if_the_others_that_are_up_ar
 /// Its clock shows slot 0 in slot 100. Five peers answer, so the highest of their wishes is its horizon.
 #[test]
 fn a_restarted_gateway_with_a_slow_clock_takes_a_horizon_that_the_peers_clocks_allow() {
-    for (peers_with_the_time, expected) in [(2, None), (3, Some(Slot(103)))] {
+    for (peers_with_the_time, running, highest, is_taken) in [
+        (2, 1, 103, false),
+        (3, 1, 103, true),
+        (3, 100, 103, true),
+        (3, 100, 118, false),
+        // A log that is so far ahead shows by itself that clocks are or were wrong. Failed leaders alone show nothing.
+        (2, 100, 118, true),
+        (2, 100, 119, false),
+        (2, 16, 18, false),
+    ] {
         let mut rig = Rig::rejoining();
         let (me, mut rejoin) = (rig.me, Rejoin::new(&rig.base.ctx, 7));
         for (place, peer) in (0..8).filter(|id| *id != me).take(5).enumerate() {
-            rejoin.answer(peer, 7, Slot(if place == 0 { 103 } else { 101 }), Slot(0));
+            rejoin.answer(peer, 7, Slot(if place == 0 { highest } else { running + 1 }), Slot(0));
             let chain_ms = if place < peers_with_the_time { 200_000 } else { 0 };
             rig.hear(peer, Message::Presence(Presence { chain_ms, ..Presence::default() }));
         }
-        rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(100));
+        rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(running));
         rig.base.ctx.now += 300 * MS;
-        assert_eq!(rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(100)), expected);
+        let horizon = rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(running));
+        assert_eq!(horizon, is_taken.then_some(Slot(highest)), "{peers_with_the_time} clocks in slot {running}");
     }
 }
 
