@@ -87,14 +87,14 @@ The late proof is not traced. It comes just when the ledger's next block does, s
 
 The first guess for that late proof was a restart. It is wrong, since no follower restarts near the lie in the run above, but it led to another fault. These runs have 16 gateways, 300 followers, 100 transactions a second, the fleet's network and seed 1. Sixty followers come back just before a leader lies.
 
-| They restart before the lie by | The slowest proof (`21972fd2`) | With [the patch](proof-after-restart.patch) on `ffde3399` |
+| They restart before the lie by | The slowest proof (`21972fd2`) | With a patch (in `0b0cc8f2`) on `ffde3399` |
 | --- | --: | --: |
 | 1,000 | 27 | |
 | 200 | 788 | 124 |
 | 10 | 665 | 284 |
 
 A new follower is in nobody's sample, so the flood misses it. It then waits up to 400 ms to compare headers, and as long again for its peer to repeat the proof. The patch makes the first ten comparisons 100 ms apart, and answers a caller at once.
-Its two halves were not measured apart, and its test was not run. It is not applied, since it takes one seed of `hogs_are_served_and_delay_nobody` from a p99 of 49.7 to 50.4, over that test's 50. The mean of the sixteen seeds stays 45.7.
+Its two halves were not measured apart, and its test was not run. The whole is not applied, since it takes one seed of `hogs_are_served_and_delay_nobody` from a p99 of 49.7 to 50.4, over that test's 50. The mean of the sixteen seeds stays 45.7. [Its second half is](bugs/restarted-follower-gets-a-proof-late.md).
 
 ## The lag after a fork
 

@@ -58,6 +58,8 @@ pub(crate) struct Accuser {
     remind_at: Option<Moment>,
     /// Nodes that have sent headers since proofs were last due.
     callers: Vec<PublicKey>,
+    /// Those of them that have called since the last poll.
+    new_callers: Vec<PublicKey>,
 }
 
 /// Whether the set of `slot` is known to lack the gateway. A lie about such a slot harms nobody. The ledger refuses the proof of one
@@ -70,6 +72,10 @@ fn is_outside(schedule: &Schedule, slot: Slot, gateway: GatewayId) -> bool {
 fn is_of_use(schedule: &Schedule, final_slot: Slot, offender: GatewayId, offence: &Offence) -> bool {
     let has_duties = schedule.epochs().any(|epoch| epoch.end_slot > final_slot && epoch.member(offender).is_some());
     (has_duties || !schedule.slashed().contains(&offender)) && schedule.epoch(offence.slot()).is_ok()
+}
+
+fn is_fresh(ctx: &Context, since: Moment, size: Size) -> bool {
+    size == Size::Small && ctx.since(since) < FRESH_FOR
 }
 
 impl Accuser {
@@ -178,6 +184,7 @@ impl Accuser {
     pub fn called_by(&mut self, peer: PublicKey) {
         if self.callers.len() < MAX_CALLERS && !self.callers.contains(&peer) {
             self.callers.push(peer);
+            self.new_callers.push(peer);
         }
     }
 
@@ -207,6 +214,7 @@ impl Accuser {
             to.dedup();
             ctx.send_keys(to, Delivery::Urgent, Message::Offence(offence));
         }
+        self.answer_callers(ctx);
         if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some())]) {
             return;
         }
@@ -224,12 +232,22 @@ impl Accuser {
         self.repeat(ctx, final_slot, peer);
     }
 
+    /// A follower that has just started is in nobody's sample, so the flood misses it. Gateways have had each proof from everyone.
+    fn answer_callers(&mut self, ctx: &mut Context) {
+        let mut to = std::mem::take(&mut self.new_callers);
+        to.retain(|caller| ctx.schedule.id_of(caller).is_none() && *caller != ctx.public_key());
+        for (offence, since, size) in self.convicted.values() {
+            if !to.is_empty() && is_fresh(ctx, *since, *size) {
+                ctx.send_keys(to.clone(), Delivery::Gossip, Message::Offence(offence.clone()));
+            }
+        }
+    }
+
     fn repeat(&mut self, ctx: &mut Context, final_slot: Slot, peer: PublicKey) {
-        let is_fresh = |since: Moment| ctx.since(since) < FRESH_FOR;
         let reminds = self.remind_at.is_none_or(|at| ctx.now >= at);
         let (mut due, mut reminder_bytes) = (Vec::new(), 0);
         for (offender, (offence, since, size)) in &self.convicted {
-            if *size == Size::Small && is_fresh(*since) {
+            if is_fresh(ctx, *since, *size) {
                 due.push(offence.clone());
             } else if *size < Size::Huge && reminds && is_of_use(&ctx.schedule, final_slot, *offender, offence) {
                 due.push(offence.clone());

@@ -72,6 +72,24 @@ fn a_proof_goes_to_a_node_that_only_calls() {
     assert!(ctx.outputs().iter().any(told));
 }
 
+#[test]
+fn a_follower_that_the_flood_has_missed_gets_the_proof_as_soon_as_it_calls() {
+    let mut rig = Rig::voting();
+    let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
+    let Base { ctx, accuser, .. } = &mut rig.base;
+    let rival = Header { closing: true, ..first.header().header };
+    let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
+    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
+    accuser.poll(ctx, Slot(0), &[peer()], &[]);
+    let is_told = [80, 80, 81, 82, 83, 84].map(|caller| {
+        ctx.outputs().clear();
+        accuser.called_by(key(caller).public());
+        accuser.poll(ctx, Slot(0), &[peer()], &[]);
+        matches!(&ctx.outputs()[..], [Output::Send { to, message: Message::Offence(_), .. }] if *to == [key(caller).public()])
+    });
+    assert_eq!(is_told, [true, false, true, true, true, false], "callers cannot draw proofs without limit");
+}
+
 /// Earlier releases slashed on such a proof, and a gateway without a stake must not lead.
 #[test]
 fn a_sign_off_bars_a_witness_only_if_the_ledger_has_slashed_it() {
