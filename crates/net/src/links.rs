@@ -121,4 +121,9 @@ impl Links {
     pub fn usual_round_trip(&self) -> Option<u64> {
         self.mesh.usual_round_trip
     }
+
+    /// The same for the last two seconds. It soon shows links that have become longer, and also any queue that lasts.
+    pub fn present_round_trip(&self) -> Option<u64> {
+        self.mesh.present_round_trip
+    }
 }

@@ -40,13 +40,13 @@ const QUIET_DATAGRAMS: f32 = 10.0;
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
 
-/// The lowest value of the last 30 s or so, and when it was seen.
+/// The lowest value of about so many seconds, and when it was seen.
 #[derive(Default)]
-struct Least(Option<(Micros, Micros)>);
+struct Least<const SECONDS: u64 = 30>(Option<(Micros, Micros)>);
 
-impl Least {
+impl<const SECONDS: u64> Least<SECONDS> {
     fn add(&mut self, now: Micros, value: Micros) {
-        if self.0.is_none_or(|(least, at)| value <= least || now > at + 30 * SECOND) {
+        if self.0.is_none_or(|(least, at)| value <= least || now > at + SECONDS * SECOND) {
             self.0 = Some((value, now));
         }
     }
@@ -62,6 +62,7 @@ pub struct Path {
     pub round_trip: Micros,
     deviation: Micros,
     least: Least,
+    present: Least<2>,
     /// The least smoothed round trip, once that rests on enough samples. Jitter keeps it above `least`.
     calm: Least,
     samples: u8,
@@ -98,6 +99,7 @@ impl Path {
             round_trip: 30 * MS,
             deviation: 5 * MS,
             least: Least::default(),
+            present: Least::default(),
             calm: Least::default(),
             samples: 0,
             own: Tally::default(),
@@ -131,6 +133,7 @@ impl Path {
         self.round_trip = (7 * self.round_trip + sample) / 8;
         self.samples = self.samples.saturating_add(1);
         self.least.add(now, sample);
+        self.present.add(now, sample);
         if self.samples >= 8 {
             self.calm.add(now, self.round_trip);
         }
@@ -181,6 +184,10 @@ impl Path {
 
     pub fn least_round_trip(&self) -> Option<Micros> {
         self.least.get()
+    }
+
+    pub fn present_round_trip(&self) -> Option<Micros> {
+        self.present.get()
     }
 
     /// How many of the redundant datagrams that the loss calls for are sent.

@@ -321,6 +321,9 @@ impl Turns for Driver {
             if let Some(round_trip) = self.shared.links().usual_round_trip() {
                 self.machine.handle(started, Input::Distance(Span::from_micros(round_trip)));
             }
+            if let Some(round_trip) = self.shared.links().present_round_trip() {
+                self.machine.handle(started, Input::PresentRoundTrip(Span::from_micros(round_trip)));
+            }
         }
         if self.shared.gateway {
             self.machine.handle(started, Input::Unrelayed(self.shared.unrelayed_bytes.load(Relaxed)));

@@ -22,8 +22,9 @@ const MANY_GATEWAYS: usize = 48;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Distance {
-    /// See [`crate::Input::Distance`] and [`crate::Input::ShortestTick`].
+    /// See [`crate::Input::Distance`], [`crate::Input::PresentRoundTrip`] and [`crate::Input::ShortestTick`].
     pub round_trip: Span,
+    pub present_round_trip: Span,
     pub shortest_tick: Span,
     /// How long its transactions have lately taken from forwarded to saved.
     pub wait: Span,
@@ -37,6 +38,7 @@ impl Default for Distance {
     fn default() -> Distance {
         Distance {
             round_trip: Span::from_ms(12),
+            present_round_trip: Span::ZERO,
             shortest_tick: Span::ZERO,
             wait: Span::ZERO,
             piece_sixths: 2,
@@ -71,7 +73,7 @@ impl Distance {
 
     /// How much longer each round trip takes than the fixed timers allow for.
     pub fn excess(self) -> Span {
-        self.round_trip.saturating_sub(FAR)
+        self.round_trip.max(self.present_round_trip).saturating_sub(FAR)
     }
 
     /// Whether the leader had better carry all pieces and collect all receipts.
@@ -91,6 +93,12 @@ mod tests {
             (distance.piece_period().ms(), distance.cut_period().ms())
         };
         assert_eq!([0, 42, 78, 500].map(periods_ms), [(4, 3), (4, 3), (16, 6), (32, 10)]);
+    }
+
+    #[test]
+    fn the_timers_allow_for_a_long_round_trip_before_it_counts_as_distance() {
+        let excess = |ms| Distance { present_round_trip: Span::from_ms(ms), ..Distance::default() }.excess().ms();
+        assert_eq!([600, 2_000].map(excess), [0, 1_400]);
     }
 
     #[test]

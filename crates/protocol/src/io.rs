@@ -101,6 +101,8 @@ pub enum Input {
     Unrelayed(usize),
     /// The least round trip on a typical link to another gateway.
     Distance(Span),
+    /// The same for just the last moments, with any queue that has lasted through them.
+    PresentRoundTrip(Span),
     /// The line bears no more than one send to each peer in this time.
     ShortestTick(Span),
     /// For how long the machine has kept the sleeping loop from waking, since the last such input.

@@ -38,6 +38,7 @@ pub struct Mesh {
     /// Messages for peers without a link, which the owner sends in blocks.
     pub unlinked: Vec<(Vec<PublicKey>, Effort, Bytes)>,
     pub usual_round_trip: Option<Micros>,
+    pub present_round_trip: Option<Micros>,
     pub shortest_tick: Micros,
     limited_until: Micros,
     survey_at: Micros,
@@ -57,6 +58,7 @@ impl Mesh {
             line,
             unlinked,
             usual_round_trip,
+            present_round_trip: None,
             shortest_tick: 0,
             limited_until: 0,
             survey_at: 0,
@@ -144,9 +146,13 @@ impl Mesh {
     }
 
     fn survey(&mut self, now: Micros, shared: &Shared) {
-        let mut trips: Vec<_> = self.links.iter().filter_map(Link::least_round_trip).collect();
-        trips.sort_unstable();
-        self.usual_round_trip = trips.get(trips.len().saturating_sub(1) * 2 / 3).copied();
+        let typical = |of: fn(&Link) -> Option<Micros>| {
+            let mut trips: Vec<_> = self.links.iter().filter_map(of).collect();
+            trips.sort_unstable();
+            trips.get(trips.len().saturating_sub(1) * 2 / 3).copied()
+        };
+        self.usual_round_trip = typical(Link::least_round_trip);
+        self.present_round_trip = typical(Link::present_round_trip);
 
         // A few throttled peers slow down no others.
         let mut messages = [0, 0];

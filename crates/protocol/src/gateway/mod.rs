@@ -261,6 +261,7 @@ impl Gateway {
                 base.ctx.distance.follow_loss(loss, self.roster.audience.len());
             }
             (Input::Distance(round_trip), _) => base.ctx.distance.round_trip = round_trip,
+            (Input::PresentRoundTrip(round_trip), _) => base.ctx.distance.present_round_trip = round_trip,
             (Input::ShortestTick(tick), _) => base.ctx.distance.shortest_tick = tick,
             // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
             (Input::Stalled(_), _) if self.rounds.leader().is_some() => {}
