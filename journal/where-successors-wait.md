@@ -39,6 +39,5 @@ Its checks had the old design built in: anything could pass a successor that may
 
 ## What stays
 
-- If a predecessor was saved through another gateway and then loses, to a lie or a sign-off, its successor holds up the client only until the final log has passed that slot. Later transactions then go on, or they would expire
-  for one that nobody sends again. If the predecessor is ordered again after that, its successor comes behind them.
+- An orphan at first held its client up for only one slot, and [could be overtaken](bugs/plain-transaction-overtakes-an-orphan.md).
 - A ring of more than eight connections is not found. Its transactions are refused as `overloaded` within two turns.

@@ -77,12 +77,9 @@ impl World<'_> {
     }
 
     /// Those of the successors that may have waited which later transactions may pass: an ancestor came again behind them,
-    /// so that no order keeps both the connection's and the names, or a lie or a sign-off may have taken back a saved one.
+    /// so that no order keeps both the connection's and the names.
     pub fn may_be_passed(&self) -> HashSet<Hash> {
         let (waited, sent) = (self.may_have_waited(), &self.oracle.submissions);
-        if self.oracle.signed_off_below > Slot(0) || self.hosts.iter().any(|host| host.lied) {
-            return waited;
-        }
         let link = |each: &Submission| Some((each.transaction.id(), each.transaction.fields().after()?.id));
         let predecessors: HashMap<Hash, Hash> = sent.iter().filter_map(link).collect();
         let (mut sent_later, mut passed) = (HashSet::default(), HashSet::default());

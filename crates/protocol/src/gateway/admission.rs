@@ -219,6 +219,11 @@ impl Gateway {
             self.outbox.clients.note_overflow(client);
             self.refused.insert(base.ctx.now, &transaction.id());
         }
-        Verdict::Refuse(refusal)
+        Verdict::Refuse(self.unless_in_doubt(base, refusal))
+    }
+
+    /// It gives no other reason for what it may have answered as saved. Until it has been ready, the API says "unknown" for this one.
+    fn unless_in_doubt(&self, base: &Base, refusal: Refusal) -> Refusal {
+        if self.may_lack_own_answers(base) { Refusal::Unavailable } else { refusal }
     }
 }

@@ -1,6 +1,6 @@
 //! Whether a gateway can take a duty, and whether users should come to it.
 
-use tidewater_rules::{MAX_LIARS, Refusal, VALIDITY_SLOTS};
+use tidewater_rules::{MAX_LIARS, Refusal, Slot, VALIDITY_SLOTS};
 
 use super::Gateway;
 use crate::{
@@ -50,11 +50,21 @@ impl Gateway {
             _ if !self.hears_quorum => Some(Hindrance::NoQuorum),
             // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
             _ if self.voter().is_none_or(|voter| voter.first_usable() > running) => Some(Hindrance::SitsOut),
+            _ if self.may_lack_own_answers(base) => Some(Hindrance::CatchingUp),
             Some(Refusal::BacklogFull) => Some(Hindrance::BacklogFull),
             Some(Refusal::ScheduleEnded) => Some(Hindrance::PastSchedule),
             Some(_) => Some(Hindrance::Unheard),
             None => (usual_expiry > running + VALIDITY_SLOTS).then_some(Hindrance::SlotOverdue),
         }
+    }
+
+    /// Whether an earlier process may have called entries saved that its saved log lacks. A power cut can take every certificate for
+    /// those, and a tail that a takeover has adopted counts only from the next checkpoint.
+    pub(super) fn may_lack_own_answers(&self, Base { chain, .. }: &Base) -> bool {
+        let held = &chain.held().header;
+        let whole_below = if chain.saved_len() == held.end_index() { held.slot } else { chain.root().position.slot };
+        // Slot 0 has no entries.
+        self.voter().is_none_or(|voter| voter.fit_from() > whole_below.max(Slot(1)))
     }
 
     pub fn is_leading(&self) -> bool {

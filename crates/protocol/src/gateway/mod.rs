@@ -282,7 +282,7 @@ impl Gateway {
     fn follow_chain(&mut self, Base { ctx, chain, .. }: &mut Base) {
         self.rounds.follow(ctx, chain.running());
         self.outbox.follow_slot(chain.running());
-        let mut finalized = false;
+        let (mut finalized, mut lost) = (false, Vec::new());
         for change in std::mem::take(&mut chain.changes) {
             match change {
                 Change::Saved(fragments, certificate) => {
@@ -309,6 +309,7 @@ impl Gateway {
                     self.seen.finalize(&fragments);
                     self.rounds.forget_through(chain.root().position);
                     finalized = true;
+                    lost.extend(losers);
                     if fragments.iter().any(|fragment| fragment.opening().is_some()) {
                         self.roster.follow_schedule(ctx, chain.root().position.slot);
                     }
@@ -319,6 +320,7 @@ impl Gateway {
         self.outbox.recover(ctx, chain, &self.seen);
         self.outbox.review_orphans(ctx, chain, &self.seen);
         if finalized {
+            self.outbox.rescue_predecessors(ctx, chain, &self.seen, &lost);
             self.outbox.finalize(ctx, chain.root().position);
         }
     }

@@ -125,6 +125,7 @@ impl Gateway {
         if refusal == Refusal::Overloaded {
             self.refused.insert(base.ctx.now, &submission.transaction.id());
         }
+        let refusal = self.unless_in_doubt(base, refusal);
         base.ctx.outputs().push(Output::Refused { ticket: submission.ticket, refusal });
     }
 }

@@ -2,27 +2,51 @@
 //!
 //! An orphan is a forwarded successor whose predecessor has lost, or has run out of slots and is not in the log so far. It is
 //! parked: no leader gets it. A leader may have ordered it already, so it waits like any other item, and only the final log
-//! can rule it out. While it may yet be ordered, what its client has sent later waits too.
+//! can rule it out. While it may yet be ordered, what its client has sent later waits too. A lost predecessor's own gateway
+//! may be gone, so this one takes it from the lost branch and forwards it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use tidewater_rules::{Predecessor, Refusal, Slot};
-use tidewater_safety::{Chain, Seen};
+use tidewater_rules::{Predecessor, Refusal, Slot, Transaction};
+use tidewater_safety::{Chain, Loser, Seen};
 
 use super::{Item, Outbox, State};
-use crate::{Moment, Span, context::Context};
+use crate::{Client, Moment, Span, context::Context};
 
 /// While the log does not grow, what is parked is looked at this often.
 const REVIEW_EVERY: Span = Span::from_ms(50);
+/// Other gateways' clients, whose transactions come from a lost branch.
+const STRANGERS: Client = Client::Trusted(u64::MAX - 1);
 
 #[derive(Default)]
 pub(super) struct Orphans {
     /// Whether a predecessor may have expired or lost since the last search.
     pub may_be_new: bool,
-    /// The offset of each parked item, with the slot that ran when it was parked.
-    pub parked: BTreeMap<u64, Slot>,
+    /// The offset of each parked item.
+    pub parked: BTreeSet<u64>,
     /// When the last review was, with the slot and the saved length of the log then.
     reviewed: (Moment, (Slot, u64)),
+}
+
+/// The entries of the saved branches among `losers`, up to the last that is `wanted`. That one alone could overtake earlier ones of
+/// its connection, and only its own gateway knows which those are.
+fn entries_up_to(mut wanted: BTreeSet<Predecessor>, losers: &[Loser]) -> Vec<Transaction> {
+    let (mut saved, mut needed, mut entries) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    for Loser { fragment, certificate } in losers.iter().rev() {
+        let (hash, parent) = (fragment.id().hash, fragment.header().parent);
+        if certificate.is_none() && !saved.contains(&hash) {
+            continue;
+        }
+        saved.insert(parent);
+        let mut is_needed = needed.contains(&hash);
+        for entry in Vec::from_iter(fragment.entries().transactions()).into_iter().rev() {
+            is_needed |= wanted.remove(&Predecessor::from(&entry));
+            entries.extend(is_needed.then_some(entry));
+        }
+        needed.extend(is_needed.then_some(parent));
+    }
+    entries.reverse();
+    entries
 }
 
 impl Outbox {
@@ -63,7 +87,7 @@ impl Outbox {
         self.orphans.reviewed = (ctx.now, log);
         let has_parked = self.orphans.parked.len() > parked_before;
         let (mut held_up, mut hopeless) = (BTreeSet::new(), BTreeSet::new());
-        for (offset, since) in std::mem::take(&mut self.orphans.parked) {
+        for offset in std::mem::take(&mut self.orphans.parked) {
             let Item { client, ref transaction, .. } = *self.item(offset);
             let (name, after) = (Predecessor::from(transaction), transaction.fields().after());
             if !held_up.contains(&client) && after.is_none_or(|after| self.leads_up_to(after, chain, seen)) {
@@ -72,19 +96,46 @@ impl Outbox {
             }
             if after.is_some_and(|after| hopeless.contains(&after) || self.has_missed_its_slots(after, chain, seen)) {
                 hopeless.insert(name);
-            } else if chain.root().position.slot <= since {
-                // Not for longer, or what is behind it could expire for a predecessor that nobody sends again.
+            } else {
                 held_up.insert(client);
             }
             // The queue is freed only from its front, so what stays parked moves back in each slot.
             let offset = if must_search { self.move_to_end(offset) } else { offset };
-            self.orphans.parked.insert(offset, since);
+            self.orphans.parked.insert(offset);
         }
         if has_parked {
             // A leader may hold a later piece behind a gap, which would now be filled without what has moved.
             self.start_streams_again();
         }
         self.clients.hold_up(held_up);
+    }
+
+    /// Queues the predecessors that orphans have lost with `losers`. The orphans must have been reviewed.
+    pub fn rescue_predecessors(&mut self, ctx: &Context, chain: &Chain, seen: &Seen, losers: &[Loser]) {
+        if losers.is_empty() {
+            return;
+        }
+        let lacks = |outbox: &Outbox, name: Predecessor| {
+            let is_saved = seen.index_of(&name.id, name.expiry).is_some_and(|index| index < chain.saved_len());
+            !is_saved && !outbox.placed.contains_key(&name.id) && outbox.own_item(name).is_none()
+        };
+        let after = |offset: &u64| self.queue[(offset - self.front) as usize].transaction.fields().after();
+        let wanted =
+            BTreeSet::from_iter(self.orphans.parked.iter().filter_map(after).filter(|name| lacks(self, *name)));
+        if wanted.is_empty() {
+            return;
+        }
+        for transaction in entries_up_to(wanted, losers) {
+            if lacks(self, (&transaction).into()) {
+                // One that came with an appeal would go to the running leader only.
+                self.resolve(&transaction.id(), State::Done).for_each(drop);
+                self.push(ctx, STRANGERS, None, transaction);
+            }
+        }
+        let parked = std::mem::take(&mut self.orphans.parked);
+        self.orphans.parked = parked.into_iter().map(|offset| self.move_to_end(offset)).collect();
+        self.orphans.may_be_new = true;
+        self.review_orphans(ctx, chain, seen);
     }
 
     /// Whether the log has gone past the last slot of a waiting item without it.
@@ -112,7 +163,7 @@ impl Outbox {
             } else {
                 item.is_parked = true;
                 self.clients.parked(client, &item.transaction);
-                self.orphans.parked.insert(offset, self.running);
+                self.orphans.parked.insert(offset);
                 held_up.insert(client);
             }
         }
@@ -145,7 +196,7 @@ impl Outbox {
     /// Refuses the orphans that descend from transactions which the final log has ruled out.
     pub(super) fn refuse_descendants(&mut self, ctx: &mut Context, ruled_out: Vec<Predecessor>) {
         let mut ruled_out = BTreeSet::from_iter(ruled_out);
-        for offset in Vec::from_iter(self.orphans.parked.keys().copied()) {
+        for offset in self.orphans.parked.clone() {
             let transaction = &self.item(offset).transaction;
             if transaction.fields().after().is_some_and(|after| ruled_out.contains(&after)) {
                 let name = Predecessor::from(transaction);

@@ -1,6 +1,7 @@
 //! What a gateway owes a successor that waits, and what was sent after it.
 
 use super::*;
+use crate::Hindrance;
 
 /// The gateway learns that `slot` runs, and has none of its log.
 fn hear_of(rig: &mut Rig, slot: u64) {
@@ -206,16 +207,56 @@ fn a_clients_order_holds_while_the_gateway_cannot_tell_whether_a_predecessor_was
 #[test]
 fn a_successor_whose_predecessor_stays_lost_keeps_neither_the_credit_nor_its_client_waiting() {
     let mut rig = running();
-    let ([a, b], plain, parent) = (chain_of(&rig, [9; 2]), sign(&rig, 1, 9, None), rig.base.chain.held().header.header);
-    grow(&mut rig, 1, &[a]);
-    submit(&mut rig, &[&b, &plain]);
+    let ([a, b, c], plain) = (chain_of(&rig, [1, 9, 9]), sign(&rig, 1, 9, None));
+    let parent = rig.base.chain.held().header.header;
+    grow(&mut rig, 1, &[a, b]);
+    submit(&mut rig, &[&c, &plain]);
     grow_from(&mut rig, parent, 2, &[]);
     assert_eq!((forwarded(&mut rig), rig.gateway.outbox.clients.in_flight_bytes()), (Vec::new(), 0));
+    finalize(&mut rig);
+    assert_eq!(refusals(&mut rig), [Refusal::PredecessorMissing]);
+    assert_eq!(forwarded(&mut rig), std::slice::from_ref(&plain));
+    grow(&mut rig, 2, &[plain]);
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
+}
+
+/// The gateway of `earlier` and `a` is gone.
+#[test]
+fn nothing_overtakes_a_successor_whose_predecessor_has_lost_through_another_gateway() {
+    let mut rig = running();
+    let ([a, b], parent) = (chain_of(&rig, [9; 2]), rig.base.chain.held().header.header);
+    let [kept, earlier, later, plain, unsaved] = [1, 2, 3, 4, 5].map(|nonce| sign(&rig, nonce, 9, None));
+    grow(&mut rig, 1, &[kept.clone(), earlier.clone()]);
+    grow(&mut rig, 1, &[a.clone(), later]);
+    let (unchecked, _) = rig.saved(&rig.base.chain.held().header, &[unsaved, a.clone()]);
+    rig.base.chain.insert(&mut rig.base.ctx, unchecked, false);
+    submit(&mut rig, &[&b, &plain]);
+    grow_from(&mut rig, parent, 2, &[kept]);
     grow(&mut rig, 3, &[]);
     finalize(&mut rig);
-    assert_eq!(forwarded(&mut rig), std::slice::from_ref(&plain));
-    grow(&mut rig, 3, &[plain]);
-    grow(&mut rig, 10, &[]);
+    let order = [earlier, a, b, plain];
+    assert_eq!(forwarded(&mut rig), order);
+    grow(&mut rig, 3, &order);
+    assert_eq!((refusals(&mut rig), rig.gateway.outbox.clients.waiting()), (Vec::new(), 0));
+}
+
+/// A power cut has taken the certificate of its last answers, so the takeover adopts them as an unsaved tail.
+#[test]
+fn a_restarted_gateway_is_neither_ready_nor_sure_of_a_refusal_until_it_has_all_that_it_may_have_answered() {
+    let mut rig = running();
+    let voter = VoteSender::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), Slot(1), Slot(0));
+    rig.gateway.standing = Standing::Voting(Box::new(voter));
+    let [a, b] = chain_of(&rig, [9; 2]);
+    let (tail, _) = rig.saved(&rig.base.chain.held().header, &[a, b.clone()]);
+    let stance = |rig: &mut Rig| {
+        submit(rig, &[&b]);
+        wait(rig, 600);
+        (rig.gateway.why_users_should_leave(&rig.base), refusals(rig))
+    };
+    assert_eq!(stance(&mut rig), (Some(Hindrance::SitsOut), vec![Refusal::Unavailable]));
+    rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), false);
+    grow_from(&mut rig, tail.header().header, 2, &[]);
+    assert_eq!(stance(&mut rig), (Some(Hindrance::CatchingUp), vec![Refusal::Unavailable]));
     finalize(&mut rig);
-    assert_eq!((refusals(&mut rig), rig.gateway.outbox.clients.waiting()), (vec![Refusal::Expired], 0));
+    assert_eq!(stance(&mut rig), (None, Vec::new()));
 }
