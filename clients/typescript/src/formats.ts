@@ -248,9 +248,7 @@ export const Status = struct(
     ...lengths,
     lag: defaulted(u64, 0),
     idle_ms: defaulted(u64, 0),
-    margin: option(
-      struct({ up: u64, quorum: u64, apart: defaulted(list(text), []), from_slot: option(u64) }, "ignore"),
-    ),
+    margin: option(struct({ up: u64, quorum: u64, apart: defaulted(list(u64), []), from_slot: option(u64) }, "ignore")),
   },
   "ignore",
 );

@@ -279,7 +279,7 @@ test("a copy is not current beside a gateway that is cut off, or that has heard 
         role: "gateway",
         ready: false,
         lag: behind,
-        margin: { up, quorum: 6, apart: ["gateway-2"], from_slot: null },
+        margin: { up, quorum: 6, apart: [2], from_slot: null },
       },
       0,
     );
