@@ -1,12 +1,11 @@
-# Four liars that are no witnesses can hide a slot
+# Four liars that are no witnesses could hide a slot
 
-This cannot be mended while a bare quorum keeps the chain going without the ledger. That is the project's own promise and no need of the design, so the bug is open, with [a fix left to try](#left-to-try). No other rule was built.
-`liars_that_are_no_witnesses_hide_no_slot` gives the shipped opening rule such seals, and is expected to fail.
+That cannot be mended while a bare quorum keeps the chain going without the ledger. Version 6 of the rules gives that up, for [wide quorums](#wide-quorums), and it now takes 13 liars of 64.
 
 ## The two promises
 
 - **Safe:** a saved fragment with no rival settles, if at most two witnesses of its slot lie. Other gateways may lie freely.
-- **Live:** the chain goes on without operators while any 34 of 64 gateways are up and connected, provided that the others crashed before the slots that they were needed for began. [The promises](../docs/promises.md#what-holds-under-which-faults) say so.
+- **Live:** the chain goes on without operators while any 34 of 64 gateways are up and connected, provided that the others crashed before the slots that they were needed for began. Versions 1 to 5 of the rules keep this one.
 
 Assume only that messages can be delayed without bound, that seven receipts make a fragment saved, and that a slot can run while the ledger is out of reach.
 
@@ -36,8 +35,29 @@ With one liar in each of four zones, the shipped draw gave them three seats in 8
 
 So both rules would turn ordinary crashes into sign-offs, which can lose entries themselves, and four liars could still lose a promise, though only in some slots. The four are slashed once the slot's opening is shown, and their stakes [pay the victims](../docs/reference/ledger.md#charges).
 
-## Left to try
+## Wide quorums
 
-The tester `b-core`, a model, tried to refute this. It found no way round the three runs, but a cheaper thing to give up. A slot with under 48 arming votes would save nothing until the ledger has its opening, and a skip on under 48 seals would consult the ledger.
-One side of a split then needs 48 gateways and the other 34, which takes 18 liars. The chain would pause only while over 16 gateways and the ledger are out at once, and no crash would become a sign-off.
-It needs a new kind of ledger entry and new rules for openings.
+The tester `b-core`, a model, tried to refute this. It found no way round the three runs, but a cheaper thing to give up: a side with few gateways must reach the ledger. [That rule](../docs/internals/safety.md#wide-quorums) was built.
+The three runs still apply, with a wide quorum V on the side that has no ledger. So V + Q − N liars are the most that any such rule can demand, and the model check finds exactly that number.
+
+| Choice | Why |
+| --- | --- |
+| Two thirds, and not the 48 of 64 that was proposed | With a zone down, 48 is every gateway that is left. Each takeover would wait for the slowest, and one restart would need the ledger. It would take 18 liars, but 13 already have three seats in about a third of all slots. |
+| The ledger takes votes, and not the opening | A clean handoff has its votes 0.4 s before its closing, so the old leader saves on meanwhile. An entry is ten bytes, and openings keep their format. |
+| The list is on the board | That takes one commit. A block would take 12 s. |
+| It lists witnesses, and not only slots | Four liars could also pass three signers off as benched. |
+| Slots are listed in rising order | So one entry both lets a slot run and fixes all that it must respect, and an old copy of the list is safe. |
+| Witnesses enforce it | A lying leader would leave it out. It is no rule of validity, since readers of old slots have no list. |
+
+A leader that has its slot listed and vanishes gains nothing. A quorum has armed that slot, so a takeover needed its witnesses anyway.
+
+## What it costs
+
+On one busy machine, 64 gateways saved on with a zone and the whole ledger down, and with 25 gateways down and the ledger up. No wait was over 0.5 s. With both out they stopped, and resumed 3 s after the replicas were started.
+That is the case `saving-goes-on-without-two-thirds-or-without-the-ledger`.
+
+While fewer than two thirds are up, these follow from the rule, and have not been measured:
+
+- A leader that cannot reach the ledger loses its turn, and such a witness signs nothing. A slow ledger slows each takeover, which may then use up several slots.
+- The loss of one zone of three can be enough for that.
+- A listed slot that turned out [void](../docs/internals/safety.md#long-stalls) still needs its witnesses. If five of them die later in the same stall, the chain waits where it used to go on.

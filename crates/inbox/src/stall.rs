@@ -15,8 +15,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Hash, Header, MAX_FRAGMENT_BYTES, MAX_OPENING_BYTES,
-    Offence, POST_BYTES, Position, Post, PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind,
+    Anchor, ArmVote, ArmedSlots, Board, Epoch, Fragment, FragmentId, GatewayId, Hash, Header, MAX_FRAGMENT_BYTES,
+    MAX_OPENING_BYTES, Offence, POST_BYTES, Position, Post, PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind,
     walk::passes_tails_on,
 };
 
@@ -84,6 +84,7 @@ pub(crate) struct Stall {
     records: Vec<Record>,
     /// How far each operator has given up what the ordered sign-off lacks, once one has.
     given_up: Option<BTreeMap<GatewayId, Position>>,
+    armed: Option<ArmedSlots>,
 }
 
 tidewater_rules::marked_layout!(
@@ -102,7 +103,7 @@ tidewater_rules::marked_layout!(
         most_bytes,
         ticked_ms,
         records
-    } + given_up
+    } + [given_up, armed]
 );
 
 /// The id of an operator's gateway in the set of `slot`.
@@ -143,6 +144,7 @@ impl Stall {
             }
             StallRequest::Post(Post::Notice(anchor)) => self.take_tail(anchor, None, schedule, tip)?,
             StallRequest::Post(Post::Halt { slot, signer, .. }) => self.take_halt(signer, slot, schedule)?,
+            StallRequest::Post(Post::Armed(votes)) => self.take_votes(&votes, schedule, tip)?,
             StallRequest::SignOff { slot, round, signer, .. } => {
                 valid(round == self.round, "the orders of that round have lapsed")?;
                 self.take_order(
@@ -158,6 +160,14 @@ impl Stall {
             }
         }
         self.version += 1;
+        Ok(())
+    }
+
+    fn take_votes(&mut self, votes: &[ArmVote], schedule: &Schedule, tip: &Header) -> Result<(), Rejection> {
+        let mut armed = self.armed.clone().unwrap_or_default();
+        armed.forget_before(tip.slot);
+        ensure(armed.add(votes, schedule), Rejection::NothingNew)?;
+        self.armed = Some(armed);
         Ok(())
     }
 
@@ -318,6 +328,7 @@ impl Stall {
 
     /// The inbox's log has grown from `before` to `tip`.
     pub fn follow(&mut self, before: &Header, tip: &Header) {
+        self.version += u64::from(self.armed.take_if(|armed| !armed.reaches(tip.slot)).is_some());
         if self.is_empty(before) {
             return;
         }
@@ -465,6 +476,7 @@ impl Stall {
             certificates: self.tails.certificates.values().cloned().collect(),
             fragments: self.tails.ids(),
             missing: self.missing(schedule, tip),
+            armed: self.armed.clone(),
         }
     }
 

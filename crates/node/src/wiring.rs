@@ -215,6 +215,7 @@ impl Core {
             Update::Block(block) => shared.give(Input::Block(block)),
             Update::Segment(segment) => shared.give(Input::Settled(segment)),
             Update::Board(board) => shared.give(Input::Board(board)),
+            Update::Listed(list) => shared.give(Input::Listed(list)),
             Update::Posted(fragments) => shared.give(Input::Posted(fragments)),
             Update::Damaged { fragment, peer } => shared.ask_for_copy(fragment, peer),
             Update::Salvaged(run) => {

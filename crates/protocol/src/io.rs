@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Generations, Hash, Offence, Position, PublicKey,
-    Record, Refusal, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot, Transaction, Vote,
-    merkle::Tree,
+    ArmVote, ArmedSlots, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Generations, Hash, Offence, Position,
+    PublicKey, Record, Refusal, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot,
+    Transaction, Vote, merkle::Tree,
 };
 use tidewater_safety::Dropped;
 
@@ -115,6 +115,8 @@ pub enum Input {
     Drain,
     /// The ledger's board. It is given several times a second, changed or not, while it is in use or the final log stands still.
     Board(Arc<Board>),
+    /// The answer to an [`Errand::List`].
+    Listed(ArmedSlots),
     /// Fragments from the board, with their leaders' signatures checked.
     Posted(Vec<Arc<Fragment>>),
     /// The gateway's receipts in what a start has cut off its journal. Their fragments come before, as [`Input::Settled`].

@@ -168,6 +168,7 @@ impl Machine for Node {
                 gateway.stirred |= self.base.ctx.synced_wish > wish;
             }
             (Input::Board(board), Some(gateway)) => {
+                gateway.stirred |= board.armed.as_ref().is_some_and(|list| self.base.ctx.read_armed_slots(list));
                 if self.base.read_board(board) {
                     gateway.read_board(&mut self.base);
                 }

@@ -8,7 +8,7 @@ use std::num::NonZeroU16;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Duty, GatewayId, Invalid, Opening, Schedule, Seal, Slot};
+use crate::{ArmVote, Duty, Epoch, GatewayId, Invalid, Opening, Schedule, Seal, Slot};
 
 /// The first version of the rules under which a vote may bench a witness.
 pub const BENCH_RULES: u32 = 5;
@@ -27,6 +27,11 @@ impl Bench {
     pub fn witnesses(bench: Option<Bench>, duty: &Duty) -> impl Iterator<Item = GatewayId> + use<> {
         let admitted = Bench::admitted(bench);
         duty.witnesses.into_iter().zip(0..).filter(move |(_, place)| admitted >> place & 1 == 0).map(|(id, _)| id)
+    }
+
+    /// All but those with these bits.
+    pub(crate) fn admitting(bits: u16) -> Option<Bench> {
+        NonZeroU16::new(!bits).map(Bench)
     }
 
     /// The bits of all the others.
@@ -55,11 +60,21 @@ impl Opening {
         if self.votes.iter().all(|vote| vote.benched.is_none()) {
             return Ok(None);
         }
-        let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
-        let votes = self.votes.iter().filter(|vote| epoch.member(vote.signer).is_some());
-        let admitted = Vec::from_iter(votes.map(|vote| Bench::admitted(vote.benched)));
-        Ok(Bench::of(duty, |id| count(duty, id, &admitted) < epoch.quorum()))
+        by_votes(schedule, slot, &self.votes, Epoch::quorum)
     }
+}
+
+/// The witnesses that fewer of the `votes` for `slot` admit than are `needed` in its set.
+pub(crate) fn by_votes(
+    schedule: &Schedule,
+    slot: Slot,
+    votes: &[ArmVote],
+    needed: impl Fn(&Epoch) -> usize,
+) -> Result<Option<Bench>, Invalid> {
+    let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
+    let votes = votes.iter().filter(|vote| epoch.member(vote.signer).is_some());
+    let admitted = Vec::from_iter(votes.map(|vote| Bench::admitted(vote.benched)));
+    Ok(Bench::of(duty, |id| count(duty, id, &admitted) < needed(epoch)))
 }
 
 /// The witnesses that a quorum of `seals` did not admit. Those must all count for `slot`.

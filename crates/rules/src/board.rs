@@ -10,9 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::missing::Missing;
 use crate::{
-    Batch, Certificate, ChainId, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_REPORT_HEADERS, MAX_SEAL_BYTES,
-    Notes, Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature, SignedSeal, Slot, Verify, Vote,
-    VoteKind, error::require,
+    ArmVote, ArmedSlots, Batch, Bench, Certificate, ChainId, Epoch, Fragment, FragmentId, GatewayId, Hash, Invalid,
+    MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Notes, Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature,
+    SignedSeal, Slot, Verify, Vote, VoteKind, bench, error::require,
 };
 
 /// About how much of a tail a node reads, or fetches from the board, at a time.
@@ -37,7 +37,7 @@ impl SignOff {
     }
 }
 
-/// What the board shows. It is empty while the chain runs.
+/// What the board shows. It is empty while a wide quorum runs the chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Board {
     /// Rises with each change.
@@ -77,6 +77,8 @@ pub struct Board {
     pub fragments: Vec<FragmentId>,
     /// What holds up the sign-off that is ordered.
     pub missing: Option<Missing>,
+    /// The slots that may run without a wide quorum, until the inbox's log has passed them.
+    pub armed: Option<ArmedSlots>,
 }
 
 crate::marked_layout!(
@@ -98,7 +100,7 @@ crate::marked_layout!(
         noticed,
         certificates,
         fragments
-    } + missing
+    } + [missing, armed]
 );
 
 impl Board {
@@ -225,6 +227,8 @@ pub enum Errand {
     Post(Vec<Post>),
     /// Bring these fragments.
     Fetch(Vec<Hash>),
+    /// At once, bring the [`ArmedSlots`], and post these votes if they [add](ArmedSlots::lacks) to them.
+    List(Vec<ArmVote>),
     /// Keep these on disk, also while the ledger is down. No later [`Post::Halt`] may leave until they are there.
     Keep(Notes),
 }
@@ -294,6 +298,8 @@ pub enum Post {
     /// A node has this tail, and its line may be slow. A sign-off waits while some of it is missing. Before [`EVIDENCE_RULES`]
     /// it does so only for a time, so the node repeats this for as long as a request is under way.
     Notice(Anchor),
+    /// A quorum's votes for one slot, in order of signer, for the [`ArmedSlots`].
+    Armed(Vec<ArmVote>),
 }
 
 fn halt_digest(slot: Slot) -> [u8; 32] {
@@ -318,6 +324,16 @@ impl Verify for Post {
                 Ok(())
             }
             Post::Notice(anchor) => anchor.collect(schedule, batch),
+            Post::Armed(votes) => {
+                let is_in_order = votes.is_sorted_by(|a, b| a.signer < b.signer && a.slot == b.slot);
+                require(is_in_order && !votes.is_empty(), "the votes must be for one slot, in order of signer")?;
+                let slot = votes[0].slot;
+                let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
+                require(epoch.wide_quorum(schedule.genesis()) > epoch.quorum(), "a quorum is enough for that slot")?;
+                let benched = Bench::witnesses(bench::by_votes(schedule, slot, votes, Epoch::quorum)?, duty);
+                require(benched.count() <= duty.rule.spare(), "the votes admit too few witnesses")?;
+                votes.iter().try_for_each(|vote| vote.collect(schedule, batch))
+            }
             Post::Tail { anchor, fragments } => {
                 anchor.collect(schedule, batch)?;
                 Segment { fragments: fragments.clone(), certificates: Vec::new() }.collect(schedule, batch)

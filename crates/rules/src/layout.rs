@@ -16,7 +16,8 @@ fn malformed(why: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
-/// Gives a structure the layout `fields`, or `MARK`, `fields` and `added` if it has that.
+/// Gives a structure the layout `fields`, or `MARK`, `fields` and `added` if it has that. Of several that
+/// were added, each then says whether it is there.
 #[macro_export]
 macro_rules! marked_layout {
     ($name:ident { $($field:ident),+ } + $added:ident) => {
@@ -40,6 +41,34 @@ macro_rules! marked_layout {
                 }
                 let ($($field,)+ added) = borsh::BorshDeserialize::deserialize_reader(reader)?;
                 Ok($name { $($field,)+ $added: Some(added) })
+            }
+        }
+    };
+    ($name:ident { $($field:ident),+ } + [$($added:ident),+]) => {
+        impl borsh::BorshSerialize for $name {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                let $name { $($field,)+ $($added),+ } = self;
+                match $($added.is_some())||+ {
+                    false => ($($field),+).serialize(writer),
+                    true => ($crate::LAYOUT_MARK, ($($field),+), ($($added),+)).serialize(writer),
+                }
+            }
+        }
+
+        impl borsh::BorshDeserialize for $name {
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<$name> {
+                let start = <[u8; 8]>::deserialize_reader(reader)?;
+                if start != $crate::LAYOUT_MARK {
+                    let whole = &mut std::io::Read::chain(&start[..], reader);
+                    let ($($field),+) = borsh::BorshDeserialize::deserialize_reader(whole)?;
+                    return Ok($name { $($field,)+ $($added: None),+ });
+                }
+                let (($($field),+), ($($added),+)) = borsh::BorshDeserialize::deserialize_reader(reader)?;
+                let value = $name { $($field,)+ $($added),+ };
+                match $(value.$added.is_some())||+ {
+                    false => Err(std::io::Error::new(std::io::ErrorKind::InvalidData, "a marked layout adds nothing")),
+                    true => Ok(value),
+                }
             }
         }
     };

@@ -39,6 +39,7 @@ mod terms;
 mod transaction;
 mod verified;
 pub mod walk;
+mod wide;
 
 pub use arming::ArmVote;
 pub use bench::{BENCH_RULES, Bench};
@@ -73,6 +74,7 @@ pub use transaction::{
     VALIDITY_SLOTS, first_valid_slot,
 };
 pub use verified::remember_valid_signatures;
+pub use wide::{ArmedSlots, MAX_LISTED_SLOTS, Narrow, WIDE_RULES};
 
 /// Length of a slot.
 pub const SLOT_MS: u64 = 2_000;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Board, Duty, FragmentId, GatewayId, Generation, Notes, Position, Post, PublicKey, Record, Report,
-    Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
+    ArmVote, ArmedSlots, Board, Duty, FragmentId, GatewayId, Generation, Notes, Position, Post, PublicKey, Record,
+    Report, Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
 };
 use tidewater_time::Moment;
 
@@ -77,6 +77,7 @@ pub struct Core {
     pub(crate) tails: Option<Vec<Report>>,
     /// Its reporters, each with the end of such a tail that it reports, or still may.
     pub(crate) reporters: Vec<(GatewayId, Position)>,
+    pub(crate) armed_slots: ArmedSlots,
     pub(crate) notes: Notes,
     pub(crate) disk: Disk,
     effects: Vec<Effect>,
@@ -98,6 +99,7 @@ impl Core {
             holders,
             tails,
             reporters,
+            armed_slots: ArmedSlots::default(),
             notes,
             disk,
             effects,

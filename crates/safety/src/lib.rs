@@ -19,6 +19,7 @@ mod core;
 mod disk;
 mod dropped;
 mod holders;
+mod listed;
 mod notes;
 mod proposer;
 mod recent;

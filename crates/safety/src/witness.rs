@@ -20,6 +20,8 @@ pub enum Verdict {
     },
     /// Fragments, receipts or an epoch have yet to arrive. Or the slot has just turned out not to be [open](Witness::is_open) to it.
     NotYet,
+    /// This opening, or one below it, lacks a wide quorum, and the ledger's list as it was last read does not make up for that.
+    Narrow(Arc<Fragment>),
     Refused(String),
 }
 
@@ -30,6 +32,8 @@ pub struct Witness {
     /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them, and those whose
     /// openings bench it. An opening that was final before this start is of a slot that it sits out.
     lost: BTreeSet<Slot>,
+    /// The last final opening, if the ledger had yet to list this witness for it.
+    unlisted: Option<Arc<Fragment>>,
     /// Its highest [recalled](Witness::recall) receipt, which may lie beyond a gap in the log.
     recalled: Option<FragmentId>,
 }
@@ -63,6 +67,9 @@ impl Witness {
     pub fn finalize(&mut self, core: &Core, fragments: &[Arc<Fragment>], losers: &[Loser]) -> Losses {
         let losses = dropped::losses(core, losers, &self.receipts, fragments);
         self.lost.extend(fragments.iter().filter(|first| benches(core, first)).map(|first| first.header().slot));
+        if let Some(first) = fragments.iter().rfind(|first| first.opening().is_some()) {
+            self.unlisted = (core.witnesses(first.header().slot) && core.awaits_listing(first)).then(|| first.clone());
+        }
         self.forget_through(fragments);
         losses
     }
@@ -107,6 +114,12 @@ impl Witness {
         if !self.receipts.contains_key(&slot) && in_slot().any(|first| benches(core, first)) {
             self.lost.insert(slot);
             return Verdict::NotYet;
+        }
+        if !self.receipts.contains_key(&slot)
+            && let Some(first) = in_slot().chain(&self.unlisted).find(|first| first.opening().is_some())
+            && (core.awaits_listing(first) || core.allows_openings(chain, &id.hash).is_err())
+        {
+            return Verdict::Narrow(first.clone());
         }
         let is_new = self.receipts.get(&slot).is_none_or(|last| last.position < id.position);
         if is_new {

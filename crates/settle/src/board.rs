@@ -48,6 +48,10 @@ impl Settler {
         if let Errand::Keep(notes) = &errand {
             return self.0.notes_file.put(notes);
         }
+        if let Errand::List(votes) = errand {
+            *self.0.unlisted.lock() = votes;
+            return self.0.listing_wanted.notify_one();
+        }
         let mut errands = self.0.errands.lock();
         if errands.len() < MAX_ERRANDS {
             errands.push(errand);
@@ -136,7 +140,7 @@ impl Tasks<'_> {
         for errand in Errand::evidence_first(errands) {
             has_worked |= match errand {
                 Errand::Post(posts) => self.post_on_board(posts).await?,
-                Errand::Keep(_) => false,
+                Errand::Keep(_) | Errand::List(_) => false,
                 Errand::Fetch(wanted) => {
                     let (mut fragments, schedule) = (self.shared.client.posted(wanted).await?, self.shared.schedule());
                     fragments.retain(|fragment| {

@@ -8,6 +8,7 @@ mod catch_up;
 mod epochs;
 mod file;
 mod follow;
+mod listing;
 mod post;
 mod repair;
 mod report;
@@ -27,8 +28,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
 use tidewater_rules::{
-    Block, Board, Certificate, Errand, Fragment, FragmentId, GatewayId, Genesis, Offence, Position, PublicKey,
-    Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, Slot,
+    ArmVote, ArmedSlots, Block, Board, Certificate, Errand, Fragment, FragmentId, GatewayId, Genesis, Offence,
+    Position, PublicKey, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, Slot,
 };
 use tidewater_store::{Disk, Log, Salvaged};
 use tokio::{
@@ -90,6 +91,8 @@ pub enum Update {
     Diverged(Position),
     /// The board as it was just read. The node answers with [`Settler::run_errand`].
     Board(Arc<Board>),
+    /// The answer to an [`Errand::List`].
+    Listed(ArmedSlots),
     /// Fragments that it has asked the board for.
     Posted(Vec<Arc<Fragment>>),
     /// The node should ask `peer` for this fragment, and give the answer to [`Log::offer_copy`].
@@ -138,6 +141,9 @@ struct Shared {
     notes_file: File,
     reports: Reports,
     errands: Mutex<Vec<Errand>>,
+    /// The votes of the last [`Errand::List`].
+    unlisted: Mutex<Vec<ArmVote>>,
+    listing_wanted: Notify,
     status: Mutex<Status>,
     adoption: Mutex<Option<AdoptionStatus>>,
     times: LedgerTimes,
@@ -259,6 +265,8 @@ impl Settler {
             reports: Reports::open(file(config.dir.join("proofs"))),
             notes_file: file(config.dir.join("notes")),
             errands: Mutex::default(),
+            unlisted: Mutex::default(),
+            listing_wanted: Notify::new(),
             config,
             client,
             epochs_offered,
@@ -341,6 +349,7 @@ impl Settler {
             () = tasks.salvage() => {}
             () = tasks.report() => {}
             () = tasks.watch_board() => {}
+            () = tasks.list_slots() => {}
             () = tasks.pass_on_offered_epochs() => {}
             () = self.0.epochs_file.keep() => {}
             () = self.0.past.keep() => {}

@@ -103,7 +103,11 @@ fn node_on(cluster: &Cluster, n: u32, disk: Arc<dyn Disk>, settler: impl FnOnce(
                     store.start_from(checkpoint).unwrap();
                 }
                 Update::Board(_) => notes.lock().boards += 1,
-                Update::Block(_) | Update::Posted(_) | Update::Damaged { .. } | Update::Salvaged(_) => {}
+                Update::Block(_)
+                | Update::Listed(_)
+                | Update::Posted(_)
+                | Update::Damaged { .. }
+                | Update::Salvaged(_) => {}
                 Update::Offence(offence) => notes.lock().offences.push(offence),
                 Update::Diverged(position) => panic!("the ledger has another fragment at {position:?}"),
             }

@@ -8,7 +8,9 @@ use std::{
 
 use tidewater_inbox::{Command, Request, StallRequest};
 use tidewater_protocol::{Input, Machine, Message, Remedy};
-use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Epoch, Errand, FragmentId, Position, Post, SLOT_MS, Slot};
+use tidewater_rules::{
+    Anchor, ArmVote, Board, EVIDENCE_RULES, Epoch, Errand, FragmentId, Position, Post, SLOT_MS, Slot,
+};
 
 use crate::{
     Action, Lie,
@@ -20,6 +22,8 @@ use crate::{
 const STALLED_AFTER: u64 = 3 * SECOND / 2;
 /// A follower does so in one round of this many.
 const FOLLOWER_ROUNDS: u64 = 6;
+/// Each way of an [`Errand::List`].
+const LISTING_LEG: u64 = SECOND / 40;
 
 #[derive(Default)]
 pub struct Visits {
@@ -156,6 +160,9 @@ impl World<'_> {
     }
 
     pub fn queue_errand(&mut self, index: usize, mut errand: Errand) {
+        if let Errand::List(votes) = errand {
+            return self.at(self.time + LISTING_LEG, Happening::List(index, votes));
+        }
         let host = &mut self.hosts[index];
         if let Errand::Keep(notes) = errand {
             host.disk.folder.keep(self.time, notes.clone());
@@ -179,6 +186,19 @@ impl World<'_> {
         self.visits.errands.push((index, host.life, errand));
     }
 
+    pub fn list(&mut self, index: usize, votes: Vec<ArmVote>) {
+        self.oracle.count("list asked for");
+        if self.ledger.outages > 0 || !self.hosts[index].is_online() {
+            return;
+        }
+        if self.ask(StallRequest::Post(Post::Armed(votes))) {
+            self.oracle.count("slot listed");
+        }
+        let list = self.board().armed.unwrap_or_default();
+        self.trace(format_args!("node {index} reads {list:?}"));
+        self.at(self.time + LISTING_LEG, Happening::Input(index, Input::Listed(list).into()));
+    }
+
     fn run_errand(&mut self, index: usize, errand: Errand) {
         match errand {
             Errand::Post(posts) => {
@@ -187,6 +207,7 @@ impl World<'_> {
                         Post::Seal(_) => "seal posted",
                         Post::Tail { .. } | Post::Notice(_) => "tail posted",
                         Post::Halt { .. } => "halt posted",
+                        Post::Armed(_) => "slot listed",
                     };
                     let shown = match &post {
                         Post::Tail { anchor: Anchor::Certificate(shown), .. }
@@ -202,7 +223,7 @@ impl World<'_> {
                     self.oracle.count(path);
                 }
             }
-            Errand::Keep(_) => {}
+            Errand::Keep(_) | Errand::List(_) => {}
             Errand::Fetch(wanted) => {
                 self.oracle.count("tail from the board");
                 self.happen(Happening::Input(index, Input::Posted(self.ledger.state.posted(&wanted)).into()));

@@ -48,6 +48,10 @@ impl World<'_> {
             Target::Bystanders(count) => self
                 .rng
                 .choose_multiple((0..gateways).filter(|host| *host != leader && !witnesses.contains(host)), count),
+            Target::UntouchedBystanders(count) => {
+                let untouched = (0..gateways).filter(|host| self.hosts[*host].faults.is_empty());
+                self.rng.choose_multiple(untouched.filter(|host| *host != leader && !witnesses.contains(host)), count)
+            }
             Target::Dispensable => self.dispensable(running),
             Target::Untouched => hosts.filter(|host| self.hosts[*host].faults.is_empty()).collect(),
             Target::Hosts(hosts) => hosts.to_vec(),

@@ -49,6 +49,8 @@ pub enum Target {
     Savers,
     /// Gateways that neither lead nor witness the running slot.
     Bystanders(usize),
+    /// The same, of those that are under no fault.
+    UntouchedBystanders(usize),
     /// As many gateways as the running slot and the next can do without.
     Dispensable,
     /// The hosts that are under no fault.

@@ -45,6 +45,8 @@ pub enum Happening {
     Wake(usize),
     /// The host's schedule has grown.
     Schedule(usize),
+    /// The host's [`tidewater_rules::Errand::List`] reaches the ledger.
+    List(usize, Vec<tidewater_rules::ArmVote>),
     Burst,
     Round,
     Fault(Fault),
@@ -254,6 +256,7 @@ impl<'a> World<'a> {
         let index = match happening {
             Happening::Message(_, host, _) | Happening::Relayed(_, host, _) | Happening::Input(host, _) => host,
             Happening::Synced(host, ..) | Happening::Wake(host) | Happening::Schedule(host) => host,
+            Happening::List(host, votes) => return self.list(host, votes),
             Happening::Burst => return self.burst(),
             Happening::Round => {
                 self.round();

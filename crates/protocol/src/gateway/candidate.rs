@@ -4,12 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
     ArmVote, Basis, Bench, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES,
-    MAX_SEAL_BYTES, Opening, Schedule, Seal, SignedSeal, Slot,
-    walk::{Outcome, walk},
+    MAX_SEAL_BYTES, Narrow, Opening, Schedule, Seal, SignedSeal, Slot,
+    walk::{Outcome, Unresolved, walk},
 };
 use tidewater_safety::{Seen, Validity, Voter};
 
-use super::contest::{self, Loser};
+use super::{
+    contest::{self, Loser},
+    listing::{self, Listing, WIDE_WAIT},
+};
 use crate::{
     Delivery, Event, Message, Moment, Remedy, Span,
     context::{Context, Every, MS},
@@ -47,6 +50,7 @@ pub(super) struct Candidate {
     pub waiting_for: Option<String>,
     pub remedy: Remedy,
     notify: Every,
+    listing: Listing,
 }
 
 impl Candidate {
@@ -95,10 +99,11 @@ impl Candidate {
         self.armed > self.opened.max(running)
     }
 
-    /// The slot that it could open but for fragments or last seals that are on their way. With `closing_due`, the
+    /// The slot that it could open but for fragments, last seals or the ledger's list. With `closing_due`, the
     /// fragments of a clean handoff count.
     pub fn fetching_for(&self, running: Slot, closing_due: bool) -> Option<Slot> {
-        let patient = self.patient_since.is_some_and(|(slot, _)| slot == self.armed);
+        let patient =
+            self.patient_since.is_some_and(|(slot, _)| slot == self.armed) || self.listing.is_needed_for(self.armed);
         (self.is_due(running) && (closing_due || patient || !self.wanted.is_empty())).then_some(self.armed)
     }
 
@@ -148,18 +153,34 @@ impl Candidate {
             .unwrap_or(chain.best().header.header);
         // The votes are tried on the last saved fragment as if it were the closing.
         let opening = Opening::new(votes.to_vec(), Basis::Closing(Header { closing: true, ..last }));
+        let parent = opening.parent(slot, &ctx.schedule).ok()?;
+        if !self.has_backing(ctx, &opening, parent) {
+            return None;
+        }
         if !last.closing {
-            if self.notify.due(ctx.now, 40 * MS) && opening.parent(slot, &ctx.schedule).is_ok() {
+            if self.notify.due(ctx.now, 40 * MS) {
                 ctx.send(ctx.leader(last.slot), Delivery::Urgent, Message::Armed { slot });
             }
             return None;
         }
-        let parent = opening.parent(slot, &ctx.schedule).ok()?;
-        if let Some(missing) = chain.missing(&parent.hash) {
+        if let Some(missing) = chain.missing(&last.hash()) {
             repair.want(ctx, missing, ctx.duty(last.slot).into_iter().flat_map(|duty| duty.witnesses), GAP_WAIT);
             return None;
         }
         Some((last, opening, Event::Opened { slot, takeover: false, signed_off: false, adopted: false }))
+    }
+
+    /// Whether a wide quorum or the ledger stands behind a valid opening. Otherwise it turns to the ledger.
+    fn has_backing(&mut self, ctx: &mut Context, opening: &Opening, parent: FragmentId) -> bool {
+        let Err(narrow) = listing::check(ctx, opening, self.armed, parent) else { return true };
+        (self.waiting_for, self.remedy) = match narrow {
+            Narrow::Unlisted => {
+                self.listing.need(ctx, &opening.votes, WIDE_WAIT);
+                (Some(listing::AWAITED.into()), Remedy::Ledger)
+            }
+            Narrow::Hides(slot) => (Some(Unresolved::Witnesses(slot).to_string()), Remedy::SignOff(slot)),
+        };
+        false
     }
 
     /// Whether a takeover that could open now does better to wait for seals that may be about to come. They can show which
@@ -252,6 +273,10 @@ impl Candidate {
                 Validity::Valid if ctx.objection_below(chain, &tip.hash).is_some() => {
                     "it reports a sign-off that leaves out a holder, or that the ledger has not shown"
                 }
+                Validity::Valid if ctx.allows_openings(chain, &tip.hash).is_err() => {
+                    self.listing.need(ctx, &votes, Span::ZERO);
+                    "it reports an opening that neither two thirds of the gateways nor the ledger stand behind"
+                }
                 Validity::Valid => {
                     if self.awaits_last_seals(ctx, &floor.header, &plain, &outcome, &in_reach) {
                         self.waiting_for = Some("the last seals of a takeover".into());
@@ -264,6 +289,9 @@ impl Candidate {
                         if matches!(objection, tidewater_safety::Objection::Unread) {
                             self.remedy = Remedy::Ledger;
                         }
+                        return None;
+                    }
+                    if !self.has_backing(ctx, &opening, tip) {
                         return None;
                     }
                     let Outcome { signed_off, adopted, .. } = outcome;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use tidewater_rules::{Slot, Votes, walk::Unresolved};
 use tidewater_safety::Voter;
 
-use super::roster::Roster;
+use super::{listing, roster::Roster};
 use crate::{
     context::Context,
     node::{BEHIND, Base},
@@ -77,13 +77,16 @@ pub(super) fn unresolved(
     let lowest = (running + u64::from(chain.best().header.closing)).max(voter.votes().signed_off_below);
     // With no record of its own, it must take the next slot for armed too.
     let forgotten = running.until(voter.votes().covers_from).take(2);
-    let armed: BTreeSet<Slot> = voter.votes().armed.iter().copied().chain(forgotten).chain([running]).collect();
+    let own: BTreeSet<Slot> = voter.votes().armed.iter().copied().chain(forgotten).chain([running]).collect();
+    let listed = ctx.armed_slots().slots().filter(|slot| *slot >= lowest && listing::is_narrow(ctx, roster, *slot));
+    let armed: BTreeSet<Slot> = listed.chain(own.iter().copied()).collect();
     // Those who remember can be a quorum of one set and not of the set before it.
     let epoch_ends = ctx.schedule.epochs().map(|epoch| epoch.end_slot - 1).filter(|last| *last <= top);
     let suspects: BTreeSet<Slot> =
         last_forgotten(ctx, roster, top).chain(epoch_ends).chain(armed.iter().copied()).collect();
     let lacks = |&slot: &Slot| {
-        let (posted, benched) = (ctx.board.speakers(slot, posted_from), voter.bench(slot).filter(|_| is_hopeful));
+        let benched = if own.contains(&slot) { voter.bench(slot) } else { ctx.armed_slots().bench(slot) };
+        let (posted, benched) = (ctx.board.speakers(slot, posted_from), benched.filter(|_| is_hopeful));
         roster.lacks_beside(ctx, slot, armed.contains(&slot), Slot::MAX, posted, benched)
     };
     suspects.range(lowest..).rev().filter(|slot| **slot <= top).find_map(lacks)

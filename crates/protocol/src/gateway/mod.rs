@@ -18,6 +18,7 @@ mod generations;
 mod impasse;
 mod inquest;
 mod lagging;
+mod listing;
 mod outbox;
 mod overdue;
 mod pacemaker;
@@ -269,6 +270,7 @@ impl Gateway {
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),
             (Input::Witnessed(ids), _) => self.recall_receipts(base, ids),
+            (Input::Listed(list), _) => self.stirred |= base.ctx.read_armed_slots(&list),
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
                 self.obey_board(base);

@@ -3,7 +3,7 @@
 use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
 use tidewater_safety::{Objection, Voter};
 
-use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR};
+use super::{Gateway, Standing, carriage, impasse, listing, rejoin, roster::ALIVE_FOR};
 use crate::{
     Remedy, Status,
     context::MS,
@@ -117,6 +117,14 @@ impl Gateway {
         // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
         if let Some(words) = self.candidate.waiting_for.clone().filter(|_| idle > BEHIND) {
             return Some((words, self.candidate.remedy));
+        }
+        let needs_ledger = |next: Slot| {
+            listing::is_narrow(ctx, &self.roster, next)
+                && self.roster.can_run(ctx, next, ctx.now.saturating_sub(ALIVE_FOR))
+                && !ctx.armed_slots().reaches(base.chain.running() + 1)
+        };
+        if idle > BEHIND && status.next_slot.is_some_and(needs_ledger) {
+            return Some((listing::AWAITED.into(), Remedy::Ledger));
         }
         (idle > 6 * BEHIND).then(|| {
             if self.roster.is_past_schedule(ctx, status.next_slot.unwrap_or(base.chain.running())) {

@@ -6,11 +6,12 @@ use tidewater_rules::{Duty, FragmentId, GatewayId, Header, Position, Slot};
 use tidewater_safety::{Seen, Unsynced, Verdict, Voter, Witness};
 
 use super::{
+    listing::Listing,
     roster::{ALIVE_FOR, Roster},
     round::{collector::collectors_of, leader::SUCCESSOR_LEAD_MS},
 };
 use crate::{
-    Delivery, Event, Message, Moment, Origin,
+    Delivery, Event, Message, Moment, Origin, Span,
     context::Context,
     node::Base,
     repair::{GAP_WAIT, REORDER_WAIT},
@@ -40,11 +41,13 @@ pub(super) struct ReceiptSender {
     pub witness: Witness,
     /// A fragment whose saving it times, and when it signed the receipt.
     timed: Option<(Position, Moment)>,
+    /// One for each slot, so that a liar's opening holds up no other.
+    listings: BTreeMap<Slot, Listing>,
 }
 
 impl ReceiptSender {
     pub fn new(witnessed: Vec<FragmentId>) -> ReceiptSender {
-        ReceiptSender { witness: Witness::new(witnessed), timed: None }
+        ReceiptSender { witness: Witness::new(witnessed), timed: None, listings: BTreeMap::new() }
     }
 
     /// Reports how long the witnesses take to save a fragment, which shows the others' disks to a gateway without users.
@@ -88,6 +91,11 @@ impl ReceiptSender {
                 Verdict::Refused(reason) => {
                     first.remove();
                     base.ctx.event(Event::Rejected { position: id.position, reason });
+                }
+                Verdict::Narrow(first) => {
+                    self.listings.retain(|slot, _| self.witness.is_open(&base.chain, voter, *slot));
+                    let votes = first.opening().map_or(&[][..], |opening| &opening.votes);
+                    return self.listings.entry(slot).or_default().need(&mut base.ctx, votes, Span::ZERO);
                 }
                 Verdict::NotYet => {
                     if let Some(missing) = base.chain.missing(&id.hash) {

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{Rng, RngExt, rngs::Xoshiro256PlusPlus};
 use tidewater_node::{Core, Role};
-use tidewater_rules::Offence;
+use tidewater_rules::{ArmVote, Offence};
 use tidewater_sim::Agenda;
 
 use super::{
@@ -64,6 +64,8 @@ pub struct Host {
     pub clients: Clients,
     /// Proofs of lying that its node has come to hold, for the ledger.
     pub offences: Vec<Arc<Offence>>,
+    /// The votes of a slot that its node wants the ledger to list.
+    pub unlisted: Option<Vec<ArmVote>>,
     /// For each poll, its time and how many saved entries the node held.
     pub polls: Vec<(Nanos, u64)>,
     /// Counts its processes.
@@ -98,6 +100,7 @@ impl Host {
             ),
             clients: Clients::default(),
             offences: Vec::new(),
+            unlisted: None,
             polls: Vec::new(),
             life: 0,
             outbox: Vec::new(),
@@ -282,6 +285,7 @@ impl Host {
                 Outward::ToTheSocket(batch) => self.deliver(now, batch),
                 Outward::Answers(answers) => self.answer(now, answers),
                 Outward::Offence(offence) => self.offences.push(offence),
+                Outward::List(votes) => self.unlisted = Some(votes),
             }
         }
         self.outward = outward;

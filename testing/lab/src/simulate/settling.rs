@@ -1,13 +1,13 @@
 //! Stands in for a node's link to the ledger, which is asynchronous code on QUIC. It does what that does, at the same
-//! times and over the same line: it follows blocks, posts batches, hands in proofs and fetches what the node lacks.
+//! times and over the same line: it follows blocks, posts batches, hands in proofs and votes, and fetches what the node lacks.
 
 use std::{ops::Range, sync::Arc};
 
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
-use tidewater_inbox::{Action as Order, Request, Standing};
+use tidewater_inbox::{Action as Order, Request, StallRequest, Standing};
 use tidewater_ledger_client::Direction;
 use tidewater_node::Role;
-use tidewater_rules::{Offence, Position, Segment, Slot};
+use tidewater_rules::{ArmedSlots, Offence, Position, Post, Segment, Slot};
 use tidewater_settle::Update;
 
 use super::{
@@ -83,6 +83,8 @@ pub struct Settling {
     slashings_told: usize,
     /// Each with the time at which it is handed in.
     reports: Vec<(Nanos, Arc<Offence>)>,
+    /// It takes a round to come back.
+    listed: Option<ArmedSlots>,
     upload: Option<Upload>,
     catch_up: CatchUp,
     rng: Xoshiro256PlusPlus,
@@ -90,8 +92,8 @@ pub struct Settling {
 
 impl Settling {
     pub fn new(host: usize, life: u32, rng: Xoshiro256PlusPlus) -> Settling {
-        let (reports, upload, catch_up) = Default::default();
-        Settling { host, life, height: 0, slashings_told: 0, reports, upload, catch_up, rng }
+        let (reports, listed, upload, catch_up) = Default::default();
+        Settling { host, life, height: 0, slashings_told: 0, reports, listed, upload, catch_up, rng }
     }
 
     fn scattered(&mut self, now: Nanos, ms: Range<u64>) -> Nanos {
@@ -104,6 +106,10 @@ impl Settling {
             let at = self.scattered(now, if gateway { 0..1_000 } else { 2_000..10_000 });
             self.reports.push((at, offence));
         }
+        if let Some(list) = self.listed.take() {
+            hosts[self.host].tell(now, |core| core.hear_ledger(Update::Listed(list)));
+        }
+        let unlisted = hosts[self.host].unlisted.take();
         self.upload.take_if(|upload| upload.transfer.is_broken(hosts));
         // Reads go to any replica, and nodes spread over them.
         let in_turn = replicas.hosts.clone().cycle().skip(self.host % replicas.hosts.len()).take(replicas.hosts.len());
@@ -117,6 +123,10 @@ impl Settling {
             for (_, offence) in self.reports.extract_if(.., |(at, _)| *at <= now) {
                 // All but the first are refused.
                 _ = replicas.submit(Request::Report { offence, reporter }, now);
+            }
+            if let Some(votes) = unlisted {
+                _ = replicas.submit(Request::Stall(StallRequest::Post(Post::Armed(votes))), now);
+                self.listed = replicas.ledger.state.board(None).and_then(|board| board.armed);
             }
             if gateway {
                 self.post(hosts, replicas, leader);

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_rules::{Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
+use tidewater_rules::{ArmVote, Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
 use tidewater_runtime::{Alarm, Micros, Next, Priority, Runtime, Simulator, Step, Thread, Watch, Work};
 use tidewater_sim::Checksum;
 
@@ -75,6 +75,7 @@ pub enum Outward {
     ToTheSocket(Batch),
     Answers(Answers),
     Offence(Arc<Offence>),
+    List(Vec<ArmVote>),
 }
 
 /// What a step may ask about its thread and process.

@@ -16,6 +16,7 @@ mod readiness;
 mod schedules;
 mod sign_offs;
 mod stalls;
+mod wide;
 mod witnesses;
 mod zones;
 

@@ -41,22 +41,6 @@ fn a_saved_fragment_outlasts_two_holders_that_lie_or_are_on_old_snapshots_and_no
     }
 }
 
-/// Expected to fail. The first 34 gateways may have armed the slot. The rest say truly that they did not, and the liars falsely.
-#[test]
-#[should_panic(expected = "four liars have hidden the slot")]
-fn liars_that_are_no_witnesses_hide_no_slot() {
-    let cluster = Cluster::new(LATEST_RULES, 64);
-    let quorum = cluster.schedule.epoch(Slot(1)).unwrap().quorum();
-    let is_hidden_by = |liars: usize| {
-        let deniers = &cluster.order[quorum - liars..];
-        assert!(deniers.iter().all(|id| !cluster.duty.involves(*id)));
-        let seals = deniers.iter().map(|id| Seal::blank(Slot(2), *id, cluster.genesis()));
-        cluster.accepts(Slot(2), seals.collect(), &cluster.genesis().header)
-    };
-    assert!(!is_hidden_by(3));
-    assert!(!is_hidden_by(4), "four liars have hidden the slot");
-}
-
 /// A takeover must do without a lost zone, so no rule finds fewer copies than a zone has witnesses, and one more.
 #[test]
 fn five_honest_copies_are_always_found_and_fewer_if_one_is_heard() {

@@ -8,6 +8,7 @@ mod bounds;
 mod branches;
 mod sign_offs;
 mod sizes;
+mod wide;
 
 use std::sync::{Arc, LazyLock};
 
