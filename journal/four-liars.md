@@ -60,4 +60,4 @@ While fewer than two thirds are up, these follow from the rule, and have not bee
 
 - A leader that cannot reach the ledger loses its turn, and such a witness signs nothing. A slow ledger slows each takeover, which may then use up several slots.
 - The loss of one zone of three can be enough for that.
-- A listed slot that turned out [void](../docs/internals/safety.md#long-stalls) still needs its witnesses. If five of them die later in the same stall, the chain waits where it used to go on.
+- A listed slot that turned out [void](../docs/internals/safety.md#long-stalls) still needs its witnesses. If all ten were up to say so, and five of them die later in the same stall, the chain waits where it used to go on.

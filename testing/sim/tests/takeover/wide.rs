@@ -6,8 +6,8 @@
 use rayon::prelude::*;
 use tidewater_inbox::{Command, Rejection, StallRequest, State};
 use tidewater_rules::{
-    ArmVote, ArmedSlots, Basis, Bench, Board, GatewayId, MAX_GATEWAYS, MAX_LISTED_SLOTS, MIN_GATEWAYS, Narrow, Opening,
-    Post, Seal, Slot, Verify, WIDE_RULES, encode,
+    ArmVote, ArmedSlots, Basis, Bench, Board, GatewayId, Genesis, MAX_GATEWAYS, MAX_LISTED_SLOTS, MIN_GATEWAYS, Narrow,
+    Opening, Post, Seal, Slot, Verify, WIDE_RULES, encode,
 };
 
 use crate::{Cluster, child, opening, reports};
@@ -114,7 +114,7 @@ fn four_are_too_few_in_a_set_of_any_size_and_a_lost_zone_leaves_a_wide_quorum() 
         for way in WAYS {
             let liars = cluster.liars_needed(way, [quorum, quorum.max(wide - 1), wide].into_iter());
             assert!(liars.is_none_or(|liars| liars == quorum + wide - size && liars > 4), "{size}, {way:?}: {liars:?}");
-            assert!(liars.is_some() || size <= 16, "{size}, {way:?}");
+            assert!(liars.is_some() == (quorum + wide - size <= wide - cluster.duty.rule.receipts), "{size}, {way:?}");
         }
     });
 }
@@ -211,7 +211,7 @@ fn the_list_takes_only_a_quorums_votes_for_one_slot_and_is_bounded() {
 fn the_list_outlasts_a_snapshot_of_the_ledger() {
     let cluster = Cluster::new(WIDE_RULES, 14);
     let post = || Command::Stall(StallRequest::Post(Post::Armed(cluster.after_genesis(1, &cluster.order).votes)));
-    let mut state = State::new(cluster.schedule.genesis().clone());
+    let mut state = State::new(Genesis { lookahead_slots: 150, ..cluster.schedule.genesis().clone() });
     state.apply(post(), 0).unwrap();
     let mut restored: State = borsh::from_slice(&encode(&state)).unwrap();
     let board: Board = borsh::from_slice(&encode(&restored.board(Some(0)).unwrap())).unwrap();
