@@ -8,6 +8,7 @@
 | --- | --: | --: | --: | --: | --: | --: |
 | 0.4.0 | 170 | 104 | 209 | 234 | 290 | **404** |
 | `2de2f508` | **386** | 150 | 124 | 73 | 212 | 208 |
+| With wide quorums | 158 | 80 | 127 | 126 | 166 | |
 
 So 0.4.0 has the fault too, and passed by its draw. Six seeds cannot show whether the fixes have made it likelier.
 
@@ -16,5 +17,5 @@ In 100 ms it signs its first window and sends 3.8 MB, most of it as whole copies
 
 **Open.** No fix was tried. A smaller first window or fewer copies would slow every handoff on fast lines.
 
-**Test.** The run, its seed and its three limits are unchanged. The limit on the gap is now a test of its own, `a_flood_never_stops_saving`, and is expected to fail. So CI holds the gap only to 400 ms, a ceiling that a second reader asked for. That is weaker.
-If it passes again, that may be another draw. A fix has to hold on many seeds.
+**Test.** The run, its seed and its three limits are unchanged. The limit on the gap is now a test of its own, `a_flood_never_stops_saving`, and passes again since [wide quorums](../four-liars.md) have moved each handoff a little.
+That is another draw, and no fix. A fix has to hold on many seeds.

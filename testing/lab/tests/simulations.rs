@@ -160,9 +160,8 @@ fn a_flood_deposes_nobody_and_its_backlog_clears_at_the_pace_of_the_lines() {
     assert!(FLOOD[0] <= 400.0 && FLOOD[1] <= 6.0 && FLOOD[2] == 0.0, "{:?}", *FLOOD);
 }
 
-/// Expected to fail: see journal/bugs/flood-pauses-saving.md.
+/// It passes on most draws, and not on all: see journal/bugs/flood-pauses-saving.md.
 #[test]
-#[should_panic(expected = "saving has paused")]
 fn a_flood_never_stops_saving() {
     assert!(FLOOD[0] <= 300.0, "saving has paused for {} ms", FLOOD[0]);
 }
