@@ -26,7 +26,7 @@ use crate::{
     held::Held,
     link::{Link, MAX_RESPONSE, invalid},
     quic::{Dial, Dialer, Line},
-    wire::{Hello, LONG_POLL, Request, Response},
+    wire::{Hello, LONG_POLL, LOST, Request, Response},
 };
 
 /// How long a replica may be silent at first: more than two keep-alives. It doubles with each round of silences.
@@ -48,6 +48,13 @@ pub enum Error {
     /// No replica gave a valid answer in time. Whether a submission took effect is unknown.
     #[error("the ledger is unavailable: {0}")]
     Unavailable(String),
+}
+
+impl Error {
+    /// Whether the answer lies in history that the archives have lost. Unlike an outage, that does not pass.
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Error::Unavailable(why) if why.ends_with(LOST))
+    }
 }
 
 // Not `#[from]`, which would make the rejection the error's source too, and a report would then repeat it.
@@ -274,6 +281,7 @@ impl Client {
             detours,
             failures: 0,
             silences: 0,
+            loss: None,
             is_gentle: false,
             deadline,
             _permit,
@@ -296,6 +304,8 @@ pub(crate) struct Attempts<'a> {
     detours: Vec<Path>,
     failures: u32,
     silences: u32,
+    /// A replica's word that the answer [is lost](Error::is_lost), which a later one's silence must not hide.
+    loss: Option<Error>,
     /// See [`Link::is_gentle`].
     pub is_gentle: bool,
     deadline: Instant,
@@ -400,8 +410,12 @@ impl Attempts<'_> {
             self.client.shared.first[self.route as usize].store(self.path.replica, Relaxed);
         }
         self.failures += 1;
+        let error = Error::Unavailable(format!("{}: {why}", self.client.genesis().ledger[last].name));
+        if error.is_lost() {
+            self.loss = Some(error.clone());
+        }
         if Instant::now() >= self.deadline {
-            return Err(Error::Unavailable(format!("{}: {why}", self.client.genesis().ledger[last].name)));
+            return Err(self.loss.take().unwrap_or(error));
         }
         if self.failures >= replicas as u32 {
             sleep(Duration::from_millis(rand::random_range(5..=10) * u64::from(self.failures.min(30)))).await;

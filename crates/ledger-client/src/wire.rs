@@ -18,6 +18,9 @@ pub const LONG_POLL: Duration = Duration::from_secs(30);
 /// The most pages that a [`PageHead`] names, and that a reader fetches ahead.
 pub const PAGES_AHEAD: usize = 8;
 
+/// Ends the reason of a [`Response::Unavailable`] if each of the replica's archives has answered, and cannot give a file.
+pub const LOST: &str = "; it is lost from every archive";
+
 /// The first frame on a link. It gets no answer of its own.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Hello {

@@ -103,7 +103,7 @@ impl Tasks<'_> {
             let page = match self.claiming_the_line(pages.next()).await {
                 Ok(Some(page)) => page,
                 Ok(None) => break,
-                Err(error) if failures == MAX_FAILURES => return Err(error),
+                Err(error) if failures == MAX_FAILURES || error.is_lost() => return Err(error),
                 Err(_) => {
                     failures += 1;
                     continue;

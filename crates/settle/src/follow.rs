@@ -87,7 +87,7 @@ impl Tasks<'_> {
         }
         let mut start = self.start(block.tip.position.slot).await?;
         if start.is_some() {
-            self.pass_unfinal().await?;
+            unless_lost(self.pass_unfinal().await)?;
             start.take_if(|start| start.position() <= self.log.checkpoint().position());
         }
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;
@@ -97,9 +97,10 @@ impl Tasks<'_> {
         if let Some(start) = start {
             let own = self.log.checkpoint().header.header;
             // Every log continues the genesis, and the archives may have lost its first page.
-            if own != Header::genesis(self.shared.schedule().chain()) {
-                let page = self.shared.client.read(Cursor::after(own.position())).await?.ok_or_else(denied)?;
-                self.require_continuation(&own, &page).await?;
+            if own != Header::genesis(self.shared.schedule().chain())
+                && let Some(page) = unless_lost(self.shared.client.read(Cursor::after(own.position())).await)?
+            {
+                self.require_continuation(&own, &page.ok_or_else(denied)?).await?;
             }
             tracing::info!(slot = start.position().slot.0, "far behind the ledger, so skipping ahead");
             progress.proved.clear();
@@ -157,7 +158,8 @@ impl Tasks<'_> {
             // Another replica may have answered in place of the one that gave the block.
             client.take_contradiction().map_or(Ok(()), |why| Err(self.refuse(why)))?;
             match next {
-                // The archives may have lost it. A ledger that has settled more of this node's log is the one that the gateways use.
+                Err(error) if error.is_lost() => {}
+                // The archives may be down. A ledger that has settled more of this node's log is the one that the gateways use.
                 Err(_) if block.tip.position > held.tip.position && self.has_final(block.tip).await => {}
                 next => drop(next?.ok_or_else(denied)?),
             }
@@ -294,6 +296,17 @@ impl Tasks<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// `None` if the archives have lost what a check before a skip needs. Waiting would only leave the node behind for good.
+fn unless_lost<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(error) if error.is_lost() => {
+            tracing::warn!(%error, "cannot compare the end of this node's log with the settled one");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
     }
 }
 

@@ -5,6 +5,7 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use tidewater_ledger_client::wire::LOST;
 use tokio::time::timeout;
 
 use super::{
@@ -63,7 +64,9 @@ pub async fn read_settled(stores: &impl Stores, archive: usize, key: Key) -> io:
 /// A file for a reader. Archives that were down are asked too, since they may be back.
 pub async fn archived(stores: &impl Stores, key: Key) -> io::Result<Bytes> {
     let may_ask = |watched: &Watched| if watched.is_foreign() { watched.require_up() } else { Ok(()) };
-    from_archives(stores, key, None, may_ask).await.map_err(|miss| miss.error)
+    from_archives(stores, key, None, may_ask).await.map_err(|Miss { error, is_certain }| {
+        if is_certain { io::Error::other(format!("{error}{LOST}")) } else { error }
+    })
 }
 
 /// A file from whichever archive gives it first.

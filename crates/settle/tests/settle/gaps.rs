@@ -67,9 +67,8 @@ async fn nodes_learn_that_their_log_has_settled_though_its_first_blocks_are_lost
     }
 }
 
-/// Expected to fail. It cannot check that the ledger continues its log, and no peer gives it the rest.
+/// It cannot check that the ledger continues its log, and no peer gives it the rest.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it needs an empty folder"]
 async fn a_node_whose_log_ends_in_the_lost_part_skips_ahead() {
     let (mut cluster, archive) = with_an_archive().await;
     settle_in(&mut cluster, Slot(5)).await;
