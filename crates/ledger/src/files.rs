@@ -104,6 +104,8 @@ pub enum Key {
     Mark(usize),
     /// What the archives are known to lack.
     Lacking,
+    /// The floor, while it is above the archives' marks. [`Key::Floor`] then stays where new disks can start.
+    Pruned,
 }
 
 fn piece_folder(folder: u64) -> String {
@@ -124,6 +126,7 @@ impl Key {
             Key::Floor => "floor".into(),
             Key::Mark(replica) => format!("marks/{replica}"),
             Key::Lacking => "lacking".into(),
+            Key::Pruned => "pruned".into(),
         }
     }
 }
@@ -146,7 +149,7 @@ impl Extent {
             Key::Block(height) | Key::Leaves(height) => height <= self.height,
             Key::Epoch(number) => number <= self.epoch,
             Key::Piece(piece) => piece.first <= self.tip,
-            Key::Floor | Key::Mark(_) | Key::Lacking => false,
+            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned => false,
         }
     }
 }

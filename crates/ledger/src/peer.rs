@@ -62,7 +62,7 @@ pub enum Message {
     PiecesAfter(Position),
     /// The leader's [`Standing`](crate::raft::rejoin::Standing), once it has committed a new entry.
     Fence,
-    /// Nothing, with the [`Mark`](crate::history::Mark) of its floor as body.
+    /// Nothing, with the [`Mark`](crate::history::Mark) from which a new disk may start as body.
     Floor,
 }
 
@@ -232,7 +232,7 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
         }
         Message::Stand => reply(shared.standing()),
         Message::Fence => reply(shared.fence().await?),
-        Message::Floor => Ok((reply(())?.0, encode(&shared.history.floor()).into())),
+        Message::Floor => Ok((reply(())?.0, encode(&shared.history.marked_floor()).into())),
         Message::Image => {
             let image = shared.journal.image().clone();
             reply_in_body(image)

@@ -39,6 +39,11 @@ pub async fn secure(stores: &impl Stores, archive: usize, key: Key) -> io::Resul
         let copy = match own {
             Some(own) => own,
             None => match find(stores, key, Some(archive)).await {
+                // The census does not look below the floor. If this fails, the next round tries again.
+                Ok(copy) if stores.history().floor().has(key) && stores.history().is_in_no_archive(key) => {
+                    stores.store(key, copy.clone()).await.ok();
+                    copy
+                }
                 Ok(copy) => copy,
                 Err(miss) => return Ok(Err(Failure::NoCopy(miss))),
             },

@@ -58,6 +58,7 @@ const PARALLEL_FILES: usize = 8;
 /// A job notes its progress after so many blocks, or so many files.
 const ROUND_BLOCKS: u64 = 64;
 const ROUND_FILES: usize = 256;
+const FLOORS: [Key; 2] = [Key::Floor, Key::Pruned];
 
 /// What the jobs need of the genesis and the settings.
 #[derive(Clone, Copy)]
@@ -75,8 +76,10 @@ pub struct History {
     archives: Vec<Mutex<Watched>>,
     /// The replica neither counts nor fetches the files up to here. That gives no right to delete them.
     floor: Mutex<Mark>,
-    /// The floor's height as the disk has it. Held while it is written.
-    saved_floor: tokio::sync::Mutex<u64>,
+    /// The last floor that a mark had passed. New disks may start from it. Above it, a file may be in no archive.
+    marked_floor: Mutex<Mark>,
+    /// The heights of that and of the floor, as the disk has them. Held while they are written.
+    saved_floors: tokio::sync::Mutex<(u64, u64)>,
     /// What the blocks above the floor count for.
     kept_bytes: AtomicU64,
     /// The same for the files below it that could not be deleted yet.
@@ -90,8 +93,8 @@ pub struct History {
 impl History {
     pub fn open(settings: &Settings, base: &Schedule, me: usize, files: &Files) -> io::Result<History> {
         // With no archive it must hold every file again.
-        if settings.archives.is_empty() && files.holds(Key::Floor) {
-            files.remove(Key::Floor)?;
+        for key in FLOORS.into_iter().filter(|key| settings.archives.is_empty() && files.holds(*key)) {
+            files.remove(key)?;
         }
         let setup = Setup {
             chain: base.chain().hash,
@@ -102,20 +105,27 @@ impl History {
             scrub_bytes_per_s: settings.scrub_bytes_per_s,
         };
         let names = settings.archives.iter().map(ToString::to_string).collect();
-        Ok(History::new(setup, names, files.decode(Key::Floor), files.decode(Key::Lacking).unwrap_or_default()))
+        Ok(History::new(setup, names, |key| files.decode(key), files.decode(Key::Lacking).unwrap_or_default()))
     }
 
-    fn new(setup: Setup, names: Vec<String>, floor: Option<Mark>, lacking: Vec<(String, Lacking)>) -> History {
+    fn new(
+        setup: Setup,
+        names: Vec<String>,
+        saved: impl Fn(Key) -> Option<Mark>,
+        lacking: Vec<(String, Lacking)>,
+    ) -> History {
         let watch = |name: String| {
             let known = lacking.iter().find(|(of, _)| *of == name).map(|(_, lacking)| lacking.clone());
             Mutex::new(Watched::new(name, Mark::genesis(setup.chain), known.unwrap_or_default()))
         };
-        let floor = floor.unwrap_or(Mark::genesis(setup.chain));
+        let [marked, pruned] = FLOORS.map(|key| saved(key).unwrap_or(Mark::genesis(setup.chain)));
+        let floor = if pruned.height > marked.height { pruned } else { marked };
         History {
             setup,
             archives: names.into_iter().map(watch).collect(),
             floor: floor.into(),
-            saved_floor: floor.height.into(),
+            marked_floor: marked.into(),
+            saved_floors: (marked.height, floor.height).into(),
             kept_bytes: 0.into(),
             leftover_bytes: 0.into(),
             quickest: 0.into(),
@@ -125,6 +135,15 @@ impl History {
 
     pub fn floor(&self) -> Mark {
         *self.floor.lock()
+    }
+
+    pub fn marked_floor(&self) -> Mark {
+        *self.marked_floor.lock()
+    }
+
+    /// Whether every archive is known to lack it.
+    fn is_in_no_archive(&self, key: Key) -> bool {
+        self.archives.iter().all(|watched| watched.lock().lists(key))
     }
 
     /// Whether a file that could not be read may be lost by itself. In an outage, others would fail too.

@@ -68,8 +68,10 @@ impl Tally {
         let marks =
             history.archives.iter().map(|watched| watched.lock()).map(|it| it.is_up().then_some(it.mark.height));
         let marked = marks.collect::<Option<Vec<_>>>()?.into_iter().max().filter(|_| self.floor == floor.height)?;
-        // It leaves the sending to the copier, unless that is still busy with older blocks, as after a restore.
-        let last = if marked >= floor.height { marked } else { stores.progress().whole };
+        // It leaves the sending to the copier, unless that is still busy with older blocks, as after a restore, or is stuck.
+        let is_stuck = marked > 0 && history.archives.iter().all(|watched| watched.lock().is_stuck());
+        let last =
+            if marked > floor.height || marked == floor.height && !is_stuck { marked } else { stores.progress().whole };
         let last = last.min(self.height.saturating_sub(1));
         let lost = self.last_lost_block(stores, last).await;
         let (mut bytes, mut keys, mut end) = (self.bytes, Vec::new(), None);
@@ -88,11 +90,11 @@ impl Tally {
         let mark = floor.next(stores, &end?).await;
         keys.extend((floor.epoch + 1..=mark.epoch).map(Key::Epoch));
         let found = read_back(stores, keys).await.ok()?;
-        // New disks trust a floor as they do a mark, so it passes a failed file only where a mark has passed it already.
-        if !found.has_all() && (mark.height > marked || found.holds_the_floor()) {
+        let is_marked = mark.height <= marked;
+        if !found.lets_the_floor_pass(history, is_marked) {
             return None;
         }
-        raise_floor(stores, mark).await;
+        raise_floor(stores, mark, is_marked).await;
         found.delete(stores).await;
         (self.floor, self.bytes) = (mark.height, bytes);
         Some(())
@@ -115,11 +117,14 @@ impl Tally {
 }
 
 /// It deletes nothing.
-pub async fn raise_floor(stores: &impl Stores, mark: Mark) {
+pub async fn raise_floor(stores: &impl Stores, mark: Mark, is_marked: bool) {
     {
         let mut floor = stores.history().floor.lock();
         if mark.height > floor.height {
             *floor = mark;
+            if is_marked {
+                *stores.history().marked_floor.lock() = mark;
+            }
             stores.stop_counting(mark.extent());
         }
     }
@@ -128,9 +133,12 @@ pub async fn raise_floor(stores: &impl Stores, mark: Mark) {
 
 /// A full disk refuses this until files have gone, so each round tries again. After a crash, an old floor costs only fetches.
 async fn save_floor(stores: &impl Stores) {
-    let mut saved = stores.history().saved_floor.lock().await;
-    let floor = stores.history().floor();
-    if *saved < floor.height && stores.store(Key::Floor, encode(&floor).into()).await.is_ok() {
+    let (saved_marked, saved) = &mut *stores.history().saved_floors.lock().await;
+    let (floor, marked) = (stores.history().floor(), stores.history().marked_floor());
+    if *saved_marked < marked.height && stores.store(Key::Floor, encode(&marked).into()).await.is_ok() {
+        (*saved_marked, *saved) = (marked.height, marked.height.max(*saved));
+    }
+    if *saved < floor.height && stores.store(Key::Pruned, encode(&floor).into()).await.is_ok() {
         *saved = floor.height;
     }
 }

@@ -10,7 +10,7 @@ use tidewater_rules::Position;
 use tokio::time::sleep;
 
 use super::{
-    PARALLEL_FILES, ROUND_FILES, Stores,
+    History, PARALLEL_FILES, ROUND_FILES, Stores,
     mend::secure,
     prune::weigh,
     read::{Object, read},
@@ -23,8 +23,8 @@ pub struct ReadBack {
     safe: Vec<Key>,
     /// How many of this disk's files some archive does not take.
     refused: usize,
-    /// Whether one of those is in no archive at all.
-    has_last_copy: bool,
+    /// Those of them that are in no archive at all.
+    last_copies: Vec<Key>,
     /// How many neither this disk nor some archive can give.
     lacking: usize,
 }
@@ -48,7 +48,7 @@ pub async fn read_back(stores: &impl Stores, keys: Vec<Key>) -> io::Result<ReadB
     let (mut outcomes, mut found) =
         (stream::iter(keys).map(each).buffer_unordered(PARALLEL_FILES), ReadBack::default());
     while let Some((key, is_here, is_in)) = outcomes.try_next().await? {
-        found.has_last_copy |= is_here && !is_in.contains(&true);
+        found.last_copies.extend((is_here && !is_in.contains(&true)).then_some(key));
         match (!is_in.contains(&false), is_here) {
             (true, _) => found.safe.push(key),
             (false, true) => found.refused += 1,
@@ -59,13 +59,16 @@ pub async fn read_back(stores: &impl Stores, keys: Vec<Key>) -> io::Result<ReadB
 }
 
 impl ReadBack {
-    pub fn has_all(&self) -> bool {
-        self.refused + self.lacking == 0
-    }
-
-    /// The replicas must keep mending a file that no archive has. And an archive that refuses every file has failed as a whole.
-    pub fn holds_the_floor(&self) -> bool {
-        self.has_last_copy || self.safe.is_empty() && self.refused > 0
+    /// An archive that refuses every file has failed as a whole. Only a mark shows that a missing file is lost for good.
+    /// A file that no archive has must be listed, so that the replica goes on [mending](super::mend) its own copy.
+    pub fn lets_the_floor_pass(&self, history: &History, is_marked: bool) -> bool {
+        if self.safe.is_empty() && self.refused > 0 || self.lacking > 0 && !is_marked {
+            return false;
+        }
+        self.last_copies.iter().all(|key| {
+            history.archives.iter().for_each(|watched| watched.lock().note_lacking(*key));
+            history.is_in_no_archive(*key)
+        })
     }
 
     /// Gives the files that are gone now. One that cannot be removed stays for [`run`] to try again.

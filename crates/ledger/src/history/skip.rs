@@ -23,7 +23,7 @@ pub async fn may_skip(stores: &impl Stores) -> bool {
         && stores.sizes(gap.map(Key::Block).into()).await == [0, 0]
 }
 
-/// Raises the floor to what every archive has been given: the lowest of their marks, or the lowest floor of the others that prune.
+/// Raises the floor to what every archive has been given: the lowest of their marks, or the lowest marked floor of the others that prune.
 /// The files that it holds below that stay until they are [read back](super::release).
 pub async fn skip_archived(stores: &impl Stores) {
     let marks = try_join_all((0..stores.history().archives.len()).map(|archive| read_marks(stores, archive)));
@@ -39,6 +39,6 @@ pub async fn skip_archived(stores: &impl Stores) {
         }
     };
     if timeout(ANSWER_TIME, reached).await.is_ok() && mark.is_ours(stores).await == Some(true) {
-        raise_floor(stores, mark).await;
+        raise_floor(stores, mark, true).await;
     }
 }

@@ -96,6 +96,10 @@ impl Watched {
         self.condition == Condition::Up
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.faults[Job::Copy as usize].is_some()
+    }
+
     pub fn is_foreign(&self) -> bool {
         self.condition == Condition::Foreign
     }

@@ -54,7 +54,7 @@ impl Ledger {
         let scrub_bytes_per_s = self.scrub_bytes_per_s;
         let setup = Setup { chain: CHAIN, me, replicas, block_time: BLOCK_TIME, keep_bytes, scrub_bytes_per_s };
         let (files, names) = (&world.machines[me].files, (0..world.buckets.len()).map(|n| n.to_string()).collect());
-        let floor = files.get(&Key::Floor).map(|bytes| borsh::from_slice(bytes).unwrap());
+        let floor = |key| files.get(&key).map(|bytes| borsh::from_slice(bytes).unwrap());
         let lacking = files.get(&Key::Lacking).map(|bytes| borsh::from_slice(bytes).unwrap());
         let history = History::new(setup, names, floor, lacking.unwrap_or_default());
         let (process, jobs) = (Arc::new(Process::new(self.world.clone(), history)), &mut self.jobs[me]);
@@ -322,14 +322,44 @@ async fn a_disk_that_is_full_of_pieces_beyond_its_last_block_is_freed_once_they_
     ledger.assert_disks_are_bounded();
 }
 
-/// Expected to fail: new disks trust the floor, so it cannot pass a file that only the replicas have.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Block(21)")]
 async fn one_file_that_the_only_archive_refuses_holds_up_no_other() {
     let mut ledger = Ledger::new(1, 3, 1);
     ledger.world().buckets[0].unwritable.insert(Key::Block(20));
     ledger.run(200, 0).await;
     ledger.assert_disks_are_bounded();
+}
+
+/// The first is lost after the mark has passed it.
+#[tokio::test(start_paused = true)]
+async fn files_that_the_only_archive_refuses_outlive_every_copy_and_every_disk() {
+    let (mut ledger, refused) = (Ledger::new(1, 3, 1), [5, 20, 21, 70].map(Key::Block));
+    ledger.run(10, 2).await;
+    ledger.world().buckets[0].unwritable.extend(refused);
+    ledger.world().buckets[0].lose(|key| key == refused[0]);
+    ledger.run(140, 2).await;
+    ledger.restart_all();
+    assert!(ledger.running().iter().all(|process| process.history.floor().height > 100));
+    for (me, is_new_disk) in [0, 1, 2, 0, 1, 2].into_iter().zip([false, false, false, true, true, true]) {
+        ledger.world().machines[me].files.retain(|key, _| !is_new_disk && !refused.contains(key));
+        if is_new_disk {
+            ledger.restart(me);
+        }
+        for _ in 0..20 {
+            ledger.run(1, 2).await;
+            let (floor, world) = (ledger.running()[me].history.floor(), ledger.world());
+            let is_skipped = |key: &Key| floor.has(*key) && !world.machines[me].files.contains_key(key);
+            assert!(!is_new_disk || !refused[1..].iter().any(is_skipped));
+        }
+        assert!(refused.iter().all(|key| ledger.world().machines[me].files.contains_key(key)));
+        ledger.assert_disks_are_bounded();
+    }
+    ledger.end_faults();
+    ledger.run(30, 2).await;
+    ledger.assert_jobs_go_on();
+    ledger.assert_all_is_mended_or_reported();
+    assert!(ledger.reports(0).iter().all(|status| status.lacking_files == 0));
+    assert!(ledger.running().iter().all(|it| it.history.marked_floor().height == it.history.floor().height));
 }
 
 #[tokio::test(start_paused = true)]

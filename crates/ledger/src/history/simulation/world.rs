@@ -301,6 +301,6 @@ impl Stores for Process {
     }
 
     async fn other_floors(&self) -> Vec<Mark> {
-        self.others().into_iter().flatten().map(|other| other.history.floor()).collect()
+        self.others().into_iter().flatten().map(|other| other.history.marked_floor()).collect()
     }
 }
