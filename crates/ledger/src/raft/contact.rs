@@ -22,7 +22,7 @@ pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 pub const PROBE_BYTES: usize = 10 << 10;
 /// How long a probe or a word counts. On a line that loses a fifth of its packets, one of that many probes still arrives.
 pub const MEMORY: Duration = Duration::from_secs(4);
-/// A replica that nobody has heard for this long may be [voted out](super::quorum).
+/// A replica that has answered nobody for this long may be [voted out](super::quorum).
 pub const SILENCE: Duration = Duration::from_secs(30);
 /// Links that come up together are found up to a probe apart.
 const GRACE: Duration = Duration::from_millis(1_500);
@@ -72,6 +72,7 @@ struct Other {
     probed_at: Option<Instant>,
     probed_by_at: Option<Instant>,
     word: Option<(Instant, Word)>,
+    answered_at: Option<Instant>,
     trip: Duration,
 }
 
@@ -128,19 +129,25 @@ impl Contacts {
         while self.heights.get(1).is_some_and(|(at, _)| *at + LAG <= now) {
             self.heights.pop_front();
         }
-        match &word.heirs {
-            Some(heirs) if !heirs.is_empty() => self.heirs = heirs.clone(),
-            None if word.takes_part && !self.heirs.contains(&(word.from as u64)) => self.heirs.clear(),
-            _ => {}
+        if let Some(heirs) = word.heirs.as_ref().filter(|heirs| !heirs.is_empty()) {
+            self.heirs = heirs.clone();
         }
         if let Some(other) = self.others.get_mut(word.from) {
             other.word = Some((now, word));
         }
     }
 
-    /// The places of those that have not been silent.
+    /// For a word that has come as an answer. A replica that can only call is of no use to a leader, or to one that starts.
+    pub fn note_answer(&mut self, word: &Word, now: Instant) {
+        if word.takes_part && word.heirs.is_none() && !self.heirs.contains(&(word.from as u64)) {
+            self.heirs.clear();
+        }
+        self.others.get_mut(word.from).into_iter().for_each(|other| other.answered_at = Some(now));
+    }
+
+    /// The places of those that have lately answered.
     pub fn heard(&self, now: Instant) -> BTreeSet<u64> {
-        let is_heard = |other: &Other| other.word.as_ref().is_some_and(|(at, _)| now < *at + SILENCE);
+        let is_heard = |other: &Other| other.answered_at.is_some_and(|at| now < at + SILENCE);
         (0..).zip(&self.others).filter(|(_, other)| is_heard(other)).map(|(place, _)| place).collect()
     }
 

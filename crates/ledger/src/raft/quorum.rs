@@ -19,7 +19,7 @@ use futures_util::future::join_all;
 use openraft::{EmptyNode, EntryPayload, async_runtime::WatchReceiver, raft::Precondition};
 use tokio::time::{sleep, timeout};
 
-use super::{Raft, contact::SILENCE, image::Image};
+use super::{LogId, Raft, contact::SILENCE, image::Image};
 use crate::replica::Shared;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -63,9 +63,12 @@ pub async fn run(shared: Arc<Shared>) {
     if majority == replicas {
         return;
     }
+    // Those that are about to be bound, and a new entry that each must take first. One whose disk hangs would stop the ledger.
+    let mut trial: Option<(Places, LogId)> = None;
     loop {
         shared.until_leading(0).await;
         shared.next_beat(POLL).await;
+        let begun = trial.take();
         let Some(raft) = shared.raft().filter(|_| shared.leading().is_ok()) else { continue };
         let (present, now) = (raft.metrics().borrow_watched().membership_config.clone(), Instant::now());
         let (needed, heirs) = (Needed::by(present.membership()), shared.contacts.lock().heirs.clone());
@@ -80,6 +83,22 @@ pub async fn run(shared: Arc<Shared>) {
             _ => needed.bound.clone(),
         };
         let Some(next) = needed.towards(&wanted) else { continue };
+        if !wanted.is_subset(&needed.bound) {
+            let entry = match begun.filter(|(places, _)| *places == wanted) {
+                Some((_, entry)) => entry,
+                None if let Ok(written) = raft.write_blank().await => {
+                    // That can take until the silent ones are back.
+                    trial = Some((wanted, written.log_id));
+                    continue;
+                }
+                None => continue,
+            };
+            let taken = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+            if wanted.iter().any(|place| taken.get(place).copied().flatten() < Some(entry)) {
+                trial = Some((wanted, entry));
+                continue;
+            }
+        }
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *present.log_id() };
         if raft.append_membership(next.membership(replicas as u64), EntryPayload::Blank, [unchanged]).await.is_ok() {
             tracing::info!(bound = ?next.bound, voted_out = ?voted_out(&raft), "the ledger's quorum has changed");

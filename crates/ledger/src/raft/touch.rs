@@ -60,7 +60,9 @@ impl Shared {
 
     pub async fn exchange_words(&self, replica: usize) -> io::Result<(Pulse, Word)> {
         let (pulse, word) = self.peers.call(replica, &Message::Ping, &self.word()).await?;
-        Ok((pulse, self.hear_word(&word).ok_or(io::ErrorKind::InvalidData)?))
+        let word = self.hear_word(&word).ok_or(io::ErrorKind::InvalidData)?;
+        self.contacts.lock().note_answer(&word, self.fresh_until(replica));
+        Ok((pulse, word))
     }
 
     pub fn way_to_leader(&self) -> Option<Way> {

@@ -7,6 +7,7 @@ use tokio::time::sleep;
 use crate::{
     common::*,
     faults::{SEVERAL_ELECTIONS, copy, mended},
+    network::{Harm, Network},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -83,6 +84,39 @@ async fn vote_out_and_in(replicas: u32) {
     }
     cluster.settle().await;
     cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_disk_hangs_is_not_bound_while_another_is_away() {
+    let mut cluster = Cluster::running(3).await;
+    let [_, hung, away] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.nodes[hung].disk.set_hung(true);
+    cluster.cut(away, true);
+    sleep(std::time::Duration::from_secs(33)).await;
+    cluster.cut(away, false);
+    cluster.settle().await;
+    cluster.nodes[hung].disk.set_hung(false);
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_calls_but_takes_no_calls_holds_up_no_restart() {
+    let restart = async |in_order: bool| {
+        let (network, mut cluster) = Network::with_cluster(3).await;
+        let [leader, restarted, closed] = cluster.by_rank().await[..] else { unreachable!() };
+        network.set([leader, restarted].map(|from| (from, closed, Harm::PortClosed)));
+        if in_order {
+            cluster.stop_in_order(restarted).await;
+        } else {
+            until(|| cluster.status(leader).voted_out == [closed as u32]).await;
+            cluster.stop(restarted).await;
+        }
+        sleep(SEVERAL_ELECTIONS).await;
+        cluster.start(restarted).await;
+        cluster.settle().await;
+        cluster.check().await;
+    };
+    tokio::join!(restart(false), restart(true));
 }
 
 impl Cluster {
