@@ -230,7 +230,10 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             shared.contacts.lock().note_probe_by(from, shared.fresh_until(from));
             reply(())
         }
-        Message::Stand => reply(shared.standing()),
+        Message::Stand => {
+            let standing = shared.standing();
+            Ok((reply(&standing)?.0, encode(&standing.is_bound_by_its_disk).into()))
+        }
         Message::Fence => reply(shared.fence().await?),
         Message::Floor => Ok((reply(())?.0, encode(&shared.history.marked_floor()).into())),
         Message::Image => {

@@ -42,6 +42,7 @@ use crate::{
     port,
     raft::{
         self, Encoded, Raft,
+        binding::{self, Binding},
         contact::Contacts,
         image::Image,
         journal::{self, Journal},
@@ -148,6 +149,7 @@ pub(crate) struct Shared {
     pub gate: Option<Arc<dyn Gate>>,
     pub settings: Settings,
     pub journal: Journal,
+    pub binding: Binding,
     pub files: Files,
     pub views: Views,
     pub peers: Arc<Peers>,
@@ -234,6 +236,7 @@ impl Replica {
         shared.spawn(shared.clone().log_hangs(dir));
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(quorum::run(shared.clone()));
+        shared.spawn(binding::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
         shared.spawn(commit_batches(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
@@ -315,6 +318,7 @@ impl Shared {
         if let Err(error) = copied::adopt(&*disk, &dir, copied::sync_file_system) {
             tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }
+        let binding = Binding::open(disk.clone(), &dir);
         let files = Files::open(disk, &dir, claim)?;
         let open = |location| Archive::open(location, &base.chain().hash.to_string());
         let archives = settings.archives.iter().map(open).collect::<io::Result<_>>()?;
@@ -350,6 +354,7 @@ impl Shared {
             gate,
             settings,
             journal,
+            binding,
             files,
             wall,
             owner,

@@ -48,7 +48,7 @@ pub struct Identity {
 
 impl Identity {
     /// Whether `now` is of the same file, and no copy has been written over that.
-    pub(crate) fn survives_in(&self, now: &Identity) -> bool {
+    pub fn survives_in(&self, now: &Identity) -> bool {
         let births = [self.born_unix_ns, now.born_unix_ns];
         self.inode == now.inode
             && (births[0] == births[1] || births.contains(&0))

@@ -196,6 +196,10 @@ impl Journal {
         self.progress.borrow().began.is_some_and(|began| began.elapsed() >= STALLED_AFTER)
     }
 
+    pub fn had_read_error(&self) -> bool {
+        self.unreadable.is_some()
+    }
+
     /// Fails if the last write has.
     pub fn check(&self) -> io::Result<()> {
         self.progress.borrow().failure.as_ref().map(copy).map_or(Ok(()), Err)

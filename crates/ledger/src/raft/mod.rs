@@ -1,5 +1,6 @@
 //! What openraft needs: types, a log, a state machine and a network.
 
+pub mod binding;
 pub mod contact;
 pub mod image;
 pub mod journal;

@@ -57,6 +57,10 @@ impl Needed {
     }
 }
 
+pub fn binds(membership: &Membership, replica: usize) -> bool {
+    Needed::by(membership).bound.contains(&(replica as u64))
+}
+
 pub async fn run(shared: Arc<Shared>) {
     let genesis = shared.base.genesis();
     let (replicas, majority) = (genesis.ledger.len(), genesis.ledger_majority());
@@ -119,8 +123,18 @@ impl Shared {
     /// know that.
     pub fn is_in_every_quorum(&self, raft: &Raft, image: &Image) -> bool {
         let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
-        let later = image.memberships().filter(|(id, _)| id > committed.log_id()).map(|(_, membership)| membership);
-        later.chain([committed.membership()]).all(|membership| Needed::by(membership).bound.contains(&(self.me as u64)))
+        binds(committed.membership(), self.me) && self.stays_bound(image, *committed.log_id())
+            || self.is_bound_by_its_disk(image)
+    }
+
+    /// The same by the [note](super::binding) on its disk. Until the replica has rejoined, that disk may be an old one.
+    pub fn is_bound_by_its_disk(&self, image: &Image) -> bool {
+        let noted = self.binding.noted();
+        noted.is_some() && noted <= image.reach() && self.stays_bound(image, noted)
+    }
+
+    fn stays_bound(&self, image: &Image, after: Option<LogId>) -> bool {
+        image.memberships().all(|(id, membership)| id <= after || binds(membership, self.me))
     }
 
     /// Those that are bound, if that is committed and none is being released.

@@ -6,12 +6,13 @@
 //!
 //! A majority's answers are not enough. One that is out of reach may be the only other member of a majority that this replica
 //! has forgotten. Or it may still be counting what this replica told it earlier, and complete that majority after the others
-//! have answered. So it waits for one of three things, however long that takes:
+//! have answered. So it waits for one of four things, however long that takes:
 //!
 //! - Everyone has answered.
 //! - The others have committed an entry without it, which their leader made after this start. That log holds all that it can
 //!   have helped to commit. And the entry's majority refuses every candidate that can have a forgotten vote, whose log is older.
 //! - A replica that runs, and [is in every quorum](super::quorum), has answered, and so has the one that it has voted for.
+//! - The disks of a majority [say the same](super::binding) of their replicas. At most a minority's are old, so one is right.
 
 use std::{io, time::Duration};
 
@@ -45,6 +46,9 @@ pub struct Standing {
     /// Whether it has a journal, if only the empty one that `init` writes.
     pub has_journal: bool,
     pub is_in_every_quorum: bool,
+    /// It travels in the body, which an earlier release leaves empty.
+    #[serde(skip)]
+    pub is_bound_by_its_disk: bool,
 }
 
 /// Each with its replica's place.
@@ -71,10 +75,18 @@ fn decide(own: &Standing, others: &[Standing]) -> Result<Rejoin, &'static str> {
 }
 
 /// A leader that is out of reach may still count what `me` told it, and would commit on that once the quorum is wide again.
-fn is_vouched_for(me: usize, standings: &[(usize, Standing)]) -> bool {
+fn leader_has_answered(of: &Standing, me: usize, standings: &[(usize, Standing)]) -> bool {
     let has_answered = |place| place == me || standings.iter().any(|(replica, _)| *replica == place);
-    let mut votes = standings.iter().filter_map(|(_, standing)| standing.vote.filter(|_| standing.is_in_every_quorum));
-    votes.any(|vote| has_answered(vote.leader_id.node_id as usize))
+    of.vote.is_some_and(|vote| has_answered(vote.leader_id.node_id as usize))
+}
+
+fn is_vouched_for(me: usize, standings: &[(usize, Standing)]) -> bool {
+    standings.iter().any(|(_, it)| it.is_in_every_quorum && leader_has_answered(it, me, standings))
+}
+
+fn bound_disks(me: usize, own: &Standing, standings: &[(usize, Standing)]) -> usize {
+    let all = standings.iter().map(|(_, standing)| standing).chain([own]);
+    all.filter(|it| it.is_bound_by_its_disk && leader_has_answered(it, me, standings)).count()
 }
 
 /// The highest block whose signatures a log has.
@@ -103,6 +115,7 @@ impl Shared {
             height,
             has_journal: image.owner.is_some(),
             is_in_every_quorum,
+            is_bound_by_its_disk: !self.journal.had_read_error() && self.is_bound_by_its_disk(&image),
         }
     }
 
@@ -153,9 +166,11 @@ impl Shared {
 
     /// Gives standings that cover all that it may have forgotten.
     async fn ask_standings(&self) -> Option<Standings> {
+        let majority = self.base.genesis().ledger_majority();
         let some = match self.survey().await {
             Ok(all) => return Some(all),
             Err(some) if is_vouched_for(self.me, &some) => return Some(some),
+            Err(some) if bound_disks(self.me, &self.standing(), &some) >= majority => return Some(some),
             Err(some) => some,
         };
         // The entry may need replicas that are starting too, and so wait for the silent one.
@@ -179,7 +194,9 @@ impl Shared {
         let (mut standings, mut silent) = (Vec::new(), Vec::new());
         for (replica, answer) in join_all(self.peers.others().map(ask)).await {
             match answer {
-                Ok((standing, _)) => standings.push((replica, standing)),
+                Ok((standing, body)) => {
+                    standings.push((replica, Standing { is_bound_by_its_disk: *body == [1], ..standing }))
+                }
                 Err(_) => silent.push(self.base.genesis().ledger[replica].name.as_str()),
             }
         }

@@ -87,6 +87,65 @@ async fn vote_out_and_in(replicas: u32) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_bare_majority_can_restart_together_unless_one_of_its_disks_is_a_snapshot() {
+    tokio::join!(restart_together(3), restart_together(5));
+}
+
+async fn restart_together(replicas: u32) {
+    let mut cluster = Cluster::running(replicas).await;
+    let ranks = cluster.by_rank().await;
+    let (silent, left) = ranks.split_at(ranks.len() / 2);
+    silent.iter().for_each(|&n| cluster.cut(n, true));
+    let has_note = |cluster: &Cluster, n| fs::metadata(cluster.data(n).join("bound")).is_ok_and(|it| it.len() > 0);
+    until(|| left.iter().all(|&n| has_note(&cluster, n))).await;
+    // A folder that is put aside keeps its files' identities, as a volume's snapshot does. All but one go on with a copy.
+    let (restored, ignorant) = (&left[1..], left[0]);
+    for is_first in [true, false] {
+        cluster.settle().await;
+        cluster.check().await;
+        for &n in left {
+            cluster.stop(n).await;
+        }
+        for &n in left {
+            cluster.start(n).await;
+        }
+        for &n in restored.iter().filter(|_| !is_first) {
+            cluster.settle().await;
+            cluster.stop(n).await;
+            let snapshot = cluster.data(n).with_extension("snapshot");
+            fs::rename(cluster.data(n), &snapshot).unwrap();
+            copy(&snapshot, &cluster.data(n));
+            cluster.start(n).await;
+        }
+    }
+
+    silent.iter().for_each(|&n| cluster.cut(n, false));
+    cluster.all_ready().await;
+    until(|| ranks.iter().all(|&n| cluster.status(n).voted_out.is_empty())).await;
+    cluster.stop(ignorant).await;
+    cluster.settle().await;
+    cluster.check().await;
+    for &n in silent.iter().chain(restored) {
+        cluster.stop(n).await;
+    }
+    for data in restored.iter().map(|&n| cluster.data(n)) {
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(data.with_extension("snapshot"), &data)).unwrap();
+    }
+    for &n in left {
+        cluster.start(n).await;
+    }
+    let waits = |n| cluster.status(n).waiting_for.is_some_and(|why| why.contains("have not answered"));
+    until(|| left.iter().all(|&n| waits(n))).await;
+    sleep(SEVERAL_ELECTIONS).await;
+    assert!(left.iter().all(|&n| waits(n)));
+    for &n in silent {
+        cluster.start(n).await;
+    }
+    cluster.settle().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_disk_hangs_is_not_bound_while_another_is_away() {
     let mut cluster = Cluster::running(3).await;
     let [_, hung, away] = cluster.by_rank().await[..] else { unreachable!() };
