@@ -45,7 +45,7 @@ pub use self::{
     mark::Mark,
     read::archived,
     search::Search,
-    skip::{may_skip, skip_archived},
+    skip::{floor_for_others, may_skip, skip_archived},
     stores::Stores,
 };
 use crate::{

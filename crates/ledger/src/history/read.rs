@@ -116,7 +116,8 @@ pub async fn find(stores: &impl Stores, key: Key, except: Option<usize>) -> Resu
     if stores.history().floor().has(key) {
         match in_archives.await {
             // Replicas do not have to hold it, so nothing waits for a silent one. If that has it, it sends it when it is back.
-            Err(miss) => stores.ask_replicas(key).await.map_err(|_| miss),
+            Err(miss) if stores.history().marked_floor().has(key) => stores.ask_replicas(key).await.map_err(|_| miss),
+            Err(miss) => stores.ask_replicas(key).await.map_err(|next| miss.and(next)),
             found => found,
         }
     } else {

@@ -60,14 +60,15 @@ pub async fn read_back(stores: &impl Stores, keys: Vec<Key>) -> io::Result<ReadB
 
 impl ReadBack {
     /// An archive that refuses every file has failed as a whole. Only a mark shows that a missing file is lost for good.
-    /// A file that no archive has must be listed, so that the replica goes on [mending](super::mend) its own copy.
+    /// A file that no archive has must be listed, so that the replica goes on [mending](super::mend) its own copy. And it
+    /// must be above the marks, up to which a replica that has gone back to release 0.4.0 deletes unread.
     pub fn lets_the_floor_pass(&self, history: &History, is_marked: bool) -> bool {
         if self.safe.is_empty() && self.refused > 0 || self.lacking > 0 && !is_marked {
             return false;
         }
         self.last_copies.iter().all(|key| {
             history.archives.iter().for_each(|watched| watched.lock().note_lacking(*key));
-            history.is_in_no_archive(*key)
+            history.is_in_no_archive(*key) && !history.archives.iter().any(|watched| watched.lock().mark.has(*key))
         })
     }
 

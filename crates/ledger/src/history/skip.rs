@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{Stores, mark::read_marks, prune::raise_floor};
+use super::{Mark, Stores, mark::read_marks, prune::raise_floor};
 use crate::files::Key;
 
 /// A replica that lacks fewer blocks fetches them.
@@ -14,7 +14,7 @@ const FAR_BLOCKS: u64 = 300;
 pub const ANSWER_TIME: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(20);
 
-/// Whether it lacks all history, or so much that it had better go on from the archives' end.
+/// Whether it lacks all history, or so much that it had better go on from the others' floor.
 pub async fn may_skip(stores: &impl Stores) -> bool {
     let whole = stores.progress().whole;
     let gap = [whole + 1, if whole == 0 { 1 } else { whole + FAR_BLOCKS }];
@@ -23,15 +23,22 @@ pub async fn may_skip(stores: &impl Stores) -> bool {
         && stores.sizes(gap.map(Key::Block).into()).await == [0, 0]
 }
 
-/// Raises the floor to what every archive has been given: the lowest of their marks, or the lowest marked floor of the others that prune.
-/// The files that it holds below that stay until they are [read back](super::release).
+/// What it tells a replica that may skip. One that has no archive, or has yet to skip itself, is no guide.
+pub fn floor_for_others(stores: &impl Stores) -> Option<Mark> {
+    (!stores.history().archives.is_empty() && stores.progress().whole > 0).then(|| stores.history().marked_floor())
+}
+
+/// Raises the floor to the lowest marked floor of the others. An archive may have lost what they still keep, so only
+/// a replica that has no others goes by the archives' lowest mark. The files that it holds below that stay until they are
+/// [read back](super::release).
 pub async fn skip_archived(stores: &impl Stores) {
-    let marks = try_join_all((0..stores.history().archives.len()).map(|archive| read_marks(stores, archive)));
-    let (marks, floors) = tokio::join!(timeout(ANSWER_TIME, marks), stores.other_floors());
-    let marks = marks.into_iter().flatten().flatten().map(|marks| marks.highest);
-    let floors = floors.into_iter().filter(|floor| floor.height > 0);
-    let lowest = [marks.min_by_key(|mark| mark.height), floors.min_by_key(|mark| mark.height)];
-    let mark = lowest.into_iter().flatten().max_by_key(|mark| mark.height);
+    let marks = if stores.history().setup.replicas > 1 {
+        stores.other_floors().await
+    } else {
+        let marks = try_join_all((0..stores.history().archives.len()).map(|archive| read_marks(stores, archive)));
+        timeout(ANSWER_TIME, marks).await.into_iter().flatten().flatten().map(|marks| marks.highest).collect()
+    };
+    let mark = marks.into_iter().min_by_key(|mark| mark.height);
     let Some(mark) = mark.filter(|mark| mark.height > stores.progress().whole) else { return };
     let reached = async {
         while stores.newest_height() < mark.height {

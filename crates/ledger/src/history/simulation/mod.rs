@@ -330,13 +330,11 @@ async fn one_file_that_the_only_archive_refuses_holds_up_no_other() {
     ledger.assert_disks_are_bounded();
 }
 
-/// The first is lost after the mark has passed it.
 #[tokio::test(start_paused = true)]
 async fn files_that_the_only_archive_refuses_outlive_every_copy_and_every_disk() {
-    let (mut ledger, refused) = (Ledger::new(1, 3, 1), [5, 20, 21, 70].map(Key::Block));
+    let (mut ledger, refused) = (Ledger::new(1, 3, 1), [20, 21, 70].map(Key::Block));
     ledger.run(10, 2).await;
     ledger.world().buckets[0].unwritable.extend(refused);
-    ledger.world().buckets[0].lose(|key| key == refused[0]);
     ledger.run(140, 2).await;
     ledger.restart_all();
     assert!(ledger.running().iter().all(|process| process.history.floor().height > 100));
@@ -349,7 +347,7 @@ async fn files_that_the_only_archive_refuses_outlive_every_copy_and_every_disk()
             ledger.run(1, 2).await;
             let (floor, world) = (ledger.running()[me].history.floor(), ledger.world());
             let is_skipped = |key: &Key| floor.has(*key) && !world.machines[me].files.contains_key(key);
-            assert!(!is_new_disk || !refused[1..].iter().any(is_skipped));
+            assert!(!is_new_disk || !refused.iter().any(is_skipped));
         }
         assert!(refused.iter().all(|key| ledger.world().machines[me].files.contains_key(key)));
         ledger.assert_disks_are_bounded();
@@ -360,6 +358,22 @@ async fn files_that_the_only_archive_refuses_outlive_every_copy_and_every_disk()
     ledger.assert_all_is_mended_or_reported();
     assert!(ledger.reports(0).iter().all(|status| status.lacking_files == 0));
     assert!(ledger.running().iter().all(|it| it.history.marked_floor().height == it.history.floor().height));
+}
+
+/// The scrub is too slow to find the loss, as it is with years of history.
+#[tokio::test(start_paused = true)]
+async fn new_disks_fetch_what_the_others_keep_though_the_archive_is_said_to_have_it() {
+    let mut ledger = Ledger::new(1, 3, 1);
+    ledger.scrub_bytes_per_s = 1;
+    ledger.restart_all();
+    ledger.run(20, 0).await;
+    ledger.world().buckets[0].lose(|key| (Key::Block(5)..Key::Block(15)).contains(&key));
+    for me in 0..3 {
+        ledger.world().machines[me].files.clear();
+        ledger.restart(me);
+        ledger.run(1, 0).await;
+        assert!((1..20).all(|height| ledger.world().machines[me].files.contains_key(&Key::Block(height))));
+    }
 }
 
 #[tokio::test(start_paused = true)]

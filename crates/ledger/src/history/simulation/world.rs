@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     files::{Extent, Key, Piece, PieceId, Record},
     heal::Miss,
-    history::{History, Mark, Stores, archived, may_skip, skip_archived, stores::Progress},
+    history::{History, Mark, Stores, archived, floor_for_others, may_skip, skip_archived, stores::Progress},
 };
 
 pub const CHAIN: Hash = Hash([7; 32]);
@@ -301,6 +301,6 @@ impl Stores for Process {
     }
 
     async fn other_floors(&self) -> Vec<Mark> {
-        self.others().into_iter().flatten().map(|other| other.history.marked_floor()).collect()
+        self.others().into_iter().flatten().filter_map(|other| floor_for_others(&*other)).collect()
     }
 }
