@@ -166,11 +166,8 @@ impl Shared {
 
     /// Gives standings that cover all that it may have forgotten.
     async fn ask_standings(&self) -> Option<Standings> {
-        let majority = self.base.genesis().ledger_majority();
         let some = match self.survey().await {
-            Ok(all) => return Some(all),
-            Err(some) if is_vouched_for(self.me, &some) => return Some(some),
-            Err(some) if bound_disks(self.me, &self.standing(), &some) >= majority => return Some(some),
+            Ok(enough) => return Some(enough),
             Err(some) => some,
         };
         // The entry may need replicas that are starting too, and so wait for the silent one.
@@ -188,7 +185,7 @@ impl Shared {
         }
     }
 
-    /// Everyone's standing. Otherwise it says whose is missing, and gives the rest.
+    /// Standings that are enough without a new entry. Otherwise it says whose is missing, and gives the rest.
     async fn survey(&self) -> Result<Standings, Standings> {
         let ask = async |replica| (replica, self.peers.call(replica, &Message::Stand, &[]).await);
         let (mut standings, mut silent) = (Vec::new(), Vec::new());
@@ -200,7 +197,8 @@ impl Shared {
                 Err(_) => silent.push(self.base.genesis().ledger[replica].name.as_str()),
             }
         }
-        if silent.is_empty() {
+        let is_bound = bound_disks(self.me, &self.standing(), &standings) >= self.base.genesis().ledger_majority();
+        if silent.is_empty() || is_bound || is_vouched_for(self.me, &standings) {
             return Ok(standings);
         }
         self.wait_to_rejoin(format!(
@@ -212,9 +210,8 @@ impl Shared {
 
     /// Has the leader among those that have answered commit an entry, and notes where it stands then.
     async fn have_fenced(&self, mut standings: Standings) -> Option<Standings> {
-        let is_majority = standings.len() >= self.base.genesis().ledger_majority();
         let votes = standings.iter().filter_map(|(_, standing)| standing.vote).filter(|vote| vote.committed);
-        let leader = votes.map(|vote| vote.leader_id).max().filter(|_| is_majority)?.node_id as usize;
+        let leader = votes.map(|vote| vote.leader_id).max()?.node_id as usize;
         let (_, standing) = standings.iter_mut().find(|(replica, _)| *replica == leader)?;
         *standing = self.peers.call_within(Duration::MAX, leader, &Message::Fence, &[]).await.ok()?.0;
         Some(standings)

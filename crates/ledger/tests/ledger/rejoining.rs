@@ -178,6 +178,21 @@ async fn a_replica_that_calls_but_takes_no_calls_holds_up_no_restart() {
     tokio::join!(restart(false), restart(true));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn two_followers_that_cannot_reach_each_other_rejoin_through_their_leader() {
+    let (network, mut cluster) = Network::with_cluster(3).await;
+    let [_, a, b] = cluster.by_rank().await[..] else { unreachable!() };
+    network.set([(a, b, Harm::Cut), (b, a, Harm::Cut)]);
+    for n in [a, b] {
+        cluster.stop(n).await;
+        fs::remove_dir_all(cluster.data(n)).unwrap();
+        cluster.start(n).await;
+        mended(&cluster, n).await;
+        cluster.settle().await;
+    }
+    cluster.check().await;
+}
+
 impl Cluster {
     async fn stop_in_order(&mut self, n: usize) {
         within(self.nodes[n].replica.as_ref().unwrap().hand_over()).await;
