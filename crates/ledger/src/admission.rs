@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_ledger_client::{Direction, Gate, link::Link};
+use tidewater_ledger_client::{Direction, Gate, link::Link, wire::Response};
 use tidewater_rules::PublicKey;
 use tidewater_shares::{Occupant, Room, Seat, Source, Turn, Turns};
 use tokio::{
@@ -22,6 +22,7 @@ use tokio::{
 use crate::{
     answer::{Failure, QUEUE_TIMEOUT},
     members::Members,
+    unfinished::Unfinished,
 };
 
 /// Heads, orders and nearly all proofs are no larger, and so are all answers but pages and those to queries.
@@ -52,6 +53,7 @@ pub struct Limits {
     pub follower_pages: Turns,
     /// For all that needs an archive, so that one which hangs holds up nothing else.
     pub archived: Turns,
+    pub unfinished: Unfinished<Result<(Response, Bytes), Failure>>,
     /// When the next follower's page may go.
     next_follower_page: Mutex<Instant>,
     pub postings: Turns,
@@ -103,6 +105,7 @@ impl Limits {
             reads: Turns::new(32, 16),
             follower_pages: Turns::new(16, 8),
             archived: Turns::new(24, 12),
+            unfinished: Unfinished::default(),
             next_follower_page: Mutex::new(Instant::now()),
             postings: Turns::new(32, 16),
             lookups: Turns::new(512, 256),

@@ -25,6 +25,7 @@ mod raft;
 mod replica;
 mod serve;
 mod state;
+mod unfinished;
 mod upload;
 
 pub use raft::replay::Mismatch;

@@ -197,15 +197,14 @@ impl Shared {
         outcome.await.map_err(|_| unavailable("it is stopping"))?
     }
 
-    async fn answer_in_turn(&self, caller: &Caller, request: &Request) -> Result<Reply, Failure> {
+    async fn answer_in_turn(self: &Arc<Self>, caller: &Caller, request: &Request) -> Result<Reply, Failure> {
         let Caller { address, source, key, ref occupant } = *caller;
         // A crowd of followers that has fallen behind must leave room on the replica's link for settlement.
         let is_gateway = |key| self.is_gateway(&key) && self.limits.members.calls_from(&key, address);
         let is_paced = matches!(request, Request::Read(_)) && !key.is_some_and(is_gateway);
+        let is_archived = self.history.floor().answers(request);
         let _turn = match request {
-            _ if self.history.floor().answers(request) => {
-                Some(turn(&self.limits.archived, source, "reads from its archives").await?)
-            }
+            _ if is_archived => Some(turn(&self.limits.archived, source, "reads from its archives").await?),
             _ if is_paced => Some(turn(&self.limits.follower_pages, source, "followers' pages").await?),
             Request::Read(_)
             | Request::Query(_)
@@ -224,7 +223,8 @@ impl Shared {
             | Request::EpochAt(_) => Some(turn(&self.limits.lookups, source, "look-ups").await?),
             _ => None,
         };
-        let (response, body) = self.answer(request).await?;
+        let (response, body) =
+            if is_archived { self.answer_from_archives(request).await? } else { self.answer(request).await? };
         if is_paced && !body.is_empty() {
             let time = Duration::from_secs_f64(body.len() as f64 / self.settings.follower_read_bytes_per_s as f64);
             self.limits.pace(time).await;
@@ -232,6 +232,19 @@ impl Shared {
         let head = encode(&response);
         let seat = self.limits.hold_answer(source, occupant, head.len() + body.len()).await?;
         Ok(Reply { head, body, _seat: Some(seat) })
+    }
+
+    async fn answer_from_archives(self: &Arc<Self>, request: &Request) -> Result<(Response, Bytes), Failure> {
+        let begin = |mut sender: oneshot::Sender<_>| {
+            let (shared, request) = (self.clone(), request.clone());
+            self.spawn(async move {
+                tokio::select! {
+                    answer = shared.answer(&request) => drop(sender.send(answer)),
+                    () = sender.closed() => {}
+                }
+            });
+        };
+        self.limits.unfinished.answer(encode(request), begin).await.ok_or_else(|| unavailable("it is stopping"))?
     }
 }
 
