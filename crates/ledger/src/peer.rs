@@ -251,9 +251,11 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             if !shared.silence(&raft).is_too_long() {
                 return Err(io::Error::other("it has a leader, or is electing one"));
             }
+            shared.end_lease(&raft).await;
             reply(raft.pre_vote(request).await.map_err(io::Error::other)?)
         }
         Message::Vote { request, trial: false } => {
+            shared.end_lease(&raft()?).await;
             let answer = raft()?.vote(request).await.map_err(io::Error::other)?;
             shared.journal.vote_is_synced().await?;
             reply(answer)

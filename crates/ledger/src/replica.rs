@@ -591,6 +591,7 @@ impl Shared {
                 let stands = is_fit && metrics.state != ServerState::Leader && (is_alone || silence.is_too_long());
                 stands_at = stands.then(|| stands_at.unwrap_or(now + silence.pause()));
                 if stands_at.take_if(|at| is_alone || *at <= now).is_some() {
+                    timeout(WATCH_EVERY, self.end_lease(&raft)).await.ok();
                     // With a trial vote first, since a replica that is cut off must not unseat the leader.
                     timeout(WATCH_EVERY, raft.trigger().elect(true)).await.ok();
                 }

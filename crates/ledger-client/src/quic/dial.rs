@@ -24,6 +24,8 @@ use crate::{Gate, link::Link};
 const HEAD_START: Duration = Duration::from_millis(100);
 /// A handshake goes on for at least this long, though whoever began it has given up.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(2);
+/// It goes on beside the next until this time, only to measure the line. Otherwise no wait would learn of a longer round trip.
+const MEASURING_TIME: Duration = Duration::from_millis(3_500);
 
 /// Whom to call, and as who.
 #[derive(Clone)]
@@ -145,6 +147,8 @@ impl Dialer {
 }
 
 fn begin(dial: Dial, patience: Duration) -> Attempt {
-    let task = tokio::spawn(async move { dial.connect(patience).await });
+    let measuring = dial.clone();
+    let handshake = tokio::spawn(async move { measuring.connect(patience.max(MEASURING_TIME)).await });
+    let task = tokio::spawn(async move { dial.line.timeout(patience, handshake).await.map_err(|_| dial.overdue())?? });
     async { task.await.map_err(io::Error::other).flatten().map_err(Arc::new) }.boxed().shared()
 }

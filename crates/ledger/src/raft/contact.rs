@@ -3,7 +3,7 @@
 //! Raft's heartbeats are small, and go over connections that the leader has opened. They keep a leader in place that nobody
 //! can call, or whose batches get nowhere. So replicas probe each other with large messages on new connections. Two are
 //! *linked* while both their probes arrive, and one is *central* while it is linked to a majority, itself included.
-//! A link must also be short enough for Raft's lease, or a leader would be heard and yet take no entry.
+//! A link must also be short, since a leader on a very long one is heard and yet takes no entry.
 //!
 //! A replica that is not central leaves the lead to one that is. Any two majorities share a replica, so a client that
 //! reaches a central replica reaches the leader through that one and at most one more.
@@ -26,7 +26,7 @@ pub const MEMORY: Duration = Duration::from_secs(4);
 pub const SILENCE: Duration = Duration::from_secs(30);
 /// Links that come up together are found up to a probe apart.
 const GRACE: Duration = Duration::from_millis(1_500);
-/// One heartbeat is out at a time, so a leader's lease has no gaps up to this round trip.
+/// One heartbeat is out at a time, so no lease has gaps up to this round trip.
 const NEAR: Duration = Duration::from_millis(LEASE_MS / 2);
 /// Only past this one does a replica give way, so that those on equal lines do not take turns.
 const FAR: Duration = Duration::from_millis(LEASE_MS * 2 / 3);

@@ -48,9 +48,11 @@ pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
-/// How long a replica refuses its vote after it has heard a leader. A leader takes entries only while a majority has answered
-/// a message that it sent within this time, so the round trip to them must be shorter.
+/// How long a replica refuses its vote after it has heard a leader.
 const LEASE_MS: u64 = 1_500;
+/// A leader takes entries, and refuses its vote, while a majority has answered a message that it sent within this time. So the
+/// round trip to them must be shorter. Raft has one setting for both leases, and `patience` ends a follower's early.
+const LEADER_LEASE_MS: u64 = 4_500;
 
 fn higher(a: Option<Vote>, b: Option<Vote>) -> Option<Vote> {
     if b > a { b } else { a }
@@ -62,8 +64,8 @@ pub fn config(snapshot_entries: u64) -> io::Result<openraft::Config> {
         heartbeat_interval: 100,
         // Raft's own timeouts are fixed, so `patience` begins the elections. These two only set the lease.
         enable_elect: false,
-        election_timeout_min: LEASE_MS - 1,
-        election_timeout_max: LEASE_MS,
+        election_timeout_min: LEADER_LEASE_MS - 1,
+        election_timeout_max: LEADER_LEASE_MS,
         install_snapshot_timeout: 30_000,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_entries),
         max_in_snapshot_log_to_keep: snapshot_entries / 2,

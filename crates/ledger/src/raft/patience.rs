@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use openraft::{Instant as _, RaftMetrics, ServerState, async_runtime::WatchReceiver};
+use openraft::{Instant as _, RaftMetrics, ServerState, async_runtime::WatchReceiver, raft::TransferLeaderRequest};
 
 use super::{LEASE_MS, Raft, Types};
 use crate::replica::Shared;
@@ -51,6 +51,14 @@ impl Shared {
     pub fn silence(&self, raft: &Raft) -> Silence {
         let silence = self.silence_by(&raft.metrics().borrow_watched());
         Silence { length: silence.length.min(self.journal.vote_age()), ..silence }
+    }
+
+    /// Frees a follower to vote and to stand, if its own lease is over. Raft does that for a transfer of the lead, here to nobody.
+    pub async fn end_lease(&self, raft: &Raft) {
+        let metrics = raft.metrics().borrow_watched().clone();
+        if metrics.state == ServerState::Follower && self.silence_by(&metrics).length >= LEASE {
+            raft.handle_transfer_leader(TransferLeaderRequest::new(metrics.vote, u64::MAX, None)).await.ok();
+        }
     }
 }
 

@@ -97,6 +97,15 @@ async fn replicas_400_ms_apart_learn_the_time_settle_and_replace_their_leader() 
     cluster.settle().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_are_sealed_on_links_that_have_grown_to_a_second_each_way() {
+    let (network, cluster) = Network::with_cluster(3).await;
+    network.set_delay(Duration::from_secs(1));
+    let top = || (0..3).map(|n| cluster.status(n).height).max().unwrap();
+    let height = top();
+    until(|| top() >= height + 3).await;
+}
+
 /// A block with an epoch takes four syncs to apply, which is longer than a disk may otherwise be silent.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way() {

@@ -38,7 +38,7 @@ pub type Harms = BTreeSet<(usize, usize, Harm)>;
 
 /// With the time that each packet takes.
 #[derive(Clone)]
-pub struct Network(Arc<Mutex<Harms>>, Duration);
+pub struct Network(Arc<Mutex<Harms>>, Arc<Mutex<Duration>>);
 
 impl Network {
     /// A running cluster, with one batch settled.
@@ -51,7 +51,7 @@ impl Network {
             genesis.block_ms = 250;
             genesis.ledger.iter_mut().zip(0..).for_each(|(replica, n)| replica.address = format!("replica-{n}:1"));
         });
-        let network = Network(Arc::default(), delay);
+        let network = Network(Arc::default(), Arc::new(delay.into()));
         let ports: Vec<SocketAddr> = cluster.nodes.iter().map(|node| node.config.listen).collect();
         for (from, node) in cluster.nodes.iter_mut().enumerate() {
             node.config.names = network.names(from, &ports).await;
@@ -64,6 +64,10 @@ impl Network {
 
     pub fn set(&self, harms: impl IntoIterator<Item = (usize, usize, Harm)>) {
         *self.0.lock().unwrap() = harms.into_iter().collect();
+    }
+
+    pub fn set_delay(&self, delay: Duration) {
+        *self.1.lock().unwrap() = delay;
     }
 
     fn has(&self, from: usize, to: usize, harm: Harm) -> bool {
@@ -89,11 +93,12 @@ impl Network {
     }
 
     async fn deliver(&self, socket: &Arc<UdpSocket>, packet: &[u8], to: SocketAddr) {
-        if self.1.is_zero() {
+        let delay = *self.1.lock().unwrap();
+        if delay.is_zero() {
             _ = socket.send_to(packet, to).await;
             return;
         }
-        let (arrival, socket, packet) = (sleep(self.1), socket.clone(), packet.to_vec());
+        let (arrival, socket, packet) = (sleep(delay), socket.clone(), packet.to_vec());
         tokio::spawn(async move {
             arrival.await;
             socket.send_to(&packet, to).await
