@@ -11,6 +11,6 @@
 **Cost.** Handoffs stop while over a third of the gateways and the ledger are out together. A takeover waits for 43 votes of 64, where it took 34. With fewer up, it waits 50 ms and then for four calls to the ledger.
 
 **Tests.** `liars_that_are_no_witnesses_hide_no_slot` and its neighbours in `testing/sim/tests/takeover/wide.rs`, and `four_liars_without_a_duty_hide_a_slot_only_under_older_rules`. Both show the loss under version 5.
-The first replaces an expected failure of that name, which asked only whether the opening was valid. It still is, but no witness signs for it. The case is `four-liars-without-a-duty-hide-a-slot`.
+The first replaces an expected failure of that name, which asked only whether the opening was valid. It still is, but no witness signs for it, as `crates/safety/src/listed/tests.rs` checks. The case is `four-liars-without-a-duty-hide-a-slot`.
 
 **Wrong guess.** The case first passed on the unfixed program. The first side had probably posted its slot to the ledger, which exposes the snapshots. The case now gives the turns to post to the second side.

@@ -44,3 +44,6 @@ impl Core {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;
