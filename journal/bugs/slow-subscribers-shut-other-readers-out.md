@@ -10,8 +10,23 @@
 
 **Cost.** Subscribers that catch up on a busy node check more certificates.
 
-**What stays.** Enough slow readers still fill the room: by the sums, about 500 subscribers, or 170 if all fragments have 100 kB. Readers by `tw_read` hold a full page each, as before.
-
 **Tests.** `hundreds_of_slow_subscribers_leave_room_for_a_page` in `crates/api/src/quota/tests.rs`, and the case of this file's name.
 
 The tester `b-evm`, a model, showed that 120 are still enough with fragments of 200 KiB, since a page is at least one fragment (`slow-subscribers-of-full-fragments-shut-other-readers-out`).
+
+## A room of their own
+
+No size of page helps against enough readers. So `crates/api/src/quota/pages.rs` times each page. A client that takes over half a second for one is slow for a minute, and for as long as it waits. Slow clients get pages only until half of
+`buffer_bytes` is in use, which leaves 16 MiB to the others.
+
+A crowd shows itself slow only once it has its first pages, and on thin lines those stay for minutes. So a reader that is not slow and finds no room displaces the oldest pages that have waited for over `stall_ms`.
+
+**Not chosen.** A page could be dropped while its socket is full, and read again. But its evidence changes as the log settles, so the second half would not fit the first.
+
+**Cost.** Slow readers share 64 MiB, where they had 80. One that takes over 10 s for a page can lose its connection on a full node.
+
+**What stays.** A new reader cannot be told from the members of a crowd that has just come, and competes with them until each has had a page. By the sums that is up to 10 s for each 80 addresses.
+`a_thousand_slow_subscribers_leave_room_for_a_page` is still expected to fail.
+
+**Tests.** `slow_readers_take_turns_…` and `overdue_pages_make_way_…` in `crates/api/src/quota/tests.rs`. In the case with full fragments, none of 20 reads is refused where all were, and all 120 subscribers stay.
+120 slow callers of `tw_read` filled the room in only one run of six, since loopback's socket buffers take whole pages. That run was on this code: one read of 20 was refused, and 53 callers were displaced.

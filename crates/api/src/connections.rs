@@ -167,6 +167,10 @@ impl Connection {
         *self.activity.forwarded.lock().unwrap() = client;
     }
 
+    pub fn displace(&self) {
+        self.activity.displaced.notify_one();
+    }
+
     /// Ends once another connection has been given its place.
     pub async fn displaced(&self) {
         self.activity.displaced.notified().await;

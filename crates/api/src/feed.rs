@@ -1,6 +1,6 @@
 //! `GET /feed`: the log by position, with the proofs of how far it is final and settled. The client makes the events.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use tidewater_client::wire::{FeedPage, FeedRead, Page, PageFragment, RpcError};
 use tidewater_ledger_client::Cursor;
@@ -9,8 +9,8 @@ use tidewater_store::{Ends, Log, ReadError, Stretch};
 
 use crate::{
     listener::Peer,
-    quota::{HEAVY_CALL_BYTES, Leased, Quota},
-    reads::{Format, PAGE_ROOM_BYTES, lease_page, page_room, wait_time},
+    quota::{HEAVY_CALL_BYTES, Leased},
+    reads::{Format, PAGE_ROOM_BYTES, page_room, wait_time},
     subscription::WEIGHT,
 };
 
@@ -31,13 +31,13 @@ fn levels(log: &Log, read: &FeedRead) -> FeedPage {
     }
 }
 
-fn finish(quota: &Arc<Quota>, mut answer: FeedPage, stretch: Option<Stretch>) -> Result<Leased, RpcError> {
+fn finish(peer: &Peer, mut answer: FeedPage, stretch: Option<Stretch>) -> Result<Leased, RpcError> {
     if let Some(Stretch { fragments, backing }) = stretch {
         answer.raises = fragments.iter().filter_map(|fragment| fragment.opening()?.block.clone()).collect();
         answer.page =
             Some(Page { fragments: fragments.iter().map(|whole| PageFragment::of(whole)).collect(), backing });
     }
-    lease_page(quota, encode(&answer))
+    peer.charge_page(encode(&answer))
 }
 
 impl Peer {
@@ -58,24 +58,23 @@ impl Peer {
         _ = tokio::time::timeout(wait, news).await;
         self.quota.admit_read(HEAVY_CALL_BYTES)?;
 
-        let (quota, max_bytes) = (self.quota.clone(), Format::Borsh.page_bytes());
+        let (peer, max_bytes) = (self.clone(), Format::Borsh.page_bytes());
         let is_recent = read.from > ends.borrow().settled;
         let stored = self.read_store(move |log| {
-            quota.expect_room(page_room(&quota, is_recent))?;
+            peer.quota.expect_room(page_room(&peer.quota, is_recent))?;
             match log.stretch(read.from, max_bytes, read.level) {
                 Err(ReadError::NotHeld) => Ok(None),
-                stretch => finish(&quota, levels(log, &read), stretch.ok()).map(Some),
+                stretch => finish(&peer, levels(log, &read), stretch.ok()).map(Some),
             }
         });
         if let Some(answer) = stored.await? {
             return Ok(answer);
         }
-        let (quota, answer) =
-            (self.quota.clone(), FeedPage { end: ends.borrow().at(read.level), ..FeedPage::default() });
+        let (peer, answer) = (self.clone(), FeedPage { end: ends.borrow().at(read.level), ..FeedPage::default() });
         let from_ledger = async {
-            quota.expect_room(PAGE_ROOM_BYTES)?;
+            peer.quota.expect_room(PAGE_ROOM_BYTES)?;
             let stretch = self.ledger_for(Cursor::At(read.from)).stretch(read.from, max_bytes).await?;
-            self.blocking_in_turn(move |_| finish(&quota, answer, stretch)).await
+            self.blocking_in_turn(move |_| finish(&peer, answer, stretch)).await
         };
         self.remote_read(Cursor::At(read.from), from_ledger).await
     }

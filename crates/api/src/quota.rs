@@ -1,6 +1,7 @@
 //! Counts what each client holds and how fast it asks, against the limits.
 
 mod lease;
+mod pages;
 mod rate;
 mod table;
 mod turns;
@@ -9,7 +10,7 @@ mod watcher;
 
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -17,7 +18,7 @@ use std::{
 
 use tidewater_client::wire::RpcError;
 use tidewater_protocol::Client;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 pub(crate) use self::{
     lease::{Lease, Leased},
@@ -26,6 +27,7 @@ pub(crate) use self::{
     usage::Resource,
 };
 use self::{
+    pages::Unread,
     rate::Rate,
     turns::{Places, SharedReads, Turn},
     usage::{FURTHER_PAGES, HEAVY, LARGE, PRESSED, UNPRESSED, Usage, WHOLE},
@@ -73,6 +75,9 @@ pub(crate) struct Quota {
     pub reports: Semaphore,
     watchers: AtomicU64,
     all_watchers: Arc<AtomicU64>,
+    /// Shared by all clients.
+    unread: Arc<Mutex<Unread>>,
+    slow_until: Mutex<Option<Instant>>,
     trusted: bool,
     number: u64,
 }
@@ -122,18 +127,6 @@ impl Quota {
         (own, total)
     }
 
-    /// Room for a page. Readers wait for it, so pages stop short of where anybody is cut off.
-    pub fn lease_page(self: &Arc<Quota>, bytes: usize) -> Result<Lease, RpcError> {
-        self.lease_unpressed(bytes, if bytes as u64 > MODEST_BYTES { HEAVY } else { UNPRESSED })
-    }
-
-    /// How much of a `full` page a subscription reads at once. It holds two for as long as its line takes, so while many do, full
-    /// ones would leave no room for other readers.
-    pub fn page_bytes(&self, full: usize) -> usize {
-        let is_crowded = self.total.used(Resource::BufferBytes) > self.total.part(Resource::BufferBytes, WHOLE / 8);
-        if is_crowded && !self.trusted { full / 16 } else { full }
-    }
-
     /// Room for a promise, which can do without.
     pub fn lease_promise(self: &Arc<Quota>, bytes: usize) -> Option<Lease> {
         self.lease_unpressed(bytes, UNPRESSED).ok()
@@ -143,12 +136,6 @@ impl Quota {
         let (mut lease, resource) = (Lease::new(self), Resource::BufferBytes);
         let taken = lease.grow_up_to(resource, bytes, if self.trusted { WHOLE } else { parts });
         taken.then_some(lease).ok_or_else(|| resource.exhausted())
-    }
-
-    /// Fails if a page of about `bytes` would find no room, so that it need not be made.
-    pub fn expect_room(self: &Arc<Quota>, bytes: u64) -> Result<(), RpcError> {
-        let [own, total] = [&self.own, &self.total].map(|usage| usage.part(Resource::BufferBytes, WHOLE / 4));
-        self.lease_page(bytes.min(own).min(total) as usize).map(drop)
     }
 
     /// Waits until the client has paid for what it has sent in vain. Nothing more of its is read until then.

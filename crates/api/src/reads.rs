@@ -45,12 +45,6 @@ impl Format {
     }
 }
 
-/// Counts a page against the client's read rate and buffer.
-pub(crate) fn lease_page(quota: &Arc<Quota>, bytes: Vec<u8>) -> Result<Leased, RpcError> {
-    quota.spend_read(bytes.len().max(MIN_CHARGE_BYTES) as u64);
-    quota.lease_page(bytes.len()).map(|lease| Leased { bytes, lease })
-}
-
 /// Those who follow the end of the log mostly get small pages, and need not wait with those who catch up.
 pub(crate) fn page_room(quota: &Quota, is_recent: bool) -> u64 {
     if is_recent && !quota.holds_much() { MIN_CHARGE_BYTES as u64 } else { PAGE_ROOM_BYTES }
@@ -61,6 +55,12 @@ impl Peer {
     pub fn charge(&self, response: Vec<u8>) -> Result<Leased, RpcError> {
         self.quota.spend_answer(response.len() as u64, response.len().max(MIN_CHARGE_BYTES) as u64);
         Leased::new(&self.quota, response)
+    }
+
+    /// The same for a page.
+    pub fn charge_page(&self, bytes: Vec<u8>) -> Result<Leased, RpcError> {
+        self.quota.spend_read(bytes.len().max(MIN_CHARGE_BYTES) as u64);
+        self.quota.lease_page(bytes.len(), &self.connection).map(|lease| Leased { bytes, lease })
     }
 
     /// An optional page, encoded.
@@ -201,16 +201,16 @@ impl Peer {
         if index >= self.lengths().at(level) {
             return Ok(None);
         }
-        let finish = move |quota: &Arc<Quota>, page: Page| {
+        let finish = move |peer: &Peer, page: Page| {
             let headers = page.fragments.iter().map(|part| part.fragment.header).collect();
-            lease_page(quota, write(page)).map(|leased| Some((leased, headers)))
+            peer.charge_page(write(page)).map(|leased| Some((leased, headers)))
         };
         let is_recent = index >= self.lengths().settled;
-        let quota = self.quota.clone();
-        let stored = self.read_store(move |log| match quota.expect_room(page_room(&quota, is_recent)) {
+        let peer = self.clone();
+        let stored = self.read_store(move |log| match peer.quota.expect_room(page_room(&peer.quota, is_recent)) {
             Ok(()) => stored_page(log, index, level, max_bytes)
                 .and_then(|page| if linked { link(log, index, page) } else { Ok(page) })
-                .map(|page| finish(&quota, page)),
+                .map(|page| finish(&peer, page)),
             Err(error) => Ok(Err(error)),
         });
         let from_ledger = async {
@@ -218,8 +218,8 @@ impl Peer {
             let Some(page) = self.ledger_for(Cursor::Index(index)).page(index, max_bytes).await? else {
                 return Ok(None);
             };
-            let quota = self.quota.clone();
-            self.blocking_in_turn(move |_| finish(&quota, page)).await
+            let peer = self.clone();
+            self.blocking_in_turn(move |_| finish(&peer, page)).await
         };
         match stored.await {
             Ok(page) => page,

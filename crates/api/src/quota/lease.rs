@@ -7,6 +7,7 @@ use tidewater_rules::Level;
 
 use super::{
     MODEST_BYTES, Quota, Resource,
+    pages::Listing,
     usage::{FIRST_PATIENT, HOARDED, LARGE, PATIENT, WHOLE},
 };
 use crate::buffer::FREE_BYTES;
@@ -17,11 +18,12 @@ pub(crate) struct Lease {
     held: [u64; 4],
     /// How much of that counts as [`Usage::submitted`].
     submitted: [u64; 4],
+    pub(super) pages: Vec<Listing>,
 }
 
 impl Lease {
     pub fn new(quota: &Arc<Quota>) -> Lease {
-        Lease { quota: quota.clone(), held: [0; 4], submitted: [0; 4] }
+        Lease { quota: quota.clone(), held: [0; 4], submitted: [0; 4], pages: Vec::new() }
     }
 
     pub fn quota(&self) -> &Quota {
@@ -74,6 +76,7 @@ impl Lease {
 
     /// Takes over another lease of the same client.
     pub fn absorb(&mut self, mut other: Lease) {
+        self.pages.append(&mut other.pages);
         for (mine, theirs) in [(&mut self.held, &mut other.held), (&mut self.submitted, &mut other.submitted)] {
             mine.iter_mut().zip(std::mem::take(theirs)).for_each(|(held, more)| *held += more);
         }

@@ -4,13 +4,14 @@ use std::{
     collections::HashMap,
     net::{IpAddr, SocketAddr},
     sync::{Arc, Mutex, atomic::AtomicU64},
+    time::Duration,
 };
 
 use tidewater_shares::Source;
 use tokio::sync::Semaphore;
 
 use super::{
-    Quota, Rate, Resource, new_client_number,
+    Quota, Rate, Resource, Unread, new_client_number,
     turns::{Places, SharedReads},
     usage::{HEAVY, PRESSED, Usage},
 };
@@ -25,7 +26,7 @@ pub(super) struct Table {
     sweep_at: usize,
 }
 
-/// The quotas of the clients that are connected or owe time.
+/// The quotas of the clients that are connected, owe time or have lately been slow.
 pub(crate) struct Quotas {
     limits: Limits,
     total: Arc<Usage>,
@@ -51,6 +52,8 @@ impl Quotas {
             reports: Semaphore::new(Semaphore::MAX_PERMITS),
             watchers: AtomicU64::new(0),
             all_watchers: Arc::default(),
+            unread: Arc::new(Mutex::new(Unread::new(Duration::from_millis(limits.stall_ms)))),
+            slow_until: Mutex::default(),
             trusted: true,
             number: new_client_number(),
         });
@@ -109,6 +112,7 @@ impl Quotas {
         if table.by_address.len() >= table.sweep_at {
             let forgettable = |quota: &Arc<Quota>| {
                 Arc::strong_count(quota) == 1
+                    && !quota.is_slow()
                     && [&quota.requests, &quota.refusals, &quota.submitted_bytes, &quota.reads]
                         .into_iter()
                         .all(Rate::is_paid)
@@ -134,6 +138,8 @@ impl Quotas {
             reports: Semaphore::new(LEDGER_CALLS),
             watchers: AtomicU64::new(0),
             all_watchers: self.trusted.all_watchers.clone(),
+            unread: self.trusted.unread.clone(),
+            slow_until: Mutex::default(),
             trusted: false,
             number: new_client_number(),
         };

@@ -3,7 +3,7 @@ use std::net::IpAddr;
 use tidewater_rules::Level;
 
 use super::*;
-use crate::Limits;
+use crate::{Limits, connections::Connection, reads::PAGE_ROOM_BYTES};
 
 #[test]
 fn one_client_cannot_use_up_another_and_leases_come_back() {
@@ -89,9 +89,10 @@ fn has_room_for_a_page_beside(slow_subscribers: u32) -> bool {
     let quotas = Quotas::new(Limits::default());
     let client = |number: u32| quotas.of(std::net::Ipv4Addr::from(0xc612_0000 + number).into());
     // Each holds two pages, as hex.
-    let hold = |quota: Arc<Quota>| quota.lease_page(2 * quota.page_bytes(512 << 10));
+    let hold =
+        |quota: Arc<Quota>| quota.lease_page(2 * quota.page_bytes(512 << 10), &Arc::new(Connection::uncounted()));
     let _held = Vec::from_iter((2..2 + 2 * slow_subscribers).map(|page| hold(client(page / 2))));
-    client(0).expect_room(crate::reads::PAGE_ROOM_BYTES).is_ok()
+    client(0).expect_room(PAGE_ROOM_BYTES).is_ok()
 }
 
 #[test]
@@ -99,11 +100,74 @@ fn hundreds_of_slow_subscribers_leave_room_for_a_page() {
     assert!(has_room_for_a_page_beside(400));
 }
 
-/// Expected to fail. Each holds its pages for as long as its line takes.
+/// Expected to fail. A crowd that has only just come is not known to be slow, and its pages are not overdue.
 #[test]
 #[should_panic = "they hold it all"]
 fn a_thousand_slow_subscribers_leave_room_for_a_page() {
     assert!(has_room_for_a_page_beside(1_000), "they hold it all");
+}
+
+/// A thousand clients that take as many pages of 1 MiB as they get, one each.
+struct Crowd {
+    quotas: Quotas,
+    held: Vec<(Lease, Arc<Connection>)>,
+}
+
+impl Crowd {
+    fn new() -> Crowd {
+        let mut crowd = Crowd { quotas: Quotas::new(Limits::default()), held: Vec::new() };
+        crowd.read(1..=1_000);
+        crowd
+    }
+
+    fn client(&self, number: u32) -> Arc<Quota> {
+        self.quotas.of(std::net::Ipv4Addr::from(0xc612_0000 + number).into())
+    }
+
+    fn read(&mut self, clients: impl Iterator<Item = u32>) {
+        for number in clients {
+            let connection = Arc::new(Connection::uncounted());
+            let page = self.client(number).lease_page(1 << 20, &connection);
+            self.held.extend(page.ok().map(|page| (page, connection)));
+        }
+    }
+
+    fn leaves_room(&self) -> bool {
+        self.client(0).expect_room(PAGE_ROOM_BYTES).is_ok()
+    }
+
+    /// Closes the connections that have been displaced, and counts them.
+    fn make_way(&mut self) -> usize {
+        use futures_util::FutureExt;
+        self.held.extract_if(.., |(_, connection)| connection.displaced().now_or_never().is_some()).count()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_readers_take_turns_and_leave_room_for_a_prompt_one() {
+    let mut crowd = Crowd::new();
+    for round in 1..60 {
+        tokio::time::advance(Duration::from_secs(5)).await;
+        crowd.held.clear();
+        crowd.read(1..=1_000);
+        // By then each has had a page.
+        assert!(round < 59 || crowd.leaves_room());
+        assert!(crowd.held.len() >= 64 && crowd.make_way() == 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overdue_pages_make_way_for_a_prompt_reader_and_not_for_a_slow_one() {
+    let mut crowd = Crowd::new();
+    tokio::time::advance(Duration::from_secs(9)).await;
+    assert_eq!((crowd.leaves_room(), crowd.make_way()), (false, 0));
+    tokio::time::advance(Duration::from_secs(1)).await;
+    crowd.held.remove(0);
+    crowd.read(1..=80);
+    assert_eq!(crowd.make_way(), 0);
+    assert_eq!((crowd.leaves_room(), crowd.leaves_room(), crowd.make_way()), (false, false, 1));
+    crowd.read(1..=80);
+    assert!(crowd.leaves_room());
 }
 
 #[test]
