@@ -16,6 +16,6 @@ published addresses (`doctor-passes-a-gateway-with-wrong-published-addresses`). 
 
 [Later](status-overstates-how-many-gateways-may-stop.md) the gateways took the count over.
 
-**What stays.** A firewall further out that passes the answers to the node's own calls is still missed: only a caller outside can show it.
+A firewall further out that passes the answers to the node's own calls takes [a caller outside](doctor-misses-an-outer-firewall.md).
 
 **Tests.** `only_gateways_that_hear_each_other_are_counted` in `crates/rules`, `the_other_gateways_word_…` in `crates/tidewater/src/operator/doctor/`, and the case `doctor-counts-a-gateway-that-only-its-own-node-hears`.

@@ -49,6 +49,7 @@ mod starvation;
 mod wire;
 mod wiring;
 
+pub use checkup::calling::Caller;
 pub use config::{Config, Role};
 pub use data_folder::{inspect_folder, mark_move};
 pub use descriptors::allow_many_files;

@@ -23,7 +23,7 @@ use crate::{
     answering::AnswerQueue,
     attendance,
     backend::{NodeBackend, ask_inbox, watch_ledger},
-    checkup::hearing,
+    checkup::{calling, hearing},
     claiming::Claiming,
     clock_watch, data_folder,
     incarnation::Incarnations,
@@ -171,6 +171,7 @@ fn start(
             key,
         ));
         tokio::spawn(hearing::tell(core.shared.clone()));
+        tokio::spawn(calling::call_for_others(core.shared.clone(), listen.ip()));
         tokio::spawn(attendance::log_changes(core.shared.clone()));
     }
     let saved = log.lengths().saved;

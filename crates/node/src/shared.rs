@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     blame,
-    checkup::hearing::Hearing,
+    checkup::{calling::Calls, hearing::Hearing},
     connectivity::{Connectivity, Trouble},
     driver::{Command, Driver},
     environment::Clocks,
@@ -44,6 +44,7 @@ pub struct Shared {
     pub metrics: Metrics,
     pub connectivity: Mutex<Connectivity>,
     pub hearing: Hearing,
+    pub calls: Calls,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
     /// The size of the shards that wait in a follower's lane.

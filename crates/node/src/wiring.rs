@@ -101,6 +101,7 @@ impl Unconnected {
             metrics: Metrics::new(),
             connectivity: Default::default(),
             hearing: Default::default(),
+            calls: Default::default(),
             read_delay: Default::default(),
             unread_bytes: Default::default(),
             assembling_since: Default::default(),

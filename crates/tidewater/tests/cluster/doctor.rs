@@ -1,6 +1,16 @@
 //! `tidewater doctor`.
 
-use std::{fs, net::UdpSocket, path::Path, process::Command};
+use std::{
+    collections::HashMap,
+    fs,
+    net::{IpAddr, SocketAddr, UdpSocket},
+    path::Path,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -112,6 +122,43 @@ async fn the_doctor_judges_a_stopped_nodes_folder_and_port_and_changes_nothing()
         });
         diagnosed(&second, &["process"], "process", sign).await;
     }
+}
+
+/// Passes UDP from `public` to `private` for the callers that it `admits`, and the answers back.
+async fn forward(public: SocketAddr, private: SocketAddr, admits: impl Fn(IpAddr) -> bool) {
+    use tokio::net::UdpSocket;
+    let (outer, mut flows, mut buffer) = (Arc::new(UdpSocket::bind(public).await.unwrap()), HashMap::new(), [0; 2048]);
+    while let Ok((length, caller)) = outer.recv_from(&mut buffer).await {
+        if !flows.contains_key(&caller) && admits(caller.ip()) {
+            let (inner, outer) = (Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap()), outer.clone());
+            flows.insert(caller, inner.clone());
+            tokio::spawn(async move {
+                while let Ok(length) = inner.recv(&mut buffer).await {
+                    _ = outer.send_to(&buffer[..length], caller).await;
+                }
+            });
+        }
+        if let Some(inner) = flows.get(&caller) {
+            _ = inner.send_to(&buffer[..length], private).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_doctor_tells_an_outer_firewall_from_a_nat_that_turns_no_call_back() {
+    let mut bench = Bench::planned(8, 0, |_| {});
+    let file = bench.node("gateway-0").config.clone();
+    let (mut config, inside) = (Config::load(&file).unwrap(), IpAddr::from([127, 0, 0, 2]));
+    let (public, is_firewall) = (config.network.listen, Arc::new(AtomicBool::new(false)));
+    config.network.listen.set_ip(inside);
+    fs::write(&file, config.to_toml().unwrap()).unwrap();
+    let is_shut = is_firewall.clone();
+    tokio::spawn(forward(public, config.network.listen, move |caller| (caller == inside) == is_shut.load(Relaxed)));
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    ready(&bench.node("gateway-0").api).await;
+    diagnosed(&file, &[], "inbound", "6 of 6 other gateways reach it").await;
+    is_firewall.store(true, Relaxed);
+    diagnosed(&file, &["inbound"], "inbound", "0 of 6 other gateways reach it").await;
 }
 
 #[tokio::test]

@@ -1,38 +1,39 @@
 //! Whether this machine reaches the other nodes, and whether they and users can reach the node.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use futures_util::future::join_all;
-use tidewater_client::{Rpc, keys, wire::Status};
-use tidewater_names::Names;
-use tidewater_net::{Network, UdpSocket};
-use tidewater_node::Role;
+use rand::seq::IteratorRandom;
+use tidewater_client::{Error, Rpc, keys, wire::Status};
+use tidewater_node::{Caller, Role};
 use tidewater_rules::Member;
-use tokio::time::{sleep, timeout};
 
 use super::{Check, Finding, Ledger, Patient, Process, chain, finding::listed};
 
 /// A handshake is tried several times in this time.
 const PATIENCE: Duration = Duration::from_secs(5);
-const POLL: Duration = Duration::from_millis(20);
+/// How many other gateways are asked to call the node.
+const HELPERS: usize = 8;
 
-/// The names of those that complete no handshake. It calls under a throwaway key, so the node's own sessions are not disturbed.
+fn caller(patient: &Patient) -> io::Result<Caller> {
+    Caller::open(&keys::generate(), patient.genesis.chain(), patient.config.network.listen.ip())
+}
+
+/// The names of those that complete no handshake.
 async fn unreachable<'a>(patient: &Patient, gateways: &[&'a Member]) -> io::Result<Vec<&'a str>> {
-    let config = tidewater_net::Config::new(&keys::generate(), patient.genesis.chain());
-    let socket = UdpSocket::bind((patient.config.network.listen.ip(), 0).into())?;
-    let (network, names) = (Network::start(config, Arc::new(socket), |_| {})?, Names::default());
-    let call = async |gateway: &&'a Member| {
-        let shake_hands = async {
-            network.set_addresses(gateway.key, &names.resolve(&gateway.address).await?);
-            network.set_priority(gateway.key, true);
-            while !network.link_stats(&gateway.key).is_some_and(|link| link.up) {
-                sleep(POLL).await;
-            }
-            io::Result::Ok(())
-        };
-        (!matches!(timeout(PATIENCE, shake_hands).await, Ok(Ok(())))).then_some(&*gateway.name)
-    };
+    let caller = caller(patient)?;
+    let call = async |gateway: &&'a Member| (!caller.reaches(gateway, PATIENCE).await).then_some(&*gateway.name);
     Ok(join_all(gateways.iter().map(call)).await.into_iter().flatten().collect())
+}
+
+/// Some gateways, by name, with whether each has reached the node as a new caller. Those of its own zone may be behind its firewall.
+async fn calls_from_outside<'a>(patient: &Patient, ledger: &'a Ledger, own: &Member) -> Vec<(&'a str, bool)> {
+    let Ok(caller) = caller(patient) else { return Vec::new() };
+    let is_one_zone = ledger.gateways().iter().all(|other| other.zone == own.zone);
+    let others =
+        ledger.gateways().iter().filter(|other| other.key != own.key && (is_one_zone || other.zone != own.zone));
+    let ask = async |helper: &'a Member| Some((&*helper.name, caller.ask_to_call(helper, own.key, PATIENCE).await?));
+    join_all(others.sample(&mut rand::rng(), HELPERS).into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 pub async fn outbound(patient: &Patient, process: &Process, ledger: &Ledger) -> Finding {
@@ -85,9 +86,12 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                 let seen = views.iter().flat_map(|status| &status.peers).filter(|peer| peer.id == id);
                 seen.map(|peer| !peer.is_silent()).max()
             };
-            let (answers, is_heard, mut findings) = tokio::join!(answers, others, join_all(member.map(public_api)));
-            findings.push(judge_inbound(address, step, answers, is_heard));
-            findings
+            let outside = async { join_all(member.map(|own| calls_from_outside(patient, ledger, own))).await.concat() };
+            let api = join_all(member.map(async |own| (own, async { Rpc::new(&own.api)?.status().await }.await)));
+            let (answers, is_heard, outside, api) = tokio::join!(answers, others, outside, api);
+            let is_hidden = !answers && outside.iter().any(|(_, has_reached)| *has_reached);
+            let api = api.into_iter().map(|(own, status)| judge_api(own, status, is_hidden));
+            api.chain([judge_inbound(address, step, answers, is_heard, &outside)]).collect()
         }
         // To listen in its place would keep it from starting.
         Process::Stopped => untried("the node is not running"),
@@ -95,14 +99,36 @@ pub async fn inbound(patient: &Patient, process: &Process, ledger: &Ledger) -> V
     }
 }
 
-/// A call from this machine passes no firewall further out. So it also counts whether any other gateway hears the node, if one has said.
+/// Calls from `outside` decide. Without any, it goes by whether the node `answers` this machine, and whether another gateway hears it.
 /// That they do excuses nothing, since they also hear a node with a wrong address once it has called them.
-fn judge_inbound(address: &str, step: String, answers: bool, is_heard: Option<bool>) -> Finding {
+fn judge_inbound(
+    address: &str,
+    step: String,
+    answers: bool,
+    is_heard: Option<bool>,
+    outside: &[(&str, bool)],
+) -> Finding {
+    let failed = Vec::from_iter(outside.iter().filter(|(_, has_reached)| !has_reached).map(|(name, _)| name));
+    let reached = outside.len() - failed.len();
+    if !outside.is_empty() {
+        let found = format!("{reached} of {} other gateways reach it as new callers at {address}", outside.len());
+        return match failed.len() {
+            0 => Check::Inbound.ok(found),
+            // The fault may be theirs.
+            few if few <= reached => Check::Inbound.note(format!("{found}; not {}", listed(&failed))).then(step),
+            _ => Check::Inbound.wrong(format!("{found}; it answers no call from {}", listed(&failed)), step),
+        };
+    }
     match (answers, is_heard) {
         (true, Some(false)) => Check::Inbound
             .wrong(format!("it answers this machine at {address}, but no gateway that was asked hears it"), step),
-        (true, _) => Check::Inbound.ok(format!("it answers a new caller at {address}, from this machine")),
-        (false, _) => Check::Inbound.wrong(format!("it answers no call from here to {address}"), step),
+        (true, _) => Check::Inbound
+            .note(format!("it answers this machine at {address}; whether it answers callers from outside is unknown"))
+            .then("The doctor of a node elsewhere shows that."),
+        (false, _) => Check::Inbound.wrong(
+            format!("it answers no call from here to {address}, and none was made from outside"),
+            format!("{step} If the doctor of a node elsewhere reaches it, your NAT only turns no call back."),
+        ),
     }
 }
 
@@ -123,11 +149,17 @@ pub async fn sign_of_life(patient: &Patient, ledger: &Ledger) -> Option<String> 
     Some(format!("{} hears it", witness.name))
 }
 
-async fn public_api(Member { api, key, .. }: &Member) -> Finding {
+/// The node `is_hidden` from its own machine if it answers only callers from outside.
+fn judge_api(Member { api, key, .. }: &Member, status: Result<Status, Error>, is_hidden: bool) -> Finding {
     let step = "Check api.listen, the firewall and any proxy. If the URL is wrong, run `tidewater gateway update`.";
-    match async { Rpc::new(api)?.status().await }.await {
+    match status {
         Ok(status) if status.key == *key => Check::Api.ok(format!("it answers at {api}")),
         Ok(status) => Check::Api.wrong(format!("{} answers at {api} in its place", status.name), step),
+        Err(Error::Unreachable { .. } | Error::NoAnswer { .. }) if is_hidden => Check::Api
+            .note(format!(
+                "whether it answers at {api} is unknown, since this machine cannot call its own public address"
+            ))
+            .then(format!("Run `tidewater status --node {api}` elsewhere.")),
         Err(error) => Check::Api.wrong(error.to_string(), step),
     }
 }
@@ -137,24 +169,32 @@ mod tests {
     use super::{super::Verdict, *};
 
     fn verdict(answers: bool, is_heard: bool) -> Verdict {
-        judge_inbound("", String::new(), answers, Some(is_heard)).verdict
+        judge_inbound("", String::new(), answers, Some(is_heard), &[]).verdict
+    }
+
+    fn called(answers: bool, outside: [bool; 3]) -> Verdict {
+        judge_inbound("", String::new(), answers, Some(true), &outside.map(|has_reached| ("", has_reached))).verdict
     }
 
     #[test]
     fn the_other_gateways_word_shows_an_outer_firewall() {
-        assert_eq!([verdict(true, true), verdict(true, false)], [Verdict::Ok, Verdict::Wrong]);
+        assert_eq!([verdict(true, true), verdict(true, false)], [Verdict::Note, Verdict::Wrong]);
     }
 
-    /// A NAT that turns no call back looks the same, and so gets a false fault.
     #[test]
     fn a_wrong_address_is_a_fault_though_the_gateways_hear_the_node() {
-        assert_eq!(verdict(false, true), Verdict::Wrong);
+        assert_eq!([verdict(false, true), called(false, [false; 3])], [Verdict::Wrong; 2]);
     }
 
-    /// Expected to fail. The node's own calls open such a firewall to the gateways, and a call from its machine does not pass it.
     #[test]
-    #[should_panic = "it is missed"]
     fn an_outer_firewall_that_stops_only_new_callers_is_found() {
         assert_ne!(verdict(true, true), Verdict::Ok, "it is missed");
+        assert_eq!(called(true, [false; 3]), Verdict::Wrong);
+    }
+
+    #[test]
+    fn one_gateways_word_neither_hides_a_fault_nor_makes_one() {
+        let verdicts = [[true; 3], [true, true, false], [true, false, false]].map(|outside| called(false, outside));
+        assert_eq!(verdicts, [Verdict::Ok, Verdict::Note, Verdict::Wrong]);
     }
 }
