@@ -76,6 +76,12 @@ impl Justice {
     pub fn proved(&mut self, host: usize, offender: GatewayId, at: u64) {
         self.proofs.entry((host, offender)).or_insert(at);
     }
+
+    /// Whether any host had a proof against a gateway before that time, though it has not equivocated.
+    pub fn was_proved_before(&self, gateway: GatewayId, time: u64) -> bool {
+        !self.conflicts.contains_key(&gateway)
+            && self.proofs.iter().any(|((_, offender), at)| *offender == gateway && *at < time)
+    }
 }
 
 impl World<'_> {

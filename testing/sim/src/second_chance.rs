@@ -120,10 +120,12 @@ impl World<'_> {
         BTreeSet::from_iter(ids.filter(|id| chance.slots.contains(&id.position.slot)).filter_map(tick_of)).len()
     }
 
-    /// Whether its leader equivocated and did not get to close it. Such a slot counts only for as long as it ran.
+    /// Whether its leader equivocated or was convicted, and did not get to close it. Such a slot counts only for as long as it ran.
     fn was_cut_short(&self, slot: Slot) -> bool {
         let next = self.opening_after(slot).and_then(|fragment| fragment.opening());
-        self.oracle.obstacles.equivocated.contains(&slot)
+        let ended_at = self.opening_after(slot).map_or(self.time, |next| self.witnessed_at(&next.id()));
+        let is_convicted = |duty: &Duty| self.justice.was_proved_before(duty.leader, ended_at);
+        (self.oracle.obstacles.equivocated.contains(&slot) || self.ledger.schedule.duty(slot).is_ok_and(is_convicted))
             && next.is_none_or(|opening| matches!(opening.basis, Basis::Takeover { .. }))
     }
 
@@ -233,6 +235,22 @@ mod tests {
     fn a_slot_that_its_leaders_lie_cuts_short_is_no_whole_slot() {
         let plan = Plan::of(1_100_001_953, crate::Mix::Liars);
         assert_eq!(crate::run(&plan, false).violations, Vec::<String>::new());
+    }
+
+    #[test]
+    fn a_slot_that_its_leaders_conviction_cuts_short_is_no_whole_slot() {
+        for (is_taken_over, proved_at_ms, is_whole) in [(true, 5_500, false), (true, 9_000, true), (false, 5_500, true)]
+        {
+            let lie = Action::Lie(super::Lie::Equivocate);
+            let plan = if is_taken_over { plan(0).with(5_500, Leader, lie, None) } else { plan(0) };
+            let mut world = played(&plan);
+            // The lie only serves to end the slot with no fault.
+            (world.oracle.obstacles.equivocated, world.justice) = Default::default();
+            let leader = world.ledger.schedule.duty(Slot(2)).unwrap().leader;
+            world.justice.proved(0, leader, 1_000 * proved_at_ms);
+            assert_eq!(world.had_a_whole_slot(&chance(0, 2..3)), is_whole, "{is_taken_over} {proved_at_ms}");
+            assert!(world.had(&chance(0, 2..3)), "the time in which it ran still counts");
+        }
     }
 
     #[test]
