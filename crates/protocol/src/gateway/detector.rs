@@ -103,8 +103,6 @@ pub(super) struct Detector {
     /// How long signs of life can be held up: by one large message on a narrow line, or by a handoff on very long links.
     crossing: Span,
     backoff: u32,
-    /// The attempts since the log last moved to a new slot.
-    attempts: u32,
     /// It has sealed for a takeover since the last clean handoff.
     has_attempted: bool,
     is_struggling: bool,
@@ -237,9 +235,8 @@ impl Detector {
             let opens_chain = self.running == Slot(0) && self.attempt.is_none();
             let last_was_heard = self.attempt.is_none_or(|last| self.successor.slot >= last.slot);
             self.is_struggling |= std::mem::replace(&mut self.has_attempted, !opens_chain) && last_was_heard;
-            self.attempts = if self.attempt.is_some() { self.attempts + 1 } else { 0 };
             self.attempt = Some(Attempt { slot, since: ctx.now });
-            self.backoff = (self.backoff + u32::from(self.attempts.is_multiple_of(3))).min(MAX_BACKOFF);
+            self.backoff = (self.backoff + 1).min(MAX_BACKOFF);
         }
     }
 

@@ -112,10 +112,7 @@ impl Succession<'_> {
             (false, true) => MAX_EARLY_SLOTS,
             (false, false) => CLEAN_EARLY_SLOTS,
         };
-        let is_barred = |slot: &Slot| ctx.leader(*slot).is_some_and(|id| self.base.accuser.is_convicted(id));
-        let from = self.due + self.head_start_slots;
-        let barred = (from + 1).through(from + early).filter(is_barred).count() as u64;
-        from + early + if self.is_dead { barred } else { 0 }
+        self.due + self.head_start_slots + early
     }
 
     /// No leader gets past a slot with too few witnesses, or with a saved fragment that nobody holds. Trying each in turn
