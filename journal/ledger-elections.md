@@ -43,4 +43,4 @@ Only the last was built in full.
 
 - A dead leader is noticed twelve round trips later: after about 3.5 s on links of 150 ms there and back. A replica that is cut off says that it is ready for as long.
 - A leader that has lost its majority, but is still heard, falls silent after 1.5 s in place of 0.9.
-- The library still refuses entries unless a majority has answered within the lease. So no block is sealed once the round trip to a majority is over about 1.4 s.
+- The library still refuses entries unless a majority has answered within the lease. That stopped all blocks at a round trip of 1.4 s, until [the two leases were parted](bugs/no-block-on-links-of-seconds.md).

@@ -61,4 +61,15 @@ The case is `settlement-stops-when-one-of-five-restarts-beside-a-dead-one`.
 **A second reader,** a model, upheld the bound for a crash within 30 s, with one more step. Gateways could keep a note that the dead replica is behind, but the ledger must also work with no gateway in reach.
 
 It refuted the bound for both survivors restarting together after a vote-out, on paper. Let each write on its disk that its binding is committed, and let starting replicas go on if a majority's disks say so with no later release.
-At most a minority's disks are old, so one of those is current, and it was in every quorum. An empty disk would wait as today. Two old backups that are restored while the third is silent would fork, where today they wait. This is left to try.
+At most a minority's disks are old, so one of those is current, and it was in every quorum. An empty disk would wait as today. Two old backups that are restored while the third is silent would fork, where today they wait.
+
+## Restarting together
+
+`f3a2cbda` builds that rule. The note is the file `bound`. It holds its own inode, birth time and reserve, as a gateway's mark does, so two restored backups still wait, and the test that demands that is unchanged.
+That evidence only adds waits: safety for a minority of old disks rests on the count alone.
+
+**Cost.** Volume snapshots of all of a bare majority, restored while the rest are silent, can fork the ledger where it used to wait. That is a rollback of a majority.
+
+**What is left.** If one is stopped in order and the other then stops too, only the second is bound, and its disk alone could be the old one. They wait. So does a crash within the 30 s, for which the bound above stands.
+
+**Test.** `a_bare_majority_can_restart_together_unless_one_of_its_disks_is_a_snapshot`, with three and five replicas. It then rolls a minority back with their notes intact, and demands the wait.
