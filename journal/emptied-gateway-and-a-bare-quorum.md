@@ -1,10 +1,10 @@
-# No rule lets an emptied gateway complete a bare quorum
+# An emptied gateway cannot complete a bare quorum that runs without the ledger
 
 [Its wait](emptied-gateway-waits.md) stops two runs that 0.4.0 bore. A model looked for a way to end the wait and keep what it protects. This is an argument: nothing was built, and no second reader has checked it.
 
 ## A bare quorum
 
-Take 16 gateways: G, three that may lie (L), and two groups of six honest ones (A and B). One of L leads slot u. Two promises are given: a bare quorum goes on, also while the ledger is down, and a leader with two liars loses nothing.
+Take eight gateways: G, three that may lie (L), and two groups of two honest ones (A and B). One of L leads slot u. Two promises are given: a bare quorum goes on, also while the ledger is down, and a leader with two liars loses nothing.
 
 | | First | Then |
 | --- | --- | --- |
@@ -19,6 +19,9 @@ G, B and the ledger see the same in both, for as long as A stays away. If they p
 | G arms only s + 1, which names no gap | The same old vote has ruled that slot out. |
 | G sits out the published schedule | Those slots need a quorum to speak for them, which is what is missing. |
 | A bare quorum notes its slots on the ledger before it votes | That would work, by giving up the first promise. Two of eight down and a ledger outage would stop the chain, with every disk sound. |
+
+From version 6, a bare quorum of 14, or of 16 and more, has given that promise up already: it [needs the ledger](../docs/internals/safety.md#wide-quorums) to save. So a fix is left to try there.
+The ledger's list does not suffice as it is, since a slot is listed only after the votes. G could contradict a vote that was never listed, and be slashed. Such a quorum would have to list its wishes first, at one more trip to the ledger for each slot.
 
 ## The second of two new disks
 

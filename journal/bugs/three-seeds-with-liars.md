@@ -19,4 +19,5 @@ A transaction lost its place in slot 1. The only slot to open before it expired 
 We first took this for lying successors that each use up an attempt. The trace shows that seven of eight gateways were convicted. The eighth forked in slots 9, 17 and 25, and its next slot, 33, could start only 32 s before its time.
 
 The promises name that wait, but also say that saving resumes within 10 s of a fault's end. To end it sooner, either a convicted gateway must lead, with no stake behind its promises, or a slot must start over 32 s early, which breaks the bound on the time in headers.
-Neither was built. The seed passes now, but only because new messages change its draws. `saving_resumes_within_ten_seconds_when_only_one_leader_is_not_convicted` shows the wait with no draw, and is expected to fail.
+The second was tried in `96998b1d`, which did not count convicted leaders' slots toward that limit. The chain then ran up to 20 slots ahead of the clock, and two tests failed on that, so it was taken back.
+No limit would do: a lone leader has a slot every 16 s, and each of its lies or restarts uses one up. The seed still fails. `saving_resumes_within_ten_seconds_when_only_one_leader_is_not_convicted` shows the wait with no draw, and is expected to fail.

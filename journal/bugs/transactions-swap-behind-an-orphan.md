@@ -10,4 +10,6 @@
 
 **Cost.** All that waits at that gateway is forwarded again when a forwarded predecessor expires.
 
+`sim --mix crashes --seed 4400000074` showed the same bug. It fails on `da23b00f`, and passes there with this one condition changed. The two traces agree until the takeover that ordered the transactions.
+
 **Tests.** `what_moves_in_the_queue_for_an_orphan_goes_in_a_new_stream`, and the case `plain-transactions-swap-behind-an-orphan-at-a-handoff`.
