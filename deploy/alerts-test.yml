@@ -235,6 +235,6 @@ tests:
         alertname: TidewaterQuorumAtRisk
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: "a hears barely a quorum of gateways that can vote, or less." }
+            exp_annotations: { summary: "a finds that the chain can spare one gateway at most." }
           - exp_labels: { severity: critical, instance: b }
-            exp_annotations: { summary: "b hears barely a quorum of gateways that can vote, or less." }
+            exp_annotations: { summary: "b finds that the chain can spare one gateway at most." }
