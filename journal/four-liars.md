@@ -56,6 +56,8 @@ A leader that has its slot listed and vanishes gains nothing. A quorum has armed
 On one busy machine, 64 gateways saved on with a zone and the whole ledger down, and with 25 gateways down and the ledger up. No wait was over 0.5 s. With both out they stopped, and resumed 3 s after the replicas were started.
 That is the case `saving-goes-on-without-two-thirds-or-without-the-ledger`.
 
+In `simulate`, with 64 gateways in four cities, the extra votes did not show in a takeover. A dead leader cost 96 to 126 ms on three seeds, against 113 to 125 before. The two seeds in which a lost zone forced one gave 120 and 164 ms, against 120 and 183.
+
 While fewer than two thirds are up, these follow from the rule, and have not been measured:
 
 - A leader that cannot reach the ledger loses its turn, and such a witness signs nothing. A slow ledger slows each takeover, which may then use up several slots.
