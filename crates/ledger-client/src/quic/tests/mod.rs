@@ -103,6 +103,18 @@ grid! {
     the_peak_passes_heavy_loss_and_100_ms_of_jitter: 100, 0.2;
 }
 
+/// Expected to fail. For ten seconds the longer path looks like a queue, and the window is halved again and again.
+#[tokio::test(start_paused = true)]
+#[should_panic = "over a block late"]
+async fn the_peak_passes_a_short_path_that_turns_long_and_lossy_at_once() {
+    let rig = Rig::new(Conditions { delay_ms: 1, ..Conditions::default() }, seed()).await;
+    rig.call(0).await.unwrap();
+    let conditions = Conditions { delay_ms: 75, jitter_ms: 100, reorders: true, loss: 0.2, bottleneck: None };
+    [&rig.end.outgoing, &rig.end.incoming].into_iter().for_each(|way| way.lock().conditions = conditions);
+    let late = rig.send_peak(38).await.unwrap();
+    assert!(late < BLOCK_TIME, "it is over a block late: {late:?}");
+}
+
 /// Each one that is given up costs its connection, and sends the caller round the leader for half a minute.
 #[tokio::test(start_paused = true)]
 async fn small_calls_are_not_given_up_while_their_packets_are_repaired() {
