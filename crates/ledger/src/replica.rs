@@ -589,7 +589,6 @@ impl Shared {
                 raft.runtime_config().heartbeat(is_fit && silence.allows_heartbeats());
                 let is_alone = self.peers.others().next().is_none();
                 let stands = is_fit && metrics.state != ServerState::Leader && (is_alone || silence.is_too_long());
-                let stands = stands && self.bound().is_none_or(|it| it.len() != 3 || it.contains(&(self.me as u64)));
                 stands_at = stands.then(|| stands_at.unwrap_or(now + silence.pause()));
                 if stands_at.take_if(|at| is_alone || *at <= now).is_some() {
                     timeout(WATCH_EVERY, self.end_lease(&raft)).await.ok();

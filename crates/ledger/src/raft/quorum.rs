@@ -47,8 +47,7 @@ impl Needed {
 
     fn membership(&self, replicas: u64) -> Membership {
         let each = |places: &Places| Vec::from_iter(places.iter().map(|place| Places::from([*place])));
-        let bound = if self.bound.len() == 3 { vec![self.bound.clone()] } else { each(&self.bound) };
-        let sets = [each(&self.released), vec![(0..replicas).collect()], bound];
+        let sets = [each(&self.released), vec![(0..replicas).collect()], each(&self.bound)];
         Membership::new_with_defaults(sets.concat(), 0..replicas)
     }
 

@@ -198,10 +198,7 @@ impl Shared {
             }
         }
         let is_bound = bound_disks(self.me, &self.standing(), &standings) >= self.base.genesis().ledger_majority();
-        // Of five, a quorum has two of the three. Two disks may be old, so only two running ones are sure to know all.
-        let may_trust = self.base.genesis().ledger.len() < 5
-            || standings.iter().filter(|(_, it)| it.is_in_every_quorum).count() >= 2;
-        if silent.is_empty() || may_trust && (is_bound || is_vouched_for(self.me, &standings)) {
+        if silent.is_empty() || is_bound || is_vouched_for(self.me, &standings) {
             return Ok(standings);
         }
         self.wait_to_rejoin(format!(

@@ -364,15 +364,3 @@ async fn a_start_that_waits_for_its_own_disk_does_not_blame_a_replica_that_has_a
     told.unwrap();
     cluster.all_ready().await;
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn one_of_five_that_was_voted_out_stands_in_for_one_that_has_crashed() {
-    let mut cluster = Cluster::running(5).await;
-    let [leader, crashed, _, back, dead] = cluster.by_rank().await[..] else { unreachable!() };
-    [back, dead].into_iter().for_each(|n| cluster.cut(n, true));
-    until(|| cluster.status(leader).voted_out.len() == 2).await;
-    cluster.stop(crashed).await;
-    cluster.cut(back, false);
-    cluster.settle().await;
-    cluster.check().await;
-}
