@@ -30,7 +30,7 @@ const QUEUE: Duration = Duration::from_millis(10);
 /// A round takes this many acknowledgements at least, so that it shows the range of a path's jitter.
 const ROUND_ACKS: u32 = 8;
 /// No more than this passes for jitter, since on a slow line even the first round meets a queue.
-const MOST_JITTER: Duration = Duration::from_millis(500);
+const MOST_JITTER: Duration = Duration::from_millis(250);
 /// The shortest trip is that of the last two such spans.
 const BASE_SPAN: Duration = Duration::from_secs(5);
 /// Loss is judged over this much, which measures it to about 4 points in bursts of four.
@@ -232,7 +232,6 @@ impl Window {
     }
 
     fn judge(&mut self, now: Instant, loss: f64, round_window: u64) {
-        let earlier = self.trial.map(|(_, full_at)| full_at);
         if let Some((before, full_at)) = self.trial.take()
             && 1.0 - loss < HELPED * (1.0 - before)
             && loss <= MOST_OWN_LOSS
@@ -243,7 +242,7 @@ impl Window {
             return;
         }
         if loss > self.excess() {
-            self.trial = Some((loss, earlier.unwrap_or(std::mem::replace(&mut self.full_at, self.bytes))));
+            self.trial = Some((loss, std::mem::replace(&mut self.full_at, self.bytes)));
             // It may have grown by more than the cut since.
             self.bytes = self.bytes.min(self.sample_bytes.midpoint(round_window));
             self.cut(now, ((1.0 - loss) / (1.0 - self.own_loss)).clamp(0.5, LOSS_CUT));
@@ -267,7 +266,7 @@ impl Controller for Window {
         if let Some((sent, bytes)) = self.reading.take() {
             self.acknowledge(now, sent, bytes, in_flight, !app_limited);
         }
-        let windows = 2.0 + REPAIR_TRIPS_PER_LOSS * 0.2;
+        let windows = 2.0 + REPAIR_TRIPS_PER_LOSS * self.own_loss;
         self.flow.needed_bytes.store((2 * MOST_WINDOW).min((self.bytes as f64 * windows) as u64), Relaxed);
         self.flow.acks.fetch_add(1, Relaxed);
         self.flow.is_unacknowledged.store(in_flight > 0, Relaxed);

@@ -154,7 +154,7 @@ impl Poster<'_> {
     fn rest(&mut self) {
         (self.staged, self.checkpoints) = Default::default();
         self.sent.retain(|sent| sent.arrived.is_none());
-        self.give_up(|budget, sent, _| sent.began.elapsed() > budget.target() + budget.repair_time);
+        self.give_up(|budget, sent, _| sent.began.elapsed() > budget.target());
     }
 
     /// Ends the pieces with which too much is on its way. The oldest goes on, or a slow line would never see one through.
