@@ -30,7 +30,24 @@ The program was `46b6d155`, by mistake without the waits for a vote's sync. Thos
 | 75 to 175 ms | 16 s | **48 s** |
 
 **Still open.** The last point fell behind at first, and had caught up after a minute. On a draft, 150 to 250 ms with that loss did the same (40 s), and 370 to 470 ms was still 25 to 48 s behind when its run ended.
-The likely cause, not traced, is that the congestion window takes a path that gets longer for a queue, and grows back slowly under loss. No test or case shows it.
+A trace of a real run showed four causes, all in a connection's first seconds on the new path:
+
+1. The shortest trip is up to 10 s old, so the new delay passes for a queue, and the window is halved repeatedly.
+2. A noisy first trial of the loss leads to a second, after which the window grows slowly where it should double.
+3. Until the loss is known to be the path's own, the send buffer keeps the window half empty.
+4. A poster ends pieces that have taken about 5 s. A successor, whose window is as small, begins them anew. One was begun four times.
+
+`b603ec66` eased all four. The figures are the longest waits in `settlement-falls-behind-when-links-turn-far-and-lossy`, whose limit is 35 s, from builds with switches.
+
+| Variant | Seconds |
+| --- | --- |
+| None | 27, 28, 30, 34, 34, 34, 35, 36 |
+| No cut for that delay, which was the first guess | 27, 33, 41 |
+| All four | 23, 27, 32 |
+| None, and all four, with five runs at once on four cores | 60 to 63, and 62 to 66 |
+
+It was reverted. The gain is small for so few runs, a stranger could have 2.5 times as much held for it, and slow lines were not tested.
+`the_peak_passes_a_short_path_that_turns_long_and_lossy_at_once` shows the first cause, and is expected to fail.
 
 **A failed attempt.** A lease of 2 s alone ended the leader's complaints, and a promise still waited 40 s of the run's 50.
 

@@ -22,6 +22,10 @@ These ways to tell the runs apart were worked through on paper. None was built.
 | Let C back in by the votes of A and C | That is the second run. |
 
 **A second reader,** a model, upheld that for three replicas and refuted it for five, on paper. With D and E voted out, let a quorum be a majority of all five and two of A, B and C, and let only those three stand.
-A restart of A then asks both B and C, of which every quorum has one. If B dies, A, C and D go on. Two of the three could no longer restart together, and a candidate must be able to copy a longer log from D. This is left to try.
+A restart of A then asks both B and C, of which every quorum has one. If B dies, A, C and D go on. Two of the three could no longer restart together, and a candidate must be able to copy a longer log from D.
+
+**A trial,** `de82f10d`, built that quorum and its rule for restarts, without the copying of a longer log. `a_bare_majority_can_restart_together_…` then failed for five: after a power cut, A, B and C waited for D and E.
+The trial's own test of standing in failed too, apparently because the step that lets D back in still needed B. That could be mended, but the first failure cannot.
+If A, C and D may commit without B, then old disks of A and C, a minority, look the same as a power cut. So five replicas have one ability or the other. The restart was kept, since a crashed B usually comes back by itself. The trial was reverted.
 
 **Test.** `a_replica_that_was_voted_out_stands_in_for_one_that_has_crashed` is expected to fail.
