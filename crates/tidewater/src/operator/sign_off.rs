@@ -1,6 +1,11 @@
 //! `tidewater sign-off`: shows who is missing and what may be lost, and gives the ledger this operator's order.
 
-use std::io::{IsTerminal, Write, stderr, stdin};
+mod order;
+
+use std::{
+    io::{IsTerminal, Write, stderr, stdin},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{
@@ -9,8 +14,9 @@ use tidewater_client::{
 };
 use tidewater_inbox::{Rejection, Request, StallRequest};
 use tidewater_ledger_client::{Client as Ledger, Error};
-use tidewater_rules::{Board, Missing, Position, Slot};
+use tidewater_rules::{Board, Missing, Position, SecretKey, Slot};
 
+use self::order::{Desk, Glance, is_past};
 use super::NodeArgs;
 
 #[derive(clap::Args)]
@@ -47,9 +53,12 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
         }
         return Ok(());
     }
-    let read_board = async || ledger.board().await.context("a sign-off needs the ledger, so nothing was ordered");
-    let mut board = read_board().await?;
-    if let Some(through) = give_up.filter(|_| !is_past(&board, slot)) {
+    if let Some(through) = give_up {
+        let board = ledger.board().await.context("a sign-off needs the ledger, so nothing was given up")?;
+        if is_past(&board, slot) {
+            println!("{}", progress(&board, slot));
+            return Ok(());
+        }
         let missing = board.missing.as_ref().filter(|_| board.ordered >= Some(slot));
         let missing =
             missing.with_context(|| format!("no sign-off of slot {slot} lacks anything, so nothing was given up"))?;
@@ -64,24 +73,44 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
             ask("Lose that for good?")?;
         }
         let order = StallRequest::give_up(&chain, &key, through, board.round);
-        board = submit(&ledger, order, slot).await?;
-    } else if !is_past(&board, slot) {
-        // Once a quorum has ordered, the others may find their gateways no longer waiting.
-        let is_wanted = status.waiting_for.is_some() || board.ordered >= Some(slot) || slot < status.slot;
-        ensure!(is_wanted, "{} is not waiting, so nothing was ordered", status.name);
-        if stdin().is_terminal() {
-            ask(&format!("Sign off slot {slot}?"))?;
-            let now = rpc.status().await?;
-            ensure!(
-                now.waiting_for.is_some() || now.slot == status.slot,
-                "the chain has gone on, so nothing was ordered"
-            );
-        }
-        let order = StallRequest::sign_off(&chain, &key, slot, board.round);
-        board = submit(&ledger, order, slot).await?;
+        println!("{}", progress(&submit(&ledger, order, slot).await?, slot));
+        return Ok(());
     }
-    println!("{}", progress(&board, slot));
+    if stdin().is_terminal() {
+        ask(&format!("Sign off slot {slot}?"))?;
+    }
+    order::give(&Operator { rpc, ledger: &ledger, key }, slot).await?;
+    match ledger.board().await {
+        Ok(board) => println!("{}", progress(&board, slot)),
+        Err(error) => println!("The ledger has the order, and cannot say now how many others it has: {error}"),
+    }
     Ok(())
+}
+
+struct Operator<'a> {
+    rpc: Rpc,
+    ledger: &'a Ledger,
+    key: SecretKey,
+}
+
+impl Desk for Operator<'_> {
+    async fn glance(&self) -> Result<Glance> {
+        let Status { name, slot, idle_ms, waiting_for, .. } = self.rpc.status().await?;
+        Ok(Glance { name, slot, idle_ms, is_waiting: waiting_for.is_some() })
+    }
+
+    async fn pause(&self) {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+
+    async fn board(&self) -> Result<Board, Error> {
+        self.ledger.board().await
+    }
+
+    async fn submit(&self, slot: Slot, round: u64) -> Result<(), Error> {
+        let order = StallRequest::sign_off(&self.ledger.genesis().chain(), &self.key, slot, round);
+        self.ledger.submit(&Request::Stall(order)).await.map(drop)
+    }
 }
 
 /// Gives the board as it is afterwards.
@@ -111,10 +140,6 @@ fn choice(board: &Board, missing: &Missing) -> String {
         format!("Only if it will never come, a quorum must run this command again with --give-up {slot}.{sequence}"),
     ]
     .join("\n")
-}
-
-fn is_past(board: &Board, slot: Slot) -> bool {
-    slot < board.signed_off_below().max(board.accepted.slot)
 }
 
 fn progress(board: &Board, slot: Slot) -> String {
