@@ -381,6 +381,31 @@ fn a_charge_for_the_old_keys_slot_is_paid_from_the_stake_and_locks_it() {
     assert_eq!(case.world.state.balance(&public(OWNER)), STAKE - STAKE / 100);
 }
 
+/// What the ledger credits to the reporter of one equivocation, and to the senders of so many losing promises that they empty the first payment.
+fn paid_for_a_lie(reporter: u32, sender: fn(u32) -> u32) -> [u64; 2] {
+    let mut lie = Lie::in_world(World::owned(LATEST_RULES, 9), 0, 1);
+    lie.world.report(&lie.proof, reporter).unwrap();
+    lie.world.run(3);
+    for senders in [0..1_800, 1_800..3_600] {
+        let lost = Vec::from_iter(senders.map(|n| lie.world.transaction(sender(n), n.into())));
+        let parent = *lie.world.log.iter().find(|it| it.id().hash == lie.loser.header().parent).unwrap().header();
+        lie.loser = lie.world.fragment(parent.slot, &parent, &lost);
+        assert_eq!(lie.claim(&lie.claims(false)).into_iter().find(Result::is_err), None);
+    }
+    lie.world.run(4);
+    let balance = |account| lie.world.state.balance(&public(account));
+    [balance(reporter), std::collections::BTreeSet::from_iter((0..3_600).map(sender)).into_iter().map(balance).sum()]
+}
+
+/// The ledger is never told whose the accounts are. A thief makes 3,600 and gets what as many strangers are owed, so no rule can pay it less
+/// and them the same. With one account it gets no more.
+#[test]
+fn a_thief_collects_exactly_what_a_reporter_and_real_victims_are_owed() {
+    let owed = [STAKE / 20, 3_600 * (STAKE / 10_000)];
+    assert_eq!(paid_for_a_lie(crate::world::REPORTER, |n| crate::slashing::VICTIMS + n), owed);
+    assert_eq!(paid_for_a_lie(crate::slashing::VICTIMS - 1, |_| crate::slashing::VICTIMS), owed);
+}
+
 /// Expected to fail. The victim's account is the thief's own, and nothing shows that.
 #[test]
 #[should_panic(expected = "the thief has collected")]
