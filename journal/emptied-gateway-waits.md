@@ -25,7 +25,7 @@ The last rests on one observation: a forgotten wish can mislead only a gateway t
 | --- | --- |
 | With no answer from the asker, it says that it is unsure, and does not stay silent | A gateway with its record needs the answer after a power cut of all, and only the asker knows whether it has one. |
 | Both marks are in the nonce | 0.4.0 would ignore a new kind of question, and an emptied gateway needs its answers during an upgrade. |
-| The generation's number is twice the end of the published schedule, and [odd after a sign-off](bugs/generation-goes-back-after-a-sign-off.md) | It tells later runs how far the doubt reaches, and is on disk before the record begins. A new field in `notes` would have barred going back. |
+| The generation's number is twice the end of the published schedule, [after a sign-off too](bugs/generation-goes-back-after-a-sign-off.md) | It tells later runs how far the doubt reaches, and is on disk before the record begins. A new field in `notes` would have barred going back. |
 | It keeps each answer in `notes`, under a marked id | At first they were only in memory. The tester `b-core`, a model, showed a third new disk waiting 341 s beside seven voters after a power cut (`emptied-gateway-waits-minutes-beside-seven-voters`). |
 | It asks again any voter that has not answered | Otherwise two lost questions could keep a later emptied gateway waiting for minutes. |
 
@@ -37,12 +37,4 @@ The transport does not enforce it, since it hears two processes with one key on 
 Without a sign-off they gain no safety: a gateway that lacks answers signs nothing. They would end the wait in one case, when a bare quorum is connected, one of it is emptied, and a further gateway reaches the ledger but not that one.
 That wait ends with the partition, or with a sign-off that keeps what the cut-off gateway holds. It would take three new kinds of ledger entry, for questions, answers and stored generations, so they were not built.
 
-After a sign-off they do matter, since the gateway then stops waiting. The board already has the last receipt of every witness that reaches the ledger, so the horizon now covers those. One liar can use that to force a second sign-off, as it could by a high answer.
-
-## What is left
-
-After a sign-off, a leader and two liars can still hide a slot above the one that operators named, if no honest holder of it reaches the ledger. The emptied gateway then contradicts its own lost votes, and can be slashed with the liars.
-A gateway that has forgotten a wish or stands in for its lost disk counts as one of the three.
-
-No rule keeps those entries. With three honest gateways in the liars' place and the holders destroyed, everybody in reach sees the same, and the sign-off exists to go on in that run. The only sure course is to sign off the whole published schedule, which drops the same entries.
-That would spare the stake, at the price of up to six minutes' pause at every sign-off that leaves under a quorum of disks. It was not built. `after_a_sign_off_liars_hide_no_later_slot_whose_holders_reach_nobody` is expected to fail.
+A sign-off of the running slot used to end the wait, which [left a gap](bugs/liars-hide-a-slot-after-a-sign-off.md). It now takes [one of the whole schedule](sign-off-of-the-whole-schedule.md).

@@ -13,3 +13,8 @@ A lower bound would be a guess, since the ledger may have been down all the whil
 
 **Tests.** `before_the_genesis_time_only_the_schedule_bounds_forgotten_votes` also demands slots to go on in, and was seen to fail without them. `testing/cases/sign-offs/sign-off-after-disks-lost-before-the-start-time-stops-saving` saves within a second of the sign-off,
 and in `testing/cases/sign-offs/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` nobody is slashed.
+
+## A wait of five minutes came back
+
+A later fix had the chain wait for the clock after a sign-off, unless that came before the genesis time. The case was given a short schedule, which hid this. With `FULL_SCHEDULE=1` it waited 287 s.
+The chain now [goes on right after any sign-off](../sign-off-of-the-whole-schedule.md), which `saving_resumes_right_after_a_sign_off_of_the_whole_schedule` checks.

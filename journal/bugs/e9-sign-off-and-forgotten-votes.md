@@ -58,6 +58,8 @@ The simulator's `losses` plans still leave three disks. Named tests and the case
 **Cost.** After the loss of a quorum's disks, the chain waits until the lookahead and up to one epoch, less 32 s, have passed since the gateways' start: four and a half to five and a half minutes by default.
 One run of `a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds` loses 11 disks of 16. Its five seconds count from the end of that wait.
 
+[Later rules](../sign-off-of-the-whole-schedule.md) have replaced that wait, and the bound by the wishes that a peer has heard.
+
 ## Tests
 
 - Simulator: `no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten` (no disk left, or two that had been away), and the unit test `a_sign_off_of_too_low_a_slot_lowers_no_horizon`.

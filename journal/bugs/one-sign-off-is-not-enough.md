@@ -9,7 +9,10 @@ Within two seconds the statuses name a higher one, since a quorum may have forgo
 
 Nothing was lost in 1100007462. Its fragment 162 lay above the floor because it had no certificate, and it settles once the chain goes on.
 
-**Not fixed.** A second order resumes the chain, unless that [waits for version 6](old-rules-lose-a-tail-on-copied-folders.md). Two attempts had each gateway raise its own operator's order, and both made the three seeds pass under version 5.
+**Fix.** An emptied gateway names the end of its schedule [for as long as it is unsure](../sign-off-of-the-whole-schedule.md), whatever it knows of other disks. So the highest slot that is named is enough, even during a partition.
+A gateway that hears none of the emptied ones can still name a lower slot, and the manual has operators take the highest. The simulator's operators are unchanged.
+
+**An order that is too low stays so.** Two attempts had each gateway raise its own operator's order, and both made the three seeds pass under version 5.
 
 | Attempt | Why it went |
 | --- | --- |
@@ -29,9 +32,6 @@ What is left is an order that gives up every published slot beforehand. Operator
 
 The tester `b-ledger`, a model, could not refute this for an order that has been given.
 
-**The three seeds still fail.** Their operators order within 56 ms of the partition's end, before any word of the lost disks can have come. With operators who then look again, all three pass (`b4d3a3af`). That was undone, since it is a weaker test.
-The command could wait for a steady status before it orders, which would cover them but no partition that ends later. That was not built.
-
-**Tests.** `one_order_is_enough_though_a_partition_hid_the_lost_disks` is expected to fail, and `a_second_order_resumes_the_chain_after_one_that_was_too_low` passes.
+**Tests.** `one_order_is_enough_though_a_partition_hid_the_lost_disks` was expected to fail, and passes with the three seeds added. Operators who look again had made those pass too (`b4d3a3af`), which was undone as a weaker test.
 The second run is `an_order_that_is_too_low_loses_nothing_of_the_later_slots_that_an_absent_follower_holds`. The first attempt fails
 `a_sign_off_reaches_no_later_slot_whose_witnesses_are_merely_missing`, and the case `gateways-sign-off-a-slot-that-ran-after-the-order`.

@@ -25,7 +25,7 @@ const MAX_DOUBLINGS: u64 = 32;
 /// one in fifty with ten.
 const SEED_TRIES: usize = 64;
 const SEED_TRIES_PER_MEMBER: usize = 8;
-/// The first version of the rules under which the schedule follows an [`unseen_lead`].
+/// The first version of the rules under which the schedule follows an [`unseen_lead`] or [a sign-off](resumes_from).
 const UNSEEN_LEAD_RULES: u32 = 6;
 
 /// Whose rules a block is sealed by. All but the current are only for replaying stored commands.
@@ -79,6 +79,11 @@ pub(crate) fn unseen_lead(schedule: &Schedule, ahead: u64) -> u64 {
     let terms = schedule.newest_terms();
     let counts = terms.rules >= UNSEEN_LEAD_RULES && ahead > MAX_EARLY_SLOTS + 1;
     if counts { terms.lookahead_slots + schedule.genesis().epoch_slots } else { 0 }
+}
+
+/// The slot that the schedule counts as reached after a sign-off. That may cover all that was published, and leave no slot to go on in.
+pub(crate) fn resumes_from(schedule: &Schedule, signed_off_below: Slot) -> Slot {
+    if schedule.newest_terms().rules >= UNSEEN_LEAD_RULES { signed_off_below } else { Slot(0) }
 }
 
 /// Publishes epochs until the schedule reaches the lookahead from slot `reached`.

@@ -300,7 +300,7 @@ impl Stall {
         sets.all(|set| set.members.iter().filter(|member| self.halted.contains(&member.key)).count() >= set.quorum())
     }
 
-    fn signed_off_below(&self) -> Slot {
+    pub fn signed_off_below(&self) -> Slot {
         self.records.last().map_or(Slot(0), |record| record.sign_off.below)
     }
 

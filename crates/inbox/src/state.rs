@@ -99,6 +99,7 @@ impl State {
                     self.lead_slots = ahead;
                 }
                 let reached = now + ahead.min(self.lead_slots.max(epochs::unseen_lead(&self.schedule, ahead)));
+                let reached = reached.max(self.resumes_from());
                 Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, reached))))
             }
             Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
@@ -335,10 +336,16 @@ impl State {
         self.stall.is_tick_due(time_ms)
     }
 
-    /// Whether a block is due before the genesis time, since restarts have used up much of the schedule.
+    /// Whether a block is due before its time, since much of the schedule is used up: by restarts before the genesis time, or by a sign-off.
     pub fn block_due_ahead(&self, time_ms: u64) -> bool {
-        let genesis = self.genesis();
-        time_ms < genesis.time_ms && self.inbox.tip.slot + genesis.lookahead_slots / 2 >= self.schedule.end_slot()
+        let (genesis, end, resumes_from) = (self.genesis(), self.schedule.end_slot(), self.resumes_from());
+        (time_ms < genesis.time_ms && self.inbox.tip.slot + genesis.lookahead_slots / 2 >= end)
+            || (resumes_from > genesis.slot_at(time_ms)
+                && resumes_from + self.schedule.newest_terms().lookahead_slots / 2 >= end)
+    }
+
+    fn resumes_from(&self) -> Slot {
+        epochs::resumes_from(&self.schedule, self.stall.signed_off_below())
     }
 
     /// Whether an upload for this posting is worth starting. It checks no signature.

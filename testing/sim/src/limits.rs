@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use tidewater_protocol::Message;
-use tidewater_rules::{Basis, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, SLOT_MS, Slot};
+use tidewater_rules::{Basis, EVIDENCE_RULES, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, SLOT_MS, Slot};
 
 use crate::{
     Action,
@@ -21,6 +21,8 @@ pub struct Handoffs {
     pub highest_wish: Slot,
     /// Where the schedule ended when a node that had started last asked the ledger.
     pub published_at_a_start: Slot,
+    /// That end when operators last looked while a gateway without a record could not be sure how far it had voted.
+    pub forgettable_below: Slot,
     /// Each slot with each host that has voted to arm it.
     pub armed_by: BTreeSet<(Slot, usize)>,
 }
@@ -62,12 +64,13 @@ impl World<'_> {
     }
 
     /// The limit counts from the slot that is about to be due. Wrong clocks add as much as a third of the gateways have
-    /// been ahead by, since so many are the median of a quorum.
+    /// been ahead by, since so many are the median of a quorum. Slots that had to be signed off count as past.
     pub fn judge_earliness(&mut self) {
         let mut leads_ms: Vec<u64> = self.hosts[..self.plan.gateways].iter().map(jumped_ahead_ms).collect();
         leads_ms.sort_unstable_by_key(|lead_ms| Reverse(*lead_ms));
         let believed_ms = self.unix_ms() + leads_ms[self.plan.gateways / 3];
-        let early = self.oracle.highest_saved.slot.since(self.ledger.schedule.genesis().slot_at(believed_ms));
+        let due = self.ledger.schedule.genesis().slot_at(believed_ms).max(self.rightly_signed_off_below());
+        let early = self.oracle.highest_saved.slot.since(due);
         if early > MAX_EARLY_SLOTS + 1 {
             self.oracle.violation(format!("the chain is {early} slots ahead of the clock"));
         }
@@ -75,24 +78,40 @@ impl World<'_> {
 
     /// A fault in force excuses a stall only while the gateways without one are too few to go on.
     pub fn excuse_stall(&mut self) {
-        if self.time <= self.forgotten_slots_pass_at() || (self.oracle.in_force > 0 && !self.sound_gateways_suffice()) {
+        if self.time <= self.can_resume_at() || (self.oracle.in_force > 0 && !self.sound_gateways_suffice()) {
             self.oracle.excused_at = self.time;
         }
     }
 
-    /// If a whole quorum has lost its disks, any slot that was published by then may have been used. Once those are signed off,
-    /// the chain waits until the next may start. The only other wait after a sign-off is for rules that can keep its tail.
-    pub fn forgotten_slots_pass_at(&self) -> u64 {
-        let has_lost = |host: &&Host| host.troubles.iter().any(|(action, _)| action.loses_record());
-        let lost = self.hosts[..self.plan.gateways].iter().filter(has_lost).count();
-        let first = self.oracle.signed_off_below.min(self.oracle.handoffs.published_at_a_start);
-        let is_a_quorum = self.ledger.schedule.epoch(first.saturating_sub(1)).is_ok_and(|epoch| lost >= epoch.quorum());
-        let passed_at = if is_a_quorum { first.saturating_sub(MAX_EARLY_SLOTS).0 * SLOT_MS * 1_000 } else { 0 };
-        passed_at.max(self.rules_for_tail_begin_at())
+    fn rightly_signed_off_below(&self) -> Slot {
+        self.oracle.signed_off_below.min(self.oracle.handoffs.forgettable_below)
+    }
+
+    /// After a sign-off the chain waits only for rules that can keep its tail, or under older rules for the usual time of the next
+    /// epoch, if all published slots had to go.
+    pub fn can_resume_at(&self) -> u64 {
+        let (first, schedule) = (self.rightly_signed_off_below(), &self.ledger.schedule);
+        let is_old = schedule.rules(first.saturating_sub(1)).is_ok_and(|rules| rules < EVIDENCE_RULES);
+        let published_in = first.saturating_sub(if is_old { self.plan.lookahead_slots } else { u64::MAX });
+        (published_in.0 * SLOT_MS * 1_000).max(self.rules_for_tail_begin_at())
+    }
+
+    /// Whether a gateway that has yet to begin a new record may lack true answers from a quorum of others.
+    fn may_any_be_unsure(&self) -> bool {
+        let Ok(set) = self.ledger.schedule.epoch(self.oracle.highest_saved.slot) else { return false };
+        let hosts = || set.members.iter().map(|member| &self.hosts[self.host_of(member.id)]);
+        let is_in_touch = |host: &Host| host.is_sound_in(self.time.saturating_sub(SECOND)..self.time + 1);
+        let has_lost = |host: &Host| host.troubles.iter().any(|(action, _)| action.loses_record());
+        let answers = hosts().filter(|host| is_in_touch(host) && !has_lost(host)).count();
+        let mut blank = hosts().filter(|host| host.forgot_below == Slot::MAX || host.lied);
+        blank.any(|host| answers < set.quorum() || !(host.lied || is_in_touch(host)))
     }
 
     /// Operators are about to sign off, which must not be what ends a stall that the gateways could have ended.
     pub fn judge_need_for_sign_off(&mut self) {
+        if self.may_any_be_unsure() {
+            self.oracle.handoffs.forgettable_below = self.oracle.handoffs.published_at_a_start;
+        }
         if self.oracle.stall(self.time) > RESUME_WITHIN / 2 && self.sound_gateways_suffice() {
             self.oracle.violation("the chain waited for a sign-off, with a quorum and enough witnesses up".into());
         }

@@ -214,8 +214,7 @@ impl<'a> World<'a> {
         let first = self.oracle.submissions.len();
         let is_saved = |submission: &Submission| matches!(submission.answer, Some(Answer::Saved(..)));
         // The last fault can be a liar's hiding of its seals, which outlasts the plan.
-        let deadline =
-            |world: &World| healed.max(world.oracle.disturbed_at).max(world.forgotten_slots_pass_at()) + RESUME_WITHIN;
+        let deadline = |world: &World| healed.max(world.oracle.disturbed_at).max(world.can_resume_at()) + RESUME_WITHIN;
         let has_resumed = |world: &World| world.oracle.submissions[first..].iter().any(is_saved);
         self.run_until(u64::MAX, |world| has_resumed(world) || world.time >= deadline(world));
         if !has_resumed(&self) {

@@ -395,3 +395,18 @@ fn each_post_of_a_long_tail_crosses_a_line_of_one_megabit_in_a_second() {
     let posts = world.board().posts(anchor, tail.into_iter().rev());
     assert!(posts.len() > 1 && posts.iter().all(|post| borsh::object_length(post).unwrap() * 8 < 1_000_000));
 }
+
+#[test]
+fn a_sign_off_of_all_that_is_published_has_one_block_publish_more_at_once() {
+    for version in [TIMED_RULES, tidewater_rules::LATEST_RULES] {
+        let (mut world, _) = World::stalled(version, 0);
+        world.idle(6);
+        let end = world.schedule().end_slot();
+        world.order_as_quorum(end - 1);
+        world.wait_out_grace();
+        assert_eq!((world.board().signed_off_below(), world.schedule().end_slot()), (end, end));
+        let sealed = [(); 2].map(|()| world.apply(Command::Seal { entropy: tidewater_rules::Hash::ZERO }).is_ok());
+        assert_eq!(sealed, [version > TIMED_RULES, false]);
+        assert_eq!(world.schedule().end_slot() > end + 8, version > TIMED_RULES);
+    }
+}

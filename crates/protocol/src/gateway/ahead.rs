@@ -2,7 +2,8 @@
 //!
 //! Gateways that all start on clocks that are ahead cannot tell that from a long outage, so they leap to a far slot. Their
 //! votes cannot be taken back, and those that restart later sit out every slot up to that one. So the chain carries on from
-//! there, and its leader keeps the log until the time has caught up. Nothing here bears on which votes are valid.
+//! there, and its leader keeps the log until the time has caught up. It does the same after a sign-off of slots that are
+//! far ahead. Nothing here bears on which votes are valid.
 
 use tidewater_rules::{Epoch, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
 
@@ -20,7 +21,8 @@ const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
 #[derive(Default)]
 pub(super) struct HeadStart {
     pub slots: u64,
-    pub signed_off_below: Slot,
+    /// The first slot after a sign-off that is ordered, and has yet to take effect.
+    pub ordered_below: Slot,
     /// The highest that this gateway has made, or may have.
     pub own_wish: Slot,
     /// The slot that was due at the last update.
@@ -31,9 +33,9 @@ impl HeadStart {
     pub fn update(&mut self, ctx: &Context, roster: &Roster, epoch: &Epoch, running: Slot, due: Slot) {
         // No slot comes due before the genesis time, so the slots that failures use up until then must not count.
         let is_before_genesis = roster.clock_ms(ctx) < ctx.schedule.genesis().time_ms;
-        // Slots that a gateway sits out for a sign-off show no lead. The chain waits for their time.
+        // Takeovers would only use up the slots after an order, while the ledger waits for the last holders.
         let sat_out = |said: &Presence| {
-            let is_lead = is_before_genesis || said.arms_from > self.signed_off_below;
+            let is_lead = is_before_genesis || said.arms_from > self.ordered_below;
             if is_lead { said.arms_from.saturating_sub(1) } else { Slot(0) }
         };
         let reached = roster.ranked(ctx, epoch, |said| said.bound.max(sat_out(said)));

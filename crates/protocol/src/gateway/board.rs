@@ -69,22 +69,19 @@ impl Gateway {
         if let Some(sign_off) = board.sign_offs.last().filter(|last| chain.held().position() >= last.floor.position)
             && !ctx.awaits_tails()
         {
-            self.sign_off(ctx, chain.running(), sign_off.below);
+            self.sign_off(ctx, sign_off.below);
         }
         self.stirred |= board.is_in_use();
     }
 
-    fn sign_off(&mut self, ctx: &mut Context, running: Slot, below: Slot) {
+    fn sign_off(&mut self, ctx: &mut Context, below: Slot) {
         match &mut self.standing {
             Standing::Voting(voter) if voter.votes().signed_off_below < below => {
                 voter.sign_off(ctx, below);
                 // What it was catching up with may be gone.
                 self.chase = None;
             }
-            Standing::Rejoining { rejoin, signed_off_below, .. } if *signed_off_below < below => {
-                rejoin.sign_off(ctx, &self.roster, running);
-                *signed_off_below = below;
-            }
+            Standing::Rejoining { signed_off_below, .. } if *signed_off_below < below => *signed_off_below = below,
             _ => return,
         }
         ctx.event(Event::SignedOff { slot: below - 1 });

@@ -22,17 +22,13 @@ pub(super) fn unsure(nonce: u64) -> u64 {
 
 /// The number for a new record: above `highest`, and at least twice the `end` of the published schedule. So it rises even if all who
 /// knew the last one are gone, and it tells later runs how far wishes may be forgotten.
-///
-/// It is odd after a sign-off, which gives those wishes up. Otherwise all who rejoined by it would keep a late one waiting for minutes.
-pub(super) fn next_generation(highest: u64, end: Slot, is_signed_off: bool) -> u64 {
-    let least = highest.saturating_add(1).max(end.0.saturating_mul(2));
-    least.saturating_add(u64::from(least.is_multiple_of(2) == is_signed_off))
+pub(super) fn next_generation(highest: u64, end: Slot) -> u64 {
+    highest.saturating_add(1).max(end.0.saturating_mul(2))
 }
 
 /// By the number of its record, it has forgotten no wish for this slot or a later one.
 pub(super) fn forgotten_below(ctx: &Context) -> Slot {
-    let number = ctx.own_generation();
-    Slot(if number.is_multiple_of(2) { number / 2 } else { 0 })
+    Slot(ctx.own_generation() / 2)
 }
 
 /// This run's question, and the highest slot that each peer has answered it with.

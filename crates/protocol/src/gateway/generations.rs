@@ -29,11 +29,11 @@ impl Announcement {
     }
 
     /// Sends the number to those who have yet to store it. Its earlier records have wished only for slots below `end`.
-    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, end: Slot, is_signed_off: bool) {
+    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, end: Slot) {
         // A start that was cut short can have left a higher number with a few peers, which would later refute this folder.
         let highest = self.shown.max(ctx.own_generation());
         if self.number.is_none_or(|number| number < highest) {
-            let number = Some(next_generation(highest, end, is_signed_off));
+            let number = Some(next_generation(highest, end));
             *self = Announcement { shown: self.shown, number, ..Default::default() };
         }
         if let Some(number) = self.number.filter(|_| self.repeat.due(ctx.now, REPEAT_EVERY)) {

@@ -332,7 +332,7 @@ impl Gateway {
             return;
         };
         rejoin.weigh_disks(ctx, votes.as_ref().map(|votes| votes.wished));
-        rejoin.speak(ctx, &self.roster, votes.as_ref());
+        rejoin.speak(ctx, &self.roster, chain.running(), votes.as_ref());
         let Some(horizon) = rejoin.poll(ctx, &self.roster, chain.running()) else { return };
         let stale = votes.as_ref().is_some_and(|votes| rejoin.exposes(ctx, votes.wished));
         if stale {
@@ -340,11 +340,12 @@ impl Gateway {
         }
         let is_signed_off = *signed_off_below > chain.running();
         let blank = stale || votes.is_none();
-        let horizon = match (blank, is_signed_off) {
-            (false, _) => Some(horizon),
-            (true, false) => rejoin.horizon_without_record(ctx, &self.roster, chain.running()),
-            // The operators have chosen to do without the missing disks, so it does not wait for their answers.
-            (true, true) => Some(horizon.max(rejoin.highest_posted(ctx, &self.roster, chain.running()))),
+        let horizon = if !blank {
+            Some(horizon)
+        } else if let Some(signed_off) = rejoin.stand_in(ctx, &self.roster, *signed_off_below) {
+            Some(horizon.max(signed_off))
+        } else {
+            rejoin.horizon_without_record(ctx, &self.roster, chain.running())
         };
         let Some(horizon) = horizon else { return };
         let is_idle = blank && !is_signed_off && rejoin.stays_idle(ctx, &self.roster, chain, horizon);

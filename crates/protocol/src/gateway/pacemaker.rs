@@ -159,7 +159,8 @@ impl Pacemaker {
         self.roll_call.update(ctx, roster, epoch, self.running);
         let lead_ms = if self.failed { ARMING_LEAD_MS } else { own_lead_ms(ctx) };
         let due = roster.due(ctx, self.running, lead_ms);
-        self.head_start.signed_off_below = voter.votes().signed_off_below.max(ctx.ordered_below());
+        let is_pending = ctx.ordered_below() > voter.votes().signed_off_below;
+        self.head_start.ordered_below = if is_pending { ctx.ordered_below() } else { Slot(0) };
         self.head_start.own_wish = voter.votes().wished;
         self.head_start.update(ctx, roster, epoch, self.running, due);
         let lag = self.detector.attempted().map_or(Span::ZERO, |slot| roster.lag_of_duty(ctx, slot));

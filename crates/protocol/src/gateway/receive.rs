@@ -218,20 +218,14 @@ impl Gateway {
     }
 
     fn tell_horizon(&self, ctx: &mut Context, chain: &Chain, to: GatewayId, nonce: u64) {
-        let wished = match &self.standing {
-            Standing::Voting(voter) => Some(voter.announced.max(voter.bound())),
+        let (wished, is_idle) = match &self.standing {
+            Standing::Voting(voter) => (Some(voter.announced.max(voter.bound())), false),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 let believed = rejoin.believed(ctx, votes.as_ref());
-                let signed_off = signed_off_below.checked_sub(1);
-                believed.map_or_else(
-                    || {
-                        signed_off
-                            .filter(|slot| rejoin.may_stand_in(ctx, &self.roster, chain.running(), *slot))
-                            .map(|slot| rejoin.stand_in(ctx, &self.roster, chain.running(), slot))
-                            .or(rejoin.idle_horizon())
-                    },
-                    |wished| Some(wished).max(signed_off),
-                )
+                match believed.or_else(|| rejoin.stand_in(ctx, &self.roster, *signed_off_below)) {
+                    Some(wished) => (Some(wished).max(signed_off_below.checked_sub(1)), false),
+                    None => (rejoin.idle_horizon(), true),
+                }
             }
         };
         if chain.checkpoint().votes().any(|vote| vote.signer == to) {
@@ -244,8 +238,6 @@ impl Gateway {
         }
         // One that has lost its disk has lost the order for a sign-off too.
         if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
-            let is_idle = matches!(&self.standing, Standing::Rejoining { rejoin, signed_off_below, .. }
-                if rejoin.idle_horizon().is_some() && *signed_off_below <= chain.running());
             let (nonce, wished) = self.peer_answers.answer(ctx, to, nonce, wished, is_idle);
             let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
             let generation = ctx.schedule.member(to).and_then(|asker| ctx.generation(&asker.key));

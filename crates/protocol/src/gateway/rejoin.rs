@@ -3,10 +3,7 @@
 //! It cannot tell from its disk whether the disk is current. But it signed nothing in a slot before a quorum had synced
 //! a wish for that slot or a later one, so enough peers' highest wishes bound everything that it may have forgotten.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
 use tidewater_safety::{Chain, horizon, horizon_without_record};
@@ -46,20 +43,6 @@ pub(super) fn credible(ctx: &Context, roster: &Roster, mut wishes: Vec<Slot>) ->
     if vouched > by_the_clock { vouched.saturating_add(1 + MAX_EARLY_SLOTS) } else { by_the_clock }
 }
 
-/// The sets that run any of `slots`.
-pub(super) fn sets(ctx: &Context, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &Epoch> {
-    ctx.schedule.epochs().filter(move |set| set.end_slot > *slots.start() && set.first_slot <= *slots.end())
-}
-
-/// Whether every quorum that can have wished for a slot from the running one on includes a gateway that `remembers`.
-///
-/// `slots` go from the running one to the highest that those have wished for. Later sets do not matter, since the chain leaves a
-/// set only on the wishes of its quorum.
-pub(super) fn is_remembered(ctx: &Context, slots: RangeInclusive<Slot>, remembers: impl Fn(GatewayId) -> bool) -> bool {
-    ctx.schedule.epoch(*slots.start()).is_ok()
-        && sets(ctx, slots).all(|set| set.members.iter().filter(|member| remembers(member.id)).count() >= blocking(set))
-}
-
 /// A gateway without a record knows its horizon, and has not begun to vote.
 struct Idle {
     horizon: Slot,
@@ -71,8 +54,6 @@ struct Idle {
 pub(super) struct Rejoin {
     nonce: u64,
     started_at: Moment,
-    /// What [`Rejoin::furthest`] gave at the first sign-off.
-    at_sign_off: Option<Slot>,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     /// The peers among those that may have [forgotten](super::forgotten) a wish on which this gateway voted.
@@ -94,7 +75,6 @@ impl Rejoin {
         Rejoin {
             nonce,
             started_at: ctx.now,
-            at_sign_off: None,
             answers: BTreeMap::new(),
             unsure: BTreeSet::new(),
             has_any_stayed_up: false,
@@ -130,12 +110,12 @@ impl Rejoin {
     }
 
     /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
-    pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, votes: Option<&Votes>) {
+    pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, running: Slot, votes: Option<&Votes>) {
         let has_none = self.believed(ctx, votes).is_none() && !ctx.disk().awaits_ledger();
         // Until they have heard of its loss, their statuses may name too low a slot.
         let period = if has_none { 100 * MS } else { 500 * MS };
         if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, period) {
-            let forgotten = has_none.then(|| self.furthest(ctx, roster));
+            let forgotten = has_none.then(|| self.forgotten(ctx, roster, running));
             let said = Message::Starting(Start { unix_ms: ctx.unix_ms, forgotten });
             ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);
         }
@@ -166,49 +146,22 @@ impl Rejoin {
         self.answers.values().map(|(wished, seen)| *wished.max(seen)).collect()
     }
 
-    pub fn has_answer(&self, from: GatewayId) -> bool {
-        self.answers.contains_key(&from)
-    }
-
     /// It cannot have wished for a later slot before this start, since the ledger had published none. No clock gives such a
     /// bound: a quorum on wrong clocks may have leapt anywhere in the schedule, and left no trace.
-    pub fn furthest(&self, ctx: &Context, roster: &Roster) -> Slot {
-        let last_below = |end: Slot| roster.end_as_of(ctx, self.started_at, end) - 1;
-        let published = ctx.ledger.0.published_below.map(last_below);
-        published.max(self.at_sign_off).unwrap_or_else(|| last_below(ctx.schedule.end_slot()))
+    fn furthest(&self, ctx: &Context, roster: &Roster) -> Slot {
+        roster.end_as_of(ctx, self.started_at, ctx.ledger.0.published_below.unwrap_or(ctx.schedule.end_slot())) - 1
     }
 
-    /// A sign-off comes only once the ledger has been read, so no vote lies beyond the schedule as it is then.
-    pub fn sign_off(&mut self, ctx: &Context, roster: &Roster, running: Slot) {
-        if !self.is_remembered(ctx, roster, running) {
-            self.at_sign_off = Some(self.furthest(ctx, roster));
-        }
+    /// The last slot in which a gateway without a record may have voted.
+    pub fn forgotten(&self, ctx: &Context, roster: &Roster, running: Slot) -> Slot {
+        self.horizon_without_record(ctx, roster, running).unwrap_or_else(|| self.furthest(ctx, roster))
     }
 
-    /// Whether to give a [stand-in](Self::stand_in) after the sign-off of `slot`. One that is higher would bind its peers to a long
-    /// wait, though the missing disks may yet answer.
-    pub fn may_stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> bool {
-        slot >= self.furthest(ctx, roster) || self.is_remembered(ctx, roster, running)
-    }
-
-    /// What a gateway with no record gives as its highest wish, once its operator has signed `slot` off. Others take their
-    /// horizons from that, so it must bound what was forgotten even if the operator has named too low a slot.
-    pub fn stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> Slot {
-        let heard = slot.max(self.heard(ctx, roster, running));
-        if self.is_remembered(ctx, roster, running) { heard } else { heard.max(self.furthest(ctx, roster)) }
-    }
-
-    /// The highest wish that the answers show.
-    fn heard(&self, ctx: &Context, roster: &Roster, running: Slot) -> Slot {
-        let credible = credible(ctx, roster, self.wishes());
-        // A higher answer may be a peer's stand-in. It counts among those that remember, so it cannot just be left out.
-        let furthest = self.furthest(ctx, roster);
-        let believed = |wish: Slot| if wish <= credible { wish } else { wish.min(furthest) };
-        self.wishes().into_iter().map(believed).fold(running, Slot::max)
-    }
-
-    fn is_remembered(&self, ctx: &Context, roster: &Roster, running: Slot) -> bool {
-        is_remembered(ctx, running..=self.heard(ctx, roster, running), |id| self.has_answer(id))
+    /// The last slot that is signed off, if that bounds all that this gateway can have forgotten. It then stands in for its record,
+    /// whoever lies. A lower one shows nothing: a leader and two liars may have hidden a later slot from the operators too.
+    pub fn stand_in(&self, ctx: &Context, roster: &Roster, signed_off_below: Slot) -> Option<Slot> {
+        let has_asked = ctx.ledger.0.published_below.is_some();
+        signed_off_below.checked_sub(1).filter(|slot| has_asked && *slot >= self.furthest(ctx, roster))
     }
 
     /// Compares the answers with the highest wish on its own disk, and with the ledger.
@@ -251,17 +204,10 @@ impl Rejoin {
             .or(is_past_all_votes.then_some(running))
     }
 
-    /// The last slot in which a witness has shown the ledger a receipt. That stands for the answer of a witness that is cut off.
-    pub fn highest_posted(&self, ctx: &Context, roster: &Roster, running: Slot) -> Slot {
-        let highest = self.highest_horizon(ctx, roster, running);
-        let slots = ctx.board.receipts.iter().map(|receipt| receipt.fragment.position.slot);
-        slots.filter(|slot| *slot <= highest).fold(running, Slot::max)
-    }
-
     /// Whether a quorum has stored the number of its new record.
     pub fn announce(&mut self, ctx: &mut Context, roster: &Roster, horizon: Slot, is_signed_off: bool) -> bool {
         let end = self.furthest(ctx, roster) + 1;
-        self.announcement.poll(ctx, roster, end, is_signed_off);
+        self.announcement.poll(ctx, roster, end);
         // With a quorum of others, four of them answer any later start: one more than a leader and two liars.
         let has_quorum =
             |set: &Epoch| self.announcement.peers_noted(ctx, set) + usize::from(is_signed_off) >= set.quorum();

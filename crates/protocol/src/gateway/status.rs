@@ -1,6 +1,6 @@
 //! What a gateway tells its operator.
 
-use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
+use tidewater_rules::Slot;
 use tidewater_safety::{Objection, Voter};
 
 use super::{Gateway, Standing, carriage, impasse, listing, rejoin, roster::ALIVE_FOR};
@@ -12,75 +12,27 @@ use crate::{
 
 impl Gateway {
     /// The last slot in which, as far as it has heard, any gateway can have signed.
-    fn highest_wish(&self, base: &Base) -> Slot {
-        let (ctx, forgettable) = (&base.ctx, self.forgettable(base).unwrap_or_default());
+    fn highest_wish(&self, Base { ctx, chain, .. }: &Base) -> Slot {
         let (own, wishes) = match &self.standing {
             Standing::Voting(voter) => {
                 (voter.votes().wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
             }
             Standing::Rejoining { rejoin, votes, .. } => {
-                (votes.as_ref().map_or(Slot(0), |v| v.wished), rejoin.wishes())
+                let own = rejoin.believed(ctx, votes.as_ref());
+                (own.unwrap_or_else(|| rejoin.forgotten(ctx, &self.roster, chain.running())), rejoin.wishes())
             }
         };
-        // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
-        let credible = rejoin::credible(ctx, &self.roster, wishes.clone()).max(forgettable);
-        wishes.into_iter().filter(|wish| *wish <= credible).fold(own.max(base.chain.running()), Slot::max)
+        // A gateway without a record may stay out until all that it can have forgotten is signed off.
+        let forgotten = self.roster.forgotten().unwrap_or_default().min(ctx.schedule.end_slot() - 1);
+        // Operators sign this slot off for good, and nothing runs up to it, so no mere wish may put it far ahead.
+        let credible = rejoin::credible(ctx, &self.roster, wishes.clone()).max(ctx.ordered_below().saturating_sub(1));
+        wishes.into_iter().filter(|wish| *wish <= credible).fold(own.max(forgotten).max(chain.running()), Slot::max)
     }
 
-    /// If so many gateways are starting without a record that only the schedule bounds their votes, the slot to sign off.
-    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base, highest_wish: Slot) -> Option<Slot> {
-        let slots = || chain.running()..=highest_wish;
-        let (is_remembered, own, signed_off_below) = match &self.standing {
-            Standing::Voting(voter) => {
-                let is_up = |id| self.roster.has_record(ctx, id, Slot::MAX) == Some(true);
-                (self.hears_quorum || rejoin::is_remembered(ctx, slots(), is_up), None, voter.votes().signed_off_below)
-            }
-            Standing::Rejoining { rejoin, votes, signed_off_below } => {
-                let has_votes = rejoin.believed(ctx, votes.as_ref()).is_some();
-                let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && has_votes);
-                (
-                    rejoin::is_remembered(ctx, slots(), remembers),
-                    (!has_votes).then(|| rejoin.furthest(ctx, &self.roster)),
-                    *signed_off_below,
-                )
-            }
-        };
-        // Those that it does not hear may only be cut off, and naming that slot would cost them all the wait. So it takes a
-        // quorum that is known to have no record, or a sign-off that has not helped.
-        let has_none = |id| {
-            if Some(id) == ctx.me { own.is_some() } else { self.roster.has_record(ctx, id, Slot::MAX) == Some(false) }
-        };
-        ctx.schedule.epoch(chain.running()).ok()?;
-        let is_sure = signed_off_below > chain.running()
-            || rejoin::sets(ctx, slots())
-                .any(|set| set.members.iter().filter(|member| has_none(member.id)).count() >= set.quorum());
-        let furthest = own.max(self.roster.forgotten()).filter(|_| is_sure && !is_remembered)?;
-        Some(furthest.min(ctx.schedule.end_slot() - 1))
-    }
-
-    /// While too few gateways have a record of the running slot, the most that [`Self::forgotten_up_to`] gives anywhere.
-    /// That depends on when each one started, and ends as soon as a few have signed off and answer in place of their disks.
-    fn forgettable(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
-        let running = chain.running();
-        let votes = match &self.standing {
-            Standing::Voting(voter) => Some(voter.votes()),
-            Standing::Rejoining { rejoin, votes, .. } => {
-                votes.as_ref().filter(|votes| rejoin.believed(ctx, Some(votes)).is_some())
-            }
-        };
-        let has_record = |id| {
-            (Some(id) == ctx.me && votes.is_some_and(|votes| votes.covers_from <= running))
-                || self.roster.alive(ctx.now).any(|(alive, said)| alive == id && said.covers_from <= running)
-        };
-        (!rejoin::is_remembered(ctx, running..=Slot::MAX, has_record)).then(|| ctx.schedule.end_slot() - 1)
-    }
-
-    /// What a chain waits for after the sign-off of a slot that is still far ahead.
-    fn awaited_time(&self, Base { ctx, chain, .. }: &Base) -> Option<String> {
-        let first = self.voter()?.votes().signed_off_below;
-        let left_ms = self.roster.left_ms(ctx, first.checked_sub(MAX_EARLY_SLOTS + 1)?);
-        (left_ms > 0 && chain.running() < first)
-            .then(|| format!("the clock to pass the slots that were signed off, in {} s", left_ms.div_ceil(1_000)))
+    /// What a chain waits for after a sign-off of all that was published.
+    fn awaited_schedule(&self, Base { ctx, .. }: &Base) -> Option<(String, Remedy)> {
+        (self.voter()?.votes().signed_off_below >= self.roster.end_slot(ctx))
+            .then(|| ("the ledger to publish the slots after those that were signed off".into(), Remedy::Ledger))
     }
 
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
@@ -110,8 +62,9 @@ impl Gateway {
         if ctx.disk().awaits_ledger() {
             return Some(("the ledger, to agree to the move of this gateway's folder".into(), Remedy::Ledger));
         }
-        let time = || self.awaited_time(base).map(|words| (words, Remedy::Clock));
-        if stopped && let Some(impasse) = time().or_else(|| self.impasse(base, status.highest_wish)) {
+        if stopped
+            && let Some(impasse) = self.awaited_schedule(base).or_else(|| self.impasse(base, status.highest_wish))
+        {
             return Some(impasse);
         }
         // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
@@ -138,8 +91,7 @@ impl Gateway {
     pub fn describe(&self, base: &Base, status: &mut Status) {
         let (ctx, running) = (&base.ctx, base.chain.running());
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
-        let highest_wish = self.highest_wish(base);
-        status.highest_wish = highest_wish.max(self.forgotten_up_to(base, highest_wish).unwrap_or_default());
+        status.highest_wish = self.highest_wish(base);
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
         status.pending = self.outbox.clients.waiting() + self.successors.len();

@@ -237,10 +237,14 @@ fn a_collector_names_each_entry_once_whatever_the_origins_claim() {
     assert_eq!(named.collect::<Vec<_>>(), fragment.entries().ids());
 }
 
-/// Operators sign off the slot that the status names, and a sign-off cannot be taken back.
+/// Operators sign off the slot that the status names, and a sign-off cannot be taken back. With no record and so few answers,
+/// a gateway names the end of the schedule whatever they are.
 #[test]
 fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
-    for mut rig in [Rig::voting(), Rig::rejoining()] {
+    let mut restarted = Rig::rejoining();
+    let Standing::Rejoining { votes, .. } = &mut restarted.gateway.standing else { unreachable!() };
+    *votes = Some(Votes { wished: Slot(3), ..Votes::default() });
+    for (mut rig, named) in [(Rig::voting(), " slot 3"), (restarted, " slot 3"), (Rig::rejoining(), " slot 181")] {
         rig.base.ctx.now += Span::from_micros(1);
         rig.gateway.hears_quorum = false;
         rig.gateway.poll(&mut rig.base);
@@ -264,7 +268,7 @@ fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
-        assert!(status.waiting_for.as_ref().is_some_and(|why| why.ends_with(" slot 3")), "{status:?}");
+        assert!(status.waiting_for.as_ref().is_some_and(|why| why.ends_with(named)), "{status:?}");
     }
 }
 

@@ -99,11 +99,14 @@ fn a_sign_off_restarts_a_chain_whose_leader_and_all_witnesses_are_destroyed() {
     }
 }
 
+/// With less than a quorum's disks left, all published slots are signed off. Before version 6 the next ones come only at this time.
+const SECOND_EPOCH_MS: u64 = 64_000;
+
 /// The others still wait for the lost fragments. In the last two runs some operators sign ahead of the rest.
 #[test]
 fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
     let runs = [(16, 7, 0), (24, 12, 0), (24, 17, 0), (24, 74, 0), (24, 9, 3), (24, 131, 3)];
-    for (version, rule) in CHAINS {
+    for (version, rule) in CHAINS.into_iter().chain([(tidewater_rules::LATEST_RULES, CHAINS[1].1)]) {
         let outcomes = each_seed(runs.len() as u64, |n| {
             let (gateways, seed, early_groups) = runs[n as usize];
             let plan = Plan { version, heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, gateways) };
@@ -113,9 +116,8 @@ fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
             plan.with(12_800, Gateways(gateways / 2 + 2), SignOffHighest, None)
         });
         for ((gateways, ..), outcome) in runs.iter().zip(&outcomes) {
-            // A quorum without disks may have used all 182 published slots. The next may start 16 early, at 332 s.
-            let effect_ms =
-                if rule.witnesses + 1 >= gateways / 2 + 2 { 332_000 - 450 } else { 12_800 + outcome.grace_ms } - 3_800;
+            let awaits_epoch = version < 6 && gateways - (rule.witnesses + 1) < gateways / 2 + 2;
+            let effect_ms = if awaits_epoch { SECOND_EPOCH_MS } else { 12_800 + outcome.grace_ms } - 3_800;
             assert!(outcome.grace_ms <= GRACE_MS + 2_000);
             assert!((effect_ms..effect_ms + 5_000).contains(&outcome.longest_gap_ms), "{outcome:?}");
         }
@@ -138,10 +140,14 @@ fn a_bare_quorum_tries_no_slot_before_all_its_blank_signers_have_rejoined() {
 
 #[test]
 fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
-    let outcomes = each_seed(3, |seed| {
-        short(seed, 12).with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOffHighest, None)
-    });
-    assert!(outcomes.iter().all(|run| run.longest_gap_ms < 5_000 + run.grace_ms + 2_000), "{outcomes:?}");
+    for version in [3, tidewater_rules::LATEST_RULES] {
+        let outcomes = each_seed(3, |seed| {
+            let plan = Plan { version, ..short(seed, 12) };
+            plan.with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOffHighest, None)
+        });
+        let effect_ms = |grace_ms| if version < 6 { SECOND_EPOCH_MS - 3_000 } else { 5_000 + grace_ms };
+        assert!(outcomes.iter().all(|run| run.longest_gap_ms < effect_ms(run.grace_ms) + 2_000), "{outcomes:?}");
+    }
 }
 
 /// The leader and its witnesses go on saving, and the rest cannot rejoin, or rejoin with no record of the slot.

@@ -128,7 +128,7 @@ fn a_sign_off_keeps_the_final_entries_that_only_a_follower_holds() {
 }
 
 /// One gateway keeps final entries that the ledger lacks, and is out of all reach until the ledger has signed off. It then posts
-/// them in its turns, before the chain has gone on.
+/// them in its turns, before the others have heard of the sign-off and gone on.
 #[test]
 fn a_late_batch_does_not_overturn_a_sign_off() {
     for seed in 0..3 {
@@ -138,7 +138,8 @@ fn a_late_batch_does_not_overturn_a_sign_off() {
                 .with(7_000, Hosts(&[1, 2, 3, 4, 5, 6, 7]), Wipe, Some(500))
                 .with(7_000, Hosts(&[0]), LedgerCut, Some(12_000))
                 .with(7_000, Hosts(&[0]), Partition, None)
-                .with(12_000, Hosts(&[1, 2, 3, 4, 5, 6, 7]), SignOffHighest, None);
+                .with(12_000, Hosts(&[1, 2, 3, 4, 5, 6, 7]), SignOffHighest, None)
+                .with(16_000, Hosts(&[1, 2, 3, 4, 5, 6, 7]), LedgerCut, Some(40_000));
         let outcome = run(&plan, false);
         // The entries that only it holds are lost, and it finds that it has left the chain.
         let mut violations = outcome.violations.clone();
@@ -263,11 +264,21 @@ fn ordered_too_low(seed: u64) -> Plan {
         .with(3_990, All, SignOffHighest, None)
 }
 
-/// Expected to fail. A gateway that raised the order by itself could sign off a slot whose holders are only cut off.
 #[test]
-#[should_panic = "has not resumed"]
 fn one_order_is_enough_though_a_partition_hid_the_lost_disks() {
     each_seed(1, ordered_too_low);
+    each_seed(3, |n| Plan::of([1_100_002_151, 1_100_004_874, 1_100_007_462][n as usize], tidewater_sim::Mix::Losses));
+}
+
+/// All that was published is signed off, since the emptied gateways cannot be sure how far they have voted.
+#[test]
+fn saving_resumes_right_after_a_sign_off_of_the_whole_schedule() {
+    let outcomes = each_seed(3, |seed| {
+        Plan { version: LATEST_RULES, heal_ms: 9_000, ..Plan::calm(seed, 8) }
+            .with(3_000, Gateways([3, 6, 8][seed as usize]), Wipe, Some(500))
+            .with(8_000, All, SignOffAsTold, None)
+    });
+    assert!(outcomes.iter().all(|run| run.longest_gap_ms < 5_000 + run.grace_ms + 2_000), "{outcomes:?}");
 }
 
 #[test]

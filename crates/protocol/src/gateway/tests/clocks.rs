@@ -270,11 +270,11 @@ fn fewer_than_three_gateways_show_a_lead_as_far_as_this_one_has_wished_itself() 
         rig.hear(id, Message::Presence(Presence { serial: 1, arms_from, ..Presence::default() }));
     }
     let (ctx, roster) = (&rig.base.ctx, &rig.gateway.roster);
-    for (own_wish, signed_off_below, expected) in [(142, 0, 139), (100, 0, 97), (4, 0, 0), (142, 143, 0)] {
+    for (own_wish, ordered_below, expected) in [(142, 0, 139), (100, 0, 97), (4, 0, 0), (142, 143, 0)] {
         let mut head_start = ahead::HeadStart::default();
-        (head_start.own_wish, head_start.signed_off_below) = (Slot(own_wish), Slot(signed_off_below));
+        (head_start.own_wish, head_start.ordered_below) = (Slot(own_wish), Slot(ordered_below));
         head_start.update(ctx, roster, ctx.schedule.epoch(Slot(0)).unwrap(), Slot(3), Slot(3));
-        assert_eq!(head_start.slots, expected, "{own_wish}, {signed_off_below}");
+        assert_eq!(head_start.slots, expected, "{own_wish}, {ordered_below}");
     }
 }
 

@@ -35,22 +35,23 @@ impl Rig {
         self.hear(from, Message::Horizon { nonce: NONCE, wished, seen, noted, generation, floor });
     }
 
-    /// The `deniers` say that they never wished for slot 1, and then seal for slot 2 with this gateway. Whether that passes slot 1 as empty,
-    /// or `None` if it waits for more answers.
-    fn hides_the_slot_with(&mut self, deniers: &[GatewayId], holders: &[GatewayId]) -> Option<bool> {
+    /// The `deniers` say that they never wished for slot 1.
+    fn rejoin_by(&mut self, deniers: &[GatewayId], holders: &[GatewayId]) {
+        let number = self.base.ctx.ledger.0.published_below.map_or(self.next_generation(), |end| 2 * end.0);
         for serial in 1..6 {
             for &id in deniers.iter().chain(holders) {
                 self.hear_answer(id, Slot(holders.contains(&id).into()), None);
                 self.hear(id, Message::Presence(Presence { serial, ..Presence::default() }));
             }
             self.gateway.rejoin(&mut self.base);
-            (0..8).for_each(|id| {
-                [self.next_generation(), self.next_generation() + 1]
-                    .into_iter()
-                    .for_each(|number| self.hear(id, Message::Noted { number }))
-            });
+            (0..8).for_each(|id| self.hear(id, Message::Noted { number }));
             self.base.ctx.now += 1_000 * MS;
         }
+    }
+
+    /// They then seal for slot 2 with this gateway. Whether that passes slot 1 as empty, or `None` if it waits for more answers.
+    fn hides_the_slot_with(&mut self, deniers: &[GatewayId], holders: &[GatewayId]) -> Option<bool> {
+        self.rejoin_by(deniers, holders);
         self.gateway.voter()?;
         let (voter, Base { ctx, chain, .. }) = self.voter();
         let agreed = agreed(ctx, Slot(2));
@@ -80,23 +81,43 @@ fn a_leader_and_two_liars_hide_no_slot_from_an_emptied_gateway() {
     }
 }
 
-/// Operators have signed off slot 0, and neither holder reaches this gateway.
-fn is_hidden_after_a_sign_off(reaches_the_ledger: bool) -> Option<bool> {
+/// Operators have signed off the slots `below`, of the 100 that were published. Neither holder reaches this gateway.
+fn signed_off(below: u64, reaches_the_ledger: bool) -> (Rig, Vec<GatewayId>) {
     let (mut rig, cast) = restarted(None);
+    rig.base.ctx.ledger.0.published_below = Some(Slot(100));
     let (fragment, holder) = (rig.saved(&rig.base.chain.held().header, &[]).0.id(), cast.holders[0]);
     let receipt = Vote::sign(rig.base.ctx.schedule.chain(), &key(holder), holder, VoteKind::Receipt, fragment);
     rig.read(Board {
-        sign_offs: vec![SignOff { below: Slot(1), floor: rig.base.chain.held_id() }],
+        sign_offs: vec![SignOff { below: Slot(below), floor: rig.base.chain.held_id() }],
         receipts: Vec::from_iter(reaches_the_ledger.then_some(receipt)),
         ..Board::default()
     });
     let deniers = [&cast.unaware[..], &cast.liars, &[rig.leader]].concat();
-    rig.hides_the_slot_with(&deniers, &[])
+    (rig, deniers)
 }
 
 #[test]
 fn after_a_sign_off_liars_hide_no_later_slot_whose_holder_reaches_the_ledger() {
-    assert_eq!(is_hidden_after_a_sign_off(true), Some(false));
+    let (mut rig, deniers) = signed_off(1, true);
+    assert_eq!(rig.hides_the_slot_with(&deniers, &[]), None);
+}
+
+#[test]
+fn after_a_sign_off_liars_hide_no_later_slot_whose_holders_reach_nobody() {
+    for below in [1, 99] {
+        let ((mut rig, deniers), mut status) = (signed_off(below, false), Status::default());
+        assert_eq!(rig.hides_the_slot_with(&deniers, &[]), None);
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!(status.attendance.remedy, crate::Remedy::SignOff(Slot(99)));
+    }
+}
+
+#[test]
+fn a_sign_off_of_all_that_was_published_lets_it_in_above_all_that_it_can_have_forgotten() {
+    let (mut rig, deniers) = signed_off(100, false);
+    rig.rejoin_by(&deniers, &[]);
+    let voter = rig.gateway.voter().expect("it has rejoined");
+    assert_eq!([voter.fit_from(), voter.votes().covers_from], [Slot(100); 2]);
 }
 
 /// A peer that was down may still have the number of an earlier empty disk. If that were higher, it would refute this record at the next start.
@@ -107,16 +128,7 @@ fn a_generation_rises_after_a_sign_off_though_no_answer_shows_the_last() {
     rig.hides_the_slot_with(&[&cast.unaware[..], &cast.liars, &cast.holders].concat(), &[]);
     rig.base.ctx.synced(u64::MAX);
     let announced = rig.sent().find_map(|sent| if let Message::Generation(own) = sent { Some(own) } else { None });
-    assert!(announced.unwrap().number > rig.next_generation(), "{announced:?}");
-    rig.base.ctx.note_generation(announced.unwrap());
-    assert_eq!(crate::gateway::forgotten::forgotten_below(&rig.base.ctx), Slot(0));
-}
-
-/// Expected to fail. A sign-off that named this slot too would drop the same entries.
-#[test]
-#[should_panic(expected = "the slot is hidden")]
-fn after_a_sign_off_liars_hide_no_later_slot_whose_holders_reach_nobody() {
-    assert_ne!(is_hidden_after_a_sign_off(false), Some(true), "the slot is hidden");
+    assert_eq!(announced.unwrap().number, rig.next_generation());
 }
 
 #[test]

@@ -142,13 +142,13 @@ fn one_peer_refutes_a_folder_and_the_next_record_waits_for_its_own_disk_and_a_qu
         rig.hear(rig.leader, answer);
         assert_eq!(record_after(&mut rig, &[Some(true); 7]), None);
         let announces = |rig: &mut Rig| {
-            rig.sent().any(|sent| matches!(sent, Message::Generation(Generation { number: 4_002, .. })))
+            rig.sent().any(|sent| matches!(sent, Message::Generation(Generation { number: 4_001, .. })))
         };
         assert!(!announces(&mut rig), "the journal has yet to say that its record is out of date");
         rig.base.ctx.synced(u64::MAX);
         assert!(announces(&mut rig));
         for id in (0..8).filter(|id| *id != me).take(others).chain(notes_itself.then_some(me)) {
-            rig.hear(id, Message::Noted { number: 4_002 });
+            rig.hear(id, Message::Noted { number: 4_001 });
         }
         assert_eq!(record_after(&mut rig, &[Some(true); 7]), begins.then_some(8));
     }

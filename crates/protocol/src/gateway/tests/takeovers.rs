@@ -394,10 +394,10 @@ fn a_coming_leader_says_what_its_takeover_lacks_only_while_the_log_stands_still(
     }
 }
 
-/// Three disks of eight meet every quorum. With two, only the schedule shows how far the others may have voted.
+/// Three disks of eight meet every quorum, but may all be liars'. So only the schedule shows how far the others may have voted.
 #[test]
 fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
-    for (disks, signed_off, expected) in [(3, 0, Some(Slot(5))), (2, 0, None), (2, 199, Some(Slot(199)))] {
+    for (disks, signed_off, expected) in [(3, 0, None), (2, 0, None), (2, 199, Some(Slot(199)))] {
         let mut rig = Rig::rejoining();
         rig.base.ctx.ledger.0.published_below = Some(Slot(200));
         let mut rejoin = Rejoin::new(&rig.base.ctx, 7);
@@ -423,7 +423,7 @@ fn a_disk_is_given_up_if_too_many_gateways_lack_a_wish_for_the_inboxs_slot() {
         let mut rejoin = Rejoin::new(ctx, 7);
         (0..6).for_each(|peer| rejoin.answer(peer, 7, Slot(if peer < denials { 2 } else { 5 }), Slot(0)));
         rejoin.weigh_disks(ctx, Some(Slot(2)));
-        assert_eq!((ctx.disk().is_stale(), rejoin.has_answer(0)), (is_stale, !is_stale));
+        assert_eq!((ctx.disk().is_stale(), rejoin.wishes().contains(&Slot(2))), (is_stale, !is_stale));
     }
 }
 
@@ -433,12 +433,12 @@ fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
     let mut rig = Rig::rejoining();
     let ctx = &mut rig.base.ctx;
     ctx.schedule = Schedule::new(Genesis { time_ms: 3_600_000, ..ctx.schedule.genesis().clone() });
-    let on_its_own_clock = Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3));
+    let on_its_own_clock = Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.roster, Slot(0));
     assert_eq!(on_its_own_clock, ctx.schedule.end_slot() - 1);
     (ctx.ledger.0.unix_ms, ctx.ledger.0.has_begun) = (Some(1_000), true);
-    assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3)), on_its_own_clock);
+    assert_eq!(Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.roster, Slot(0)), on_its_own_clock);
     ctx.ledger.0.has_begun = false;
-    let stand_in = Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3));
+    let stand_in = Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.roster, Slot(0));
     assert_eq!(stand_in, rig.gateway.roster.end_slot(ctx) - 1);
     assert!(stand_in + tidewater_rules::MAX_EARLY_SLOTS < ctx.schedule.end_slot(), "no slot is left to go on in");
 }
@@ -449,22 +449,20 @@ fn forgotten_votes_are_bounded_by_the_schedule_as_of_the_start_whatever_the_cloc
         let mut rig = Rig::rejoining();
         let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
         (ctx.unix_ms, ctx.ledger.0.unix_ms, ctx.ledger.0.published_below) = (own_ms, Some(ledger_ms), Some(Slot(120)));
-        let mut rejoin = Rejoin::new(ctx, 7);
-        rejoin.sign_off(ctx, roster, Slot(0));
-        ctx.unix_ms = 1_000;
-        assert_eq!(rejoin.stand_in(ctx, roster, Slot(0), Slot(3)), Slot(119));
+        let rejoin = Rejoin::new(ctx, 7);
+        for unix_ms in [own_ms, 1_000] {
+            ctx.unix_ms = unix_ms;
+            assert_eq!([119, 120].map(|below| rejoin.stand_in(ctx, roster, Slot(below))), [None, Some(Slot(119))]);
+        }
     }
 }
 
+/// Its own schedule may still be that of the genesis.
 #[test]
-fn a_gateway_that_has_not_asked_the_ledger_goes_by_the_schedule_at_the_sign_off() {
-    let mut rig = Rig::rejoining();
-    let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
-    let (mut rejoin, end) = (Rejoin::new(ctx, 7), ctx.schedule.end_slot());
-    rejoin.sign_off(ctx, roster, Slot(0));
-    let first = ctx.schedule.genesis().first_epoch();
-    ctx.schedule.insert(tidewater_rules::Epoch { number: 1, first_slot: end, end_slot: end + 32, ..first });
-    assert_eq!(rejoin.stand_in(ctx, roster, Slot(0), Slot(3)), end - 1);
+fn no_sign_off_stands_in_for_a_gateway_that_has_yet_to_hear_how_much_was_published() {
+    let rig = Rig::rejoining();
+    let (ctx, roster) = (&rig.base.ctx, &rig.gateway.roster);
+    assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, roster, ctx.schedule.end_slot() + 1_000), None);
 }
 
 /// An empty gateway in slot 0 by its clock. Two peers have disks with wishes for slot 5, and a third answers with `third`.
@@ -482,32 +480,30 @@ fn emptied(published_below: u64, third: u64) -> Rig {
 
 #[test]
 fn the_slot_that_was_named_stays_named_once_an_empty_peer_has_signed_it_off() {
-    // No peer can rightly name a slot beyond the schedule.
-    let last = Rig::rejoining().base.ctx.schedule.end_slot() - 1;
-    for (third, named) in [(45, 45), (last.0, last.0), (last.0 + 1, 5)] {
+    for third in [45, Rig::rejoining().base.ctx.schedule.end_slot().0] {
         let (rig, mut status) = (emptied(46, third), Status::default());
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!(status.highest_wish, Slot(45));
+    }
+}
+
+#[test]
+fn an_emptied_gateway_names_the_schedules_end_only_until_it_is_sure() {
+    for (answers, named) in [(5, 45), (6, 5)] {
+        let (mut rig, mut status) = (emptied(46, 5), Status::default());
+        let Standing::Rejoining { rejoin, .. } = &mut rig.gateway.standing else { unreachable!() };
+        (0..8).filter(|id| *id != rig.me).take(answers).for_each(|peer| rejoin.answer(peer, 7, Slot(5), Slot(0)));
         rig.gateway.describe(&rig.base, &mut status);
         assert_eq!(status.highest_wish, Slot(named));
     }
 }
 
 #[test]
-fn no_slot_is_forgettable_while_enough_gateways_have_a_record() {
-    let (mut rig, mut status) = (emptied(10, 45), Status::default());
-    let me = rig.me;
-    for peer in (0..8).filter(|id| *id != me).take(3) {
-        rig.hear(peer, Message::Presence(Presence { serial: 1, ..Presence::default() }));
-    }
-    rig.gateway.describe(&rig.base, &mut status);
-    assert_eq!(status.highest_wish, Slot(5));
-}
-
-#[test]
 fn a_peers_stand_in_that_is_too_high_to_believe_lowers_no_horizon() {
-    for (third, expected) in [(40, 40), (168, 44)] {
+    for third in [40, 168] {
         let rig = emptied(45, third);
         let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { unreachable!() };
-        assert_eq!(rejoin.stand_in(&rig.base.ctx, &rig.gateway.roster, Slot(0), Slot(3)), Slot(expected));
+        assert_eq!(rejoin.forgotten(&rig.base.ctx, &rig.gateway.roster, Slot(0)), Slot(44));
     }
 }
 
@@ -539,7 +535,7 @@ fn a_slow_clock_does_not_make_forgotten_votes_count_as_remembered() {
     let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
     let (end, first) = (ctx.schedule.end_slot(), ctx.schedule.genesis().first_epoch());
     ctx.schedule.insert(tidewater_rules::Epoch { number: 1, first_slot: end, end_slot: end + 32, ..first });
-    assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, roster, end + 1, end + 1), end + 31);
+    assert_eq!(Rejoin::new(ctx, 7).forgotten(ctx, roster, end + 1), end + 31);
 }
 
 /// Its holder has died or witnessed a failed attempt, so the board waits for no seal. The leader picks seals that report nothing.
