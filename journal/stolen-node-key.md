@@ -22,6 +22,23 @@ If the ledger refused it, a liar would revoke its key as it lies. So the key mus
 
 Again every honest node and the ledger see the same. So the thief gets exactly what the strangers would, for every run that one key can bring about, and it has put up no stake. Each coin that a rule denies to the thief it denies to real victims.
 
+## The published amounts leave no slack
+
+Promise 3 names no amount, but [the ledger's reference](../docs/reference/ledger.md#slashing) does. With those kept, each coin is forced:
+
+| Part of the stake | The honest run that looks the same | So the thief |
+| --- | --- | --- |
+| All of it leaves the owner | The operator lied itself, and the first proof takes the whole stake | cannot be made to cost less |
+| 5% | A stranger brought the proof first | gets it, since it has the proof before anyone |
+| 36% in the first window | 3,600 strangers held signed promises of the losing fragment | gets it, with 3,600 free transactions |
+| 9% in the late window | 900 more were away | gets it, with 900 more |
+| 50% is burnt | | never gets more than half |
+
+Returning an unclaimed pool to the owner does not help, since the thief leaves none. Nor does a limit for each account, since accounts are free.
+So every change below lowers what real reporters or victims are promised, which is no fix. None was built.
+
+`a_thief_collects_exactly_what_a_reporter_and_real_victims_are_owed` plays both runs through the first window. It shows today's rules, and the argument covers any others.
+
 ## What could be made smaller
 
 | Change | The thief's most | Against it |
