@@ -60,7 +60,8 @@ pub fn examine(patient: &Patient, ledger: &Ledger, view: Option<&View>) -> Findi
         if status.missing.is_empty() { String::new() } else { format!("; missing: {}", listed(&status.missing)) };
     let name = ledger.entry(&patient.key).map_or(&patient.config.name, |entry| &entry.member.name);
     let step = if is_own {
-        step_while_waiting(status.remedy, &|slot| patient.command(&format!("sign-off --dry-run --slot {slot}")))
+        let remedy = status.remedy.or_else(|| remedy_in(what));
+        step_while_waiting(remedy, &|slot| patient.command(&format!("sign-off --dry-run --slot {slot}")))
     } else if patient.is_gateway() && status.missing.contains(name) {
         "The chain waits for this gateway. Bring it back on the folder that it last ran on, and do not empty that."
             .into()
@@ -140,6 +141,13 @@ fn hears_peers(status: &Status) -> bool {
     !status.peers.iter().all(PeerStatus::is_silent)
 }
 
+/// A node that has yet to be restarted from 0.4.0 gives only words. They end on a slot only if its sign-off would help.
+fn remedy_in(waiting_for: &str) -> Option<Remedy> {
+    let slot = waiting_for.rsplit_once("slot ").and_then(|(_, slot)| slot.parse().ok());
+    let others = [("the clock", Remedy::Clock), ("the ledger", Remedy::Ledger), ("a program", Remedy::Upgrade)];
+    slot.map(Remedy::SignOff).or_else(|| Some(others.into_iter().find(|(words, _)| waiting_for.starts_with(words))?.1))
+}
+
 fn step_while_waiting(remedy: Option<Remedy>, dry_run: &dyn Fn(Slot) -> String) -> String {
     let bring_back =
         "Keep this gateway running, and have the missing ones started on their own folders. That loses nothing.";
@@ -183,6 +191,13 @@ mod tests {
     fn a_gateway_that_could_not_be_checked_is_not_the_one_to_spare() {
         let beside_one = |up| verdict(Some(Margin { unchecked: vec![3], ..of_eight(up) }));
         assert_eq!([7, 8].map(beside_one), [Verdict::Note, Verdict::Ok]);
+    }
+
+    #[test]
+    fn the_slot_to_sign_off_is_found_in_the_words_of_0_4_0() {
+        assert_eq!(remedy_in("seals from more witnesses of slot 13"), Some(Remedy::SignOff(Slot(13))));
+        assert_eq!(remedy_in("the clock to pass the slots that were signed off, in 9 s"), Some(Remedy::Clock));
+        assert_eq!(remedy_in("the last seals of a takeover"), None);
     }
 
     #[test]
