@@ -19,6 +19,9 @@ They remove the guessed stand-ins, the count of disks that "remember", the use o
 
 These were argued, and not built. [An earlier leap](bugs/e9-sign-off-and-forgotten-votes.md) was undone because it had no slot to turn to, which the ledger's early block mends.
 
+Our first version had a bug, which `victims::a_restarted_gateway_claims_…` showed. A node that missed the leap and came back while the ledger was down never asked its peers for the new epochs, since its schedule looked long.
+It now asks whenever its log has stood still for 3 s (`nodes_that_missed_that_leap_get_its_schedule_from_their_peers`).
+
 ## Costs
 
 - **The chain runs up to six minutes ahead of the clock**, less the time that operators took to agree. One leader keeps the log until it fails or the clock has caught up. If it lies, it can move the headers' time that far.

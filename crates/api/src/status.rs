@@ -32,7 +32,6 @@ fn remedy(node: &tidewater_protocol::Status) -> Remedy {
         _ if node.hindrance == Some(Hindrance::LacksRules) => Remedy::Upgrade,
         tidewater_protocol::Remedy::Gateways => Remedy::Gateways,
         tidewater_protocol::Remedy::SignOff(slot) => Remedy::SignOff(slot),
-        tidewater_protocol::Remedy::Clock => Remedy::Clock,
         tidewater_protocol::Remedy::Ledger => Remedy::Ledger,
         tidewater_protocol::Remedy::Adoption => Remedy::Adoption,
     }

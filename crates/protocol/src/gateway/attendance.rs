@@ -30,7 +30,6 @@ pub enum Remedy {
     Gateways,
     /// Those, or else a sign-off of this slot.
     SignOff(Slot),
-    Clock,
     Ledger,
     /// The operators' vote for newer rules, and then their first slot.
     Adoption,

@@ -282,6 +282,18 @@ fn saving_resumes_right_after_a_sign_off_of_the_whole_schedule() {
 }
 
 #[test]
+fn nodes_that_missed_that_leap_get_its_schedule_from_their_peers() {
+    each_seed(1, |seed| {
+        Plan { version: LATEST_RULES, followers: 1, heal_ms: 27_000, ..Plan::calm(seed, 10) }
+            .with(2_000, Hosts(&[9, 10]), PowerLoss, Some(16_000))
+            .with(3_000, Hosts(&[0, 1, 2, 3]), Wipe, Some(500))
+            .with(8_000, All, SignOffHighest, None)
+            .with(17_000, All, LedgerDown, Some(10_000))
+            .with(26_000, Hosts(&[9, 10]), ExpectReady(true), None)
+    });
+}
+
+#[test]
 fn a_second_order_resumes_the_chain_after_one_that_was_too_low() {
     each_seed(2, |seed| ordered_too_low(seed).with(12_000, All, SignOffIfHigher, None));
 }
