@@ -22,6 +22,17 @@ These were argued, and not built. [An earlier leap](bugs/e9-sign-off-and-forgott
 Our first version had a bug, which `victims::a_restarted_gateway_claims_…` showed. A node that missed the leap and came back while the ledger was down never asked its peers for the new epochs, since its schedule looked long.
 It now asks whenever its log has stood still for 3 s (`nodes_that_missed_that_leap_get_its_schedule_from_their_peers`).
 
+## Tests that changed
+
+| Check | Change |
+| --- | --- |
+| The simulator's limit on a lead | It counts from the signed-off slot, but only if a gateway could really be unsure when operators looked. |
+| Its excuse for a stall after a sign-off | It lasted five minutes, if a quorum had lost its disks. Version 6 now has none. Older versions have one until the next epoch, on the wider condition above. |
+| Two simulated runs that time a sign-off | Their limits count from that epoch on old versions, and hold unchanged in new runs on version 6. |
+| `a_late_batch_does_not_overturn_a_sign_off` | It needed the old wait for its late batch, and now keeps the others from the ledger for that time. |
+| `victims::a_restarted_gateway_claims_…` | It ends by waiting for a leader's turn, so it has a schedule of 28 slots. |
+| Unit tests of stand-ins, the named slot and odd generations | They assert the new rules. |
+
 ## Costs
 
 - **The chain runs up to six minutes ahead of the clock**, less the time that operators took to agree. One leader keeps the log until it fails or the clock has caught up. If it lies, it can move the headers' time that far.

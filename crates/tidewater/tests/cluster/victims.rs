@@ -63,7 +63,10 @@ fn roles<'a>(status: &'a Status, gateways: &'a [String]) -> (&'a String, Vec<&'a
 /// A leader and five witnesses can save, but they are no quorum, so nothing becomes final or reaches the ledger. They
 /// soon miss the others and refuse, which gives `None`.
 async fn saved_by_a_minority(user: &SecretKey) -> Option<(Bench, Status, Promise)> {
-    let mut bench = Bench::planned(10, 0, |plan| plan.genesis.claim_blocks = 20);
+    // After a sign-off with so many empty disks, leaders take turns again only once the clock has passed the published schedule.
+    let mut bench = Bench::planned(10, 0, |plan| {
+        (plan.genesis.claim_blocks, plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (20, 4, 24)
+    });
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     let gateways = names(&bench, Role::Gateway);
     for gateway in &gateways {
@@ -176,7 +179,7 @@ async fn a_witness_that_was_away_claims_for_a_user_whose_gateway_is_gone_for_goo
 }
 
 async fn final_and_on_no_disk(user: &SecretKey) -> (Bench, Transaction, Promise) {
-    // The chain waits out its schedule after such a loss.
+    // After such a loss the chain is ahead by its whole schedule.
     let mut bench = Bench::planned(8, 0, |plan| (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (4, 8));
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     let (gateways, replicas) = (names(&bench, Role::Gateway), names(&bench, Role::Ledger));
