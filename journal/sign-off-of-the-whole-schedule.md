@@ -20,7 +20,10 @@ They remove the guessed stand-ins, the count of disks that "remember", the use o
 These were argued, and not built. [An earlier leap](bugs/e9-sign-off-and-forgotten-votes.md) was undone because it had no slot to turn to, which the ledger's early block mends.
 
 Our first version had a bug, which `victims::a_restarted_gateway_claims_…` showed. A node that missed the leap and came back while the ledger was down never asked its peers for the new epochs, since its schedule looked long.
-It now asks whenever its log has stood still for 3 s (`nodes_that_missed_that_leap_get_its_schedule_from_their_peers`).
+A gateway now asks when its peers wish beyond its schedule, and a follower once its log has stood still for 3 s (`nodes_that_missed_that_leap_get_its_schedule_from_their_peers`).
+
+At first gateways went by that timer too, which changed the draws of every simulated stall. `a_gateway_that_loses_its_disk_still_has_its_users_paid` then left one promise of 121 unclaimed, and nine other seeds none.
+The checker held no gateway bound to claim it. **That was not traced.** The commit "Ask peers for epochs whenever the log stands still" has that code.
 
 ## Tests that changed
 
@@ -36,6 +39,7 @@ It now asks whenever its log has stood still for 3 s (`nodes_that_missed_that_le
 ## Costs
 
 - **The chain runs up to six minutes ahead of the clock**, less the time that operators took to agree. One leader keeps the log until it fails or the clock has caught up. If it lies, it can move the headers' time that far.
+- A gateway that restarts meanwhile can stay unready for half a minute, as on any chain that is ahead.
 - Transactions that were signed before the leap expire with it, and their senders are told so.
 - Before version 6 the chain waits for the next epoch, which takes up to a minute. That is new where less than a quorum lost its disks, and it was five minutes where a quorum did.
 - An emptied gateway that is merely cut off names the schedule's end too, and one liar can pose as such a gateway. Operators who follow it cause a needless leap.

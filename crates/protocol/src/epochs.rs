@@ -12,7 +12,7 @@ use crate::{
 
 /// A node asks once its schedule ends within this many slots, which is well before a slot beyond it can start early.
 const SHORT_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
-/// It also asks once its log has stood still for this long, since the chain may have leapt past its schedule.
+/// A follower hears no wishes. Once its log has stood still for this long, the chain may have leapt past its schedule.
 const STILL_FOR: Span = Span::from_ms(3_000);
 const ASK_EVERY: Span = Span::from_ms(1_000);
 /// It asks more often this close to the end, since a proof about the next slot must not find it unable to check.
@@ -31,8 +31,15 @@ pub(crate) struct Epochs {
 }
 
 impl Epochs {
-    /// Asks the next of `peers` for the epoch that follows its schedule, if that may be too short.
-    pub fn poll(&mut self, ctx: &mut Context, chain: &Chain, peers: impl FnOnce(&Context) -> Vec<PublicKey>) {
+    /// Asks the next of `peers` for the epoch that follows its schedule, if that may be too short. A gateway knows whether the others
+    /// are `beyond` it.
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        chain: &Chain,
+        beyond: Option<bool>,
+        peers: impl FnOnce(&Context) -> Vec<PublicKey>,
+    ) {
         let slot = ctx.schedule.end_slot();
         let left = slot.since(chain.running().max(ctx.schedule.genesis().slot_at(ctx.unix_ms)));
         let period = match left {
@@ -40,7 +47,8 @@ impl Epochs {
             ..=PRESSING_SLOTS => PRESS_EVERY,
             _ => ASK_EVERY,
         };
-        if (left <= SHORT_SLOTS || ctx.since(chain.progress_at) >= STILL_FOR) && self.ask.due(ctx.now, period) {
+        let may_have_leapt = beyond.unwrap_or(ctx.since(chain.progress_at) >= STILL_FOR);
+        if (left <= SHORT_SLOTS || may_have_leapt) && self.ask.due(ctx.now, period) {
             let peers = peers(ctx);
             // Nodes begin at different peers, and one that has just answered is asked again.
             self.asks += usize::from(std::mem::replace(&mut self.asked_for, slot) == slot);

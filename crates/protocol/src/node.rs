@@ -224,7 +224,9 @@ impl Machine for Node {
             gateways.into_iter().chain([sample.clone()]).find(|sources| !sources.is_empty()).unwrap_or_else(anyone)
         };
         repair.poll(ctx, chain, |ctx| or_others(ctx, gateway.map(|gateway| gateway.sources(ctx, chain))));
-        self.epochs.poll(ctx, chain, |ctx| or_others(ctx, gateway.map(|gateway| ctx.keys(gateway.alive(ctx.now)))));
+        let beyond = gateway.map(|gateway| gateway.is_past_schedule(ctx, chain));
+        self.epochs
+            .poll(ctx, chain, beyond, |ctx| or_others(ctx, gateway.map(|gateway| ctx.keys(gateway.alive(ctx.now)))));
         if chain.held().header.slot + 1 >= ctx.schedule.genesis().slot_at(ctx.unix_ms) {
             self.live_slot = self.live_slot.max(chain.held().header.slot);
         }

@@ -211,6 +211,10 @@ impl Gateway {
         self.roster.clock_ms(ctx)
     }
 
+    pub fn is_past_schedule(&self, ctx: &Context, chain: &Chain) -> bool {
+        self.roster.is_past_schedule(ctx, chain.running())
+    }
+
     pub fn alive(&self, now: Moment) -> Vec<GatewayId> {
         self.roster.alive(now).map(|(id, _)| id).collect()
     }

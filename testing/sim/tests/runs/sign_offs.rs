@@ -281,16 +281,17 @@ fn saving_resumes_right_after_a_sign_off_of_the_whole_schedule() {
     assert!(outcomes.iter().all(|run| run.longest_gap_ms < 5_000 + run.grace_ms + 2_000), "{outcomes:?}");
 }
 
-/// The gateway is ready once its log has stood still for 3 s, and it has sat the long slot out for 6 s.
+/// The gateway first sits out the slots that the others have wished for, which takes up to half a minute.
 #[test]
 fn nodes_that_missed_that_leap_get_its_schedule_from_their_peers() {
     each_seed(1, |seed| {
-        Plan { version: LATEST_RULES, followers: 1, heal_ms: 32_000, ..Plan::calm(seed, 10) }
+        Plan { version: LATEST_RULES, followers: 1, heal_ms: 49_000, ..Plan::calm(seed, 10) }
             .with(2_000, Hosts(&[9, 10]), PowerLoss, Some(16_000))
             .with(3_000, Hosts(&[0, 1, 2, 3]), Wipe, Some(500))
             .with(8_000, All, SignOffHighest, None)
-            .with(17_000, All, LedgerDown, Some(15_000))
-            .with(31_000, Hosts(&[9, 10]), ExpectReady(true), None)
+            .with(17_000, All, LedgerDown, Some(32_000))
+            .with(26_000, Hosts(&[10]), ExpectReady(true), None)
+            .with(48_000, Hosts(&[9]), ExpectReady(true), None)
     });
 }
 
