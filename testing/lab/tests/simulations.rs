@@ -148,11 +148,11 @@ fn a_leader_on_a_thin_line_is_passed_over_and_its_own_users_are_served() {
     assert_eq!(report["takeovers"], 0);
 }
 
-/// The longest gap, the slow spell and the takeovers.
-static FLOOD: LazyLock<[f64; 3]> = LazyLock::new(|| {
+/// The longest gap, the slow spell, the takeovers and the datagrams dropped.
+static FLOOD: LazyLock<[f64; 4]> = LazyLock::new(|| {
     let flood = "traffic.rate=[[0, 2000], [0.5, 100000], [2.5, 2000]]";
     let report = report(&["network.line_mbit_s=250", flood, "duration_s=7", "cluster.followers=0"]);
-    ["longest_gap_ms", "slow_spell_s", "takeovers"].map(|name| report[name].as_f64().unwrap())
+    ["longest_gap_ms", "slow_spell_s", "takeovers", "line_drops"].map(|name| report[name].as_f64().unwrap())
 });
 
 #[test]
@@ -164,6 +164,13 @@ fn a_flood_deposes_nobody_and_its_backlog_clears_at_the_pace_of_the_lines() {
 #[test]
 fn a_flood_never_stops_saving() {
     assert!(FLOOD[0] <= 300.0, "saving has paused for {} ms", FLOOD[0]);
+}
+
+/// Expected to fail, as it does on most draws. The limit is the most that release 0.3.0 dropped: see journal/finding-a-full-line.md.
+#[test]
+#[should_panic(expected = "the lines have dropped")]
+fn a_flood_overruns_the_lines_only_briefly() {
+    assert!(FLOOD[3] <= 12_000.0, "the lines have dropped {} datagrams", FLOOD[3]);
 }
 
 /// Expected to fail.
