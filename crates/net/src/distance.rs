@@ -18,8 +18,6 @@ const DRAINED: Micros = 35 * MS;
 const STEEP_ONE_IN: Micros = 16;
 /// Links also vary by themselves, so less growth than this fails no trial.
 const LEAST_GROWTH: Micros = 30 * MS;
-/// A queue answers to the higher rate within this time. Growth that begins later has another cause, and gets a trial of its own.
-const ANSWERS_WITHIN: Micros = 1_500 * MS;
 /// By then every receiver leaves the new length out by itself.
 const TRIAL_LASTS: Micros = 32 * SECOND;
 /// A trial's drops are judged this often, each time against the cut's share of them, this margin, and so many standard errors.
@@ -121,8 +119,6 @@ struct Trial<R> {
     lifted: R,
     /// The least round trip as it began.
     round_trip: Micros,
-    /// Whether the round trip grew faster at the higher rate than under the cut, once that is known.
-    has_answered: Option<bool>,
     tolerated_share: f64,
     fates: BTreeMap<PublicKey, Fate>,
     judged_at: Micros,
@@ -132,17 +128,6 @@ struct Trial<R> {
 }
 
 impl<R> Trial<R> {
-    fn may_have_queued(&mut self, now: Micros, round_trip: Micros) -> bool {
-        let span = now - self.lengthening.at;
-        if span >= ANSWERS_WITHIN {
-            // Both directions get longer.
-            let by_itself = 2.0 * (self.lengthening.growth - GROWTH_MARGIN) * span as f64;
-            self.has_answered.get_or_insert(round_trip > self.round_trip + by_itself as Micros + QUEUED);
-        }
-        // A route that changes back and forth gets no longer than it was.
-        self.has_answered != Some(false) && round_trip >= self.round_trip + LEAST_GROWTH
-    }
-
     fn has_more_drops(&mut self, now: Micros) -> bool {
         if now >= self.judged_at + DROPS_EVERY {
             let fate = Fate::common(std::mem::take(&mut self.fates).into_values());
@@ -220,8 +205,9 @@ impl<R: Copy> Distance<R> {
         self.trial.take_if(|trial| now > trial.lengthening.at + TRIAL_LASTS);
         self.spell.take_if(|_| delay < QUEUED);
         let growth = self.spell.as_mut().and_then(|spell| spell.unmoved(now, delay, round_trip));
+        // A route that changes back and forth gets no longer than it was.
         let has_failed = |trial: &mut Trial<R>| {
-            trial.has_more_drops(now) || trial.may_have_queued(now, round_trip) && growth.is_some()
+            trial.has_more_drops(now) || growth.is_some() && round_trip >= trial.round_trip + LEAST_GROWTH
         };
         if now >= self.failures.1 + FAILURES_COUNT_FOR {
             self.failures.0 = 0;
@@ -242,7 +228,6 @@ impl<R: Copy> Distance<R> {
             lifted: spell.uncut,
             round_trip,
             tolerated_share: spell.fate.tolerated_share(),
-            has_answered: None,
             fates: BTreeMap::new(),
             judged_at: now,
             excess_bytes: 0.0,
