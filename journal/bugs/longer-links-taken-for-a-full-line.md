@@ -80,3 +80,16 @@ The cost is that a gateway on a shared line forwards a whole window as a trial b
 
 Growth that comes after the lifting still fails the trial: three steps of 40 ms limit a node for 9 s (`links_that_get_longer_in_several_steps_limit_the_node_only_briefly`, expected to fail).
 So does slow growth by over 100 ms, which an independent test found and a model ran (`testing/cases/network/links-that-get-longer-slowly-by-180-ms-stop-saving`). A deep queue that other traffic fills looks the same, and allowing more brought the regression above.
+
+## A trial for each growth, not kept
+
+A queue should answer to the lifting at once. So in `982a7f89`, growth fails a trial only if the round trip grew faster in its first 1.5 s than under the cut. All tests of the transport passed, and so did the three steps.
+
+| On real processes, at load averages of 200 to 300 | Without it | With it |
+| --- | --- | --- |
+| Slow growth by 180 ms: transactions not saved | 1,421 | 0 |
+| The deep shared queue: its peak in each run, in MB | 0.1, 0.3, 1.8 | 0.1, 0.3, 1.5, 2.5, 2.5 |
+| The longest wait of that gateway's users, in s | 2.6, 0.9, 4.1 | 1.9, 1.9, 5.1, 6.5, **30** |
+
+The gateway never led again. But the last run is worse than the bug, and so few runs cannot tell whether the change caused it. The two programs also differed by other fixes.
+It deserves a comparison on a quiet machine, with the shared line's case and the lab's simulations, which were not run.
