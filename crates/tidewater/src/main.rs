@@ -1,5 +1,7 @@
 //! The `tidewater` command.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 #[macro_use]
 mod output;
 

@@ -68,10 +68,10 @@ pub async fn run(Args { node, json }: Args) -> Result<()> {
     let first_fault = findings.iter().find(|finding| finding.verdict == Verdict::Wrong);
     let next_step = first_fault.and_then(|fault| fault.step.as_deref());
     if json {
-        println!("{}", json!({ "findings": findings, "next_step": next_step }));
+        show!("{}", json!({ "findings": findings, "next_step": next_step }))?;
     } else {
-        findings.iter().for_each(|finding| println!("{finding}"));
-        println!("\n{}", next_step.map_or("Nothing is wrong.".into(), |step| format!("Next: {step}")));
+        findings.iter().try_for_each(|finding| show!("{finding}"))?;
+        show!("\n{}", next_step.map_or("Nothing is wrong.".into(), |step| format!("Next: {step}")))?;
     }
     first_fault.map_or(Ok(()), |fault| bail!("{}: {}", fault.check, fault.found))
 }

@@ -44,19 +44,19 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
     let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?);
     let rpc = Rpc::new(&config.api.local_url())?;
     let status = rpc.status().await?;
-    eprintln!("{}\n\n{}\n", situation(&status), consequences(slot));
+    remark!("{}\n\n{}\n", situation(&status), consequences(slot));
     let (chain, ledger) = (genesis.chain(), Ledger::new(genesis));
     if dry_run {
         match ledger.board().await {
-            Ok(board) => board.missing.iter().for_each(|missing| println!("{}", choice(&board, missing))),
-            Err(error) => eprintln!("The ledger cannot say what a sign-off lacks: {error}"),
+            Ok(board) => board.missing.iter().for_each(|missing| say!("{}", choice(&board, missing))),
+            Err(error) => remark!("The ledger cannot say what a sign-off lacks: {error}"),
         }
         return Ok(());
     }
     if let Some(through) = give_up {
         let board = ledger.board().await.context("a sign-off needs the ledger, so nothing was given up")?;
         if is_past(&board, slot) {
-            println!("{}", progress(&board, slot));
+            say!("{}", progress(&board, slot));
             return Ok(());
         }
         let missing = board.missing.as_ref().filter(|_| board.ordered >= Some(slot));
@@ -68,12 +68,12 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
             choice(&board, missing)
         );
         let beyond = if through > missing.end { ", and whatever else is missing up to that fragment" } else { "" };
-        eprintln!("This gives up {missing}{beyond}.");
+        remark!("This gives up {missing}{beyond}.");
         if stdin().is_terminal() {
             ask("Lose that for good?")?;
         }
         let order = StallRequest::give_up(&chain, &key, through, board.round);
-        println!("{}", progress(&submit(&ledger, order, slot).await?, slot));
+        say!("{}", progress(&submit(&ledger, order, slot).await?, slot));
         return Ok(());
     }
     if stdin().is_terminal() {
@@ -81,8 +81,8 @@ pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
     }
     order::give(&Operator { rpc, ledger: &ledger, key }, slot).await?;
     match ledger.board().await {
-        Ok(board) => println!("{}", progress(&board, slot)),
-        Err(error) => println!("The ledger has the order, and cannot say now how many others it has: {error}"),
+        Ok(board) => say!("{}", progress(&board, slot)),
+        Err(error) => say!("The ledger has the order, and cannot say now how many others it has: {error}"),
     }
     Ok(())
 }
@@ -157,7 +157,7 @@ fn progress(board: &Board, slot: Slot) -> String {
 }
 
 fn ask(question: &str) -> Result<()> {
-    eprint!("{question} Type yes: ");
+    write!(stderr(), "{question} Type yes: ")?;
     stderr().flush()?;
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;
