@@ -192,7 +192,7 @@ impl World<'_> {
 
         found.extend(crate::successors::misplaced(settled));
 
-        let (mut sent, may_be_passed) = (HashSet::default(), self.may_be_passed());
+        let mut sent = HashSet::default();
         let ids = oracle.submissions.iter().map(|submission| submission.transaction.id());
         let repeated: HashSet<Hash> = ids.filter(|id| !sent.insert(*id)).collect();
         let end = settled.last().map_or(0, |last| last.header().end_index());
@@ -220,9 +220,7 @@ impl World<'_> {
                         "submission {ticket} to node {gateway} at {at_ms} ms, in {own:?}, overtook one in {other:?}"
                     ));
                 }
-                if self.plan.successors_percent == 100 || !may_be_passed.contains(&transaction.id()) {
-                    *highest = index.max(*highest);
-                }
+                *highest = index.max(*highest);
             }
         }
         self.oracle.outcome.violations.extend(found);

@@ -76,24 +76,6 @@ impl World<'_> {
         transaction.fields().after().is_none_or(is_logged)
     }
 
-    /// Those of the successors that may have waited which later transactions may pass: an ancestor came again behind them,
-    /// so that no order keeps both the connection's and the names.
-    pub fn may_be_passed(&self) -> HashSet<Hash> {
-        let (waited, sent) = (self.may_have_waited(), &self.oracle.submissions);
-        let link = |each: &Submission| Some((each.transaction.id(), each.transaction.fields().after()?.id));
-        let predecessors: HashMap<Hash, Hash> = sent.iter().filter_map(link).collect();
-        let (mut sent_later, mut passed) = (HashSet::default(), HashSet::default());
-        for Submission { transaction, connection, .. } in sent.iter().rev() {
-            let id = transaction.id();
-            let mut ancestors = std::iter::successors(predecessors.get(&id), |id| predecessors.get(*id));
-            if waited.contains(&id) && ancestors.any(|ancestor| sent_later.contains(&(*connection, *ancestor))) {
-                passed.insert(id);
-            }
-            sent_later.insert((*connection, id));
-        }
-        passed
-    }
-
     /// The successors that may have had to wait at their gateways: those whose predecessors went through another connection,
     /// were refused, were about to expire, or may have waited themselves.
     pub fn may_have_waited(&self) -> HashSet<Hash> {

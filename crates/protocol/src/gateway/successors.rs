@@ -20,6 +20,8 @@ const LEAST_BYTES: usize = 256;
 const REVIEW_EVERY: Span = Span::from_ms(50);
 /// A longer ring of connections that wait for each other is not found. Its submissions are refused once they are overdue.
 const LONGEST_RING: usize = 8;
+/// A search among ancestors takes this many steps, and the next one goes on from there.
+const ANCESTORS_AT_ONCE: usize = 8;
 
 /// A submission's place in the order of arrival.
 pub(super) type Number = u64;
@@ -28,6 +30,8 @@ type Connection = (Client, u64);
 pub(super) struct Waiting {
     pub came_at: Moment,
     pub submission: Submission,
+    /// Where the last search among its ancestors ended.
+    furthest_ancestor: Option<Number>,
 }
 
 fn connection_of(submission: &Submission) -> Connection {
@@ -93,7 +97,7 @@ impl Successors {
         self.lines.insert((connection_of(&submission), number));
         self.bytes += cost(&submission.transaction);
         *self.bytes_of.entry(submission.client).or_default() += cost(&submission.transaction);
-        self.waiting.insert(number, Waiting { came_at, submission });
+        self.waiting.insert(number, Waiting { came_at, submission, furthest_ancestor: None });
     }
 
     /// Takes one out, and wakes the next in its line if it was the first.
@@ -150,30 +154,54 @@ impl Successors {
         self.woken.first().map(|number| (*number, &self.waiting[number]))
     }
 
-    /// Lets a woken one wait for its predecessor. If that in turn waits for what is in line behind this one, no order can keep
-    /// both the line and the name. The name is signed, so this one steps out of its line.
+    /// Lets a woken one wait for its predecessor.
+    ///
+    /// If that closes a ring, no order can keep both the lines and the names. The ring's latest predecessor came after a descendant,
+    /// as one does that is sent again, and a repeat has no place to keep. So that one steps out of its line, and all others stay.
     pub fn put_to_sleep(&mut self, number: Number, after: Predecessor) {
-        let connection = connection_of(&self.waiting[&number].submission);
         self.woken.remove(&number);
-        self.asleep.entry(after).or_default().insert((connection.0, number));
-        if self.lines.contains(&(connection, number)) && self.waits_in(connection, after).is_some_and(|at| at != number)
-        {
-            self.leave_line(connection, number);
+        self.asleep.entry(after).or_default().insert((self.waiting[&number].submission.client, number));
+        if let Some(latest) = self.latest_in_ring(number) {
+            self.leave_line(connection_of(&self.waiting[&latest].submission), latest);
+            self.woken.insert(latest);
         }
     }
 
-    /// The submission of `connection` that is `name`, or that this waits for by way of other connections.
-    fn waits_in(&self, connection: Connection, mut name: Predecessor) -> Option<Number> {
-        for _ in 0..LONGEST_RING {
-            let mut number = numbers(&self.names, name).next()?;
-            let other = connection_of(&self.waiting[&number].submission);
-            if other == connection {
-                return Some(number);
+    /// The first of the line in which this one stands further back.
+    fn first_ahead_of(&self, number: Number) -> Option<Number> {
+        let connection = connection_of(&self.waiting[&number].submission);
+        self.lines.get(&(connection, number))?;
+        numbers(&self.lines, connection).next().filter(|first| *first != number)
+    }
+
+    /// Follows what this one waits for from line to line. If that leads round, gives the last to arrive of the ancestors in the ring.
+    fn latest_in_ring(&mut self, mut number: Number) -> Option<Number> {
+        let mut met = Vec::new();
+        for _ in 0..=LONGEST_RING {
+            let ancestor = self.ancestor_in_line(number)?;
+            if let Some(start) = met.iter().position(|earlier| *earlier == ancestor) {
+                return met.drain(start..).max();
             }
-            if self.lines.contains(&(other, number)) {
-                number = numbers(&self.lines, other).next()?;
+            met.push(ancestor);
+            number = self.first_ahead_of(ancestor)?;
+        }
+        None
+    }
+
+    /// The nearest ancestor that stands behind another in a line, if all on the way there are asleep.
+    fn ancestor_in_line(&mut self, number: Number) -> Option<Number> {
+        let mut reached = number;
+        for _ in 0..ANCESTORS_AT_ONCE {
+            if self.woken.contains(&reached) {
+                return None;
             }
-            name = self.waiting[&number].submission.transaction.fields().after()?;
+            let Waiting { submission, furthest_ancestor, .. } = &self.waiting[&reached];
+            let predecessor = || numbers(&self.names, submission.transaction.fields().after()?).next();
+            reached = furthest_ancestor.filter(|known| self.waiting.contains_key(known)).or_else(predecessor)?;
+            self.waiting.entry(number).and_modify(|waiting| waiting.furthest_ancestor = Some(reached));
+            if self.first_ahead_of(reached).is_some() {
+                return Some(reached);
+            }
         }
         None
     }

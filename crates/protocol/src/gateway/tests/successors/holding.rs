@@ -32,12 +32,12 @@ fn what_waits_behind_a_successor_goes_on_once_that_is_refused() {
 }
 
 #[test]
-fn a_late_predecessor_overtakes_only_its_successors() {
+fn only_a_late_predecessor_overtakes_its_successors() {
     let mut rig = running();
     let ([a, b, c], [x, y]) = (chain_of(&rig, [9; 3]), [1, 2].map(|nonce| sign(&rig, nonce, 9, None)));
     let sibling = sign(&rig, 3, 9, Some((&a).into()));
     submit(&mut rig, &[&b, &sibling, &c, &x, &a, &y]);
-    assert_eq!(forwarded(&mut rig), [x, a, b, sibling, c, y]);
+    assert_eq!(forwarded(&mut rig), [a, b, sibling, c, x, y]);
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn two_connections_that_wait_for_each_other_both_go_on() {
     let mut rig = running();
     let ([a, b], [c, d]) = (chain_of(&rig, [9; 2]), chain_of(&rig, [8; 2]));
     submit_on(&mut rig, &[(0, &b), (1, &d), (0, &c), (1, &a)]);
-    assert_eq!(forwarded(&mut rig), [c, d, a, b]);
+    assert_eq!(forwarded(&mut rig), [a, b, c, d]);
 }
 
 #[test]
@@ -121,6 +121,48 @@ fn shuffled_successors_are_all_forwarded_in_order() {
         let keeps_order =
             |pair: &[(u64, &Transaction)]| pair[0].0 != pair[1].0 || place(pair[0].1.id()) < place(pair[1].1.id());
         assert!(!is_consistent || sent.windows(2).all(keeps_order), "seed {seed}");
+    }
+}
+
+/// A third are refused before the protocol hears of them, and come again later, on any connection.
+#[test]
+fn what_is_sent_once_keeps_its_order_however_its_ancestors_are_sent_again() {
+    for seed in 0..300 {
+        let (mut rig, mut all) = (running(), Vec::<Transaction>::new());
+        let draw = |transaction: &Transaction, byte: usize| usize::from(transaction.id().0[byte]);
+        for nonce in 24 * seed..24 * (seed + 1) {
+            let named = |last| all.iter().nth_back(draw(last, 1) % 4);
+            let after = all.last().filter(|last| draw(last, 0) >= 64).and_then(named);
+            all.push(sign(&rig, nonce, 9, after.map(Predecessor::from)));
+        }
+        let delay = |each: &Transaction| if draw(each, 3) % 3 == 0 { 1 + draw(each, 4) % 24 } else { 0 };
+        let connection = |each: &Transaction| draw(each, 2) as u64 % (1 + seed % 4);
+        let mut sent = Vec::from_iter(all.iter().enumerate());
+        sent.sort_by_key(|(place, each)| place + delay(each));
+        submit_on(&mut rig, &Vec::from_iter(sent.into_iter().map(|(_, each)| (connection(each), each))));
+        let order = forwarded(&mut rig);
+        assert_eq!(order.len(), all.len(), "seed {seed}");
+        let place = |id| order.iter().position(|transaction| transaction.id() == id);
+        assert!(all.iter().all(|each| each.fields().after().is_none_or(|after| place(after.id) < place(each.id()))));
+        for line in 0..4 {
+            let once = all.iter().filter(|each| connection(each) == line && delay(each) == 0);
+            assert!(once.map(|each| place(each.id())).is_sorted(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_long_run_that_is_sent_again_in_either_direction_goes_ahead_at_once() {
+    for is_reversed in [false, true] {
+        let mut rig = running();
+        let (run, x) = (chain_of(&rig, [9; 40]), sign(&rig, 1, 9, None));
+        let mut again = Vec::from_iter(&run[..39]);
+        if is_reversed {
+            again.reverse();
+        }
+        submit(&mut rig, &[&run[39], &x]);
+        submit(&mut rig, &again);
+        assert_eq!(forwarded(&mut rig), [&run[..], &[x]].concat());
     }
 }
 
