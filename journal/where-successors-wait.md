@@ -14,7 +14,7 @@ The three places are now in a row, and nothing moves back.
 | Its client's queue | credit | its client | when overdue, or if its predecessor has dropped out |
 | The outbox | a leader. It is parked while no leader can order it. | its client, while it is parked and may yet be ordered | only by the final log |
 
-A connection can contradict itself, by sending a predecessor behind its successor, and two can do so crosswise. No order keeps both the connections and the names then. The successor steps out of its line, and the rest keeps its order.
+A connection can contradict itself, by sending a predecessor behind its successor, and two can do so crosswise. No order keeps both the connections and the names then. The predecessor that came last steps out of its line, and the rest keeps its order. At first the successor did, and [was overtaken](bugs/plain-transaction-overtakes-for-a-resent-predecessor.md).
 
 A parked item that can go again moves to the end of the outbox, since the streams have passed its place.
 
@@ -28,14 +28,14 @@ A parked item that can go again moves to the end of the outbox, since the stream
 
 ## Cost
 
-- A successor whose predecessor never comes delays its connection by up to half a second. Such waits do not add up. Users who share one stream can delay each other, which 0.4.0 avoided by breaking the order.
+- A successor whose predecessor never comes delays its connection by up to half a second. Such waits add up only if its ancestors come one by one, last first, and end within two turns. Users who share one stream can delay each other, which 0.4.0 avoided by breaking the order.
 - What waits behind it takes room: 4 MiB for a client, or at most 16,000 transactions. More are refused as `overloaded`.
 - A transaction that waits for credit is entered in an index. One that goes at once pays for a few looks at empty collections.
 
 ## The simulator
 
 Its checks had the old design built in: anything could pass a successor that may have waited, and nothing could be delayed by one. The time to save now counts from when the successors ahead were answered, and at most from
-550 ms after they came. In return, one may be passed only if an ancestor came again behind it, or the run has a lie or a sign-off.
+550 ms after they came. In return, a successor's order is checked like any other's.
 
 ## What stays
 
