@@ -16,6 +16,7 @@ use crate::{replica::Shared, state::Command};
 /// How long a request waits for its turn, or for the leader to confirm its majority.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub enum Failure {
     Rejected(Rejection),
     /// This replica cannot answer, and another may.

@@ -13,7 +13,7 @@ use tidewater_ledger_client::{
 use tidewater_rules::{PublicKey, encode};
 use tidewater_shares::{Occupant, Seat, Source};
 use tokio::{
-    sync::oneshot,
+    sync::{oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -235,11 +235,11 @@ impl Shared {
     }
 
     async fn answer_from_archives(self: &Arc<Self>, request: &Request) -> Result<(Response, Bytes), Failure> {
-        let begin = |mut sender: oneshot::Sender<_>| {
+        let begin = |sender: watch::Sender<_>| {
             let (shared, request) = (self.clone(), request.clone());
             self.spawn(async move {
                 tokio::select! {
-                    answer = shared.answer(&request) => drop(sender.send(answer)),
+                    answer = shared.answer(&request) => drop(sender.send(Some(answer))),
                     () = sender.closed() => {}
                 }
             });
