@@ -205,6 +205,17 @@ pub struct ArchiveStatus {
     pub fault: Option<String>,
 }
 
+impl ArchiveStatus {
+    /// So many of the newest blocks may still be on their way to an archive that keeps pace.
+    const BLOCKS_UNDER_WAY: u64 = 8;
+
+    /// Whether it can take the place of every other archive. What this replica has not pruned yet, another may have.
+    pub fn is_whole(&self, pruned_height: u64, ledger_height: u64) -> bool {
+        let needed = pruned_height.max(ledger_height.saturating_sub(Self::BLOCKS_UNDER_WAY)).max(1);
+        self.fault.is_none() && self.height >= needed
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};

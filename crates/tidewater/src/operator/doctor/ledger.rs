@@ -94,7 +94,8 @@ impl Ledger {
         }));
         if let Some(place) = patient.genesis.ledger.iter().position(|replica| replica.key == patient.key) {
             let status = self.replicas[place].as_ref();
-            findings.extend(judge_archives(patient.config.ledger.archives.len(), status));
+            let height = self.replicas.iter().flatten().map(|status| status.height).max().unwrap_or(0);
+            findings.extend(judge_archives(patient.config.ledger.archives.len(), status, height));
         }
         findings
     }
@@ -205,14 +206,15 @@ fn judge_owner(Ownership { owner, next_owner, .. }: Ownership, patient: &Patient
 }
 
 /// `configured` is how many the configuration file names, and `status` the replica's answer.
-fn judge_archives(configured: usize, status: Option<&Status>) -> Vec<Finding> {
+fn judge_archives(configured: usize, status: Option<&Status>, ledger_height: u64) -> Vec<Finding> {
     let Some(status) = status else {
         return Vec::from_iter(
             (configured > 0).then(|| Check::Archive.note("unknown while the replica does not answer")),
         );
     };
     let HistoryStatus { pruned_height, archives, .. } = status.history.clone().unwrap_or_default();
-    let mut findings = Vec::from_iter(archives.iter().map(|archive| judge_archive(archive, pruned_height)));
+    let mut findings =
+        Vec::from_iter(archives.iter().map(|archive| judge_archive(archive, pruned_height, ledger_height)));
     if archives.len() != configured {
         let found = format!("the configuration names {configured}, and the running replica has {}", archives.len());
         findings.push(Check::Archive.wrong(found, "Restart the replica to apply its configuration."));
@@ -220,10 +222,8 @@ fn judge_archives(configured: usize, status: Option<&Status>) -> Vec<Finding> {
     findings
 }
 
-fn judge_archive(
-    ArchiveStatus { name, height, lacking_files, fault, .. }: &ArchiveStatus,
-    pruned_height: u64,
-) -> Finding {
+fn judge_archive(archive: &ArchiveStatus, pruned_height: u64, ledger_height: u64) -> Finding {
+    let ArchiveStatus { name, height, lacking_files, fault, .. } = archive;
     match fault {
         Some(fault) => Check::Archive.wrong(
             fault,
@@ -234,9 +234,9 @@ fn judge_archive(
             format!("{name} has lost {lacking_files} of its files"),
             "See that the other archives work, which mends it if they have the files. Otherwise restore them from a backup.",
         ),
-        None if *height < pruned_height.max(1) => Check::Archive
+        None if !archive.is_whole(pruned_height, ledger_height) => Check::Archive
             .note(format!("{name} is not known to be whole beyond block {height}: it is still being filled or checked"))
-            .then("Remove no other archive meanwhile."),
+            .then("Remove no other archive meanwhile, and discard no replica's disk."),
         None => Check::Archive.ok(format!("{name} has the blocks up to {height}")),
     }
 }
@@ -273,7 +273,7 @@ mod tests {
     #[test]
     fn an_archive_that_fails_or_has_lost_files_is_a_fault() {
         let verdict = |lacking_files, fault| {
-            judge_archive(&ArchiveStatus { name: "a".into(), height: 9, copied_height: 0, lacking_files, fault }, 9)
+            judge_archive(&ArchiveStatus { name: "a".into(), height: 9, copied_height: 0, lacking_files, fault }, 9, 9)
                 .verdict
         };
         assert_eq!(
@@ -290,12 +290,12 @@ mod tests {
             Some(Status { history: Some(history), ..Status::default() })
         };
         let verdicts = |status: Option<Status>| {
-            Vec::from_iter(judge_archives(1, status.as_ref()).iter().map(|finding| finding.verdict))
+            Vec::from_iter(judge_archives(1, status.as_ref(), 12).iter().map(|finding| finding.verdict))
         };
         assert_eq!(verdicts(status(9, 9)), [Verdict::Ok]);
-        assert_eq!([status(8, 9), status(0, 0), None].map(verdicts), [[Verdict::Note]; 3]);
+        assert_eq!([status(8, 9), status(0, 0), status(3, 0), None].map(verdicts), [[Verdict::Note]; 4]);
         assert_eq!(verdicts(Some(Status::default())), [Verdict::Wrong]);
-        assert!(judge_archives(0, None).is_empty());
+        assert!(judge_archives(0, None, 0).is_empty());
     }
 
     #[test]
