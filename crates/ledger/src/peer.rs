@@ -236,7 +236,9 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             Ok((reply(&standing)?.0, encode(&standing.is_bound_by_its_disk).into()))
         }
         Message::Fence => reply(shared.fence().await?),
-        Message::Floor => Ok((reply(())?.0, encode(&floor_for_others(shared).ok_or(io::ErrorKind::NotFound)?).into())),
+        Message::Floor => {
+            Ok((reply(())?.0, encode(&floor_for_others(shared).await.ok_or(io::ErrorKind::NotFound)?).into()))
+        }
         Message::Image => {
             let image = shared.journal.image().clone();
             reply_in_body(image)

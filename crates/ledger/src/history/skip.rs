@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{Mark, Stores, mark::read_marks, prune::raise_floor};
+use super::{Mark, ROUND_FILES, Stores, mark::read_marks, prune::raise_floor};
 use crate::files::Key;
 
 /// A replica that lacks fewer blocks fetches them.
@@ -23,17 +23,28 @@ pub async fn may_skip(stores: &impl Stores) -> bool {
         && stores.sizes(gap.map(Key::Block).into()).await == [0, 0]
 }
 
-/// What it tells a replica that may skip. One that has no archive, or has yet to skip itself, is no guide.
-pub fn floor_for_others(stores: &impl Stores) -> Option<Mark> {
-    (!stores.history().archives.is_empty() && stores.progress().whole > 0).then(|| stores.history().marked_floor())
+/// What it tells a replica that may skip. It is no guide if it has yet to skip itself, or if it keeps a file below its floor
+/// for an archive that lacks it.
+pub async fn floor_for_others(stores: &impl Stores) -> Option<Mark> {
+    let (history, floor) = (stores.history(), stores.history().marked_floor());
+    let left = stores.list(floor.extent(), None, ROUND_FILES).await;
+    let is_needed = |key: &Key| history.archives.iter().any(|watched| watched.lock().lacks(*key));
+    (stores.newest().is_some() && !left.iter().any(is_needed) && !may_skip(stores).await).then_some(floor)
 }
 
-/// Raises the floor to the lowest marked floor of the others. An archive may have lost what they still keep, so only
-/// a replica that has no others goes by the archives' lowest mark. The files that it holds below that stay until they are
-/// [read back](super::release).
+/// Raises the floor to the lowest that the others name, if a majority of all replicas has named one. An archive may have lost
+/// anything, so what a majority has kept must be on a majority again once this replica is ready.
+///
+/// Only a replica that has no others goes by the archives' lowest mark. The files that it holds below its new floor stay until
+/// they are [read back](super::release).
 pub async fn skip_archived(stores: &impl Stores) {
-    let marks = if stores.history().setup.replicas > 1 {
-        stores.other_floors().await
+    let replicas = stores.history().setup.replicas;
+    let marks = if replicas > 1 {
+        let floors = stores.other_floors().await;
+        if floors.len() < replicas.div_ceil(2) {
+            return;
+        }
+        floors
     } else {
         let marks = try_join_all((0..stores.history().archives.len()).map(|archive| read_marks(stores, archive)));
         timeout(ANSWER_TIME, marks).await.into_iter().flatten().flatten().map(|marks| marks.highest).collect()

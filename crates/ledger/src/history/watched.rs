@@ -146,6 +146,11 @@ impl Watched {
         self.lacking.listed.contains(&key)
     }
 
+    /// Whether it is known to have lost the file, or not to have been given it.
+    pub fn lacks(&self, key: Key) -> bool {
+        self.lists(key) || self.is_up() && !self.mark.has(key)
+    }
+
     /// The listed files in turn, beginning after `last`.
     pub fn listed_after(&self, last: Key) -> impl Iterator<Item = Key> {
         let listed = &self.lacking.listed;

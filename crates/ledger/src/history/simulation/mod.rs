@@ -1,5 +1,6 @@
 //! The jobs under faults, in virtual time. No settled file's last copy is deleted, and every job goes on once the faults end.
 
+mod operator;
 mod world;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -28,13 +29,18 @@ struct Ledger {
     jobs: Vec<JoinSet<()>>,
     backups: Vec<BTreeMap<Key, Bytes>>,
     scrub_bytes_per_s: u64,
+    /// The buckets that a replica is given at its start.
+    archives: Vec<usize>,
+    /// By replica.
+    kept_files: Vec<u64>,
 }
 
 impl Ledger {
     fn new(seed: u64, replicas: usize, archives: usize) -> Ledger {
         let world = Arc::new(Mutex::new(World::new(seed, replicas, archives)));
         let (jobs, backups) = ((0..replicas).map(|_| JoinSet::new()).collect(), vec![BTreeMap::new(); archives]);
-        let mut ledger = Ledger { world, jobs, backups, scrub_bytes_per_s: 1 << 28 };
+        let (archives, kept_files) = ((0..archives).collect(), vec![KEPT_FILES; replicas]);
+        let mut ledger = Ledger { world, jobs, backups, scrub_bytes_per_s: 1 << 28, archives, kept_files };
         ledger.restart_all();
         ledger
     }
@@ -50,16 +56,17 @@ impl Ledger {
 
     fn restart(&mut self, me: usize) {
         self.kill(me);
-        let (mut world, replicas, keep_bytes) = (self.world.lock(), self.jobs.len(), KEPT_FILES << 16);
+        let (mut world, replicas, keep_bytes) = (self.world.lock(), self.jobs.len(), self.kept_files[me] << 16);
         let scrub_bytes_per_s = self.scrub_bytes_per_s;
         let setup = Setup { chain: CHAIN, me, replicas, block_time: BLOCK_TIME, keep_bytes, scrub_bytes_per_s };
-        let (files, names) = (&world.machines[me].files, (0..world.buckets.len()).map(|n| n.to_string()).collect());
+        let (files, names) = (&world.machines[me].files, self.archives.iter().map(|n| n.to_string()).collect());
         let floor = |key| files.get(&key).map(|bytes| borsh::from_slice(bytes).unwrap());
         let lacking = files.get(&Key::Lacking).map(|bytes| borsh::from_slice(bytes).unwrap());
         let history = History::new(setup, names, floor, lacking.unwrap_or_default());
-        let (process, jobs) = (Arc::new(Process::new(self.world.clone(), history)), &mut self.jobs[me]);
+        let (process, jobs) =
+            (Arc::new(Process::new(self.world.clone(), history, self.archives.clone())), &mut self.jobs[me]);
         world.machines[me].process = Arc::downgrade(&process);
-        for archive in 0..world.buckets.len() {
+        for archive in 0..self.archives.len() {
             jobs.spawn(copy::run(process.clone(), archive));
             jobs.spawn(scrub::run(process.clone(), archive, world.rng.random()));
             jobs.spawn(mend::run(process.clone(), archive));
@@ -98,7 +105,8 @@ impl Ledger {
     fn assert_no_gap_is_called_whole(&self) {
         for process in self.running() {
             let world = self.world();
-            for (bucket, status) in world.buckets.iter().zip(process.history.status().unwrap().archives) {
+            for (bucket, status) in process.buckets.iter().zip(process.history.status().unwrap().archives) {
+                let bucket = &world.buckets[*bucket];
                 for (key, _) in world.settled.iter().filter(|(_, (height, _))| *height <= status.height) {
                     let is_new_loss = || bucket.lost_at.get(key).is_some_and(|at| *at >= process.started);
                     assert!(bucket.objects.contains_key(key) || is_new_loss(), "{status:?} without {key:?}");
@@ -200,15 +208,19 @@ impl Ledger {
 }
 
 /// `HISTORY_SEEDS=100..5000` runs others.
-#[test]
-fn under_random_faults_no_last_copy_is_deleted_and_every_job_goes_on() {
+fn for_each_seed(run: impl AsyncFn(u64)) {
     let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         eprintln!("seed {seed}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        runtime.block_on(run_with_faults(seed));
+        runtime.block_on(run(seed));
     }
+}
+
+#[test]
+fn under_random_faults_no_last_copy_is_deleted_and_every_job_goes_on() {
+    for_each_seed(run_with_faults);
 }
 
 async fn run_with_faults(seed: u64) {

@@ -32,6 +32,8 @@ pub enum Health {
     Sound,
     Down,
     Slow,
+    /// It keeps pace, but takes long to fill.
+    Far,
     Flaky,
     Full,
     /// It says that it has stored what it has dropped.
@@ -127,6 +129,8 @@ impl World {
 pub struct Process {
     pub world: Arc<Mutex<World>>,
     pub history: History,
+    /// The bucket of each of its archives.
+    pub buckets: Vec<usize>,
     pub started: Instant,
     progress: Mutex<Progress>,
     /// What it has been given, by archive.
@@ -134,9 +138,9 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(world: Arc<Mutex<World>>, history: History) -> Process {
+    pub fn new(world: Arc<Mutex<World>>, history: History, buckets: Vec<usize>) -> Process {
         let progress = Progress { whole: history.floor().height, stuck_at: None }.into();
-        Process { world, history, started: Instant::now(), progress, read: Mutex::default() }
+        Process { world, history, buckets, started: Instant::now(), progress, read: Mutex::default() }
     }
 
     fn machine<T>(&self, work: impl FnOnce(&mut Machine) -> T) -> T {
@@ -150,9 +154,14 @@ impl Process {
     }
 
     async fn reach(&self, archive: usize) -> io::Result<()> {
-        let health = self.world.lock().buckets[archive].health;
+        let health = self.world.lock().buckets[self.buckets[archive]].health;
         let draw = self.world.lock().rng.random_range(1..=5);
-        sleep(Duration::from_millis(if health == Health::Slow { 5_000 } else { draw })).await;
+        let ms = match health {
+            Health::Slow => 5_000,
+            Health::Far => 200,
+            _ => draw,
+        };
+        sleep(Duration::from_millis(ms)).await;
         match health {
             Health::Down => Err(io::Error::other("it is down")),
             Health::Flaky if draw <= 2 => Err(io::Error::other("it has failed this time")),
@@ -248,7 +257,8 @@ impl Stores for Process {
     /// The first invariant: a file goes only when every archive has it, unless one has lost it since it was read back.
     async fn remove(&self, key: Key) -> io::Result<()> {
         sleep(Duration::from_millis(1)).await;
-        for (archive, bucket) in self.world.lock().buckets.iter().enumerate() {
+        for (archive, bucket) in self.buckets.iter().enumerate() {
+            let bucket = &self.world.lock().buckets[*bucket];
             assert!(self.read.lock().contains(&(archive, key)), "{key:?} was not read back from {archive}");
             let has_just_gone = bucket.lost_at.get(&key).is_some_and(|at| at.elapsed() < LONGEST_ROUND);
             assert!(bucket.objects.contains_key(&key) || has_just_gone, "{archive} lacks {key:?}");
@@ -263,7 +273,7 @@ impl Stores for Process {
 
     async fn get(&self, archive: usize, key: Key) -> io::Result<Option<Bytes>> {
         self.reach(archive).await?;
-        let bucket = &self.world.lock().buckets[archive];
+        let bucket = &self.world.lock().buckets[self.buckets[archive]];
         let found = bucket.objects.get(&key).cloned();
         if found.is_some() && bucket.unreadable.contains(&key) {
             return Err(io::Error::other("it lies on a bad sector"));
@@ -273,7 +283,7 @@ impl Stores for Process {
 
     async fn put(&self, archive: usize, key: Key, payload: Bytes) -> io::Result<()> {
         self.reach(archive).await?;
-        let bucket = &mut self.world.lock().buckets[archive];
+        let bucket = &mut self.world.lock().buckets[self.buckets[archive]];
         if bucket.health == Health::Full || bucket.unwritable.contains(&key) {
             return Err(io::Error::other("it takes no such file"));
         }
@@ -301,6 +311,10 @@ impl Stores for Process {
     }
 
     async fn other_floors(&self) -> Vec<Mark> {
-        self.others().into_iter().flatten().filter_map(|other| floor_for_others(&*other)).collect()
+        let mut floors = Vec::new();
+        for other in self.others().into_iter().flatten() {
+            floors.extend(floor_for_others(&*other).await);
+        }
+        floors
     }
 }
