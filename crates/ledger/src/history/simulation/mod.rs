@@ -3,7 +3,7 @@
 mod operator;
 mod world;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -208,13 +208,19 @@ impl Ledger {
 }
 
 /// `HISTORY_SEEDS=100..5000` runs others.
-fn for_each_seed(run: impl AsyncFn(u64)) {
+fn for_each_seed(run: impl AsyncFn(u64) + Sync) {
     let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        eprintln!("seed {seed}");
+    let run = |seed| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
         runtime.block_on(run(seed));
+    };
+    for seeds in Vec::from_iter(first.parse::<u64>().unwrap()..end.parse().unwrap()).chunks(8) {
+        thread::scope(|scope| {
+            for &seed in seeds {
+                thread::Builder::new().name(format!("seed {seed}")).spawn_scoped(scope, move || run(seed)).unwrap();
+            }
+        });
     }
 }
 

@@ -8,9 +8,6 @@ use super::{
 };
 use crate::{files::Key, history::Stores};
 
-/// No step of the operator has to wait for more blocks.
-const LONGEST_WAIT: u64 = 1_000;
-
 impl Ledger {
     fn draw(&self, end: usize) -> usize {
         self.world().rng.random_range(0..end)
@@ -20,8 +17,9 @@ impl Ledger {
         self.world().records.len() as u64
     }
 
+    /// Copying and reading all history must take less time than making it did.
     async fn until(&mut self, what: &str, holds: impl Fn(&Ledger) -> bool) {
-        for _ in 0..LONGEST_WAIT {
+        for _ in 0..self.height() {
             if holds(self) {
                 return;
             }
@@ -51,6 +49,7 @@ impl Ledger {
         let (old, asked) = (self.archives[0], self.draw(self.jobs.len()));
         self.world().buckets.push(Bucket { health: Health::Far, ..Bucket::default() });
         self.archives.push(old + 1);
+        self.scrub_bytes_per_s = 1 << 28;
         self.restart_all();
         let is_ok = |ledger: &Ledger| {
             let status = ledger.running()[asked].history.status().unwrap();
@@ -62,9 +61,11 @@ impl Ledger {
         self.world().buckets[old].lose(|_| true);
     }
 
-    /// It loses what a majority keeps and is not about to prune. Its scrub has ended, so nobody notices.
+    /// It loses what a majority keeps and is not about to prune. The scrub is too slow to notice, as with years of history.
     async fn damage_the_archive(&mut self) {
         self.world().buckets[self.archives[0]].health = Health::Sound;
+        self.scrub_bytes_per_s = 1;
+        self.restart_all();
         self.run(10, 2).await;
         let mut floors = Vec::from_iter(self.running().iter().map(|process| process.history.floor().height));
         floors.sort();
