@@ -4,12 +4,14 @@ mod peers;
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use futures_util::{FutureExt, future::FusedFuture};
 use tidewater_client::wire::{Cause, Messages, MessagesFrom, RpcError};
+use tidewater_ledger_client::{Search, wire::LOST};
 use tidewater_rules::{Block, Hash, Queue};
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +38,10 @@ fn count(queue: Option<Queue>) -> u64 {
     queue.map_or(0, |queue| queue.count)
 }
 
+fn is_lost(error: &RpcError) -> bool {
+    error.message.ends_with(LOST)
+}
+
 impl KeptMessages {
     /// The answer, if what is kept tells it.
     fn get(&self, asked: MessagesFrom) -> Option<Option<Arc<Messages>>> {
@@ -60,24 +66,36 @@ impl KeptMessages {
 
     /// Searches the blocks, from `height` back, for the one that has queued the message.
     async fn fetch(&self, ledger: &dyn Ledger, asked: MessagesFrom) -> Result<Option<Arc<Messages>>, RpcError> {
-        let block = match ledger.block(Some(asked.height)).await? {
+        let block = match ledger.block(Some(asked.height)).await {
+            Ok(Some(block)) => Some(block),
+            Err(error) if !is_lost(&error) => return Err(error),
             // The ledger may pass that height between the two calls.
-            None => ledger.block(None).await?,
-            block => block,
+            _ => ledger.block(None).await?,
         };
         let Some(mut block) = block.filter(|block| count(block.value.queue) > asked.number) else { return Ok(None) };
-        let (mut below, mut before, mut stride) = (0, None, 1u64);
-        while below + 1 < block.value.height {
-            let height = block.value.height.saturating_sub(stride).max(block.value.height.midpoint(below));
+        let (mut search, mut before, mut stride, mut loss) = (Search::new(1..block.value.height), None, 1u64, None);
+        while let Some(beside_losses) = search.next_to_read() {
+            let Range { start, end } = search.numbers;
+            // Most searches are for a recent block, and should need no archive.
+            let height =
+                if loss.is_some() { beside_losses } else { end.saturating_sub(stride).max(end.midpoint(start - 1)) };
             let lacked =
                 || RpcError::new(Cause::LedgerUnavailable, format!("the ledger does not give its block {height}"));
-            let tried = ledger.block(Some(height)).await?.ok_or_else(lacked)?;
-            match count(tried.value.queue) > asked.number {
-                true => (block, stride) = (tried, stride.saturating_mul(2)),
-                false => (below, before) = (height, tried.value.queue),
+            match ledger.block(Some(height)).await.and_then(|tried| tried.ok_or_else(lacked)) {
+                Ok(tried) if count(tried.value.queue) > asked.number => {
+                    (search.numbers.end, block, stride) = (height, tried, stride.saturating_mul(2));
+                }
+                Ok(tried) => (search.numbers.start, before) = (height + 1, tried.value.queue),
+                Err(error) if is_lost(&error) => {
+                    search.lost.insert(height);
+                    loss = Some(error);
+                }
+                Err(error) => return Err(error),
             }
         }
-        let messages = ledger.messages(before, &block.value).await?;
+        // If a lost block just before has queued any, these do not extend `before`.
+        let loss = loss.filter(|_| !search.numbers.is_empty());
+        let messages = ledger.messages(before, &block.value).await.map_err(|error| loss.unwrap_or(error))?;
         let found = Messages { block, before: before.map_or(Hash::ZERO, |queue| queue.hash), messages };
         Ok(Some(self.keep(found, true)).filter(|found| found.block.value.height <= asked.height))
     }

@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_client::{
-    Cursor,
+    Cursor, Search,
     link::invalid,
     wire::{PAGES_AHEAD, PageHead},
 };
@@ -16,7 +16,6 @@ use tidewater_rules::{Hash, Header, Position, Segment, SignedEpoch, Slot, merkle
 
 use crate::{
     files::{Key, Record, blocking},
-    history::Search,
     replica::Shared,
 };
 

@@ -407,6 +407,18 @@ async fn a_message_is_found_though_the_ledger_passes_the_height_during_the_searc
 }
 
 #[tokio::test]
+async fn lost_blocks_hide_no_message_of_another() {
+    let mut chain = Chain::new();
+    (1..=40).for_each(|height| chain.settle(u64::from(height % 10 == 0)));
+    chain.world.quirks.lock().unwrap().lost_blocks = (2..35).filter(|height| ![10, 11].contains(height)).collect();
+    let late = Node::start(&chain.world);
+    let ask = async |number: u64| late.rpc().call::<Value>("tw_messages", json!([number, 33])).await;
+    assert_eq!(ask(0).await.unwrap()["block"]["value"]["height"], 10);
+    assert!(ask(1).await.is_err() && ask(2).await.is_err());
+    assert_eq!(ask(3).await.unwrap(), Value::Null);
+}
+
+#[tokio::test]
 async fn an_entry_that_neither_the_node_nor_the_ledger_can_read_is_not_called_absent() {
     let chain = Chain::new();
     chain.save(1, 2);

@@ -76,6 +76,7 @@ pub struct Quirks {
     /// It says once that it has no block at this height, as if that were sealed a moment later.
     pub unsealed: Option<u64>,
     pub gives_no_block: bool,
+    pub lost_blocks: Vec<u64>,
     pub gives_no_stretch: bool,
     /// Whom its nodes ask in its place.
     pub gateway_apis: Vec<String>,
@@ -318,6 +319,9 @@ impl Ledger for World {
         if self.quirks.lock().unwrap().gives_no_block {
             return Err(unavailable());
         }
+        if height.is_some_and(|height| self.quirks.lock().unwrap().lost_blocks.contains(&height)) {
+            return Err(RpcError::new(Cause::LedgerUnavailable, tidewater_ledger_client::wire::LOST));
+        }
         if self.quirks.lock().unwrap().unsealed.take_if(|unsealed| Some(*unsealed) == height).is_some() {
             return Ok(None);
         }
@@ -360,7 +364,10 @@ impl Ledger for World {
     async fn messages(&self, before: Option<Queue>, block: &Block) -> Result<Vec<QueuedMessage>, RpcError> {
         drop(self.outage.read().await);
         let [first, end] = [before, block.queue].map(|queue| queue.map_or(0, |queue| queue.count as usize));
-        Ok(self.inner.lock().unwrap().messages[first..end].to_vec())
+        let inner = self.inner.lock().unwrap();
+        let parent = inner.blocks.iter().find(|parent| parent.value.height + 1 == block.height);
+        let fits = parent.and_then(|parent| parent.value.queue) == before;
+        fits.then(|| inner.messages[first..end].to_vec()).ok_or_else(unavailable)
     }
 
     async fn stretch(&self, from: Position, max_bytes: usize) -> Result<Option<Stretch>, RpcError> {

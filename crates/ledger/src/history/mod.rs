@@ -18,7 +18,6 @@ mod prune;
 mod read;
 mod release;
 mod scrub;
-mod search;
 #[cfg(test)]
 mod simulation;
 mod skip;
@@ -44,7 +43,6 @@ use self::watched::{Lacking, Watched};
 pub use self::{
     mark::Mark,
     read::archived,
-    search::Search,
     skip::{floor_for_others, may_skip, skip_archived},
     stores::Stores,
 };
