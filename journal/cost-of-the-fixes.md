@@ -55,3 +55,12 @@ The table is as it stood then. [A later reading](loosened-checks.md) took up eac
 | `doctor`'s test lost "calls arrive", with that check | **Still so** |
 | No test has the refusal of an early Ethereum nonce before version 6 | **Still so** |
 | `vectors/charges.json` has no `claimed` verdict in a slashing's late window | **Still so** |
+
+## Wide quorums, the shared margin and the order of successors
+
+`lan` for 10 s with seed 11501, in turn on 32 cores. No run had a violation. The second commit's medians lie within the first's ranges.
+
+| Commit | p50, ms | p99, ms | Processor seconds a million |
+| --- | --- | --- | --- |
+| `0b0cc8f2` | 5.68, 7.28, 5.98 | 16.0, 37.0, 24.4 | 283, 291, 287 |
+| `3cb09499` | 6.42, 6.19, 6.32 | 34.8, 18.4, 20.9 | 286, 290, 294 |

@@ -77,3 +77,9 @@ Readers that had not written these changes, all models, found them less strict. 
 | `distance_is_not_taken_for_a_slow_line` sets its own allowance | A wrong default |
 | `a_sign_off_is_named_only_where_it_would_help` is handed its remedy | A node that picks the wrong one |
 | `what_may_run_code_overfills_no_slot` calls a contract that burns its gas | Cheap calls, which another test has |
+| Before version 6, the simulator and two of its tests allow a wait for the next epoch after a sign-off of the whole schedule | Up to 63 s where about 12 s were allowed. That is a real cost of the fix. |
+| The simulator counts a lead from the slots that had to be signed off | A chain that is up to six minutes ahead after that |
+| `victims.rs` has a schedule of 28 slots | That nobody takes a turn for five minutes after such a sign-off |
+| The simulator does not count a convicted leader's slot as a chance (`7b6a2670`) | A lost transaction that only that slot could have ordered again |
+| A new disk may hold up to three archived pieces (`91d46804`) | The old skipping too, if the others have pruned all. A seeded test pins the new rule. |
+| `two_liars_cannot_make_the_status_name_a_slot_far_ahead` is unchanged | One liar can now do that, by posing as an emptied gateway. |

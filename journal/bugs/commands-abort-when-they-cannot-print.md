@@ -6,6 +6,6 @@
 
 **Cause.** `println!` panics when it cannot write.
 
-**Fix.** No command uses it. What a command has done goes to standard error if need be, and its status stays 0. What it was asked to show fails it with an error.
+**Fix.** No command of `tidewater` uses it, and a lint keeps it out. What a command has done goes to standard error if need be, and its status stays 0. What it was asked to show fails it with an error.
 
 **Test.** `a_payment_that_cannot_be_printed_succeeds_and_says_so`.

@@ -18,3 +18,5 @@ Anyone may ask, since the doctor signs nothing with the node's key. So a gateway
 **What stays.** A firewall that admits the gateways' addresses from any port passes. For a replica, and among gateways of 0.4.0, only the machine's own call is made, and the line says so.
 
 **Tests.** `the_doctor_tells_an_outer_firewall_from_a_nat_that_turns_no_call_back` runs real nodes behind a forwarder. The verdicts have tests in `crates/tidewater/src/operator/doctor/reach.rs`.
+
+**A second doctor missed the firewall,** as the tester `b-edge`, a model, showed with `doctor-misses-a-firewall-while-another-doctor-runs`. A gateway ends one round of calls before the next, which took longer than `doctor` waited. It now waits 9 s. Only the case shows this.

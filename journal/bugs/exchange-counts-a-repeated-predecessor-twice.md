@@ -11,3 +11,5 @@
 **Test.** The last lines of "admission takes what a predecessor will fund".
 
 **A restart forgot those ids,** as the tester `t-clients`, a model, showed with `restarted-exchange-counts-a-repeated-predecessor-twice`. With `--admit`, the state now has the last 96 bits of each, which adds up to 14 MB.
+
+Writing them in one step held admission up for over 250 ms (`exchange-misses-admissions-while-it-saves-its-ids`, by the tester `b-edge`, a model). They are now written in pieces. Only the case shows this.

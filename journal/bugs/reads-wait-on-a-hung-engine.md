@@ -10,3 +10,5 @@ A filter's poll at first still waited, since its answer is given only once. So a
 **Cost.** A slow read fails if the adapter stops being ready meanwhile.
 
 **Test.** `its engine hangs` and `a poll that a hung engine holds up…`, which timed out before, in `evm/test/reads.test.ts`.
+
+The tester `b-edge`, a model, then got up to 16 stale empty answers or errors after a hang. Only an old answer that has logs is passed on now. No test shows that.

@@ -30,3 +30,6 @@ A crowd shows itself slow only once it has its first pages, and on thin lines th
 
 **Tests.** `slow_readers_take_turns_…` and `overdue_pages_make_way_…` in `crates/api/src/quota/tests.rs`. In the case with full fragments, none of 20 reads is refused where all were, and all 120 subscribers stay.
 120 slow callers of `tw_read` filled the room in only one run of six, since loopback's socket buffers take whole pages. That run was on this code: one read of 20 was refused, and 53 callers were displaced.
+
+**The room of their own shut a fast reader out,** as the tester `b-edge`, a model, showed with `one-waiting-batch-shuts-a-fast-reader-out`. A page that waited for the rest of its batch made its reader count as slow.
+Such a page is no longer timed (`a_page_that_waits_for_the_rest_of_its_batch_…`). A reader whose line really stalls once still counts as slow for as long as it is refused.

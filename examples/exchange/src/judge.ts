@@ -40,7 +40,7 @@ export class Judge {
   /** For the judge of a copy that resumes before the last `count` entries. */
   executedBefore(count: number): string[] {
     const [latest, older] = this.#executed;
-    return [...older.keys(), ...latest.keys()].slice(0, Math.max(0, older.size + latest.size - count));
+    return [...older.keys()].concat([...latest.keys()]).slice(0, Math.max(0, older.size + latest.size - count));
   }
 
   noteExecuted(entries: { id: string }[]) {

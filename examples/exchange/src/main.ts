@@ -1,6 +1,7 @@
 /** Executes the feed, and prints a line of JSON for each block and each rewind. */
 
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { rename, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
@@ -14,6 +15,16 @@ import { isComplete, Replica, type Snapshot } from "./replica.js";
 const USAGE = "usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]... [--state FILE] [--admit PORT]";
 
 type State = Snapshot & { chain: string; executed?: string[] };
+
+const IDS_AT_ONCE = 10_000;
+
+/** The state as JSON. Admission answers between the pieces. */
+function* inPieces({ executed = [], ...rest }: State): Generator<string> {
+  yield `${JSON.stringify(rest).slice(0, -1)},"executed":[`;
+  for (let at = 0; at < executed.length; at += IDS_AT_ONCE)
+    yield (at ? "," : "") + JSON.stringify(executed.slice(at, at + IDS_AT_ONCE)).slice(1, -1);
+  yield "]}";
+}
 
 function fail(why: string): never {
   console.error(why);
@@ -70,8 +81,8 @@ for await (const event of client.feed({ after: resumed?.cursor, onError })) {
     const began = performance.now();
     const snapshot = replica.snapshot();
     const executed = admit ? judge.executedBefore(replica.at.entries - snapshot.entries) : [];
-    writeFileSync(`${state}.new`, JSON.stringify({ chain, ...snapshot, executed }), { flush: true });
-    renameSync(`${state}.new`, state);
+    await writeFile(`${state}.new`, inPieces({ chain, ...snapshot, executed }), { flush: true });
+    await rename(`${state}.new`, state);
     // However large the state, saving it takes a fiftieth of the time.
     saveAt = began + 50 * (performance.now() - began);
   }

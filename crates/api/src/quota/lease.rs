@@ -151,8 +151,9 @@ impl Leased {
         quota.lease(Resource::BufferBytes, bytes.len()).map(|lease| Leased { bytes, lease })
     }
 
-    /// Counts it as a [buffer](crate::buffer), since it is kept until another call ends.
+    /// Counts it as a [buffer](crate::buffer), since it is kept until another call ends. That wait says nothing of its reader's line.
     pub fn kept(mut self) -> Result<Leased, RpcError> {
+        self.lease.pages.clear();
         let bytes = self.lease.held(Resource::BufferBytes);
         self.lease.shrink(Resource::BufferBytes, bytes);
         self.lease.grow_buffer(bytes).then_some(self).ok_or_else(|| Resource::BufferBytes.exhausted())

@@ -250,3 +250,13 @@ fn a_client_of_each_connection_has_one_small_submission_wait_for_a_block_and_no_
     drop(crowd);
     assert_eq!([Resource::InFlight, Resource::InFlightBytes].map(|resource| quotas.used(resource)), [0, 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_waits_for_the_rest_of_its_batch_makes_no_reader_slow() {
+    let quota = Quotas::new(Limits::default()).of(std::net::Ipv4Addr::new(198, 18, 0, 1).into());
+    let lease = quota.lease_page(1 << 20, &Arc::new(Connection::uncounted())).unwrap();
+    let page = Leased { bytes: Vec::new(), lease }.kept().unwrap();
+    tokio::time::advance(std::time::Duration::from_secs(1)).await;
+    drop(page);
+    assert!(!quota.is_slow());
+}

@@ -12,6 +12,8 @@ use super::{Check, Finding, Ledger, Patient, Process, chain, finding::listed};
 
 /// A handshake is tried several times in this time.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A gateway first ends the round of calls that it has begun for others.
+const CALL_BACK_PATIENCE: Duration = Duration::from_secs(9);
 /// How many other gateways are asked to call the node.
 const HELPERS: usize = 8;
 
@@ -32,7 +34,9 @@ async fn calls_from_outside<'a>(patient: &Patient, ledger: &'a Ledger, own: &Mem
     let is_one_zone = ledger.gateways().iter().all(|other| other.zone == own.zone);
     let others =
         ledger.gateways().iter().filter(|other| other.key != own.key && (is_one_zone || other.zone != own.zone));
-    let ask = async |helper: &'a Member| Some((&*helper.name, caller.ask_to_call(helper, own.key, PATIENCE).await?));
+    let ask = async |helper: &'a Member| {
+        Some((&*helper.name, caller.ask_to_call(helper, own.key, CALL_BACK_PATIENCE).await?))
+    };
     join_all(others.sample(&mut rand::rng(), HELPERS).into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
