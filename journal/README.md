@@ -31,6 +31,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [sign-off-evidence-first](sign-off-evidence-first.md) | Who decides what a sign-off drops? | |
 | [emptied-gateway-waits](emptied-gateway-waits.md) | Can an emptied gateway wait until it is sure? | |
 | [four-liars](four-liars.md) | Can a promise outlast four liars that are no witnesses? | |
+| [emptied-gateway-and-a-bare-quorum](emptied-gateway-and-a-bare-quorum.md) | Can an emptied gateway complete a bare quorum? | |
+| [older-rules-sign-offs-and-stakes](older-rules-sign-offs-and-stakes.md) | Why do the older rules keep their gaps in sign-offs and stakes? | |
+| [sign-off-of-the-whole-schedule](sign-off-of-the-whole-schedule.md) | Which sign-off lets an unsure gateway vote again? | |
 | [where-successors-wait](where-successors-wait.md) | Where does a transaction wait for its predecessor? | |
 
 ## Saving and overload
@@ -544,7 +547,7 @@ The last column names later entries that have changed or replaced the fix.
 | [`offences` failed once a newcomer had signed a false seal](bugs/offences-fails-once-a-newcomer-has-signed-a-false-seal.md) | Fixed | |
 | [Before version 5, a sign-off loses a tail if every witness is on a copied folder](bugs/old-rules-lose-a-tail-on-copied-folders.md) | Fixed | |
 | [One bad byte on each gateway stopped settlement for good](bugs/one-bad-byte-on-each-gateway-stops-settlement.md) | Fixed | |
-| [A sign-off that is ordered as a partition ends is too low](bugs/one-sign-off-is-not-enough.md) | **Open** | |
+| [A sign-off that is ordered as a partition ends is too low](bugs/one-sign-off-is-not-enough.md) | Fixed | |
 | [`owner show` denied the owner after a key was replaced](bugs/owner-show-denies-the-owner-after-a-key-is-replaced.md) | Fixed | |
 | [`owner show` took a name for another gateway's key](bugs/owner-show-takes-a-name-for-another-gateways-key.md) | Fixed | |
 | [Owners' late votes to keep undid a scheduled change](bugs/owners-late-keep-undoes-a-scheduled-change.md) | Fixed in version 6 | |
@@ -621,6 +624,29 @@ The last column names later entries that have changed or replaced the fix.
 | [An engine that is killed at its first block never starts again](bugs/engine-killed-at-its-first-block.md) | Fixed | |
 | [The exchange's admission counts a repeated predecessor twice](bugs/exchange-counts-a-repeated-predecessor-twice.md) | Fixed | |
 | [The exchange's admission forgets a predecessor that a rewind takes back](bugs/exchange-forgets-a-rewound-predecessor.md) | Fixed | |
+| [Calls refuse a contract as their sender, and mislead wallets](bugs/calls-refuse-a-contract-as-sender.md) | Fixed | |
+| [A command pays, and then aborts because it cannot print](bugs/commands-abort-when-they-cannot-print.md) | Fixed | |
+| [The simulator takes a convicted leader's 21 ms for a whole slot](bugs/convicted-leaders-instant-counts-as-a-slot.md) | Fixed | |
+| [`doctor` missed an outer firewall, and found a false fault behind some NATs](bugs/doctor-misses-an-outer-firewall.md) | **Open in part** | |
+| [Beside a node of 0.4.0, `doctor` names no slot to sign off](bugs/doctor-names-no-slot-beside-0-4-0.md) | Fixed | |
+| [Four liars that are no witnesses hide a slot](bugs/four-liars-hide-a-slot.md) | **Open in part** | |
+| [A replica with a hung disk was bound into every quorum](bugs/hung-replica-is-bound.md) | Fixed | |
+| [`join` fails with a stake of zero, and just after a withdrawal](bugs/join-with-no-stake-or-after-a-withdrawal.md) | Fixed | |
+| [Kept transactions are dropped without a chance to run](bugs/kept-transactions-are-dropped-untried.md) | Fixed | |
+| [A leading replica on a thin line keeps settlement behind](bugs/leader-on-a-thin-line-keeps-the-ledger-behind.md) | **Open** | |
+| [After a sign-off, liars hide a later slot from an emptied gateway](bugs/liars-hide-a-slot-after-a-sign-off.md) | Fixed | |
+| [A node whose log ended in lost history never skipped ahead](bugs/log-ends-in-lost-history.md) | Fixed | |
+| [No block was sealed with a round trip of over 1.4 s](bugs/no-block-on-links-of-seconds.md) | **Open in part** | |
+| [A replica never rejoined across one broken link](bugs/no-rejoin-across-a-broken-link.md) | **Open in part** | |
+| [A node stayed unready once no gateway answered it](bugs/node-stays-unready-once-no-gateway-answers.md) | Fixed | |
+| [A plain transaction overtakes a successor whose predecessor has lost](bugs/plain-transaction-overtakes-an-orphan.md) | Fixed | |
+| [A plain transaction overtakes a successor whose predecessor is sent again](bugs/plain-transaction-overtakes-for-a-resent-predecessor.md) | Fixed | |
+| [After a power cut, a gateway denies what it has answered as saved](bugs/ready-before-its-answers-are-back.md) | Fixed | |
+| [One file that the only archive refused stopped all pruning](bugs/refused-file-stops-pruning.md) | **Open in part** | |
+| [A replica with a closed port was never voted out](bugs/replica-with-a-closed-port-is-never-voted-out.md) | Fixed | |
+| [A follower that has just restarted gets a proof late](bugs/restarted-follower-gets-a-proof-late.md) | **Open in part** | |
+| [`sign-off` exits with 1 though all is well](bugs/sign-off-fails-though-all-is-well.md) | Fixed | |
+| [The status, the metrics and the alerts overstated how many gateways may stop](bugs/status-overstates-how-many-gateways-may-stop.md) | **Open in part** | |
 | [A stall of the ledger failed any test that gave an order](bugs/a-stalled-ledger-fails-tests-of-commands.md) | Fixed | |
 | [Cases that failed, or could not set up, by chance](bugs/cases-that-failed-by-chance.md) | Fixed | |
 | [`doctor` allowed a stop that left no slot its witnesses](bugs/doctor-allows-a-stop-that-leaves-no-slot-its-witnesses.md) | Fixed | |
@@ -630,4 +656,4 @@ The last column names later entries that have changed or replaced the fix.
 | [A successor is refused without its half second](bugs/successor-is-refused-without-its-wait.md) | Fixed | |
 | [The test of hung appends hangs now and then](bugs/test-of-hung-appends-hangs.md) | Fixed | |
 | [Plain transactions swap places behind an orphan](bugs/transactions-swap-behind-an-orphan.md) | Fixed | |
-| [Two old disks stall a chain that restarted on fast clocks (open)](bugs/old-disks-stall-a-chain-that-is-ahead.md) | **Open** | |
+| [Two old disks stall a chain that restarted on fast clocks](bugs/old-disks-stall-a-chain-that-is-ahead.md) | Fixed | |
