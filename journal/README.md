@@ -624,6 +624,10 @@ The last column names later entries that have changed or replaced the fix.
 | [An engine that is killed at its first block never starts again](bugs/engine-killed-at-its-first-block.md) | Fixed | |
 | [The exchange's admission counts a repeated predecessor twice](bugs/exchange-counts-a-repeated-predecessor-twice.md) | Fixed | |
 | [The exchange's admission forgets a predecessor that a rewind takes back](bugs/exchange-forgets-a-rewound-predecessor.md) | Fixed | |
+| [A reboot of emptied gateways during a sign-off needs a second one](bugs/reboot-during-a-sign-off-needs-a-second.md) | **Open** | |
+| [A lost block hid the messages of other blocks](bugs/lost-block-hides-messages.md) | Fixed | |
+| [Replacing disks and archives by the manual lost history](bugs/new-disks-skip-the-last-copies.md) | Fixed | |
+| [An archive on a slow line served nobody](bugs/slow-archive-serves-nobody.md) | Fixed | |
 | [Calls refuse a contract as their sender, and mislead wallets](bugs/calls-refuse-a-contract-as-sender.md) | Fixed | |
 | [A command pays, and then aborts because it cannot print](bugs/commands-abort-when-they-cannot-print.md) | Fixed | |
 | [The simulator takes a convicted leader's 21 ms for a whole slot](bugs/convicted-leaders-instant-counts-as-a-slot.md) | Fixed | |
