@@ -30,6 +30,13 @@ impl LeftPolls {
         let at = all.iter().position(|(id, _)| *id == filter)?;
         all.remove(at).map(|(_, task)| task)
     }
+
+    async fn wait(&self, filter: U256, task: JoinHandle<Answer>) -> Answer {
+        let mut waiter = Waiter { left: self, poll: None };
+        let answer = (&mut waiter.poll.insert((filter, task)).1).await;
+        waiter.poll = None;
+        answer.map_err(RpcError::unavailable)?
+    }
 }
 
 impl Drop for Waiter<'_> {
@@ -46,20 +53,20 @@ impl Reader {
     pub async fn poll(&self, filter: U256) -> Answer {
         self.head(&mut self.heads.clone(), Instant::now()).await?;
         let asking = async {
-            let task = match self.left_polls.take(filter) {
-                Some(task) => task,
-                None => {
-                    let (turn, engine) = (self.turns.clone().acquire_owned().await, self.engine.clone());
-                    tokio::spawn(async move {
-                        let _turn = turn;
-                        engine.call("eth_getFilterChanges", [filter]).await
-                    })
+            // An old answer with no logs says nothing of now.
+            while let Some(task) = self.left_polls.take(filter) {
+                if let Ok(Some(logs)) = self.left_polls.wait(filter, task).await
+                    && logs.get() != "[]"
+                {
+                    return Ok(Some(logs));
                 }
-            };
-            let mut waiter = Waiter { left: &self.left_polls, poll: None };
-            let answer = (&mut waiter.poll.insert((filter, task)).1).await;
-            waiter.poll = None;
-            answer.map_err(RpcError::unavailable)?
+            }
+            let (turn, engine) = (self.turns.clone().acquire_owned().await, self.engine.clone());
+            let task = tokio::spawn(async move {
+                let _turn = turn;
+                engine.call("eth_getFilterChanges", [filter]).await
+            });
+            self.left_polls.wait(filter, task).await
         };
         self.unless_hung(Instant::now() + PATIENCE, asking).await
     }
