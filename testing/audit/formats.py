@@ -27,7 +27,7 @@ from .borsh import (
 )  # fmt: skip
 
 SLOT_MS = 2000
-LATEST_RULES = 6
+LATEST_RULES = 7
 LEVELS = ("signed", "saved", "final", "settled")
 SIGNED, SAVED, FINAL, SETTLED = range(4)
 

@@ -5,7 +5,7 @@ import type { Epoch, Genesis, Member } from "./formats.js";
 
 export const SLOT_MS = 2000;
 /** The highest version of the rules that this library knows. */
-export const LATEST_RULES = 6;
+export const LATEST_RULES = 7;
 /** How many witnesses a slot has, and how many of their receipts save a fragment. */
 const RULES = { small: { seats: 7, receipts: 5 }, large: { seats: 10, receipts: 7 } };
 const Ticket = struct({ seed: bytes32, turn: u32, id: u32 });

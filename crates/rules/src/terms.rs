@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Invalid, SLOT_MS, error::require};
 
 /// The highest version of the rules that this program knows. New chains start on it.
-pub const LATEST_RULES: u32 = 6;
+pub const LATEST_RULES: u32 = 7;
 /// The first version whose epochs name their terms, and so the lowest that a running chain can adopt.
 pub const FIRST_NAMED_RULES: u32 = 5;
 /// The first whose headers have a time and a ledger height.
@@ -27,7 +27,7 @@ pub struct Terms {
     pub lookahead_slots: u64,
     /// How many blocks victims have for their claims.
     pub claim_blocks: u64,
-    /// The settings that later versions add. Empty under versions 5 and 6.
+    /// The settings that later versions add. Empty so far.
     #[serde(with = "hex")]
     pub extension: Vec<u8>,
 }
