@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_client::wire::{
     Cause, Conviction, KnownOffence, NextDuty, Remedy, RpcError, RulesStatus, SlotDuty, Slots, Status,
 };
-use tidewater_protocol::Hindrance;
+use tidewater_protocol::UnreadyReason;
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
 use tokio::sync::SemaphorePermit;
 
@@ -29,7 +29,7 @@ fn next_duty(schedule: &Schedule, id: GatewayId, from: Slot, unix_ms: u64) -> Op
 
 fn remedy(node: &tidewater_protocol::Status) -> Remedy {
     match node.attendance.remedy {
-        _ if node.hindrance == Some(Hindrance::LacksRules) => Remedy::Upgrade,
+        _ if node.hindrance == Some(UnreadyReason::LacksRules) => Remedy::Upgrade,
         tidewater_protocol::Remedy::Gateways => Remedy::Gateways,
         tidewater_protocol::Remedy::SignOff(slot) => Remedy::SignOff(slot),
         tidewater_protocol::Remedy::Ledger => Remedy::Ledger,
@@ -98,19 +98,23 @@ impl Server {
 
     fn hindrance(&self) -> Option<String> {
         let node = Some(self.backend.status()).filter(|node| !node.ready)?;
-        let (hindrance, lag) = (node.hindrance.unwrap_or(Hindrance::Starting), node.known.saturating_sub(node.held));
+        let (hindrance, lag) =
+            (node.hindrance.unwrap_or(UnreadyReason::Starting), node.known.saturating_sub(node.held));
         let missing = self.backend.peers(&node).into_iter().filter(|peer| peer.missing);
         let missing: Vec<String> = missing.map(|peer| peer.to_string()).collect();
         let is_its_own = matches!(
             hindrance,
-            Hindrance::Unregistered | Hindrance::Unscheduled | Hindrance::AwaitsSlashings | Hindrance::DiskStuck
+            UnreadyReason::Unregistered
+                | UnreadyReason::Unscheduled
+                | UnreadyReason::AwaitsSlashings
+                | UnreadyReason::DiskStuck
         );
         let reason = match node.waiting_for {
             _ if is_its_own => hindrance.words().into(),
             Some(what) if !missing.is_empty() => format!("it is waiting for {what}; missing: {}", missing.join(", ")),
             Some(what) => format!("it is waiting for {what}"),
-            None if hindrance == Hindrance::CatchingUp && lag > 0 => format!("it lacks {lag} saved entries"),
-            None if hindrance == Hindrance::StandsStill => {
+            None if hindrance == UnreadyReason::CatchingUp && lag > 0 => format!("it lacks {lag} saved entries"),
+            None if hindrance == UnreadyReason::StandsStill => {
                 format!("it has not seen the log grow for {} s", node.idle_ms / 1_000)
             }
             None => hindrance.words().into(),

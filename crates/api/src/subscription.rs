@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tidewater_client::wire::{At, Cause, Notice, Notification, Subscribe};
-use tidewater_protocol::Hindrance;
+use tidewater_protocol::UnreadyReason;
 use tidewater_rules::{Hash, Header, Level};
 use tokio::{
     sync::{mpsc, watch::error::RecvError},
@@ -93,7 +93,7 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
                 if now.rewinds == rewinds {
                     let status = peer.backend.status();
                     // That only delays its entries.
-                    let ready = status.ready || status.hindrance == Some(Hindrance::NoParents);
+                    let ready = status.ready || status.hindrance == Some(UnreadyReason::NoParents);
                     let idle = Notice::Idle { ready, finalized: now.finalized };
                     slot.send((number, small(idle)));
                 }

@@ -60,7 +60,9 @@ fn claims() {
     let (loss, now) = (losses[0].clone().unwrap(), world.time_ms());
     let many = (0..250_000u32).map(|n| Ok(Loss { id: Hash::of(&n.to_le_bytes()), ..loss.clone() })).collect();
     timed("apply 250,000 claims", || world.state.apply(Command::Claims(many), now).unwrap());
-    timed("seal a block over them", || world.state.apply(Command::Seal { entropy: Hash::ZERO }, now + 4_000).unwrap());
+    timed("seal a block over them", || {
+        world.state.apply(Command::EndBlock { entropy: Hash::ZERO }, now + 4_000).unwrap()
+    });
 }
 
 const GENESIS_VERSION: u32 = tidewater_rules::LATEST_RULES;

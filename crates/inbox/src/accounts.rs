@@ -24,7 +24,7 @@ pub(crate) struct Accounts {
     /// Rises with each nonce that anyone uses, and with each block. An account opens with this nonce, which is above any
     /// that its key had before, so that empty accounts can be forgotten.
     orders: u64,
-    /// Kept from the first [`crate::Command::Seal`] on, so that they do not depend on where a replay began. A snapshot has
+    /// Kept from the first [`crate::Command::EndBlock`] on, so that they do not depend on where a replay began. A snapshot has
     /// them at its end.
     #[borsh(skip)]
     pub floors: Option<BTreeMap<PublicKey, Floors>>,

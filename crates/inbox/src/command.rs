@@ -18,8 +18,8 @@ use crate::{
 #[repr(u8)]
 #[serde(rename_all = "snake_case")]
 pub enum Command {
-    /// [`Command::Seal`] as release 0.1.0 has stored it. It lengthened epochs by the time since the last settled slot.
-    SealOfFirstRelease {
+    /// [`Command::EndBlock`] as release 0.1.0 has stored it. It lengthened epochs by the time since the last settled slot.
+    EndBlockOfFirstRelease {
         entropy: Hash,
     },
     Batch(BatchSummary),
@@ -32,9 +32,9 @@ pub enum Command {
     },
     /// [`Command::Claims`] as releases up to 0.2.0 have stored it. They raised no claim that had been paid.
     ClaimsRaisingUnpaid(Vec<Result<Loss, Rejection>>),
-    /// [`Command::Seal`] as releases up to 0.2.0 have stored it. They changed the set without a look at the draw,
+    /// [`Command::EndBlock`] as releases up to 0.2.0 have stored it. They changed the set without a look at the draw,
     /// and also while nothing settled.
-    SealWithoutTrialDraw {
+    EndBlockWithoutTrialDraw {
         entropy: Hash,
     },
     /// Slashes the offender. Releases up to 0.3.0 have also stored it in place of [`Command::Charge`].
@@ -47,7 +47,7 @@ pub enum Command {
     Claims(Vec<Result<Loss, Rejection>>) = 8,
     NamedOrder(NamedOrder),
     /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
-    Seal {
+    EndBlock {
         entropy: Hash,
     } = 12,
     Stall(StallRequest),

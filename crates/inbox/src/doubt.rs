@@ -24,7 +24,7 @@ pub(crate) struct Doubt {
     gateways: BTreeSet<GatewayId>,
     /// The clock's slot at the last block that had a batch.
     moved_at: Option<Slot>,
-    /// Kept from the first [`crate::Command::Seal`] on, so that it does not depend on where a replay began. A snapshot has
+    /// Kept from the first [`crate::Command::EndBlock`] on, so that it does not depend on where a replay began. A snapshot has
     /// it at its end.
     #[borsh(skip)]
     pub dates: Option<Dates>,

@@ -91,7 +91,7 @@ impl State {
     /// Carries out a command. `time_ms` is the clock of the replica that proposed it, and may go back.
     pub fn apply(&mut self, command: Command, time_ms: u64) -> Result<Outcome, Rejection> {
         match command {
-            Command::Seal { entropy } => {
+            Command::EndBlock { entropy } => {
                 ensure(self.block_due(time_ms) || self.block_due_ahead(time_ms), Rejection::NotDue)?;
                 let now = self.genesis().slot_at(time_ms);
                 let ahead = self.inbox.tip.slot.since(now);
@@ -102,8 +102,10 @@ impl State {
                 let reached = reached.max(self.resumes_from());
                 Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, reached))))
             }
-            Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
-            Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Sealer::FirstRelease),
+            Command::EndBlockWithoutTrialDraw { entropy } => {
+                self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw)
+            }
+            Command::EndBlockOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Sealer::FirstRelease),
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
             Command::NamedOrder(named) => self.named_order(&named),
@@ -325,7 +327,7 @@ impl State {
         time_ms.saturating_sub(self.genesis().time_ms) / self.genesis().block_ms
     }
 
-    /// Whether a [`Command::Seal`] is due: once in each block time, or when a clock that ran ahead is corrected.
+    /// Whether a [`Command::EndBlock`] is due: once in each block time, or when a clock that ran ahead is corrected.
     pub fn block_due(&self, time_ms: u64) -> bool {
         let period = self.period_at(time_ms);
         period > self.period || period + 1 < self.period

@@ -190,7 +190,7 @@ fn first_block() -> Vec<Sample> {
     let mut genesis = Genesis::new("test", 0, vec![replica], (0..8).map(member).collect());
     (genesis.epoch_slots, genesis.lookahead_slots) = (4, 7);
     let (chain, time_ms, mut state) = (genesis.chain(), genesis.block_ms, State::new(genesis));
-    let command = tidewater_inbox::Command::Seal { entropy: Hash::ZERO }.into();
+    let command = tidewater_inbox::Command::EndBlock { entropy: Hash::ZERO }.into();
     let seal = Command::Inbox { command, time_ms, pieces: Vec::new() };
     state.apply(seal.clone()).unwrap();
     let publish = Command::Publish { height: 1, endorsements: vec![(0, state.unsigned[0].endorse(&chain, &key(8)))] };

@@ -40,7 +40,7 @@ async fn step(shared: &Shared) -> io::Result<bool> {
         let is_due = state.inbox.block_due(time_ms) || state.inbox.block_due_ahead(time_ms);
         let tick = state.inbox.tick_due(time_ms).then_some(tidewater_inbox::Command::Stall(StallRequest::Tick));
         // On a slow ledger both are always due, and neither may starve.
-        let seal = is_due.then_some(tidewater_inbox::Command::Seal { entropy });
+        let seal = is_due.then_some(tidewater_inbox::Command::EndBlock { entropy });
         let due = if rand::random() { seal.or(tick) } else { tick.or(seal) };
         (state.unsigned.front().cloned(), due)
     };

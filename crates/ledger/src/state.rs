@@ -181,7 +181,8 @@ pub mod tests {
             let (command, time_ms) = (Box::new(command), blocks * genesis.block_ms);
             state.apply(Command::Inbox { command, time_ms, pieces: Vec::new() }).map(drop)
         };
-        let (action, seal) = (Action::Adopt(Terms { rules, ..genesis.terms() }), Entry::Seal { entropy: Hash::ZERO });
+        let (action, seal) =
+            (Action::Adopt(Terms { rules, ..genesis.terms() }), Entry::EndBlock { entropy: Hash::ZERO });
         let votes = (0..8).map(|n| Entry::Order(Order { signer: key(n), nonce: 0, action: action.clone() }));
         let word = |n| Entry::Readiness(Readiness { key: key(n), rules, height: 1, release: Release::own() });
         votes.chain([seal.clone()]).chain((0..9).map(word)).for_each(|entry| apply(entry, 1).unwrap());

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{MAX_LIARS, PublicKey};
 
-use crate::{MS, Micros, SECOND, budget::QUEUED, config::PLAIN_DATAGRAM_BYTES};
+use crate::{MS, Micros, SECOND, config::PLAIN_DATAGRAM_BYTES, pacer::QUEUED};
 
 /// The least delays of two windows are compared. Each lasts this long, or a round trip, since a cut shows no sooner.
 const WINDOW: Micros = 300 * MS;
@@ -36,14 +36,14 @@ const FAILURES_COUNT_FOR: Micros = 60 * SECOND;
 
 /// What has become of the bytes that reports cover.
 #[derive(Clone, Copy, Default)]
-pub struct Fate {
+pub struct DeliverySample {
     pub arrived_bytes: usize,
     pub missing_bytes: usize,
 }
 
-impl Fate {
-    pub fn plus(self, other: Fate) -> Fate {
-        Fate {
+impl DeliverySample {
+    pub fn plus(self, other: DeliverySample) -> DeliverySample {
+        DeliverySample {
             arrived_bytes: self.arrived_bytes + other.arrived_bytes,
             missing_bytes: self.missing_bytes + other.missing_bytes,
         }
@@ -54,10 +54,14 @@ impl Fate {
     }
 
     /// What several peers have in common. The worst are left out, since the node's own line drops on all alike.
-    pub fn common(fates: impl IntoIterator<Item = Fate>) -> Fate {
-        let mut fates = Vec::from_iter(fates);
-        fates.sort_by(|one, other| other.missing_share().total_cmp(&one.missing_share()));
-        fates.iter().copied().skip(MAX_LIARS.min(fates.len() / 2)).fold(Fate::default(), Fate::plus)
+    pub fn common(samples: impl IntoIterator<Item = DeliverySample>) -> DeliverySample {
+        let mut samples = Vec::from_iter(samples);
+        samples.sort_by(|one, other| other.missing_share().total_cmp(&one.missing_share()));
+        samples
+            .iter()
+            .copied()
+            .skip(MAX_LIARS.min(samples.len() / 2))
+            .fold(DeliverySample::default(), DeliverySample::plus)
     }
 
     pub fn missing_share(self) -> f64 {
@@ -87,14 +91,14 @@ struct Spell<R> {
     earlier: Option<Micros>,
     least: Micros,
     /// Since the first window, which holds the drops from before the cut.
-    fate: Fate,
+    sample: DeliverySample,
     is_judged: bool,
 }
 
 impl<R> Spell<R> {
     fn new(now: Micros, uncut: R, is_judged: bool) -> Self {
-        let fate = Fate::default();
-        Self { uncut, window_began_at: now, earlier: None, least: Micros::MAX, fate, is_judged }
+        let sample = DeliverySample::default();
+        Self { uncut, window_began_at: now, earlier: None, least: Micros::MAX, sample, is_judged }
     }
 
     /// Takes a period's least delay. If a window has ended in which that neither drained nor grew steeply, gives how fast it grew.
@@ -120,7 +124,7 @@ struct Trial<R> {
     /// The least round trip as it began.
     round_trip: Micros,
     tolerated_share: f64,
-    fates: BTreeMap<PublicKey, Fate>,
+    samples: BTreeMap<PublicKey, DeliverySample>,
     judged_at: Micros,
     excess_bytes: f64,
     has_lately_dropped: bool,
@@ -130,8 +134,8 @@ struct Trial<R> {
 impl<R> Trial<R> {
     fn has_more_drops(&mut self, now: Micros) -> bool {
         if now >= self.judged_at + DROPS_EVERY {
-            let fate = Fate::common(std::mem::take(&mut self.fates).into_values());
-            let excess_bytes = fate.missing_bytes as f64 - self.tolerated_share * fate.bytes();
+            let sample = DeliverySample::common(std::mem::take(&mut self.samples).into_values());
+            let excess_bytes = sample.missing_bytes as f64 - self.tolerated_share * sample.bytes();
             (self.excess_bytes, self.judged_at) = ((self.excess_bytes + excess_bytes).max(0.0), now);
             self.has_lately_dropped = excess_bytes > 0.0;
             let goes_on = self.has_lately_dropped && self.excess_bytes > EXCESS_BYTES;
@@ -184,17 +188,17 @@ impl<R: Copy> Distance<R> {
         // The cut answers those drops.
         if let Some(trial) = &mut self.trial {
             (trial.excess_bytes, trial.excessive_since) = (0.0, None);
-            trial.fates.clear();
+            trial.samples.clear();
         }
         self.spell.get_or_insert(Spell::new(now, uncut, false));
     }
 
-    pub fn hear(&mut self, peer: PublicKey, fate: Fate) {
+    pub fn hear(&mut self, peer: PublicKey, sample: DeliverySample) {
         match (&mut self.spell, &mut self.trial) {
-            (Some(spell), _) if spell.earlier.is_some() => spell.fate = spell.fate.plus(fate),
+            (Some(spell), _) if spell.earlier.is_some() => spell.sample = spell.sample.plus(sample),
             (None, Some(trial)) => {
-                let sum = trial.fates.entry(peer).or_default();
-                *sum = sum.plus(fate);
+                let sum = trial.samples.entry(peer).or_default();
+                *sum = sum.plus(sample);
             }
             _ => {}
         }
@@ -227,8 +231,8 @@ impl<R: Copy> Distance<R> {
             lengthening: Lengthening { at: now, growth: growth + GROWTH_MARGIN },
             lifted: spell.uncut,
             round_trip,
-            tolerated_share: spell.fate.tolerated_share(),
-            fates: BTreeMap::new(),
+            tolerated_share: spell.sample.tolerated_share(),
+            samples: BTreeMap::new(),
             judged_at: now,
             excess_bytes: 0.0,
             has_lately_dropped: false,

@@ -16,7 +16,6 @@ use tidewater_shares::Source;
 
 use crate::{
     Class, Config, LinkStats, MS, Micros, NEVER, SECOND,
-    budget::Budget,
     config::PLAIN_DATAGRAM_BYTES,
     gate::{Gate, Hello, send_cookie},
     handshake::{Handshake, Keys, NO_COOKIE, replace_cookie},
@@ -24,6 +23,7 @@ use crate::{
     links::handover::{Handover, Standing, Way},
     message::Outgoing,
     output::Output,
+    pacer::Pacer,
     path::Path,
     peer::Peer,
     reach::Reach,
@@ -43,7 +43,7 @@ const LOSSY_SHARDS: usize = 8;
 pub struct Shared {
     pub config: Config,
     pub counters: Counters,
-    pub budget: Mutex<Budget>,
+    pub pacer: Mutex<Pacer>,
     /// The loss on all links to configured peers, for links with too little traffic to tell.
     pub prior_loss: Mutex<Tally>,
     pub ration: Ration,
@@ -61,7 +61,7 @@ impl Shared {
     pub fn new(config: Config) -> Self {
         Self {
             ration: Ration::new(config.ration_bytes_per_s),
-            budget: Mutex::new(Budget::new(config.line_bytes_per_s)),
+            pacer: Mutex::new(Pacer::new(config.line_bytes_per_s)),
             config,
             counters: Counters::default(),
             prior_loss: Mutex::default(),

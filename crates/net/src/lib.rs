@@ -10,15 +10,14 @@
 
 mod arrivals;
 mod assembly;
-mod budget;
 mod cipher;
 mod config;
 mod dialler;
 mod distance;
 mod driver;
 mod endpoint;
+mod estimator;
 mod gate;
-mod gauge;
 mod handshake;
 mod inbound;
 mod limits;
@@ -27,6 +26,7 @@ mod message;
 mod network;
 mod outbound;
 mod output;
+mod pacer;
 mod packer;
 mod path;
 mod peer;

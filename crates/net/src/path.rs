@@ -6,12 +6,12 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     Class, Config, MS, Micros, SECOND,
-    budget::{Evidence, QUEUED},
-    distance::{Fate, Lengthening},
+    distance::{DeliverySample, Lengthening},
     endpoint::Shared,
     inbound::report_delay,
     limits::Bucket,
     message::Shape,
+    pacer::{Evidence, QUEUED},
     plan::Plan,
     redundancy::{Loss, Tally},
     throttle::Throttle,
@@ -143,16 +143,23 @@ impl Path {
     ///
     /// The queue may be on the peer's line, which many senders share, so each halves its redundancy and regains it slowly.
     /// A peer without priority is often just short of processor time, and lives on `Gossip`, so it keeps its redundancy.
-    pub fn on_queueing(&mut self, now: Micros, shared: &Shared, peer: PublicKey, delay: Micros, fate: Fate) {
+    pub fn on_queueing(
+        &mut self,
+        now: Micros,
+        shared: &Shared,
+        peer: PublicKey,
+        delay: Micros,
+        sample: DeliverySample,
+    ) {
         self.queueing = delay;
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
         if !self.priority {
             return;
         }
-        let carried_bytes = (fate.arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
-        let mut budget = shared.budget.lock();
-        let queueing = self.less_distance(delay, elapsed, budget.lengthening());
-        budget.hear(now, Evidence { peer, queueing, round_trip: self.round_trip, fate, carried_bytes });
+        let carried_bytes = (sample.arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
+        let mut pacer = shared.pacer.lock();
+        let queueing = self.less_distance(delay, elapsed, pacer.lengthening());
+        pacer.hear(now, Evidence { peer, queueing, round_trip: self.round_trip, sample, carried_bytes });
         self.queueing = queueing;
         self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
         if queueing < QUEUED {
@@ -268,7 +275,7 @@ impl Path {
     /// A receiver leaves out what a queue has dropped, by the delay of the datagrams around it. On a quiet link those are
     /// too far apart to show it, so its counts are left out here if this node's line has been full.
     pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
-        let was_full = shared.budget.lock().was_full(new.at);
+        let was_full = shared.pacer.lock().was_full(new.at);
         if new.datagrams < QUIET_DATAGRAMS && was_full {
             return;
         }

@@ -5,10 +5,10 @@
 use crate::{
     Class, MS, Micros, NEVER,
     arrivals::Arrivals,
-    budget::QUEUED,
     inbound::report_delay,
     message::SMALL_BYTES,
     on_tick,
+    pacer::QUEUED,
     transit::Transit,
     wire::{Body, Progress, Report, Shard},
 };

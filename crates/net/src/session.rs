@@ -10,7 +10,7 @@ use crate::{
     Class, MS, Micros, NEVER, SECOND,
     cipher::{LAST_NUMBER, REKEY_AFTER, number_of},
     endpoint::Shared,
-    gauge::Gauge,
+    estimator::Estimator,
     handshake::Keys,
     inbound::Inbound,
     message::SMALL_BYTES,
@@ -93,7 +93,7 @@ pub struct Session {
     next_number: u32,
     outbound: [Outbound; 3],
     transmissions: Transmissions,
-    gauge: Gauge,
+    estimator: Estimator,
     /// The throttle lets only pings leave before this.
     free_at: Micros,
     unanswered_since: Micros,
@@ -120,7 +120,7 @@ impl Session {
             next_number: 0,
             outbound: Default::default(),
             transmissions: Transmissions::new(),
-            gauge: Gauge::default(),
+            estimator: Estimator::default(),
             free_at: 0,
             unanswered_since: NEVER,
             ask_at: now,
@@ -244,7 +244,7 @@ impl Session {
         let room = shared.config.datagram_bytes - DATAGRAM_OVERHEAD_BYTES;
         let mut packer = std::mem::take(&mut step.out.packer);
         let most_shards = step.path.throttle.burst(now).unwrap_or(usize::MAX);
-        let packed = self.transmissions.pack(now, &shared.budget, most_shards, room, &mut packer);
+        let packed = self.transmissions.pack(now, &shared.pacer, most_shards, room, &mut packer);
         if report_copies > 0 {
             report_copies = report_copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize));
         } else if !packer.is_empty() && self.reporter.may_ride(now) {
@@ -279,9 +279,9 @@ impl Session {
                 });
             });
             let datagrams = (self.next_number - first) as usize;
-            self.gauge.on_send(now, first, datagrams, line_bytes);
+            self.estimator.on_send(now, first, datagrams, line_bytes);
             self.free_at = step.path.throttle.pay_for_blocks(now, datagrams);
-            shared.budget.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
+            shared.pacer.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
             step.out.exempt_from_ration(packed.long_gossip_bytes);
         }
@@ -367,7 +367,7 @@ impl Session {
             return;
         }
         let now = step.now;
-        let newest = self.gauge.on_report(step, self.keys.peer, report, waited);
+        let newest = self.estimator.on_report(step, self.keys.peer, report, waited);
         self.offers.on_report(report.seen);
         // A block is lost once it is late, or one that left well after it has arrived.
         let overtaken_at = newest.zip(step.path.reordering()).map_or(0, |(newest, by)| newest.at.saturating_sub(by));

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 
 use crate::{
     Class, MS, Micros, NEVER, SECOND,
-    budget::{Budget, Tier},
     message::{Outgoing, SMALL_BYTES},
     outbound::Burst,
+    pacer::{Pacer, Tier},
     packer::Packer,
     plan::Plan,
     wire::{DATAGRAM_OVERHEAD_BYTES, ShardHeader, UDP_IP_HEADER_BYTES},
@@ -84,7 +84,7 @@ impl Transmission {
 
     /// Asks the budget for the rest of the current send, and returns how many shards may leave. Only those that a small
     /// message needs go beyond `most`.
-    fn claim(&mut self, now: Micros, budget: &Mutex<Budget>, most: usize) -> usize {
+    fn claim(&mut self, now: Micros, pacer: &Mutex<Pacer>, most: usize) -> usize {
         let send_end = self.plan.shards.min(self.plan.first_send + self.sends as usize * self.plan.later_send);
         let (before, waited) = (self.sent, now.saturating_sub(self.added_at));
         // The shards that are needed, and then the redundancy, which may be of a lower tier.
@@ -92,8 +92,7 @@ impl Transmission {
             if self.sent < end {
                 let most =
                     if self.tier() == Tier::Small { usize::MAX } else { most.saturating_sub(self.sent - before) };
-                self.sent +=
-                    budget.lock().grant(now, self.tier(), waited, most.min(end - self.sent), self.shard_cost());
+                self.sent += pacer.lock().grant(now, self.tier(), waited, most.min(end - self.sent), self.shard_cost());
                 if self.sent < end {
                     break;
                 }
@@ -190,7 +189,7 @@ impl Transmissions {
     pub fn pack(
         &mut self,
         now: Micros,
-        budget: &Mutex<Budget>,
+        pacer: &Mutex<Pacer>,
         mut most_shards: usize,
         room: usize,
         packer: &mut Packer,
@@ -199,7 +198,7 @@ impl Transmissions {
         self.list.retain(|entry| !entry.is_stale(now));
         self.list.sort_by_key(|entry| entry.tier() as u8);
         for entry in self.list.iter_mut().filter(|entry| entry.has_shards() && entry.due_at <= now + EARLY) {
-            let count = entry.claim(now, budget, most_shards);
+            let count = entry.claim(now, pacer, most_shards);
             most_shards = most_shards.saturating_sub(count);
             if count == 0 {
                 continue;
@@ -221,7 +220,7 @@ impl Transmissions {
                 packed.long_gossip_bytes += count * (ShardHeader::frame_bytes(shape) + DATAGRAM_OVERHEAD_BYTES);
             }
         }
-        self.fill_spare_room(now, budget, room, packer, &mut packed);
+        self.fill_spare_room(now, pacer, room, packer, &mut packed);
         self.list.retain(|entry| entry.has_shards() || entry.linger_until > now + EARLY);
         self.set_timer(now);
         packed
@@ -232,7 +231,7 @@ impl Transmissions {
     fn fill_spare_room(
         &mut self,
         now: Micros,
-        budget: &Mutex<Budget>,
+        pacer: &Mutex<Pacer>,
         room: usize,
         packer: &mut Packer,
         packed: &mut Packed,
@@ -243,7 +242,7 @@ impl Transmissions {
         for entry in lingering {
             let (shape, bytes) = (entry.message.shape, entry.shard_cost());
             let place = packer.find(0, bytes, room);
-            if (place == 0 || !packer.is_new(place)) && budget.lock().grant(now, Tier::Redundancy, 0, 1, bytes) == 1 {
+            if (place == 0 || !packer.is_new(place)) && pacer.lock().grant(now, Tier::Redundancy, 0, 1, bytes) == 1 {
                 entry.message.for_shards(0, 0..1, |_, whole| entry.header.encode(shape, whole, packer.frames(place)));
                 entry.served_at = now;
                 packed.granted_bytes += bytes;

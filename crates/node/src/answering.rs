@@ -5,7 +5,7 @@
 //!
 //! Nobody else knows of a signed promise. So that leaves only once its record is synced, or its fragment is saved.
 
-mod departures;
+mod held;
 
 use std::{
     collections::{BTreeSet, HashSet, VecDeque},
@@ -19,8 +19,8 @@ use tidewater_protocol::{Dropped, Output, Promised, Ticket};
 use tidewater_rules::{ArmVote, Level, SignedHeader, Slot, Vote};
 use tidewater_store::{Log, WritePause};
 
-use self::departures::Departures;
-pub use self::departures::WRITE_PATIENCE;
+use self::held::HeldAnswers;
+pub use self::held::WRITE_PATIENCE;
 use crate::promises::{Promises, RecentFile};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -34,7 +34,7 @@ pub struct AnswerQueue {
     state: Mutex<State>,
     has_work: Condvar,
     log: Log,
-    pub departures: Departures,
+    pub held: HeldAnswers,
 }
 
 #[derive(Default)]
@@ -130,7 +130,7 @@ impl Records {
 
 impl AnswerQueue {
     pub fn new(log: Log, deliver: impl Fn(Output) + Send + Sync + 'static) -> AnswerQueue {
-        AnswerQueue { state: Mutex::default(), has_work: Condvar::new(), log, departures: Departures::new(deliver) }
+        AnswerQueue { state: Mutex::default(), has_work: Condvar::new(), log, held: HeldAnswers::new(deliver) }
     }
 
     /// Takes what goes into the book, and the answers that hold a promise. It never waits for the disk.
@@ -184,7 +184,7 @@ impl AnswerQueue {
             let was_filling = recent.is_filling();
             if let Some(write) = recent.append(given.slot(), &stored) {
                 // The next batch has the same record, and reports a failure that lasts.
-                self.departures.queue_write(stored.len(), || _ = write());
+                self.held.queue_write(stored.len(), || _ = write());
             }
             if recent.is_filling() && !was_filling {
                 self.hurry(state);
@@ -201,15 +201,15 @@ impl AnswerQueue {
     }
 
     fn give(&self, state: MutexGuard<'_, State>, answers: impl Iterator<Item = Output>) {
-        self.departures.queue_answers(answers);
+        self.held.queue_answers(answers);
         drop(state);
-        self.departures.give_due();
+        self.held.give_due();
     }
 
     /// Whether every answer has left.
     pub fn is_empty(&self) -> bool {
         let state = self.state.lock();
-        state.signed.is_empty() && self.departures.is_empty()
+        state.signed.is_empty() && self.held.is_empty()
     }
 
     /// Waits for `pause` unless something is urgent, and then syncs what has come. Also gives how many records were dropped

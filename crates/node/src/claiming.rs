@@ -71,13 +71,13 @@ impl Claiming {
         let (writer, watched, watched_book) = (answered.clone(), answered.clone(), book.clone());
         thread::Builder::new().name("departures".into()).spawn(move || {
             loop {
-                writer.departures.write(Duration::MAX);
+                writer.held.write(Duration::MAX);
             }
         })?;
         thread::Builder::new().name("answers".into()).spawn(move || {
             loop {
                 thread::sleep(WRITE_PATIENCE);
-                watched.departures.watch_write(Instant::now());
+                watched.held.watch_write(Instant::now());
                 watched.hold_in_memory(&watched_book, Instant::now());
             }
         })?;

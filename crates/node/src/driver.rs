@@ -17,17 +17,17 @@ use tidewater_runtime::{Priority, Work};
 
 use self::fetching::Fetching;
 use crate::{
-    dealing::Dealer,
+    coding::Coder,
     environment::WrapMachine,
-    lane::{Lane, Spec},
+    event_loop::Turns,
     lasting::Lasting,
     outlets::{Audience, Journal},
-    pump::Turns,
     queue::Bounds,
     relaying::Job,
     serving::{Page, Server},
     shared::Shared,
     wire,
+    worker_queue::{Spec, WorkerQueue},
 };
 
 /// How often the protocol is told the size of the backlog and the rate of the line.
@@ -82,8 +82,8 @@ pub struct Driver {
     /// The last slot that it has opened as a leader.
     opened: Option<Slot>,
     /// Coding a bundle takes too long for a turn of the protocol.
-    publisher: Arc<Lane<Job>>,
-    dealer: Dealer,
+    publisher: Arc<WorkerQueue<Job>>,
+    coder: Coder,
     fetching: Fetching,
     backlog_at: u64,
     /// When the links next have something to send.
@@ -96,7 +96,7 @@ impl Driver {
         let machine = builder.build(&shared, recovered);
         let bounds = Bounds { bytes: MAX_UNPUBLISHED_BYTES, sender_bytes: MAX_UNPUBLISHED_BYTES };
         let relay = shared.relay.clone();
-        let publisher = Lane::new(
+        let publisher = WorkerQueue::new(
             shared.runtime,
             Spec { name: "publish", threads: 1, bounds, batch_bytes: 0, priority: Priority::Lengthy },
             move |jobs| {
@@ -104,9 +104,9 @@ impl Driver {
                 _ = relay.offer(jobs.into_iter().map(|(_, job)| job).collect(), MAX_FRAGMENT_BYTES);
             },
         );
-        let dealer = Dealer::new(&shared);
+        let coder = Coder::new(&shared);
         Ok(Driver {
-            dealer,
+            coder,
             fetching: Fetching::new(),
             shared,
             machine,
@@ -175,7 +175,7 @@ impl Driver {
     fn send_messages(&mut self, outputs: Vec<Output>) -> Vec<Output> {
         let (network, mut links, mut others) = (self.shared.network(), self.shared.links(), Vec::new());
         network.send_all(outputs.into_iter().filter_map(|output| match output {
-            Output::Send { mut to, delivery, message } if delivery != Delivery::Dealt => {
+            Output::Send { mut to, delivery, message } if delivery != Delivery::Coded => {
                 let is_repeat = delivery == Delivery::Repeat;
                 if matches!(message, Message::Fetch { .. }) {
                     let now = self.shared.clocks.now().at;
@@ -207,8 +207,8 @@ impl Driver {
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
             // A turn's other messages are sent first.
-            Output::Send { message, .. } => self.dealer.deal(message),
-            Output::Gathered { from, message } => self.dealer.check(from, message),
+            Output::Send { message, .. } => self.coder.code(message),
+            Output::Reassembled { from, message } => self.coder.check(from, message),
             // Nothing waits for this write. But if the witnesses are lost, the leader has the only copy of what they saved.
             Output::Store(Record::Fragment(own)) if Some(own.header().slot) == self.opened => {
                 journal.append(Record::Fragment(own));
@@ -308,7 +308,7 @@ impl Turns for Driver {
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
             self.machine.handle(
                 started,
-                Input::Line {
+                Input::Uplink {
                     bytes_per_s: self.shared.network().line_bytes_per_s(),
                     limit_bytes_per_s: self.shared.network().limit_bytes_per_s(),
                 },

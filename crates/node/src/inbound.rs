@@ -19,12 +19,12 @@ use tidewater_runtime::{
 use crate::{
     checkup,
     driver::Command,
-    lane::{Lane, Spec},
     queue::Bounds,
     relaying::Job,
     shared::Shared,
     starvation::Starvation,
     wire::{self, Channel},
+    worker_queue::{Spec, WorkerQueue},
 };
 
 const MIB: usize = 1 << 20;
@@ -46,15 +46,15 @@ enum Route<'a> {
     /// On the receiving thread.
     Here,
     /// On this lane's threads, or here if the round has at most `inline_bytes` for them and they would have to be woken.
-    Lane {
-        lane: &'a Arc<Lane<Bytes>>,
+    WorkerQueue {
+        lane: &'a Arc<WorkerQueue<Bytes>>,
         inline_bytes: usize,
     },
 }
 
 /// One round's messages for one lane.
 struct Portion<'a> {
-    lane: &'a Arc<Lane<Bytes>>,
+    lane: &'a Arc<WorkerQueue<Bytes>>,
     inline_bytes: usize,
     messages: Vec<(PublicKey, Bytes)>,
 }
@@ -76,15 +76,15 @@ pub struct Allowances {
 
 pub struct Inbound {
     shared: Arc<Shared>,
-    votes: Arc<Lane<Bytes>>,
-    transactions: Arc<Lane<Bytes>>,
-    log: Arc<Lane<Bytes>>,
-    shards: Arc<Lane<Bytes>>,
-    proofs: Arc<Lane<Bytes>>,
+    votes: Arc<WorkerQueue<Bytes>>,
+    transactions: Arc<WorkerQueue<Bytes>>,
+    log: Arc<WorkerQueue<Bytes>>,
+    shards: Arc<WorkerQueue<Bytes>>,
+    proofs: Arc<WorkerQueue<Bytes>>,
     /// Strangers' share of `proofs`.
     strangers_proofs: Mutex<Bucket>,
     /// Everything else from nodes that are not gateways.
-    strangers: Arc<Lane<Bytes>>,
+    strangers: Arc<WorkerQueue<Bytes>>,
     starvation: Mutex<Starvation>,
 }
 
@@ -99,7 +99,7 @@ impl Inbound {
         };
         let lane = |name, priority, threads, bytes, sender_bytes, batch_bytes| {
             let (spec, shared) = (spec(name, priority, threads, bytes, sender_bytes, batch_bytes), shared.clone());
-            Lane::new(shared.runtime, spec, move |batch| process(&shared, batch))
+            WorkerQueue::new(shared.runtime, spec, move |batch| process(&shared, batch))
         };
         // A follower has no urgent work to yield to, and the answers to its fetches come from strangers.
         let yielding = if shared.gateway { Background } else { Lengthy };
@@ -114,7 +114,7 @@ impl Inbound {
             shards: lane("shards", yielding, 1, 32 * MIB, 16 * MIB, 256 << 10),
             proofs: lane("proofs", Brief, 1, 4 * MIB, 64 << 10, 16 << 10),
             strangers_proofs: Mutex::new(Bucket::new(PROOF_BYTES_PER_S, PROOF_BYTES_PER_S / 2)),
-            strangers: Lane::paced(shared.runtime, strangers, STRANGERS_MESSAGES_PER_S, move |batch| {
+            strangers: WorkerQueue::paced(shared.runtime, strangers, STRANGERS_MESSAGES_PER_S, move |batch| {
                 process_strangers(&own, batch)
             }),
             starvation: Mutex::default(),
@@ -170,7 +170,7 @@ impl Inbound {
             match self.route(&from, &bytes, transaction_bytes) {
                 Route::Nowhere => self.shared.metrics.dropped("malformed"),
                 Route::Here => here.push((from, bytes)),
-                Route::Lane { lane, inline_bytes } => {
+                Route::WorkerQueue { lane, inline_bytes } => {
                     match portions.iter_mut().find(|portion| Arc::ptr_eq(portion.lane, lane)) {
                         Some(portion) => portion.messages.push((from, bytes)),
                         None => portions.push(Portion { lane, inline_bytes, messages: vec![(from, bytes)] }),
@@ -201,7 +201,7 @@ impl Inbound {
             Some(Channel::Transactions) => (&self.transactions, transaction_bytes),
             Some(Channel::Log) => (&self.log, 0),
         };
-        Route::Lane { lane, inline_bytes }
+        Route::WorkerQueue { lane, inline_bytes }
     }
 }
 

@@ -37,7 +37,7 @@ mod tests {
 
     use tidewater_faultdisk::FaultDisk;
     use tidewater_net::{Entropy, UdpSocket};
-    use tidewater_protocol::{Client, Event, Hindrance, LedgerWord, Machine, Moment, Now, Output, Span, Status};
+    use tidewater_protocol::{Client, Event, LedgerWord, Machine, Moment, Now, Output, Span, Status, UnreadyReason};
     use tidewater_rules::{
         ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Record, Refusal, Replica, Schedule, SecretKey,
         SignedEpoch, Slot, Transaction,
@@ -173,7 +173,7 @@ mod tests {
         let status = answered.recv_timeout(Duration::from_secs(30));
         let was_taken_early = told.try_iter().any(|(_, input)| input == "Backlog(12345)");
         disk.set_hung(false);
-        assert_eq!(status.expect("a caller waits for the disk").hindrance, Some(Hindrance::DiskStuck));
+        assert_eq!(status.expect("a caller waits for the disk").hindrance, Some(UnreadyReason::DiskStuck));
         assert!(!was_taken_early, "the protocol went on past the limit");
         assert!(told.iter().any(|(_, input)| input == "Backlog(12345)"));
         core.stop();

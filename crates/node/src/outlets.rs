@@ -8,7 +8,7 @@ use tidewater_rules::{Certificate, Fragment, Offence, Position, Record, Recovere
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
 
-use crate::{answering::AnswerQueue, pump::Brake};
+use crate::{answering::AnswerQueue, event_loop::Brake};
 
 /// The journal's appending end, as in [`Writer`].
 pub trait Journal: Send {

@@ -13,7 +13,7 @@ use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot};
 use tidewater_runtime::Work;
 
 use crate::{
-    DecodeBundle, WrapRelayed, connectivity::Look, parcels::ParcelSender, pump::Turns, shared::Shared,
+    DecodeBundle, WrapRelayed, connectivity::Look, event_loop::Turns, parcels::ParcelSender, shared::Shared,
     starvation::Backlog, wire,
 };
 

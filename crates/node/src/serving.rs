@@ -8,10 +8,10 @@ use tidewater_rules::{Hash, Position, PublicKey, Segment};
 use tidewater_runtime::Priority;
 
 use crate::{
-    lane::{Lane, Spec},
     queue::Bounds,
     shared::Shared,
     wire,
+    worker_queue::{Spec, WorkerQueue},
 };
 
 /// What a request weighs in its queue. A peer has one waiting at most, so peers take turns.
@@ -26,8 +26,8 @@ pub struct Page {
 
 pub struct Server {
     shared: Arc<Shared>,
-    gateways: Arc<Lane<Page>>,
-    strangers: Arc<Lane<Page>>,
+    gateways: Arc<WorkerQueue<Page>>,
+    strangers: Arc<WorkerQueue<Page>>,
 }
 
 impl Server {
@@ -35,9 +35,13 @@ impl Server {
         let lane = |name| {
             let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES }, shared.clone());
             let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
-            Lane::new(shared.runtime, Spec { name, threads: 1, bounds, batch_bytes: 0, priority }, move |requests| {
-                requests.into_iter().for_each(|(to, page)| serve(&shared, to, page));
-            })
+            WorkerQueue::new(
+                shared.runtime,
+                Spec { name, threads: 1, bounds, batch_bytes: 0, priority },
+                move |requests| {
+                    requests.into_iter().for_each(|(to, page)| serve(&shared, to, page));
+                },
+            )
         };
         let (gateways, strangers) = (lane("serve-gateways"), lane("serve-strangers"));
         Server { shared: shared.clone(), gateways, strangers }

@@ -9,7 +9,7 @@ use anyhow::Error;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_names::Names;
 use tidewater_net::{Class, Links, Network};
-use tidewater_protocol::{Hindrance, Input, Message, Moment, Status, check};
+use tidewater_protocol::{Input, Message, Moment, Status, UnreadyReason, check};
 use tidewater_rules::{FragmentId, Position, PublicKey, Schedule};
 use tidewater_runtime::Runtime;
 use tokio::sync::mpsc;
@@ -20,10 +20,10 @@ use crate::{
     connectivity::{Connectivity, Trouble},
     driver::{Command, Driver},
     environment::Clocks,
+    event_loop::EventLoop,
     metrics::Metrics,
     outlets::StoredLog,
     peers::Peers,
-    pump::Pump,
     relaying::Relayer,
     wire,
 };
@@ -38,8 +38,8 @@ pub struct Shared {
     pub names: Names,
     pub network: OnceLock<Arc<Network>>,
     pub links: OnceLock<Mutex<Links>>,
-    pub protocol: Arc<Pump<Driver>>,
-    pub relay: Arc<Pump<Relayer>>,
+    pub protocol: Arc<EventLoop<Driver>>,
+    pub relay: Arc<EventLoop<Relayer>>,
     pub log: Arc<dyn StoredLog>,
     pub metrics: Metrics,
     pub connectivity: Mutex<Connectivity>,
@@ -76,10 +76,10 @@ impl Shared {
         let status = self.protocol.inspect(|driver| driver.status(self.clocks.now())).unwrap_or_default();
         if self.log.is_outrun() {
             // The protocol hears nobody meanwhile, so it would blame its peers.
-            return Status { ready: false, hindrance: Some(Hindrance::DiskStuck), waiting_for: None, ..status };
+            return Status { ready: false, hindrance: Some(UnreadyReason::DiskStuck), waiting_for: None, ..status };
         }
         if status.ready && self.connectivity.lock().trouble() == Some(Trouble::NoParents) {
-            return Status { ready: false, hindrance: Some(Hindrance::NoParents), ..status };
+            return Status { ready: false, hindrance: Some(UnreadyReason::NoParents), ..status };
         }
         status
     }

@@ -31,7 +31,7 @@ impl Channel {
             Message::Forward { .. }
             | Message::Appeal { .. }
             | Message::Propose { .. }
-            | Message::Outline(_)
+            | Message::Compact(_)
             | Message::Supply { .. } => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
             Message::Presence(_)
@@ -72,18 +72,18 @@ pub fn effort(delivery: Delivery, message: &Message) -> Option<Effort> {
         _ if matches!(message, Message::Log(_) | Message::Fetch { .. } | Message::Offence(_) | Message::Headers(_)) => {
             None
         }
-        Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Some(Effort::Sure),
-        Delivery::Seconded => Some(Effort::Light),
-        Delivery::Fleeting | Delivery::Gossip => Some(Effort::Once),
+        Delivery::Urgent | Delivery::Repeat | Delivery::Coded => Some(Effort::Sure),
+        Delivery::Redundant => Some(Effort::Light),
+        Delivery::LatestOnly | Delivery::Gossip => Some(Effort::Once),
         Delivery::Bulk => None,
     }
 }
 
 pub fn class(delivery: Delivery) -> Class {
     match delivery {
-        Delivery::Urgent | Delivery::Repeat | Delivery::Dealt | Delivery::Seconded => Class::Urgent,
+        Delivery::Urgent | Delivery::Repeat | Delivery::Coded | Delivery::Redundant => Class::Urgent,
         Delivery::Bulk => Class::Bulk,
-        Delivery::Fleeting | Delivery::Gossip => Class::Gossip,
+        Delivery::LatestOnly | Delivery::Gossip => Class::Gossip,
     }
 }
 

@@ -9,7 +9,10 @@ use std::{
 use tidewater_rules::{Duty, Errand, GatewayId, PublicKey, Schedule, SecretKey, SignedBlock, Slot};
 use tidewater_safety::{Core, Effect, Statement, Unsynced};
 
-use crate::{Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span, distance::Distance, line::Line};
+use crate::{
+    Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span,
+    saving::{distance::Distance, uplink::Uplink},
+};
 
 pub(crate) use crate::time::MS;
 
@@ -35,7 +38,7 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Message>,
     pub loss: Loss,
     pub distance: Distance,
-    pub line: Line,
+    pub uplink: Uplink,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Where the record that is on disk begins, once the gateway votes.
@@ -90,7 +93,7 @@ impl Context {
             loopback,
             loss: Loss::default(),
             distance: Distance::default(),
-            line: Line::default(),
+            uplink: Uplink::default(),
             synced_wish: Slot(0),
             synced_record_from: None,
             disk_has_stalled: false,
@@ -217,7 +220,9 @@ impl Context {
                 Ok(Statement::Vote(vote)) => self.send(to, delivery, Message::Vote(vote)),
                 Ok(Statement::Arm(vote)) => self.send(to, delivery, Message::Arm(vote)),
                 Ok(Statement::Seal(seal)) => self.send(to, delivery, Message::Seal(seal)),
-                Ok(Statement::Testimony(testimony)) => self.send(to, delivery, Message::Testimony(testimony)),
+                Ok(Statement::VoidSlotReport(void_slot_report)) => {
+                    self.send(to, delivery, Message::VoidSlotReport(void_slot_report))
+                }
                 Ok(Statement::Generation(generation)) => self.send(to, delivery, Message::Generation(generation)),
                 Ok(Statement::Posts(posts)) => self.outputs().push(Output::Errand(Errand::Post(posts))),
                 Ok(Statement::RecordFrom(from)) => self.synced_record_from = Some(from),

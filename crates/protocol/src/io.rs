@@ -91,7 +91,7 @@ pub enum Input {
     ReadDelay(Span),
     /// When the relay saw the first shard of the oldest bundle that it still expects to complete.
     Assembling(Option<Moment>),
-    Line {
+    Uplink {
         /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
         bytes_per_s: Option<u64>,
         /// The rate to which windows are fitted: the stated one, or a measured one that loosens with age.
@@ -166,12 +166,12 @@ pub enum Delivery {
     Urgent,
     /// Urgent, unless earlier messages to the peer are still on their way. Its sender will try again.
     Repeat,
-    /// Urgent, to all witnesses of the message's slot, for which the driver may send what [`crate::deal`] gives instead.
-    Dealt,
+    /// Urgent, to all witnesses of the message's slot, for which the driver may send what [`crate::code_for_witnesses`] gives instead.
+    Coded,
     /// As quick as `Urgent`, with fewer copies, and never repaired: a later message supersedes it, or its sender retries.
-    Fleeting,
-    /// Repaired, but with the copies of `Fleeting`, since it has a second way to its receiver.
-    Seconded,
+    LatestOnly,
+    /// Repaired, but with the copies of `LatestOnly`, since it has a second way to its receiver.
+    Redundant,
     Bulk,
     Gossip,
 }
@@ -210,8 +210,8 @@ pub enum Output {
         /// Gateways that have it already.
         holders: Vec<GatewayId>,
     },
-    /// Decode and check this, and give it as a message `from` that node, who has dealt it.
-    Gathered {
+    /// Decode and check this, and give it as a message `from` that node, who has coded it.
+    Reassembled {
         from: PublicKey,
         message: Vec<u8>,
     },
@@ -353,7 +353,7 @@ pub struct Status {
     /// Caught up and, if a gateway, taking transactions.
     pub ready: bool,
     /// Why it is not.
-    pub hindrance: Option<crate::Hindrance>,
+    pub hindrance: Option<crate::UnreadyReason>,
     pub id: Option<GatewayId>,
     /// The slot now extending the log.
     pub slot: Slot,

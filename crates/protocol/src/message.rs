@@ -9,10 +9,10 @@ use tidewater_rules::{
     SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
 };
 
-use crate::{Outline, ShardList, Testimony};
+use crate::{CompactFragment, ShardList, VoidSlotReport};
 
-/// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
-pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
+/// The most transaction bytes in a [`Message::Forward`]. A leader takes any such batch whole.
+pub(crate) const MAX_BATCH_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
 /// The most transaction bytes in a [`Message::Appeal`], unless it has only one.
 pub(crate) const APPEAL_BYTES: usize = 8 << 10;
 /// More transactions than a fragment can have.
@@ -80,7 +80,7 @@ pub struct Origin {
     /// How far the leader has taken the gateway's stream.
     pub taken: u64,
     /// The leader or witness that gathers the receipts for it.
-    pub collector: GatewayId,
+    pub aggregator: GatewayId,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -98,8 +98,8 @@ pub enum Message {
         signed: bool,
         copied: bool,
     },
-    /// Leader or collector to gateway: the fragment has these ids from offset `first`, and the gateway's stream has been
-    /// taken up to `taken`. A collector adds the receipts, which are for the last of the `later` fragments if there are any.
+    /// Leader or aggregator to gateway: the fragment has these ids from offset `first`, and the gateway's stream has been
+    /// taken up to `taken`. An aggregator adds the receipts, which are for the last of the `later` fragments if there are any.
     Placed {
         header: SignedHeader,
         first: u32,
@@ -109,7 +109,7 @@ pub enum Message {
         receipts: Vec<(GatewayId, Signature)>,
         later: Vec<SignedHeader>,
     },
-    /// Leader to witnesses, who send their receipts to the origins' collectors too.
+    /// Leader to witnesses, who send their receipts to the origins' aggregators too.
     Propose {
         fragment: Arc<Fragment>,
         origins: Vec<Origin>,
@@ -158,9 +158,9 @@ pub enum Message {
         from: u64,
         to: u64,
     },
-    /// Leader to witnesses, in place of a [`Message::Propose`] with copied pieces.
-    Outline(Arc<Outline>),
-    /// Witness to leader: it cannot fill that outline. It has no copies of the shares at these places.
+    /// Leader to witnesses, in place of a [`Message::Propose`] with copied batches.
+    Compact(Arc<CompactFragment>),
+    /// Witness to leader: it cannot fill that compact fragment. It has no copies of the shares at these places.
     Lacking {
         position: Position,
         shares: Vec<u8>,
@@ -197,18 +197,18 @@ pub enum Message {
         entries: Entries,
     },
     /// Leader to witness: its shard of a message for all witnesses.
-    Deal {
+    Shard {
         slot: Slot,
         list: ShardList,
         shard: Vec<u8>,
     },
-    /// Witness to witnesses: the shard that it was dealt.
-    Pass {
+    /// Witness to witnesses: the shard that the leader sent it.
+    PeerShard {
         slot: Slot,
         shard: Vec<u8>,
     },
     /// Gateway to gateways, in a long stall.
-    Testimony(Testimony),
+    VoidSlotReport(VoidSlotReport),
     /// Witness to witnesses: its receipts for fragments that have lost, to find out whether they were saved. Those can be older than
     /// the receiver's schedule, so whoever uses them checks them.
     Receipts(Vec<Vote>),
@@ -252,16 +252,16 @@ pub enum Message {
 
 impl Message {
     /// The slot that it belongs to, if it is of no use outside that slot's own state.
-    pub(crate) fn round(&self) -> Option<Slot> {
+    pub(crate) fn slot(&self) -> Option<Slot> {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
             Message::Query { slot, .. } => Some(*slot),
             Message::Taken { header, .. } => Some(header.slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
-            Message::Appeal { slot, .. } | Message::Deal { slot, .. } | Message::Pass { slot, .. } => Some(*slot),
+            Message::Appeal { slot, .. } | Message::Shard { slot, .. } | Message::PeerShard { slot, .. } => Some(*slot),
             Message::Placed { header, .. } => Some(header.slot),
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
-            Message::Outline(outline) => Some(outline.header.slot),
+            Message::Compact(compact) => Some(compact.header.slot),
             Message::Lacking { position, .. } | Message::Supply { position, .. } => Some(position.slot),
             Message::Vote(vote) => Some(vote.fragment.position.slot),
             Message::Certified { certificate, .. } => Some(certificate.header.slot),
@@ -275,7 +275,7 @@ impl Message {
             Message::Forward { entries, .. } | Message::Appeal { entries, .. } | Message::Supply { entries, .. } => {
                 Some(entries)
             }
-            Message::Outline(outline) => Some(&outline.rest),
+            Message::Compact(compact) => Some(&compact.rest),
             _ => None,
         }
     }
@@ -306,7 +306,7 @@ impl Message {
         Some(Message::Placed { header, first, ids, path, taken, receipts, later })
     }
 
-    /// The certificate in a collector's [`Message::Placed`].
+    /// The certificate in an aggregator's [`Message::Placed`].
     pub fn placed_certificate(&self) -> Option<Arc<Certificate>> {
         let Message::Placed { header, receipts, later, .. } = self else { return None };
         let header = *later.last().unwrap_or(header);
@@ -332,7 +332,7 @@ impl Verify for Message {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         match self {
             Message::Forward { entries, .. } => {
-                bounded(entries.bytes().len() <= MAX_PIECE_BYTES)?;
+                bounded(entries.bytes().len() <= MAX_BATCH_BYTES)?;
                 entries.collect(schedule.chain(), batch)
             }
             Message::Appeal { entries, .. } => {
@@ -354,8 +354,8 @@ impl Verify for Message {
                 bounded(origins.len() <= MAX_GATEWAYS)?;
                 fragment.header().collect(schedule, batch)
             }
-            Message::Outline(outline) => {
-                let Outline { header, shares, rest } = &**outline;
+            Message::Compact(compact) => {
+                let CompactFragment { header, shares, rest } = &**compact;
                 let skipped: usize = shares.iter().map(|share| share.skipped.len()).sum();
                 bounded(
                     shares.len() <= MAX_GATEWAYS && skipped <= MAX_SKIPPED && rest.bytes().len() <= MAX_FRAGMENT_BYTES,
@@ -388,10 +388,10 @@ impl Verify for Message {
             | Message::Armed { .. }
             | Message::Working { .. }
             | Message::Behind { .. }
-            | Message::Deal { .. }
-            | Message::Pass { .. }
+            | Message::Shard { .. }
+            | Message::PeerShard { .. }
             | Message::Tail { .. }
-            | Message::Testimony(_)
+            | Message::VoidSlotReport(_)
             | Message::WantEpoch { .. }
             | Message::WantEnd { .. }
             | Message::End { .. }

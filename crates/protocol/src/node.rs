@@ -8,8 +8,11 @@ use tidewater_rules::{
 use tidewater_safety::Chain;
 
 use crate::{
-    Client, Config, Hindrance, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status, Submission,
-    accuser::Accuser, context::Context, epochs::Epochs, gateway::Gateway, recency::Recency, repair::Repair,
+    Client, Config, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status, Submission, UnreadyReason,
+    context::Context,
+    evidence::EquivocationDetector,
+    gateway::Gateway,
+    sync::{epochs::Epochs, recency::Recency, repair::Repair},
 };
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
@@ -22,7 +25,7 @@ pub(crate) struct Base {
     pub ctx: Context,
     pub chain: Chain,
     pub repair: Repair,
-    pub accuser: Accuser,
+    pub evidence: EquivocationDetector,
     pub recency: Recency,
 }
 
@@ -38,7 +41,7 @@ pub struct Node {
 impl Node {
     pub fn new(config: Config, schedule: Schedule, recovered: Recovered, now: Now) -> Node {
         let mut ctx = Context::new(config.key.clone(), schedule, config.seed, now);
-        let mut accuser = Accuser::new(&recovered);
+        let mut evidence = EquivocationDetector::new(&recovered);
         let mut chain = Chain::new(recovered.checkpoint, ctx.now);
         let mut witnessed = Vec::new();
         for record in recovered.records {
@@ -54,8 +57,8 @@ impl Node {
         ctx.recall_notes(recovered.notes);
         ctx.recall_disk(&mut votes, recovered.ticket.is_some(), &chain, &witnessed);
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
-        accuser.follow_schedule(&ctx.schedule);
-        let base = Base { ctx, chain, repair: Repair::default(), accuser, recency: Recency::default() };
+        evidence.follow_schedule(&ctx.schedule);
+        let base = Base { ctx, chain, repair: Repair::default(), evidence, recency: Recency::default() };
         Node { base, gateway, sample: Vec::new(), epochs: Epochs::default(), live_slot: Slot(0) }
     }
 
@@ -72,33 +75,35 @@ impl Node {
         ledger_ms.map_or(now.unix_ms, |ms| ms.saturating_add(now.at.since(heard_at).ms()))
     }
 
-    fn hindrance(&self, now: Now) -> Option<Hindrance> {
+    fn hindrance(&self, now: Now) -> Option<UnreadyReason> {
         let (Base { ctx, chain, repair, recency, .. }, gateway) = (&self.base, self.gateway.as_ref());
         let (held, clock_ms) = (chain.held().header.slot, gateway.map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx)));
         if ctx.needed_rules(chain.running(), clock_ms).is_some() {
-            return Some(Hindrance::LacksRules);
+            return Some(UnreadyReason::LacksRules);
         }
         // A log also grows while its node catches up. So a slot that has outlasted its time must be known to be running.
         let is_running = || gateway.map_or(self.live_slot == held, |gateway| gateway.is_level(&self.base));
         let is_current =
             held + 1 >= ctx.schedule.genesis().slot_at(clock_ms) || (held == chain.running() && is_running());
         let of_the_log = if repair.lag(ctx) >= BEHIND {
-            Some(Hindrance::CatchingUp)
+            Some(UnreadyReason::CatchingUp)
         } else if now.at.since(chain.progress_at) >= BEHIND || chain.running() == Slot(0) {
-            Some(Hindrance::StandsStill)
+            Some(UnreadyReason::StandsStill)
         } else {
-            (!is_current || recency.is_late(now.at, self.wall_ms(now))).then_some(Hindrance::CatchingUp)
+            (!is_current || recency.is_late(now.at, self.wall_ms(now))).then_some(UnreadyReason::CatchingUp)
         };
-        let Some(gateway) = gateway else { return ctx.disk_is_stuck().then_some(Hindrance::DiskStuck).or(of_the_log) };
+        let Some(gateway) = gateway else {
+            return ctx.disk_is_stuck().then_some(UnreadyReason::DiskStuck).or(of_the_log);
+        };
         let other = of_the_log.or_else(|| gateway.why_users_should_leave(&self.base));
-        let other = other.or_else(|| gateway.lacks_voters(&self.base).then_some(Hindrance::NoQuorum));
+        let other = other.or_else(|| gateway.lacks_voters(&self.base).then_some(UnreadyReason::NoQuorum));
         // In the last slot of its schedule it takes no further duty, but still serves.
-        gateway.why_unfit(&self.base).filter(|unfit| *unfit != Hindrance::PastSchedule || other.is_some()).or(other)
+        gateway.why_unfit(&self.base).filter(|unfit| *unfit != UnreadyReason::PastSchedule || other.is_some()).or(other)
     }
 
     fn receive(&mut self, from: PublicKey, message: Message) {
-        let Base { ctx, chain, repair, accuser, recency } = &mut self.base;
-        accuser.observe(ctx, &from, &message);
+        let Base { ctx, chain, repair, evidence, recency } = &mut self.base;
+        evidence.observe(ctx, &from, &message);
         match &message {
             Message::Fetch { after, tip } => repair.serve(ctx, chain, from, *after, *tip),
             Message::Log(segment) => {
@@ -138,7 +143,7 @@ impl Node {
                     ctx.outputs().push(Output::Receipts(receipts.clone()));
                 }
             }
-            Message::Headers(_) => accuser.called_by(from),
+            Message::Headers(_) => evidence.called_by(from),
             Message::Seal(seal) => chain.certify(ctx, seal.floor.clone()),
             _ => {}
         }
@@ -179,7 +184,7 @@ impl Machine for Node {
             (Input::Assembling(since), _) => self.base.repair.assembling_since = since,
             (Input::Peers(sample), _) => self.sample = sample.into_iter().take(MAX_SAMPLE).collect(),
             (Input::Schedule(schedule), gateway) => {
-                self.base.accuser.follow_schedule(&schedule);
+                self.base.evidence.follow_schedule(&schedule);
                 self.base.ctx.schedule = schedule;
                 if let Some(gateway) = gateway {
                     gateway.follow_schedule(&mut self.base.ctx, &self.base.chain);
@@ -204,7 +209,7 @@ impl Machine for Node {
             while let Some(message) = self.base.ctx.loopback.pop_front() {
                 self.receive(self.base.ctx.public_key(), message);
             }
-            let filled = self.gateway.as_mut().map(|gateway| gateway.fill_outlines(&mut self.base));
+            let filled = self.gateway.as_mut().map(|gateway| gateway.rebuild_fragments(&mut self.base));
             filled.into_iter().flatten().for_each(|(leader, proposal)| self.receive(leader, proposal));
             if let Some(gateway) = &mut self.gateway {
                 gateway.poll(&mut self.base);
@@ -214,7 +219,7 @@ impl Machine for Node {
             }
         }
         let wall_ms = self.wall_ms(now);
-        let Base { ctx, chain, repair, accuser, recency } = &mut self.base;
+        let Base { ctx, chain, repair, evidence, recency } = &mut self.base;
         recency.follow(ctx.schedule.genesis(), &chain.held().header, ctx.now, wall_ms);
         recency.ask(ctx);
         let (gateway, sample) = (self.gateway.as_ref(), &self.sample);
@@ -230,7 +235,7 @@ impl Machine for Node {
         if chain.held().header.slot + 1 >= ctx.schedule.genesis().slot_at(ctx.unix_ms) {
             self.live_slot = self.live_slot.max(chain.held().header.slot);
         }
-        accuser.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience));
+        evidence.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience));
         ctx.request_sync();
         std::mem::take(ctx.outputs())
     }
@@ -260,7 +265,8 @@ impl Machine for Node {
         if let Some(gateway) = &self.gateway {
             gateway.describe(&self.base, &mut status);
         }
-        if let Some((slot, version)) = ctx.schedule.lacked_rules().filter(|_| hindrance == Some(Hindrance::LacksRules))
+        if let Some((slot, version)) =
+            ctx.schedule.lacked_rules().filter(|_| hindrance == Some(UnreadyReason::LacksRules))
         {
             status.waiting_for =
                 Some(format!("a program that runs version {version} of the rules, which begins at {slot}"));
@@ -279,7 +285,7 @@ impl Machine for Node {
     }
 
     fn gather_period(&self) -> Span {
-        self.base.ctx.distance.piece_period()
+        self.base.ctx.distance.batch_period()
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

@@ -8,7 +8,7 @@ use tidewater_rules::{
 };
 use tidewater_time::Moment;
 
-use crate::{Disk, Testimony};
+use crate::{Disk, VoidSlotReport};
 
 /// What the core leaves to its caller, in order.
 #[derive(Debug)]
@@ -45,7 +45,7 @@ pub enum Statement {
     Vote(Vote),
     Arm(ArmVote),
     Seal(Arc<SignedSeal>),
-    Testimony(Testimony),
+    VoidSlotReport(VoidSlotReport),
     Generation(Generation),
     /// For the ledger's board.
     Posts(Vec<Post>),

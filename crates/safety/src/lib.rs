@@ -42,7 +42,7 @@ pub use self::{
     proposer::Proposer,
     seen::{Draft, RecentIds, Seen, Validity},
     tally::Tally,
-    void::Testimony,
+    void::VoidSlotReport,
     voter::{MAX_ARMED, MAX_REPORTS, Voter},
     watch::Watch,
     wishes::{Agreed, horizon, horizon_without_record, ranked},

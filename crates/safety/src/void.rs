@@ -16,7 +16,7 @@ use crate::Core;
 
 /// What a gateway has witnessed in the slots that it has sealed. The link vouches for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Testimony {
+pub struct VoidSlotReport {
     /// It has a record of the slots from this one on.
     pub from: Slot,
     /// It gives no more receipts below this slot.
@@ -35,10 +35,10 @@ pub(crate) enum Finding {
 
 /// One witness keeps the last slot that it has witnessed, since its seal can rely on the walk's stopping there. It keeps no
 /// earlier one, which such a walk does not reach. So a liar keeps only one slot at a time.
-pub(crate) fn find(core: &Core, heard: &BTreeMap<GatewayId, Testimony>, slot: Slot) -> Finding {
+pub(crate) fn find(core: &Core, heard: &BTreeMap<GatewayId, VoidSlotReport>, slot: Slot) -> Finding {
     let Some(duty) = core.duty(slot) else { return Finding::Open };
     let heard = || duty.witnesses.iter().filter_map(|id| heard.get(id));
-    let denies = |said: &&Testimony| said.witnessed < slot && (said.from..said.sealed).contains(&slot);
+    let denies = |said: &&VoidSlotReport| said.witnessed < slot && (said.from..said.sealed).contains(&slot);
     let is_void = heard().all(|said| said.witnessed != slot) && heard().filter(denies).count() >= duty.rule.seals;
     match is_void {
         false => Finding::Open,

@@ -11,7 +11,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Agreed, Chain, Core, Disk, Effect, Proposer, Statement, Testimony, Unsynced, Witness,
+    Agreed, Chain, Core, Disk, Effect, Proposer, Statement, Unsynced, VoidSlotReport, Witness,
     void::{self, Finding},
 };
 
@@ -190,14 +190,18 @@ impl Voter {
         core: &mut Core,
         chain: &Chain,
         witness: &Witness,
-        heard: &BTreeMap<GatewayId, Testimony>,
+        heard: &BTreeMap<GatewayId, VoidSlotReport>,
     ) -> Unsynced {
         let (running, sealed) = (chain.running(), self.votes.sealed);
         let witnessed = witness.receipts().keys().next_back().map_or(running, |last| running.max(*last));
         self.leave_out(|slot| {
             if (witnessed + 1..sealed).contains(&slot) { void::find(core, heard, slot) } else { Finding::Open }
         });
-        core.hold(Statement::Testimony(Testimony { from: self.votes.covers_from.max(running + 1), sealed, witnessed }))
+        core.hold(Statement::VoidSlotReport(VoidSlotReport {
+            from: self.votes.covers_from.max(running + 1),
+            sealed,
+            witnessed,
+        }))
     }
 
     /// Its seals list again the slots that it has left out and not forgotten.

@@ -89,7 +89,7 @@ impl Proposal {
 
     /// Has the receipts sent to every witness, so that one that lies can sign for a fragment that it was not shown.
     pub fn shared_among(mut self, witnesses: &[GatewayId]) -> Proposal {
-        let empty = |id: &GatewayId| Origin { gateway: *id, first: 0, count: 0, taken: 0, collector: *id };
+        let empty = |id: &GatewayId| Origin { gateway: *id, first: 0, count: 0, taken: 0, aggregator: *id };
         self.origins.extend(witnesses.iter().map(empty));
         self
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Message, Outline, Share};
+use tidewater_protocol::{CompactFragment, Message, Share};
 use tidewater_rules::{Entries, Fragment, Header, PublicKey, SignedHeader, Slot, Transaction, merkle};
 
 use crate::{junk::forged_transaction, stage::Stage};
@@ -26,15 +26,16 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
     let header = Header { count, entries_root: merkle::root(entries.ids()), ..*model };
     let header = SignedHeader::sign(stage.chain(), &stage.key, header);
     let checksum = tidewater_protocol::checksum(&header, entries.ids());
-    let outline = |copied, rest| {
-        let shares = vec![Share { gateway: me, collector: me, count, taken: 1, copied, checksum, skipped: Vec::new() }];
-        Message::Outline(Arc::new(Outline { header, shares, rest }))
+    let compact = |copied, rest| {
+        let shares =
+            vec![Share { gateway: me, aggregator: me, count, taken: 1, copied, checksum, skipped: Vec::new() }];
+        Message::Compact(Arc::new(CompactFragment { header, shares, rest }))
     };
     Some(match stage.rng.u32(..4) {
         0 => Message::Propose { fragment: Arc::new(Fragment::assemble(header, None, entries).ok()?), origins: vec![] },
-        1 => outline(0, entries),
+        1 => compact(0, entries),
         2 => {
-            stage.send(to.to_vec(), outline(1, Entries::default()));
+            stage.send(to.to_vec(), compact(1, Entries::default()));
             Message::Supply { position: header.position(), shares: vec![0], entries }
         }
         _ => {
@@ -49,7 +50,7 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
                 copied: true,
             };
             stage.send(to.to_vec(), copy);
-            outline(1, Entries::default())
+            compact(1, Entries::default())
         }
     })
 }

@@ -21,7 +21,7 @@ impl Case {
     pub fn hear(&mut self, stage: &Stage, message: &Message) {
         match message {
             Message::Propose { fragment, .. } => self.note(fragment.header()),
-            Message::Outline(outline) => self.note(&outline.header),
+            Message::Compact(compact) => self.note(&compact.header),
             Message::Log(segment) => segment.fragments.iter().for_each(|fragment| self.note(fragment.header())),
             Message::Certified { certificate, .. } => self.note(&certificate.header),
             Message::Seal(seal) if stage.leads(seal.slot) => self.add(seal),

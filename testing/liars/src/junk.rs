@@ -155,7 +155,7 @@ fn oversized(stage: &mut Stage) -> Message {
     if stage.rng.bool() {
         Message::Headers(vec![*fragment.header(); 500])
     } else {
-        let origin = Origin { gateway: 0, first: u32::MAX, count: u32::MAX, taken: u64::MAX, collector: 0 };
+        let origin = Origin { gateway: 0, first: u32::MAX, count: u32::MAX, taken: u64::MAX, aggregator: 0 };
         Message::Propose { fragment, origins: vec![origin; 1_000] }
     }
 }

@@ -110,11 +110,11 @@ impl Machine for Liar {
         for mut output in self.node.poll(now) {
             // Plots are made of whole fragments.
             if let Output::Send { message, .. } = &mut output
-                && let Message::Outline(outline) = message
+                && let Message::Compact(compact) = message
                 && !self.stage.is_on(Lie::Wild)
-                && let Some(fragment) = self.node.fragment(&outline.header.hash())
+                && let Some(fragment) = self.node.fragment(&compact.header.hash())
             {
-                *message = Message::Propose { fragment, origins: outline.origins() };
+                *message = Message::Propose { fragment, origins: compact.origins() };
             }
             if let Output::Offence(offence) | Output::Send { message: Message::Offence(offence), .. } = &output
                 && self.is_against_itself(offence)

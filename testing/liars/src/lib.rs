@@ -50,7 +50,7 @@ pub enum Lie {
     Junk,
     /// Also sends correctly signed copies of its messages whose numbers are off or extreme.
     Wild,
-    /// Names each gateway on duty as the collector for hundreds of fragments of a far slot of its own.
+    /// Names each gateway on duty as the aggregator for hundreds of fragments of a far slot of its own.
     FloodProposals,
     /// Shows the running leader thousands of headers of that slot, over and over.
     FloodHeaders,

@@ -35,7 +35,7 @@ pub fn put_early(stage: &mut Stage, to: &[PublicKey], message: &Message) -> bool
     let model = match message {
         _ if !stage.is_on(Lie::Misorder) => return false,
         Message::Propose { fragment, .. } => fragment.header().header,
-        Message::Outline(outline) => outline.header.header,
+        Message::Compact(compact) => compact.header.header,
         _ => return false,
     };
     let is_own = stage.leads(model.slot) && model.opening.is_none() && model.count > 0;

@@ -50,7 +50,7 @@ impl Nuisance {
         let Some(closing) = self.chain.last().cloned() else { return };
         if stage.is_on(Lie::FloodProposals) && self.proposed_in < stage.running {
             self.proposed_in = stage.running;
-            self.flood_collectors(stage);
+            self.flood_aggregators(stage);
         }
         if stage.is_on(Lie::FloodHeaders) {
             self.flood_leader(stage);
@@ -69,14 +69,14 @@ impl Nuisance {
         if floods { self.closing_at } else { Moment::NEVER }
     }
 
-    /// Names each gateway on duty as the collector for fragments that will not be saved for minutes.
-    fn flood_collectors(&self, stage: &mut Stage) {
+    /// Names each gateway on duty as the aggregator for fragments that will not be saved for minutes.
+    fn flood_aggregators(&self, stage: &mut Stage) {
         let (Some(me), Some(duty)) = (stage.me(), stage.duty(stage.running)) else { return };
-        for collector in duty.witnesses.into_iter().chain([duty.leader]) {
-            let origins = vec![Origin { gateway: me, first: 0, count: 0, taken: 0, collector }];
+        for aggregator in duty.witnesses.into_iter().chain([duty.leader]) {
+            let origins = vec![Origin { gateway: me, first: 0, count: 0, taken: 0, aggregator }];
             for fragment in &self.chain[..PROPOSALS] {
                 let message = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
-                stage.send(stage.keys([collector]), message);
+                stage.send(stage.keys([aggregator]), message);
             }
         }
         stage.report(Lie::FloodProposals, stage.running, Vec::new());

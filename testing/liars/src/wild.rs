@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Message, Output, deal};
+use tidewater_protocol::{Message, Output, code_for_witnesses};
 use tidewater_rules::{ArmVote, BENCH_RULES, Bench, Fragment, Header, Position, Report, Segment, SignedHeader, Vote};
 
 use crate::{Lie, contraband, damage, stage::Stage};
@@ -24,11 +24,11 @@ pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
                 return None;
             }
             Message::Propose { fragment, .. } if stage.rng.bool() => contraband::smuggle(stage, to, fragment.header()),
-            Message::Outline(outline) if stage.rng.bool() => contraband::smuggle(stage, to, &outline.header),
+            Message::Compact(compact) if stage.rng.bool() => contraband::smuggle(stage, to, &compact.header),
             _ => None,
         };
         let message = smuggled.unwrap_or_else(|| twisted(stage, message.clone()));
-        if matches!(message, Message::Propose { .. } | Message::Outline(_)) && stage.rng.u32(..3) == 0 {
+        if matches!(message, Message::Propose { .. } | Message::Compact(_)) && stage.rng.u32(..3) == 0 {
             misdeal(stage, &message);
         } else {
             stage.send(to.clone(), message);
@@ -40,14 +40,14 @@ pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
 
 /// Deals a message, truly or as shards that are no code word. Some witnesses get a wrong list or shard, and some get theirs twice.
 fn misdeal(stage: &mut Stage, message: &Message) {
-    let mut deals = deal(&stage.schedule, message).unwrap_or_default();
+    let mut deals = code_for_witnesses(&stage.schedule, message).unwrap_or_default();
     let other = twisted(stage, message.clone());
-    let other = deal(&stage.schedule, &other).filter(|other| other.len() == deals.len());
-    if let Some(Some((first, Message::Deal { list: other, shard, .. }))) = other.map(|other| other.into_iter().next())
+    let other = code_for_witnesses(&stage.schedule, &other).filter(|other| other.len() == deals.len());
+    if let Some(Some((first, Message::Shard { list: other, shard, .. }))) = other.map(|other| other.into_iter().next())
         && stage.rng.bool()
     {
         for (to, deal) in &mut deals {
-            let Message::Deal { list, shard: own, .. } = deal else { continue };
+            let Message::Shard { list, shard: own, .. } = deal else { continue };
             list.hashes[0] = other.hashes[0];
             if *to == first {
                 own.clone_from(&shard);
@@ -117,18 +117,18 @@ fn any_bench(stage: &mut Stage) -> Option<Bench> {
 fn twisted(stage: &mut Stage, mut message: Message) -> Message {
     match &mut message {
         Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [&mut slot.0, stream, from, to]),
-        Message::Outline(outline) => {
-            let outline = Arc::make_mut(outline);
-            outline.shares.extend_from_within(..stage.rng.usize(..=outline.shares.len()));
-            for share in &mut outline.shares {
+        Message::Compact(compact) => {
+            let compact = Arc::make_mut(compact);
+            compact.shares.extend_from_within(..stage.rng.usize(..=compact.shares.len()));
+            for share in &mut compact.shares {
                 share.skipped.extend(stage.rng.bool().then(|| stage.rng.u32(..4)));
-                for number in [&mut share.gateway, &mut share.count, &mut share.collector] {
+                for number in [&mut share.gateway, &mut share.count, &mut share.aggregator] {
                     twist_short(stage, number);
                 }
                 twist_all(stage, [&mut share.taken, &mut share.copied]);
             }
         }
-        Message::Deal { list, shard, .. } => {
+        Message::Shard { list, shard, .. } => {
             twist_short(stage, &mut list.message_bytes);
             list.hashes.rotate_left(usize::from(stage.rng.bool()));
             list.hashes.truncate(stage.rng.usize(..4 * list.hashes.len()));
@@ -136,7 +136,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
                 damage(&mut stage.rng, shard);
             }
         }
-        Message::Pass { slot, shard } => {
+        Message::PeerShard { slot, shard } => {
             twist(stage, &mut slot.0);
             damage(&mut stage.rng, shard);
         }
@@ -169,7 +169,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         }
         Message::Propose { fragment, origins } => {
             for origin in origins {
-                for number in [&mut origin.gateway, &mut origin.first, &mut origin.count, &mut origin.collector] {
+                for number in [&mut origin.gateway, &mut origin.first, &mut origin.count, &mut origin.aggregator] {
                     twist_short(stage, number);
                 }
                 twist(stage, &mut origin.taken);

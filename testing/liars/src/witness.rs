@@ -21,7 +21,7 @@ impl Witness {
         }
         match message {
             Message::Propose { fragment, .. } => self.vote(stage, VoteKind::Receipt, fragment.id()),
-            Message::Outline(outline) => self.vote(stage, VoteKind::Receipt, outline.header.id()),
+            Message::Compact(compact) => self.vote(stage, VoteKind::Receipt, compact.header.id()),
             // Another witness's receipt is all that it needs to know of a branch that it was not shown.
             Message::Vote(vote) if vote.kind == VoteKind::Receipt => self.vote(stage, vote.kind, vote.fragment),
             Message::Certified { certificate, vote: true } => {

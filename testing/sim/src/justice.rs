@@ -55,7 +55,7 @@ impl Justice {
         match message {
             Message::Propose { fragment, .. } => sight(fragment.header()),
             Message::Placed { header, .. } => sight(header),
-            Message::Outline(outline) => sight(&outline.header),
+            Message::Compact(compact) => sight(&compact.header),
             Message::Log(segment) => segment.fragments.iter().for_each(|fragment| sight(fragment.header())),
             _ => {}
         }

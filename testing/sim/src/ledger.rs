@@ -110,7 +110,7 @@ impl Ledger {
 
     /// Ends the block if it is due, and then says whether that changed the gateway set.
     pub fn seal(&mut self, entropy: Hash, unix_ms: u64) -> Option<bool> {
-        let Ok(Outcome::Sealed(sealed)) = self.state.apply(Command::Seal { entropy }, unix_ms) else { return None };
+        let Ok(Outcome::Sealed(sealed)) = self.state.apply(Command::EndBlock { entropy }, unix_ms) else { return None };
         let block = Arc::new(self.sign(sealed.block));
         self.blocks.push((self.settled, block, Tree::new(&sealed.fragments)));
         self.settled += sealed.fragments.len();

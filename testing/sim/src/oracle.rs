@@ -86,7 +86,7 @@ impl Oracle {
     pub fn sent(&mut self, schedule: &Schedule, time: u64, message: &Message) {
         let vote = match message {
             Message::Vote(vote) => vote,
-            Message::Outline(_) => return self.count("outline"),
+            Message::Compact(_) => return self.count("outline"),
             Message::Lacking { .. } => return self.count("copy lacking"),
             Message::Forward { copied: true, entries, .. } if is_miscopied(entries) => return self.count("false copy"),
             other => return self.handoffs.sent(other),

@@ -79,7 +79,7 @@ impl World<'_> {
         found
     }
 
-    /// An answer takes two legs from the last receipt, by way of a collector. Before that come two legs to the witnesses,
+    /// An answer takes two legs from the last receipt, by way of an aggregator. Before that come two legs to the witnesses,
     /// two batches, and perhaps a handoff.
     fn slow_answers(&self) -> Vec<String> {
         let log = self.ledger.log.iter();

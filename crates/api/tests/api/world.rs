@@ -268,7 +268,7 @@ impl World {
             inner.state.apply(Command::Batch(summary), inner.time_ms).unwrap();
         }
         // The vectors pin the epochs of this seal, which leaves the large zone whole.
-        let seal = Command::SealWithoutTrialDraw { entropy: Hash::of(&inner.time_ms.to_le_bytes()) };
+        let seal = Command::EndBlockWithoutTrialDraw { entropy: Hash::of(&inner.time_ms.to_le_bytes()) };
         let Outcome::Sealed(sealed) = inner.state.apply(seal, inner.time_ms).unwrap() else { panic!("no block") };
         for epoch in sealed.epochs {
             inner.schedule.insert(epoch.clone());

@@ -99,7 +99,7 @@ fn pieces_give_the_same_summary_and_bad_ones_change_nothing() {
 fn blocks_and_batches_go_on_after_a_clock_that_jumped_is_corrected() {
     let mut world = World::new(8);
     world.run(4);
-    assert_eq!(world.apply(Command::Seal { entropy: Hash::ZERO }), Err(Rejection::NotDue));
+    assert_eq!(world.apply(Command::EndBlock { entropy: Hash::ZERO }), Err(Rejection::NotDue));
     world.now += 1_800;
     world.idle(1);
     world.now = Slot(5);
@@ -113,7 +113,7 @@ fn blocks_and_batches_go_on_after_a_clock_that_jumped_is_corrected() {
 fn before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain() {
     let mut world = World::new(8);
     let (early_ms, end) = (world.time_ms() - 60_000, world.schedule().end_slot());
-    let seal = |world: &mut World, time_ms| world.state.apply(Command::Seal { entropy: Hash::ZERO }, time_ms);
+    let seal = |world: &mut World, time_ms| world.state.apply(Command::EndBlock { entropy: Hash::ZERO }, time_ms);
     assert_eq!(seal(&mut world, early_ms), Err(Rejection::NotDue));
     let far = world.fragment(end - 2, &world.head(), &[]);
     world.post(&[far]).unwrap();
@@ -136,7 +136,7 @@ fn the_schedule_follows_the_chain_as_far_ahead_of_the_clock_as_it_was_at_the_gen
     for _ in 0..3 {
         let near_end = world.schedule().end_slot() - 2;
         go_to(&mut world, near_end);
-        world.state.apply(Command::Seal { entropy: Hash::ZERO }, early_ms).unwrap();
+        world.state.apply(Command::EndBlock { entropy: Hash::ZERO }, early_ms).unwrap();
     }
     let lead = world.head().slot.0;
     for _ in 0..40 {

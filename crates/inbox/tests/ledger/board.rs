@@ -405,7 +405,7 @@ fn a_sign_off_of_all_that_is_published_has_one_block_publish_more_at_once() {
         world.order_as_quorum(end - 1);
         world.wait_out_grace();
         assert_eq!((world.board().signed_off_below(), world.schedule().end_slot()), (end, end));
-        let sealed = [(); 2].map(|()| world.apply(Command::Seal { entropy: tidewater_rules::Hash::ZERO }).is_ok());
+        let sealed = [(); 2].map(|()| world.apply(Command::EndBlock { entropy: tidewater_rules::Hash::ZERO }).is_ok());
         assert_eq!(sealed, [version > TIMED_RULES, false]);
         assert_eq!(world.schedule().end_slot() > end + 8, version > TIMED_RULES);
     }

@@ -130,13 +130,13 @@ fn ask(world: &mut World, leaves: bool) {
 fn no_change_counts_the_dead_of_a_wait_that_began_before_an_upgrade_or_before_any_batch() {
     for (wait, leaves, ran) in (36..52).flat_map(|wait| [(wait, true, 0), (wait, true, 10), (wait, false, 10)]) {
         let mut world = World::new(10);
-        world.seal = |entropy| Command::SealWithoutTrialDraw { entropy };
+        world.seal = |entropy| Command::EndBlockWithoutTrialDraw { entropy };
         world.run(ran);
         world.idle(1);
         let unposted = world.extend(&[]);
         world.idle(8);
         world.restart();
-        world.seal = |entropy| Command::Seal { entropy };
+        world.seal = |entropy| Command::EndBlock { entropy };
         ask(&mut world, leaves);
         world.idle(wait);
         world.post(&[unposted]).unwrap();
@@ -224,7 +224,9 @@ fn the_seed_depends_on_the_ledgers_entropy_and_on_nothing_that_gateways_do() {
             join(&mut world, 8);
         }
         world.now = Slot(16);
-        let Ok(Outcome::Sealed(sealed)) = world.apply(Command::Seal { entropy: Hash([entropy; 32]) }) else { panic!() };
+        let Ok(Outcome::Sealed(sealed)) = world.apply(Command::EndBlock { entropy: Hash([entropy; 32]) }) else {
+            panic!()
+        };
         sealed.epochs[0].seed
     };
     assert_eq!(seed(false, 1), seed(true, 1));

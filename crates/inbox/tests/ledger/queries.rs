@@ -50,11 +50,11 @@ fn pages_give_every_account_once() {
 fn stored_commands_keep_the_tags_that_releases_gave_them() {
     let entropy = Hash::ZERO;
     let tagged = [
-        (0, Command::SealOfFirstRelease { entropy }),
+        (0, Command::EndBlockOfFirstRelease { entropy }),
         (4, Command::ClaimsRaisingUnpaid(Vec::new())),
-        (5, Command::SealWithoutTrialDraw { entropy }),
+        (5, Command::EndBlockWithoutTrialDraw { entropy }),
         (8, Command::Claims(Vec::new())),
-        (12, Command::Seal { entropy }),
+        (12, Command::EndBlock { entropy }),
         (16, Command::GatewayClaims { gateway: 0, losses: Vec::new() }),
     ];
     for (tag, command) in tagged {

@@ -75,7 +75,7 @@ impl World {
         genesis.balances = vec![(public(TREASURY), 100 * STAKE)];
         genesis.validate().unwrap();
         let (log, blocks, down) = Default::default();
-        let seal = |entropy| Command::Seal { entropy };
+        let seal = |entropy| Command::EndBlock { entropy };
         World { chain: genesis.chain(), state: State::new(genesis), now: Slot(0), log, blocks, down, seal }
     }
 
@@ -197,7 +197,7 @@ impl World {
     pub fn idle_until(&mut self, height: u64) {
         while self.state.height() + 1 < height {
             self.now += 2;
-            self.state.apply(Command::Seal { entropy: Hash::ZERO }, self.time_ms()).unwrap();
+            self.state.apply(Command::EndBlock { entropy: Hash::ZERO }, self.time_ms()).unwrap();
         }
         self.idle(2);
     }

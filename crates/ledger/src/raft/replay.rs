@@ -171,14 +171,14 @@ mod tests {
     /// An edited entry stands for a changed rule.
     #[tokio::test]
     async fn a_replay_that_comes_out_otherwise_stops_and_changes_no_block() {
-        use tidewater_inbox::Command::{Order, SealWithoutTrialDraw};
+        use tidewater_inbox::Command::{EndBlockWithoutTrialDraw, Order};
         let other_balances = editing(|command, _| {
             if let Order(tidewater_inbox::Order { action: Action::Transfer { amount, .. }, .. }) = command {
                 *amount += 1;
             }
         });
         let other_epochs = editing(|command, _| {
-            if let SealWithoutTrialDraw { entropy } = command {
+            if let EndBlockWithoutTrialDraw { entropy } = command {
                 *entropy = Hash::ZERO;
             }
         });

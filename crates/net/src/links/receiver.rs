@@ -9,8 +9,8 @@ use super::{
 use crate::{
     MS, Micros, NEVER,
     arrivals::Arrivals,
-    budget::QUEUED,
     code::sliding::Decoder,
+    pacer::QUEUED,
     transit::Transit,
     wire::{LossCounts, UDP_IP_HEADER_BYTES},
 };

@@ -11,9 +11,9 @@ use super::{
 };
 use crate::{
     Class, MS, Micros, NEVER,
-    budget::Tier,
     code::sliding::{MAX_SPAN, WINDOW_BYTES, WINDOW_SYMBOLS},
     message::SMALL_BYTES,
+    pacer::Tier,
     session::Step,
     wire::UDP_IP_HEADER_BYTES,
 };
@@ -72,7 +72,7 @@ impl Plan {
             return 0;
         }
         let line_bytes = payload_bytes + OVERHEAD_BYTES + UDP_IP_HEADER_BYTES;
-        let granted = step.shared.budget.lock().grant(step.now, tier, waited, count, line_bytes);
+        let granted = step.shared.pacer.lock().grant(step.now, tier, waited, count, line_bytes);
         self.granted_bytes += granted * line_bytes;
         granted
     }
@@ -185,7 +185,7 @@ impl Sender {
         if wanted > 0 {
             let bytes = self.window.longest(span.clone());
             let is_small = plan.granted_bytes == 0 && wanted * bytes <= SMALL_BYTES;
-            let tier = if is_small && !step.shared.budget.lock().is_scarce() { Tier::Small } else { Tier::Redundancy };
+            let tier = if is_small && !step.shared.pacer.lock().is_scarce() { Tier::Small } else { Tier::Redundancy };
             let count = plan.pay(step, tier, 0, step.path.thin(wanted, is_small), bytes);
             step.shared.counters.blocks_capped.add(usize::from(count < wanted));
             plan.add(repeat_n(Content::Parity(span), count), bytes);
@@ -232,7 +232,7 @@ impl Sender {
 }
 
 fn stale_after(step: &Step) -> Micros {
-    STALE_AFTER.max(step.shared.budget.lock().micros_for(STALE_AFTER_BYTES) as Micros) + 2 * step.path.round_trip
+    STALE_AFTER.max(step.shared.pacer.lock().micros_for(STALE_AFTER_BYTES) as Micros) + 2 * step.path.round_trip
 }
 
 fn most_symbols(step: &Step) -> usize {

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     MS, Micros,
     cipher::{LAST_NUMBER, number_of},
-    gauge::Gauge,
+    estimator::Estimator,
     redundancy::{Aim, MAX_FACTOR},
     session::Step,
     wire::{Kind, Report, Stamp, UDP_IP_HEADER_BYTES},
@@ -38,7 +38,7 @@ pub struct Stream {
     pub sender: Sender,
     receiver: Receiver,
     pub next_number: u32,
-    gauge: Gauge,
+    estimator: Estimator,
     measure_at: Micros,
     /// In either direction, since this was last cleared.
     pub was_throttled: bool,
@@ -47,7 +47,15 @@ pub struct Stream {
 impl Stream {
     pub fn new(now: Micros, lease: Lease) -> Self {
         let (sender, receiver) = (Sender::new(), Receiver::new(now));
-        Self { lease, sender, receiver, next_number: 0, gauge: Gauge::default(), measure_at: 0, was_throttled: false }
+        Self {
+            lease,
+            sender,
+            receiver,
+            next_number: 0,
+            estimator: Estimator::default(),
+            measure_at: 0,
+            was_throttled: false,
+        }
     }
 
     pub fn deadline(&self, loss_delay: Micros) -> Micros {
@@ -125,9 +133,9 @@ impl Stream {
         }
         let (count, datagram_bytes) = (plan.contents.len(), plan.payload_bytes + OVERHEAD_BYTES);
         let line_bytes = count * (datagram_bytes + UDP_IP_HEADER_BYTES);
-        self.gauge.on_send(now, self.next_number, count, line_bytes);
+        self.estimator.on_send(now, self.next_number, count, line_bytes);
         self.next_number += count as u32;
-        step.shared.budget.lock().settle(now, line_bytes, plan.granted_bytes, true);
+        step.shared.pacer.lock().settle(now, line_bytes, plan.granted_bytes, true);
         let counters = &step.shared.counters;
         counters.redundant_bytes.add(plan.redundant * datagram_bytes);
         counters.messages_sent.add(plan.cut.messages);
@@ -152,7 +160,7 @@ impl Stream {
             if now >= self.measure_at && self.receiver.is_newest(number) {
                 self.measure_at = now + MEASURE_EVERY;
                 let report = self.report(&header.acknowledgement);
-                if self.gauge.on_report(step, peer, &report, waited).is_some() {
+                if self.estimator.on_report(step, peer, &report, waited).is_some() {
                     self.lease.answered_at.store(now, Relaxed);
                 }
             }
@@ -188,6 +196,13 @@ impl Stream {
         let Acknowledgement { seen, held, queueing, bytes, counts, .. } = *acknowledgement;
         let micros = |steps: u16| u32::from(steps) * TIME_STEP as u32;
         let held = if held == u16::MAX { u32::MAX } else { micros(held) };
-        Report { seen, held, queueing: micros(queueing), bytes, counts: self.gauge.widen(counts), ..Report::default() }
+        Report {
+            seen,
+            held,
+            queueing: micros(queueing),
+            bytes,
+            counts: self.estimator.widen(counts),
+            ..Report::default()
+        }
     }
 }

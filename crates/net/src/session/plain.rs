@@ -17,8 +17,8 @@ impl Session {
         let sealed_bytes = contents.len() + datagrams * PLAIN_OVERHEAD_BYTES;
         let line_bytes = sealed_bytes + datagrams * UDP_IP_HEADER_BYTES;
         step.shared.counters.payload_bytes_sent.add(contents.len());
-        self.gauge.on_send(now, first, datagrams, line_bytes);
-        step.shared.budget.lock().settle(now, line_bytes, 0, step.path.priority);
+        self.estimator.on_send(now, first, datagrams, line_bytes);
+        step.shared.pacer.lock().settle(now, line_bytes, 0, step.path.priority);
         step.out.exempt_from_ration(sealed_bytes);
     }
 

@@ -1,9 +1,8 @@
 //! Telling links that get longer from a line that is full.
 
 use super::{
-    Line, ONE_WAY, World,
-    budget::{behind_a_line, found_rate, vote},
-    config,
+    Line, ONE_WAY, World, config,
+    pacer::{behind_a_line, found_rate, vote},
 };
 use crate::{Class, MS, Micros, SECOND};
 
@@ -13,7 +12,7 @@ fn light(world: &mut World, round: u64) {
 }
 
 fn is_limited(world: &World) -> bool {
-    world.nodes[0].endpoint.shared.budget.lock().limit_bytes_per_s(world.now).is_some()
+    world.nodes[0].endpoint.shared.pacer.lock().limit_bytes_per_s(world.now).is_some()
 }
 
 /// Adds the delay that `added` gives for the time since the change. Returns for how long the node limits itself in 12 s.

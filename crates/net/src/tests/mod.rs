@@ -1,6 +1,5 @@
 //! The core in virtual time.
 
-mod budget;
 mod delivery;
 mod distance;
 mod followers;
@@ -11,6 +10,7 @@ mod hiccups;
 mod limited;
 mod link_guards;
 mod links;
+mod pacer;
 mod queues;
 mod routes;
 mod saving;

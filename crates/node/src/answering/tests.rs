@@ -41,7 +41,7 @@ impl Rig {
 
     /// The slot of each answer that has left since the last call, and whether it is saved.
     fn given(&self) -> Vec<(u64, bool)> {
-        self.queue.departures.write(Duration::ZERO);
+        self.queue.held.write(Duration::ZERO);
         Vec::from_iter(self.answers.try_iter().map(|answer| match answer {
             Output::Signed { header, .. } => (header.slot.0, false),
             Output::Saved { header, .. } => (header.slot.0, true),
@@ -252,12 +252,12 @@ fn saved_answers_leave_in_order_while_a_write_hangs() {
     let mut rig = Rig::new();
     rig.store().unwrap();
     let (hang, hung) = mpsc::channel::<()>();
-    rig.queue.departures.queue_write(0, move || _ = hung.recv());
+    rig.queue.held.queue_write(0, move || _ = hung.recv());
     promise(&rig.queue, Slot(7));
     let queue = rig.queue.clone();
-    let writer = std::thread::spawn(move || queue.departures.write(Duration::ZERO));
+    let writer = std::thread::spawn(move || queue.held.write(Duration::ZERO));
     while !rig.queue.is_empty() {
-        rig.queue.departures.watch_write(Instant::now() + WRITE_PATIENCE);
+        rig.queue.held.watch_write(Instant::now() + WRITE_PATIENCE);
         std::thread::sleep(Duration::from_millis(1));
     }
     promise(&rig.queue, Slot(8));

@@ -3,10 +3,12 @@
 use serde::Serialize;
 use tidewater_rules::{Epoch, GatewayId, Slot, walk::Unresolved};
 
-use super::{Gateway, impasse, roster::ALIVE_FOR};
+use super::Gateway;
 use crate::{
     Moment, Span,
+    handoff::peers::ALIVE_FOR,
     node::{BEHIND, Base},
+    recovery::stall,
 };
 
 /// What one gateway knows of itself and of the others.
@@ -81,24 +83,24 @@ impl Gateway {
         let attendee = |id: GatewayId| {
             let silent_for = ctx.since(self.last_sign(id).unwrap_or(Moment::START));
             let needed_for = needed.as_ref().filter(|needed| needed.gateways.contains(&id)).map(|needed| needed.slot);
-            let (is_starting, condition) = (self.roster.is_starting(ctx, id), self.condition(base, id, needed_for));
+            let (is_starting, condition) = (self.peers.is_starting(ctx, id), self.condition(base, id, needed_for));
             let is_absent = is_starting
                 || matches!(condition, Condition::Unheard | Condition::Down | Condition::LostDisk)
                 || (condition == Condition::Unfit && needed.as_ref().is_some_and(|needed| needed.must_be_fit));
             Attendee { id, condition, silent_for, missing: needed_for.is_some() && is_absent }
         };
-        let others = self.roster.audience.iter().copied().filter(|id| Some(*id) != ctx.me);
+        let others = self.peers.audience.iter().copied().filter(|id| Some(*id) != ctx.me);
         let mut peers = Vec::from_iter(others.map(attendee));
         // One that is starting on a sound disk only waits for the others that are missing, if there are any.
         let only_waits = |peer: &Attendee| {
-            self.roster.is_starting(ctx, peer.id) && self.roster.has_record(ctx, peer.id, Slot::MAX) == Some(true)
+            self.peers.is_starting(ctx, peer.id) && self.peers.has_record(ctx, peer.id, Slot::MAX) == Some(true)
         };
         if peers.iter().any(|peer| peer.missing && !only_waits(peer)) {
             peers.iter_mut().for_each(|peer| peer.missing &= !only_waits(peer));
         }
-        let voters = self.roster.audience.iter().copied().filter(|id| self.can_vote(base, *id));
+        let voters = self.peers.audience.iter().copied().filter(|id| self.can_vote(base, *id));
         let voters = self.is_scheduled(ctx).then(|| voters.collect());
-        Attendance { declines: self.strain.reason(), peers, voters, remedy: Remedy::default() }
+        Attendance { declines: self.self_check.reason(), peers, voters, remedy: Remedy::default() }
     }
 
     fn can_vote(&self, base: &Base, id: GatewayId) -> bool {
@@ -120,21 +122,21 @@ impl Gateway {
     }
 
     fn last_sign(&self, id: GatewayId) -> Option<Moment> {
-        self.roster.last_asked(id).or(self.roster.last_heard(id).map(|(at, _)| at))
+        self.peers.last_asked(id).or(self.peers.last_heard(id).map(|(at, _)| at))
     }
 
     /// `needed_for` is the slot for which a chain that has stopped needs its word.
     fn condition(&self, base: &Base, id: GatewayId, needed_for: Option<Slot>) -> Condition {
-        let Base { ctx, chain, accuser, recency, .. } = base;
-        if self.roster.is_starting(ctx, id) {
-            let has_lost_disk = needed_for.is_some_and(|slot| self.roster.has_record(ctx, id, slot) == Some(false));
+        let Base { ctx, chain, evidence, recency, .. } = base;
+        if self.peers.is_starting(ctx, id) {
+            let has_lost_disk = needed_for.is_some_and(|slot| self.peers.has_record(ctx, id, slot) == Some(false));
             return if has_lost_disk { Condition::LostDisk } else { Condition::Unfit };
         }
-        match self.roster.last_heard(id) {
+        match self.peers.last_heard(id) {
             _ if self.last_sign(id).is_some_and(|at| ctx.since(at) > ALIVE_FOR) => Condition::Down,
             None => Condition::Unheard,
             Some((_, said)) if needed_for.is_some_and(|slot| said.covers_from > slot) => Condition::LostDisk,
-            Some((_, said)) if said.fit_from > chain.running() || accuser.is_convicted(id) => Condition::Unfit,
+            Some((_, said)) if said.fit_from > chain.running() || evidence.is_convicted(id) => Condition::Unfit,
             // One that hears nobody does not know that it is behind.
             Some((at, said)) if recency.is_behind(said.held, at) => Condition::Unfit,
             Some((_, said)) if said.declines => Condition::Declining,
@@ -146,12 +148,12 @@ impl Gateway {
     fn needed(&self, base: &Base, top: Slot) -> Option<Needed> {
         let schedule = &base.ctx.schedule;
         let unresolved =
-            self.voter().and_then(|voter| impasse::unresolved(base, &self.roster, voter, top, Slot(0), false));
-        if unresolved.is_none() && self.hears_quorum && impasse::is_held(base, &self.roster) {
+            self.voter().and_then(|voter| stall::unresolved(base, &self.peers, voter, top, Slot(0), false));
+        if unresolved.is_none() && self.hears_quorum && stall::is_held(base, &self.peers) {
             // No slot in reach can run, which may be for want of a coming set's members.
             return Some(Needed {
                 slot: base.chain.running(),
-                gateways: self.roster.audience.clone(),
+                gateways: self.peers.audience.clone(),
                 must_be_fit: true,
             });
         }

@@ -1,22 +1,22 @@
 //! Which part of a gateway each message goes to, and who may send it.
 //!
-//! A message about one slot passes the door to that slot's round, or is dropped.
+//! A message about one slot passes the door to that slot's state, or is dropped.
 
 use std::sync::Arc;
 
 use tidewater_rules::{Certificate, GatewayId, PublicKey, Slot, VoteKind};
 use tidewater_safety::{Chain, Voter};
 
-use super::{Gateway, Standing, round::intake::Piece};
-use crate::{Delivery, Message, Presence, context::Context, node::Base};
+use super::{Gateway, Standing};
+use crate::{Delivery, Message, Presence, context::Context, node::Base, saving::leader::intake::Batch};
 
 impl Gateway {
     pub fn receive(&mut self, base: &mut Base, from: &PublicKey, message: Message) {
-        self.rounds.follow(&base.ctx, base.chain.running());
+        self.slots.follow(&base.ctx, base.chain.running());
         if let Some(from) = base.ctx.schedule.id_of(from).filter(|_| base.ctx.me.is_some()) {
-            match message.round() {
+            match message.slot() {
                 Some(slot) if self.is_live(&base.ctx, slot, &message) => {
-                    self.receive_in_round(base, from, slot, message)
+                    self.receive_in_slot(base, from, slot, message)
                 }
                 Some(_) => {}
                 None => self.receive_across_slots(base, from, message),
@@ -25,9 +25,9 @@ impl Gateway {
         self.follow_chain(base);
     }
 
-    /// The door: whether `slot` has a round. A coming slot gets one on an honest gateway's word, never on its leader's.
+    /// The door: whether `slot` has a state. A coming slot gets one on an honest gateway's word, never on its leader's.
     fn is_live(&mut self, ctx: &Context, slot: Slot, message: &Message) -> bool {
-        if self.rounds.get(slot).is_some() {
+        if self.slots.get(slot).is_some() {
             return true;
         }
         let is_own_choice =
@@ -37,23 +37,23 @@ impl Gateway {
             matches!(message, Message::Propose { fragment, .. }
                 if fragment.opening().is_some() && ctx.witnesses(slot) && fragment.check_contents(&ctx.schedule).is_ok())
         };
-        (is_own_choice || self.roster.is_wanted(ctx, slot) || shows_arming()) && self.rounds.begin(ctx, slot).is_some()
+        (is_own_choice || self.peers.is_wanted(ctx, slot) || shows_arming()) && self.slots.begin(ctx, slot).is_some()
     }
 
-    fn receive_in_round(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
+    fn receive_in_slot(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
         let Base { ctx, chain, .. } = base;
         let armed = self.voter().map_or(Slot(0), Voter::bound);
-        let Some(round) = self.rounds.get_mut(slot) else { return };
-        let from_leader = from == round.duty.leader;
+        let Some(state) = self.slots.get_mut(slot) else { return };
+        let from_leader = from == state.duty.leader;
         let is_open = slot >= chain.running();
         // The relay passes a witness by, so it needs its slot's last fragments even once the next slot runs.
         let is_filling = slot >= chain.held().header.slot && ctx.witnesses(slot);
         let is_sign_of_life = matches!(
             message,
-            Message::Propose { .. } | Message::Outline(_) | Message::Certified { .. } | Message::Working { .. }
+            Message::Propose { .. } | Message::Compact(_) | Message::Certified { .. } | Message::Working { .. }
         );
         if is_sign_of_life && from_leader && slot == chain.running() {
-            self.standby.hear_leader(ctx);
+            self.tail_prefetch.hear_leader(ctx);
         }
         let mut certificate = None;
         match message {
@@ -61,43 +61,43 @@ impl Gateway {
                 if is_open && ctx.leads(slot) =>
             {
                 if start < to {
-                    round.intake.add(from, stream, (start, to), Piece { entries, relies_on, copied }, signed);
+                    state.intake.add(from, stream, (start, to), Batch { entries, relies_on, copied }, signed);
                 } else {
-                    for (start, to) in round.intake.gaps(from, stream, to) {
+                    for (start, to) in state.intake.gaps(from, stream, to) {
                         ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
                     }
                 }
             }
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
-                round.copies.add(from, start..to, entries);
+                state.copies.add(from, start..to, entries);
             }
-            Message::Outline(outline) if is_filling && from_leader => round.copies.expect(ctx, outline),
-            Message::Lacking { position, shares } if round.duty.involves(from) => {
-                if let Some(leader) = &mut round.leader {
-                    leader.outliner.lacking(ctx, &round.duty, from, position, &shares);
+            Message::Compact(compact) if is_filling && from_leader => state.copies.expect(ctx, compact),
+            Message::Lacking { position, shares } if state.duty.involves(from) => {
+                if let Some(leader) = &mut state.leader {
+                    leader.compactor.lacking(ctx, &state.duty, from, position, &shares);
                 }
             }
             Message::Supply { position, shares, entries } if from_leader => {
-                round.copies.supply(position.sequence, &shares, &entries);
+                state.copies.supply(position.sequence, &shares, &entries);
             }
-            Message::Deal { list, shard, .. } if is_filling && from_leader => {
-                round.gathering.dealt(ctx, &round.duty, slot, list, shard)
+            Message::Shard { list, shard, .. } if is_filling && from_leader => {
+                state.reassembly.coded(ctx, &state.duty, slot, list, shard)
             }
-            Message::Pass { shard, .. } if is_filling => round.gathering.passed(ctx, &round.duty, from, shard),
+            Message::PeerShard { shard, .. } if is_filling => state.reassembly.passed(ctx, &state.duty, from, shard),
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
             Message::Query { stream, .. } => {
-                if let Some(leader) = &round.leader {
+                if let Some(leader) = &state.leader {
                     let answer =
-                        Message::Taken { header: *leader.proposer.tip(), taken: round.intake.taken(from, stream) };
-                    ctx.send([from], Delivery::Fleeting, answer);
+                        Message::Taken { header: *leader.proposer.tip(), taken: state.intake.taken(from, stream) };
+                    ctx.send([from], Delivery::LatestOnly, answer);
                 }
             }
             Message::Taken { header, taken } if from_leader => self.outbox.taken(ctx, &header, taken),
-            Message::Behind { .. } if ctx.leads(slot) => round.grant.hear_behind(ctx, &round.duty, from),
+            Message::Behind { .. } if ctx.leads(slot) => state.proposal_window.hear_behind(ctx, &state.duty, from),
             Message::Appeal { entries, .. } if slot == chain.running() => {
                 return self.hear_appeal(base, from, &entries);
             }
-            Message::Placed { .. } if round.duty.involves(from) => {
+            Message::Placed { .. } if state.duty.involves(from) => {
                 self.outbox.placed(ctx, &message, from_leader);
                 if let Some(receipts) = message.placed_certificate() {
                     chain.certify(ctx, receipts);
@@ -106,41 +106,41 @@ impl Gateway {
             Message::Propose { fragment, origins } if from_leader => {
                 chain.insert(ctx, fragment.clone(), false);
                 let header = fragment.header();
-                certificate = round.receipts.header(header);
+                certificate = state.receipts.header(header);
                 if header.closing {
-                    round.closing = Some(header.header);
+                    state.closing = Some(header.header);
                     self.stirred = true;
                 }
                 if let Some(own) = origins.iter().find(|origin| Some(origin.gateway) == ctx.me) {
                     self.outbox.taken(ctx, header, own.taken);
                 }
                 if ctx.witnesses(slot) {
-                    round.proposals.add(ctx, &round.duty, fragment.id(), &origins);
+                    state.proposals.add(ctx, &state.duty, fragment.id(), &origins);
                 }
-                round.collector.propose(ctx, &round.duty, fragment, origins);
+                state.aggregator.propose(ctx, &state.duty, fragment, origins);
             }
             // A witness passes its slot's last fragments on to those of the next.
-            Message::Propose { fragment, .. } if round.duty.involves(from) => chain.insert(ctx, fragment, false),
+            Message::Propose { fragment, .. } if state.duty.involves(from) => chain.insert(ctx, fragment, false),
             // Anyone else could replay a signer's old votes to crowd out its new ones.
             Message::Vote(vote) if vote.signer == from => {
-                if let Some(leader) = &mut round.leader {
+                if let Some(leader) = &mut state.leader {
                     leader.routes.hear(ctx, &vote);
                 }
-                certificate = round.tally(vote.kind).vote(&vote);
+                certificate = state.tally(vote.kind).vote(&vote);
             }
             Message::Working { .. } if from_leader => self.pacemaker.detector.hear(ctx, slot, armed),
             Message::Certified { certificate: shown, vote } if from_leader => {
                 if Some(from) == ctx.me {
-                    self.pulse.shown(ctx);
+                    self.heartbeat.shown(ctx);
                 }
                 self.pacemaker.detector.hear(ctx, slot, armed);
                 if vote {
-                    round.checkpoint_requests.add(shown.header.id());
-                    certificate = round.checkpoint_votes.header(&shown.header);
+                    state.checkpoint_requests.add(shown.header.id());
+                    certificate = state.checkpoint_votes.header(&shown.header);
                 }
             }
             Message::Armed { .. } if from_leader => {
-                if let Some(leader) = self.rounds.leader_mut() {
+                if let Some(leader) = self.slots.leader_mut() {
                     leader.hand_over_to(slot, armed, ctx.now);
                 }
             }
@@ -155,16 +155,16 @@ impl Gateway {
     fn receive_across_slots(&mut self, Base { ctx, chain, .. }: &mut Base, from: GatewayId, message: Message) {
         match message {
             Message::Tail { tip } => {
-                self.standby.hear_tail(ctx, from, tip);
+                self.tail_prefetch.hear_tail(ctx, from, tip);
                 self.stirred = true;
             }
-            Message::Ping { sent_us, .. } => ctx.send([from], Delivery::Fleeting, Message::Echo { sent_us }),
-            Message::Echo { sent_us } => self.strain.probe.hear_echo(ctx, from, sent_us),
+            Message::Ping { sent_us, .. } => ctx.send([from], Delivery::LatestOnly, Message::Echo { sent_us }),
+            Message::Echo { sent_us } => self.self_check.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {
                 if self.voter().is_some() {
                     self.peer_answers.keep_or_ask(ctx, from, chain.running());
                 }
-                let news = self.roster.hear(ctx, from, presence);
+                let news = self.peers.hear(ctx, from, presence);
                 ctx.note_wish(from, presence.arms_from, presence.wish.min(chain.running() + 1));
                 self.stirred |= news && (presence.wish > chain.running() || presence.declines);
             }
@@ -177,13 +177,13 @@ impl Gateway {
                 self.candidate.seal(ctx, seal);
                 self.stirred = true;
             }
-            Message::Testimony(testimony) => self.inquest.hear(ctx, from, testimony),
+            Message::VoidSlotReport(void_slot_report) => self.void_slots.hear(ctx, from, void_slot_report),
             Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
             Message::Restarted { nonce } => {
-                self.roster.hear_restart(ctx, from);
+                self.peers.hear_restart(ctx, from);
                 self.tell_horizon(ctx, chain, from, nonce);
             }
-            Message::Starting(start) => self.roster.hear_start(ctx, from, start),
+            Message::Starting(start) => self.peers.hear_start(ctx, from, start),
             Message::Horizon { nonce, wished, seen, noted, generation, .. } => {
                 self.peer_answers.hear(from, nonce, wished);
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
@@ -205,12 +205,12 @@ impl Gateway {
 
     /// Acts on a certificate that this gateway has put together.
     pub(super) fn formed(&mut self, Base { ctx, chain, .. }: &mut Base, certificate: Arc<Certificate>) {
-        match (certificate.kind, self.rounds.get_mut(certificate.header.slot)) {
+        match (certificate.kind, self.slots.get_mut(certificate.header.slot)) {
             (VoteKind::Checkpoint, _) => {
                 let message = Message::Certified { certificate: certificate.clone(), vote: false };
-                ctx.send_keys(ctx.keys(self.roster.audience.iter().copied()), Delivery::Urgent, message);
+                ctx.send_keys(ctx.keys(self.peers.audience.iter().copied()), Delivery::Urgent, message);
             }
-            (VoteKind::Receipt, Some(round)) => round.collector.certified(ctx, &round.duty, chain, &certificate),
+            (VoteKind::Receipt, Some(state)) => state.aggregator.certified(ctx, &state.duty, chain, &certificate),
             (VoteKind::Receipt, None) => {}
         }
         self.stirred |= certificate.header.closing;
@@ -222,7 +222,7 @@ impl Gateway {
             Standing::Voting(voter) => (Some(voter.announced.max(voter.bound())), false),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 let believed = rejoin.believed(ctx, votes.as_ref());
-                match believed.or_else(|| rejoin.stand_in(ctx, &self.roster, *signed_off_below)) {
+                match believed.or_else(|| rejoin.stand_in(ctx, &self.peers, *signed_off_below)) {
                     Some(wished) => (Some(wished).max(signed_off_below.checked_sub(1)), false),
                     None => (rejoin.idle_horizon(), true),
                 }
@@ -239,7 +239,7 @@ impl Gateway {
         // One that has lost its disk has lost the order for a sign-off too.
         if let Some(wished) = wished.map(|wished| wished.max(ctx.ordered_below().saturating_sub(1))) {
             let (nonce, wished) = self.peer_answers.answer(ctx, to, nonce, wished, is_idle);
-            let (seen, floor) = (self.roster.highest_wish(to), chain.best().clone());
+            let (seen, floor) = (self.peers.highest_wish(to), chain.best().clone());
             let generation = ctx.schedule.member(to).and_then(|asker| ctx.generation(&asker.key));
             ctx.send(
                 [to],

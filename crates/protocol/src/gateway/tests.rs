@@ -11,23 +11,23 @@ use tidewater_safety::{Agreed, Core, Witness};
 mod abuses;
 mod appeals;
 mod attendance;
-mod carrying;
 mod clients;
 mod clocks;
+mod coded;
 mod contests;
 mod copies;
-mod dealing;
 mod dropping;
 mod epochs;
 mod fitness;
 mod horizons;
+mod inlining;
 mod links;
 mod moves;
 mod probes;
 mod proofs;
-mod rounds;
 mod seals;
 mod settled;
+mod slots;
 mod streams;
 mod successors;
 mod takeovers;
@@ -35,13 +35,15 @@ mod turns;
 mod unfinal;
 mod windows;
 
-use super::{
-    round::intake::{Intake, Piece},
-    *,
-};
+use super::*;
 use crate::{
-    Client, Now, Origin, Outline, Output, Presence, Share, Status, Submission, gateway::outbox::WINDOW_BYTES,
-    message::Start, node::BEHIND,
+    Client, CompactFragment, Now, Origin, Output, Presence, Share, Status, Submission,
+    message::Start,
+    node::BEHIND,
+    saving::{
+        ingress::pending::WINDOW_BYTES,
+        leader::intake::{Batch, Intake},
+    },
 };
 
 const CLIENT: Client = Client::Trusted(0);
@@ -82,7 +84,7 @@ impl Rig {
         let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX };
         let gateway = Gateway::new(&mut ctx, &chain, &config, Some(Votes::default()), Vec::new());
         let base =
-            Base { ctx, chain, repair: Default::default(), accuser: Default::default(), recency: Default::default() };
+            Base { ctx, chain, repair: Default::default(), evidence: Default::default(), recency: Default::default() };
         Rig { base, gateway, me, leader: duty.leader }
     }
 
@@ -94,7 +96,7 @@ impl Rig {
     fn into_voting(mut self) -> Rig {
         let voter = VoteSender::new(&mut self.base.ctx, self.me, Some(Votes::default()), Slot(0), Slot(0));
         (self.gateway.standing, self.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
-        self.gateway.rounds.begin(&self.base.ctx, Slot(1));
+        self.gateway.slots.begin(&self.base.ctx, Slot(1));
         self
     }
 
@@ -127,9 +129,9 @@ impl Rig {
         Leader::open(base, voter, slot, parent, Opening::new(Vec::new(), Basis::Closing(parent)), 16 * MS).unwrap()
     }
 
-    fn extend(&mut self, leader: &mut Leader, intake: &mut Intake, grant: &mut Grant) {
+    fn extend(&mut self, leader: &mut Leader, intake: &mut Intake, proposal_window: &mut ProposalWindow) {
         let Standing::Voting(voter) = &self.gateway.standing else { panic!("it was voting") };
-        leader.extend(&mut self.base, voter, &mut self.gateway.seen, intake, grant);
+        leader.extend(&mut self.base, voter, &mut self.gateway.seen, intake, proposal_window);
     }
 
     fn voter(&mut self) -> (&mut VoteSender, &mut Base) {
@@ -226,10 +228,10 @@ fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
 }
 
 #[test]
-fn a_collector_names_each_entry_once_whatever_the_origins_claim() {
+fn a_aggregator_names_each_entry_once_whatever_the_origins_claim() {
     let mut rig = Rig::voting();
     let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(4, 0));
-    let origin = |(first, count)| Origin { gateway: rig.leader, first, count, taken: 0, collector: rig.me };
+    let origin = |(first, count)| Origin { gateway: rig.leader, first, count, taken: 0, aggregator: rig.me };
     let origins = [(0, 2), (0, 4), (1, 1), (2, 2), (u32::MAX, u32::MAX)].map(origin).to_vec();
     rig.hear(rig.leader, Message::Propose { fragment: fragment.clone(), origins });
     rig.gateway.formed(&mut rig.base, receipts);
@@ -308,14 +310,14 @@ fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
 
 /// The witness takes its copies as checked, so nothing else may get into a fragment that way.
 #[test]
-fn an_outline_is_filled_only_from_copies_that_match_its_header() {
+fn an_compact_is_filled_only_from_copies_that_match_its_header() {
     let mut rig = Rig::voting();
     let (user, all) = ((0..8).find(|id| ![rig.me, rig.leader].contains(id)).unwrap(), rig.transactions(6, 0));
     let (opening, _) = rig.saved(&rig.base.chain.held().header, &[]);
     let (fragment, _) = rig.saved(opening.header(), &[0, 1, 3, 4].map(|n| all[n].clone()));
     let share = |count, taken, copied, skipped| Share {
         gateway: user,
-        collector: 0,
+        aggregator: 0,
         count,
         taken,
         copied,
@@ -323,8 +325,8 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
         skipped,
     };
     let shares = vec![share(1, 0, 0, vec![]), share(2, 3, 3, vec![1]), share(1, 0, 0, vec![])];
-    let outline = Arc::new(Outline::new(&fragment, shares));
-    assert_eq!(outline.rest, [&all[0], &all[4]].into_iter().collect());
+    let compact = Arc::new(CompactFragment::new(&fragment, shares));
+    assert_eq!(compact.rest, [&all[0], &all[4]].into_iter().collect());
     let copy = |last: usize| {
         let entries = [&all[1], &all[2], &all[last]].into_iter().collect();
         Message::Forward {
@@ -339,13 +341,13 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
         }
     };
     let outcome = |rig: &mut Rig| {
-        let filled = rig.gateway.fill_outlines(&mut rig.base).into_iter().map(|(_, proposal)| proposal);
+        let filled = rig.gateway.rebuild_fragments(&mut rig.base).into_iter().map(|(_, proposal)| proposal);
         filled.collect::<Vec<_>>().into_iter().chain(rig.sent()).collect::<Vec<_>>()
     };
 
-    rig.hear(rig.leader, Message::Outline(outline.clone()));
+    rig.hear(rig.leader, Message::Compact(compact.clone()));
     assert!(outcome(&mut rig).is_empty());
-    rig.base.ctx.now = rig.gateway.rounds.deadline();
+    rig.base.ctx.now = rig.gateway.slots.deadline();
     assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
     rig.hear(user, copy(3));
     assert!(
@@ -353,9 +355,9 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     );
 
     rig.hear(user, copy(5));
-    rig.hear(rig.leader, Message::Outline(outline));
+    rig.hear(rig.leader, Message::Compact(compact));
     assert!(outcome(&mut rig).is_empty());
-    rig.base.ctx.now = rig.gateway.rounds.deadline();
+    rig.base.ctx.now = rig.gateway.slots.deadline();
     assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
     let supply = |last: usize| {
         let entries = [&all[1], &all[last]].into_iter().collect();
@@ -369,35 +371,35 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     );
 }
 
-/// Every turn of the protocol goes through the outlines that wait, so none may be large or stay for long.
+/// Every turn of the protocol goes through the compact fragments that wait, so none may be large or stay for long.
 #[test]
-fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
+fn a_later_leader_cannot_leave_compacts_waiting_or_crowd_out_the_running_one() {
     let mut rig = Rig::voting();
     let schedule = rig.base.ctx.schedule.clone();
     let later = Slot(60).until(Slot(150)).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap();
     let (opening, _) = rig.saved(&rig.base.chain.held().header, &[]);
-    let outline = |slot, shares| {
+    let compact = |slot, shares| {
         let leader = schedule.duty(slot).unwrap().leader;
         let header = Header { slot, sequence: 1, opening: None, ..opening.header().header };
         let header = tidewater_rules::SignedHeader::sign(schedule.chain(), &key(leader), header);
         let share =
-            Share { gateway: leader, collector: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] };
-        let outline = Outline { header, shares: vec![share; shares], rest: Default::default() };
-        (leader, Message::Outline(Arc::new(outline)))
+            Share { gateway: leader, aggregator: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] };
+        let compact = CompactFragment { header, shares: vec![share; shares], rest: Default::default() };
+        (leader, Message::Compact(Arc::new(compact)))
     };
-    let passes = |shares| tidewater_rules::Verify::verify(&outline(later, shares).1, &schedule).is_ok();
+    let passes = |shares| tidewater_rules::Verify::verify(&compact(later, shares).1, &schedule).is_ok();
     assert!(passes(256) && !passes(257));
 
     for slot in [Slot(1)].into_iter().chain([later; 200]) {
-        let (leader, message) = outline(slot, 64);
+        let (leader, message) = compact(slot, 64);
         rig.hear(leader, message);
     }
     rig.base.ctx.now += 1_000 * MS;
-    rig.gateway.fill_outlines(&mut rig.base);
+    rig.gateway.rebuild_fragments(&mut rig.base);
     let about = |sent| if let Message::Lacking { position, .. } = sent { Some(position.slot) } else { None };
     let complaints: Vec<Slot> = rig.sent().filter_map(about).collect();
     assert_eq!(complaints, [Slot(1)]);
-    assert_eq!(rig.gateway.rounds.deadline(), Moment::NEVER);
+    assert_eq!(rig.gateway.slots.deadline(), Moment::NEVER);
 }
 
 #[test]

@@ -111,7 +111,7 @@ impl Tap {
         match output {
             Output::Offence(offence) => self.rig.note(Note::Proof(self.rig.unix_micros(), offence.clone())),
             Output::Send { message: Message::Propose { fragment, .. }, .. } => self.sent(fragment.header()),
-            Output::Send { message: Message::Outline(outline), .. } => self.sent(&outline.header),
+            Output::Send { message: Message::Compact(compact), .. } => self.sent(&compact.header),
             Output::Send { message: Message::Placed { header, .. }, .. } => self.sent(header),
             Output::Send { message: Message::Log(segment), .. } if self.lying => {
                 segment.fragments.iter().for_each(|fragment| self.sent(fragment.header()));

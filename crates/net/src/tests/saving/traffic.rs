@@ -23,7 +23,7 @@ const CUT_EVERY: Micros = 3 * MS;
 const SYNC: Micros = MS;
 
 const PIECE: u8 = 0;
-const OUTLINE: u8 = 1;
+const COMPACT: u8 = 1;
 const RECEIPT: u8 = 2;
 const ANSWER: u8 = 3;
 
@@ -52,7 +52,7 @@ struct Gateway {
     answered_pieces: usize,
     /// The rest is for those on duty.
     pieces: Vec<InOrder>,
-    outlines: InOrder,
+    compacts: InOrder,
     whole_fragments: usize,
     syncs: VecDeque<(Micros, usize)>,
     receipts: [usize; ON_DUTY],
@@ -72,7 +72,7 @@ fn rank(gateway: usize) -> usize {
     (gateway + 2) * 27 % GATEWAYS
 }
 
-fn collector(gateway: usize) -> usize {
+fn aggregator(gateway: usize) -> usize {
     (gateway + ZONES - 1) % ZONES + 1
 }
 
@@ -102,7 +102,7 @@ impl Traffic {
         let gateway = &mut self.gateways[to];
         match message[0] {
             PIECE => gateway.pieces[from].add(start),
-            OUTLINE => gateway.outlines.add(start),
+            COMPACT => gateway.compacts.add(start),
             RECEIPT => gateway.receipts[from] = gateway.receipts[from].max(end),
             _ => self.waits.extend(gateway.own_pieces[start..end].iter().flatten().map(|submitted| now - submitted)),
         }
@@ -117,7 +117,7 @@ impl Traffic {
                 sends.push((LEADER..1, Effort::Sure, piece.clone()));
                 sends.extend((rank(node) < COPYING).then_some((1..ON_DUTY, Effort::Light, piece)));
             }
-            for gateway in (0..GATEWAYS).filter(|gateway| collector(*gateway) == node) {
+            for gateway in (0..GATEWAYS).filter(|gateway| aggregator(*gateway) == node) {
                 sends.extend(self.answer(node, gateway).map(|answer| (gateway..gateway + 1, Effort::Light, answer)));
             }
         }
@@ -155,17 +155,17 @@ impl Traffic {
             let pieces = self.gateways[from].own_pieces[before[from]..after[from]].iter();
             pieces.map(move |piece| if rank(from) < COPYING { 12 } else { piece_bytes(piece) })
         };
-        let outline = message(OUTLINE, self.fragments.len()..0, 250 + (0..GATEWAYS).flat_map(bytes_of).sum::<usize>());
+        let compact = message(COMPACT, self.fragments.len()..0, 250 + (0..GATEWAYS).flat_map(bytes_of).sum::<usize>());
         self.fragments.push(after);
-        outline
+        compact
     }
 
     fn witness(&mut self, now: Micros, node: usize) -> Option<Bytes> {
-        let Gateway { pieces, outlines, whole_fragments, syncs, .. } = &mut self.gateways[node];
+        let Gateway { pieces, compacts, whole_fragments, syncs, .. } = &mut self.gateways[node];
         let is_whole = |fragment: &[usize; GATEWAYS]| {
             (0..GATEWAYS).all(|from| rank(from) >= COPYING || pieces[from].count >= fragment[from])
         };
-        while *whole_fragments < outlines.count && is_whole(&self.fragments[*whole_fragments]) {
+        while *whole_fragments < compacts.count && is_whole(&self.fragments[*whole_fragments]) {
             *whole_fragments += 1;
             syncs.push_back((now + SYNC, *whole_fragments));
         }
@@ -173,10 +173,10 @@ impl Traffic {
         Some(message(RECEIPT, 0..synced, 110))
     }
 
-    fn answer(&mut self, collector: usize, gateway: usize) -> Option<Bytes> {
-        let mut receipts = self.gateways[collector].receipts;
+    fn answer(&mut self, aggregator: usize, gateway: usize) -> Option<Bytes> {
+        let mut receipts = self.gateways[aggregator].receipts;
         receipts.sort_unstable();
-        let saved = receipts[ON_DUTY - RECEIPTS].min(self.gateways[collector].outlines.count);
+        let saved = receipts[ON_DUTY - RECEIPTS].min(self.gateways[aggregator].compacts.count);
         let end = self.fragments[saved.checked_sub(1)?][gateway];
         let start = std::mem::replace(&mut self.gateways[gateway].answered_pieces, end);
         (start < end).then(|| message(ANSWER, start..end, 1100))

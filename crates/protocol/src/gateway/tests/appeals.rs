@@ -98,7 +98,7 @@ fn a_transaction_in_an_adopted_tail_is_not_taken_for_left_out() {
     rig.gateway.outbox.forward(ctx, Some(Slot(2)), None, false);
     let opening = Some((Slot(2), Opening::new(Vec::new(), Basis::Closing(tail.header().header))));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), tail.header(), opening, all[2..].iter().collect(), false);
-    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: rig.leader };
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, aggregator: rig.leader };
     rig.gateway.outbox.placed(
         ctx,
         &Message::placed(&first, &origin, receipts.signatures.clone(), Vec::new()).unwrap(),
@@ -147,7 +147,7 @@ fn misled() -> (Rig, Vec<Transaction>) {
     let (mut rig, all) = forwarding();
     let (repeat, receipts) = rig.saved(&rig.base.chain.held().header, &all[2..]);
     let witness = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[1];
-    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: witness };
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, aggregator: witness };
     rig.hear(witness, Message::placed(&repeat, &origin, receipts.signatures.clone(), Vec::new()).unwrap());
     save(&mut rig, &all[2..]);
     (rig, all)
@@ -177,11 +177,11 @@ fn a_leader_that_admits_nothing_is_asked_and_counts_as_ordering_nothing() {
 }
 
 #[test]
-fn a_witness_cannot_keep_a_lost_piece_from_being_asked_after() {
+fn a_witness_cannot_keep_a_lost_batch_from_being_asked_after() {
     let (mut rig, _) = forwarding();
     let witness = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[1];
     let (other, _) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 9));
-    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: witness };
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, aggregator: witness };
     rig.hear(witness, Message::placed(&other, &origin, Vec::new(), Vec::new()).unwrap());
     rig.base.ctx.now += 300 * MS;
     rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);

@@ -1,11 +1,12 @@
-//! How clients share a gateway's credit and its room.
+//! How clients share a gateway's send window and its room.
 
 use tidewater_rules::Refusal;
 
-use crate::{Moment, Span};
-
 use super::*;
-use crate::gateway::clients::{Clients, Service, Usage, Windows};
+use crate::{
+    Moment, Span,
+    saving::ingress::fair_queue::{Clients, Service, Usage, Windows},
+};
 
 const TRIP: Span = Span::from_ms(25);
 
@@ -75,7 +76,7 @@ fn a_light_client_passes_a_full_window_and_full_queues() {
 }
 
 #[test]
-fn appeals_neither_take_a_narrow_credit_from_clients_nor_pile_up_in_its_stream() {
+fn appeals_neither_take_a_narrow_send_window_from_clients_nor_pile_up_in_its_stream() {
     let (mut clients, windows) = (Clients::default(), Windows::new(10_000, TRIP));
     for appeal in (0..63).flat_map(|n| [n; 8]).map(|n| submission(Client::Gateway(n), 1, 900)) {
         if clients.covers(appeal.client, &appeal.transaction, windows) {
@@ -90,7 +91,7 @@ fn appeals_neither_take_a_narrow_credit_from_clients_nor_pile_up_in_its_stream()
 
 /// The leader serves streams evenly, so what followed it would wait for the rest of the turn.
 #[test]
-fn nothing_is_forwarded_behind_a_transaction_that_dwarfs_the_credit() {
+fn nothing_is_forwarded_behind_a_transaction_that_dwarfs_the_send_window() {
     let (mut clients, windows) = (Clients::default(), Windows::new(10_000, TRIP));
     let large = submission(Client::Trusted(0), 1, 100_000);
     assert!(submit(&mut clients, &large, windows));
@@ -151,7 +152,7 @@ fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
 }
 
 #[test]
-fn what_was_refused_gets_only_spare_credit() {
+fn what_was_refused_gets_only_spare_send_window() {
     let mut rig = Rig::voting();
     let all = rig.transactions(300, 1_000);
     all[..2].iter().for_each(|transaction| rig.gateway.refused.insert(rig.base.ctx.now, &transaction.id()));
@@ -174,7 +175,7 @@ fn grow(rig: &mut Rig, after_ms: u64, slot: u64) {
 /// Says how many are refused and how many still wait, once a turn in which the log grew for `growing_ms` has ended.
 fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
     let mut rig = Rig::voting();
-    rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+    rig.base.ctx.uplink.limit_bytes_per_s = Some(125_000);
     let all = rig.transactions(110, 1_000);
     let submit = |rig: &mut Rig, some: &[Transaction]| {
         for transaction in some.iter().cloned() {
@@ -201,14 +202,14 @@ fn what_is_held_through_a_whole_turn_is_refused_and_a_stall_refuses_nothing() {
 #[test]
 fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
     let mut rig = Rig::voting();
-    rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+    rig.base.ctx.uplink.limit_bytes_per_s = Some(125_000);
     let all = rig.transactions(100, 1_000);
     for transaction in all.iter().cloned() {
         rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
     }
     grow(&mut rig, 1, 1);
     grow(&mut rig, 900, 1);
-    rig.base.ctx.line.limit_bytes_per_s = None;
+    rig.base.ctx.uplink.limit_bytes_per_s = None;
     grow(&mut rig, 900, 2);
     assert_eq!(all.iter().filter(|transaction| rig.gateway.outbox.holds(&transaction.id())).count(), 4);
 }
@@ -218,14 +219,14 @@ fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
 fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
     let refused_after = |trip_ms: u64| {
         let mut rig = Rig::voting();
-        rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+        rig.base.ctx.uplink.limit_bytes_per_s = Some(125_000);
         for transaction in rig.transactions(100, 1_000) {
             rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, connection: 0, transaction });
         }
-        let Context { core: Core { now, .. }, line, .. } = &mut rig.base.ctx;
+        let Context { core: Core { now, .. }, uplink, .. } = &mut rig.base.ctx;
         for _sample in 0..2 {
             *now += trip_ms * MS;
-            rig.gateway.outbox.credit.saved(*now, Slot(1), now.saturating_sub(trip_ms * MS), 4_000, line);
+            rig.gateway.outbox.send_window.saved(*now, Slot(1), now.saturating_sub(trip_ms * MS), 4_000, uplink);
         }
         grow(&mut rig, 1, 1);
         (1..=20).map(|step| 100 * step).find(|_| {

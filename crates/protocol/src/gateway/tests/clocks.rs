@@ -1,8 +1,9 @@
 //! Wrong clocks cost little, and only while they are wrong.
 
-use super::{
+use super::*;
+use crate::handoff::{
+    ahead,
     clock::{Clock, Reading},
-    *,
 };
 
 /// Runs ten gateways' clocks for `seconds`, six of them off by `error_ms`. Gives the chain's furthest error at the end.
@@ -92,12 +93,12 @@ fn a_long_lookahead_gives_wrong_clocks_no_more_lead() {
 #[test]
 fn a_head_start_leaves_out_the_slots_that_takeovers_had_gained_on_the_fast_clocks() {
     let rig = Rig::voting();
-    let (ctx, roster) = (&rig.base.ctx, &rig.gateway.roster);
+    let (ctx, peers) = (&rig.base.ctx, &rig.gateway.peers);
     for (running, dues, expected) in
         [(63, [63, 3], 60), (79, [63, 3], 60), (50, [63, 3], 47), (66, [3, 3], 63), (70, [64, 63], 0)]
     {
         let (mut head_start, epoch) = (ahead::HeadStart::default(), ctx.schedule.epoch(Slot(0)).unwrap());
-        dues.into_iter().for_each(|due| head_start.update(ctx, roster, epoch, Slot(running), Slot(due)));
+        dues.into_iter().for_each(|due| head_start.update(ctx, peers, epoch, Slot(running), Slot(due)));
         assert_eq!(head_start.slots, expected, "in slot {running}");
     }
 }
@@ -168,7 +169,7 @@ fn what_has_waited_through_a_pause_shows_neither_the_time_nor_a_live_peer() {
         rig.base.ctx.set_time(at(read_ms));
         let said = Presence { serial: said_ms, unix_ms: said_ms, chain_ms: said_ms, ..Presence::default() };
         (0..8).for_each(|peer| rig.hear(peer, Message::Presence(said)));
-        rig.gateway.roster.set_clock(&rig.base.ctx, Slot(1));
+        rig.gateway.peers.set_clock(&rig.base.ctx, Slot(1));
         assert!(rig.gateway.clock_ms(&rig.base.ctx).abs_diff(read_ms) <= 10);
         assert_eq!(rig.gateway.alive(rig.base.ctx.now).len(), alive);
     }
@@ -182,7 +183,7 @@ fn a_gateway_that_wakes_among_lagging_peers_does_not_get_ahead_of_every_clock() 
         rig.base.ctx.set_time(Now { at: Moment::from_ms(unix_ms), unix_ms });
         let said = Presence { serial: unix_ms, unix_ms, chain_ms: unix_ms - 400, ..Presence::default() };
         (0..8).for_each(|peer| rig.hear(peer, Message::Presence(said)));
-        rig.gateway.roster.set_clock(&rig.base.ctx, Slot(1));
+        rig.gateway.peers.set_clock(&rig.base.ctx, Slot(1));
         assert_eq!(rig.gateway.clock_ms(&rig.base.ctx), unix_ms);
     }
 }
@@ -217,7 +218,7 @@ fn an_early_slot_is_ended_for_one_restarted_gateway_if_the_others_that_are_up_ar
                 Message::Presence(Presence { arms_from: Slot(if id == 0 { 10 } else { 1 }), ..Presence::default() }),
             );
         }
-        assert_eq!(ahead::is_sat_out(&rig.base.ctx, &rig.gateway.roster, Slot(9), Span::ZERO), is_ended);
+        assert_eq!(ahead::is_sat_out(&rig.base.ctx, &rig.gateway.peers, Slot(9), Span::ZERO), is_ended);
     }
 }
 
@@ -241,9 +242,9 @@ fn a_restarted_gateway_with_a_slow_clock_takes_a_horizon_that_the_peers_clocks_a
             let chain_ms = if place < peers_with_the_time { 200_000 } else { 0 };
             rig.hear(peer, Message::Presence(Presence { chain_ms, ..Presence::default() }));
         }
-        rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(running));
+        rejoin.poll(&mut rig.base.ctx, &rig.gateway.peers, Slot(running));
         rig.base.ctx.now += 300 * MS;
-        let horizon = rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(running));
+        let horizon = rejoin.poll(&mut rig.base.ctx, &rig.gateway.peers, Slot(running));
         assert_eq!(horizon, is_taken.then_some(Slot(highest)), "{peers_with_the_time} clocks in slot {running}");
     }
 }
@@ -257,7 +258,7 @@ fn a_slot_is_not_ended_for_a_gateway_without_whose_record_no_takeover_can_pass_i
             let from = if id == 0 { running + 1 } else { Slot(1) };
             rig.hear(id, Message::Presence(Presence { arms_from: from, covers_from: from, ..Presence::default() }));
         }
-        assert!(!ahead::is_sat_out(&rig.base.ctx, &rig.gateway.roster, running, 7_000 * MS));
+        assert!(!ahead::is_sat_out(&rig.base.ctx, &rig.gateway.peers, running, 7_000 * MS));
     }
 }
 
@@ -269,11 +270,11 @@ fn fewer_than_three_gateways_show_a_lead_as_far_as_this_one_has_wished_itself() 
         let arms_from = Slot(if id < 2 { 143 } else { 0 });
         rig.hear(id, Message::Presence(Presence { serial: 1, arms_from, ..Presence::default() }));
     }
-    let (ctx, roster) = (&rig.base.ctx, &rig.gateway.roster);
+    let (ctx, peers) = (&rig.base.ctx, &rig.gateway.peers);
     for (own_wish, ordered_below, expected) in [(142, 0, 139), (100, 0, 97), (4, 0, 0), (142, 143, 0)] {
         let mut head_start = ahead::HeadStart::default();
         (head_start.own_wish, head_start.ordered_below) = (Slot(own_wish), Slot(ordered_below));
-        head_start.update(ctx, roster, ctx.schedule.epoch(Slot(0)).unwrap(), Slot(3), Slot(3));
+        head_start.update(ctx, peers, ctx.schedule.epoch(Slot(0)).unwrap(), Slot(3), Slot(3));
         assert_eq!(head_start.slots, expected, "{own_wish}, {ordered_below}");
     }
 }
@@ -286,6 +287,6 @@ fn gateways_show_a_lead_whether_or_not_they_have_a_record() {
         rig.hear(id, Message::Presence(Presence { serial: 1, arms_from, covers_from, ..Presence::default() }));
     }
     let (ctx, mut head_start) = (&rig.base.ctx, ahead::HeadStart::default());
-    head_start.update(ctx, &rig.gateway.roster, ctx.schedule.epoch(Slot(0)).unwrap(), Slot(3), Slot(3));
+    head_start.update(ctx, &rig.gateway.peers, ctx.schedule.epoch(Slot(0)).unwrap(), Slot(3), Slot(3));
     assert_eq!(head_start.slots, 139);
 }

@@ -3,6 +3,7 @@
 use tidewater_rules::{ArmVote, Report, Seal, SignedSeal, walk::walk};
 
 use super::*;
+use crate::handoff::contest;
 
 /// Seven witnesses of ten gateways. The last of them has not sealed, and whoever holds neither branch has no report.
 #[test]

@@ -3,7 +3,7 @@
 use tidewater_rules::{Epoch, LedgerSigned, LedgerStatement, SLOT_MS, Verify};
 
 use super::*;
-use crate::epochs::Epochs;
+use crate::sync::epochs::Epochs;
 
 #[test]
 fn a_gateway_says_that_it_is_unfit_before_a_slot_beyond_its_schedule_can_be_chosen() {

@@ -3,7 +3,7 @@
 use tidewater_rules::{Recovered, Segment};
 
 use super::*;
-use crate::{Checked, Hindrance, Machine, Node};
+use crate::{Checked, Machine, Node, UnreadyReason};
 
 #[test]
 fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stalled_disk() {
@@ -14,14 +14,15 @@ fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stall
     let mut tip = rig.base.chain.held().header.header;
     let from = |id| move |segment| Input::Message(Checked { from: key(id).public(), message: Message::Log(segment) });
     let sources: [&dyn Fn(Segment) -> Input; 3] = [&from(61), &Input::Settled, &from(60)];
-    for (source, expected) in sources.into_iter().zip([Some(Hindrance::CatchingUp), Some(Hindrance::CatchingUp), None])
+    for (source, expected) in
+        sources.into_iter().zip([Some(UnreadyReason::CatchingUp), Some(UnreadyReason::CatchingUp), None])
     {
         let (fragment, receipts) = rig.saved(&tip, &[]);
         tip = fragment.header().header;
         node.handle(now, source(Segment { fragments: vec![fragment], certificates: vec![receipts] }));
         assert_eq!(node.status(now).hindrance, expected);
     }
-    for (stalled, expected) in [(true, Some(Hindrance::DiskStuck)), (false, None)] {
+    for (stalled, expected) in [(true, Some(UnreadyReason::DiskStuck)), (false, None)] {
         node.handle(now, Input::DiskStalled(stalled));
         assert_eq!(node.status(now).hindrance, expected);
     }
@@ -31,12 +32,12 @@ fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stall
 fn a_gateway_that_refuses_everything_or_sits_out_a_sign_off_sends_users_elsewhere() {
     let mut rig = Rig::stopped();
     (rig.gateway.hears_quorum, rig.gateway.max_backlog_bytes) = (true, 1);
-    for (input, expected) in [(Input::Backlog(0), None), (Input::Backlog(2), Some(Hindrance::BacklogFull))] {
+    for (input, expected) in [(Input::Backlog(0), None), (Input::Backlog(2), Some(UnreadyReason::BacklogFull))] {
         rig.gateway.handle(&mut rig.base, input);
         assert_eq!(rig.gateway.why_users_should_leave(&rig.base), expected);
     }
     rig.sign_off(Slot(1));
-    assert_eq!(rig.gateway.why_users_should_leave(&rig.base), Some(Hindrance::SitsOut));
+    assert_eq!(rig.gateway.why_users_should_leave(&rig.base), Some(UnreadyReason::SitsOut));
 }
 
 #[test]
@@ -75,8 +76,8 @@ fn a_gateway_whose_last_epoch_is_over_says_so_and_takes_nothing_though_it_has_he
     next.members.push(Member { id: 8, key: key(8).public(), ..next.members[0].clone() });
     (next.number, next.first_slot, next.end_slot) = (1, next.end_slot, next.end_slot + 9);
     rig.base.ctx.schedule.insert(next.clone());
-    for (final_slot, expected) in [(next.first_slot - 1, None), (next.first_slot, Some(Hindrance::Unscheduled))] {
-        rig.gateway.roster.follow_schedule(&rig.base.ctx, final_slot);
+    for (final_slot, expected) in [(next.first_slot - 1, None), (next.first_slot, Some(UnreadyReason::Unscheduled))] {
+        rig.gateway.peers.follow_schedule(&rig.base.ctx, final_slot);
         assert_eq!(rig.gateway.why_unfit(&rig.base), expected);
         assert_eq!(rig.gateway.closed(&rig.base).is_some(), expected.is_some());
     }
@@ -109,7 +110,7 @@ fn a_gateway_that_has_forgotten_the_slashings_does_not_vote_until_it_is_told() {
         rig.gateway.why_unfit(&rig.base)
     };
     rig.base.ctx.schedule.forget_slashed();
-    assert_eq!(hindrance_after_all_have_answered(&mut rig), Some(Hindrance::AwaitsSlashings));
+    assert_eq!(hindrance_after_all_have_answered(&mut rig), Some(UnreadyReason::AwaitsSlashings));
     rig.base.ctx.schedule.set_slashed([rig.leader].into());
     hindrance_after_all_have_answered(&mut rig);
     assert!(rig.gateway.voter().is_some());

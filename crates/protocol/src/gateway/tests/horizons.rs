@@ -200,7 +200,7 @@ fn two_answers_beyond_belief_keep_an_emptied_gateway_of_eight_out_only_for_the_s
     let ctx = &mut rig.base.ctx;
     ctx.hear_ledger(crate::LedgerWord { published_below: Some(Slot(100)), ..Default::default() }, ctx.now);
     let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { panic!("it votes") };
-    let horizon = |running| rejoin.horizon_without_record(ctx, &rig.gateway.roster, Slot(running));
+    let horizon = |running| rejoin.horizon_without_record(ctx, &rig.gateway.peers, Slot(running));
     assert_eq!([1, 98, 99].map(horizon), [None, None, Some(Slot(99))]);
 }
 
@@ -213,6 +213,6 @@ fn answers_beyond_belief_keep_no_emptied_gateway_out() {
         rig.hear_answer(id, Slot(if cast.liars.contains(&id) { 149 } else { 1 }), None);
     }
     let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { panic!("it votes") };
-    let horizon = rejoin.horizon_without_record(&rig.base.ctx, &rig.gateway.roster, Slot(1));
+    let horizon = rejoin.horizon_without_record(&rig.base.ctx, &rig.gateway.peers, Slot(1));
     assert_eq!(horizon, Some(Slot(1)), "answers beyond belief keep it out");
 }

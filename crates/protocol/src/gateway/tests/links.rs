@@ -15,21 +15,21 @@ fn sends(rig: &mut Rig) -> Vec<(Vec<GatewayId>, Message)> {
     outputs.into_iter().filter_map(send).collect()
 }
 
-/// An outline by the leader of `slot` that names one piece of `gateway`'s.
-fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (GatewayId, Message) {
+/// A compact fragment by the leader of `slot` that names one batch of `gateway`'s.
+fn compact(rig: &Rig, slot: Slot, gateway: GatewayId, batch: &Transaction) -> (GatewayId, Message) {
     let (schedule, opening) = (&rig.base.ctx.schedule, rig.saved(&rig.base.chain.held().header, &[]).0);
     let leader = schedule.duty(slot).unwrap().leader;
     let parent = Header { slot, ..opening.header().header };
-    let fragment = Fragment::sign(schedule.chain(), &key(leader), &parent, None, [piece].into_iter().collect(), false);
-    let outline = Outline::new(
+    let fragment = Fragment::sign(schedule.chain(), &key(leader), &parent, None, [batch].into_iter().collect(), false);
+    let compact = CompactFragment::new(
         &fragment,
-        vec![Share { gateway, collector: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] }],
+        vec![Share { gateway, aggregator: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] }],
     );
-    (leader, Message::Outline(Arc::new(outline)))
+    (leader, Message::Compact(Arc::new(compact)))
 }
 
 #[test]
-fn all_pieces_go_around_the_leader() {
+fn all_batches_go_around_the_leader() {
     for (n, (payload, expected)) in [(1_000, [true, true]), (10, [true, true])].into_iter().enumerate() {
         let mut rig = apart();
         let duty = rig.base.ctx.duty(Slot(1)).unwrap();
@@ -79,7 +79,7 @@ fn live_witnesses_pass_a_last_fragment_to_each_of_the_next_once() {
         let mut reached = Vec::new();
         for me in alive {
             rig.base.ctx.me = Some(*me);
-            witness::pass_on(&mut rig.base, &rig.gateway.roster, &fragment.id(), Slot(2));
+            crate::saving::witness::receipt::pass_on(&mut rig.base, &rig.gateway.peers, &fragment.id(), Slot(2));
             let to: Vec<GatewayId> = sends(&mut rig).into_iter().flat_map(|(to, _)| to).collect();
             assert!(to.len() <= 2);
             reached.extend(to);
@@ -96,14 +96,14 @@ fn live_witnesses_pass_a_last_fragment_to_each_of_the_next_once() {
 #[test]
 fn a_past_leader_cannot_crowd_out_the_running_one() {
     let mut rig = Rig::voting();
-    let piece = rig.transactions(1, 0).remove(0);
+    let batch = rig.transactions(1, 0).remove(0);
     let mut sequence = 0;
     let mut expect = |running, slot| {
-        let (_, Message::Outline(mut outline)) = outline(&rig, slot, 0, &piece) else { unreachable!() };
+        let (_, Message::Compact(mut compact)) = compact(&rig, slot, 0, &batch) else { unreachable!() };
         sequence += 1;
-        Arc::make_mut(&mut outline).header.header.sequence = sequence;
-        rig.gateway.rounds.follow(&rig.base.ctx, running);
-        rig.gateway.rounds.get_mut(slot).unwrap().copies.expect(&rig.base.ctx, outline);
+        Arc::make_mut(&mut compact).header.header.sequence = sequence;
+        rig.gateway.slots.follow(&rig.base.ctx, running);
+        rig.gateway.slots.get_mut(slot).unwrap().copies.expect(&rig.base.ctx, compact);
     };
     // It fills the queue while its slot runs, and goes on afterwards.
     (0..64).for_each(|_| expect(Slot(1), Slot(1)));
@@ -111,23 +111,23 @@ fn a_past_leader_cannot_crowd_out_the_running_one() {
     (0..200).for_each(|_| expect(Slot(2), Slot(1)));
     rig.base.ctx.now += 20 * MS;
     rig.base.ctx.me = Some(99);
-    rig.gateway.fill_outlines(&mut rig.base);
+    rig.gateway.rebuild_fragments(&mut rig.base);
     let running = |sent: &Message| matches!(sent, Message::Lacking { position, .. } if position.slot == Slot(2));
     assert_eq!(rig.sent().filter(running).count(), 10);
 }
 
 #[test]
-fn another_leader_cannot_use_up_the_running_one_s_pieces() {
+fn another_leader_cannot_use_up_the_running_one_s_batches() {
     let mut rig = Rig::voting();
-    let (piece, later) = (
+    let (batch, later) = (
         rig.transactions(1, 0).remove(0),
         Slot(2).until(Slot(100)).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap(),
     );
-    rig.gateway.rounds.begin(&rig.base.ctx, later);
-    rig.hear(3, copies::copy(0, &piece));
+    rig.gateway.slots.begin(&rig.base.ctx, later);
+    rig.hear(3, copies::copy(0, &batch));
     for (slot, filled) in [(later, 0), (Slot(1), 1)] {
-        let (leader, message) = outline(&rig, slot, 3, &piece);
+        let (leader, message) = compact(&rig, slot, 3, &batch);
         rig.hear(leader, message);
-        assert_eq!(rig.gateway.fill_outlines(&mut rig.base).len(), filled);
+        assert_eq!(rig.gateway.rebuild_fragments(&mut rig.base).len(), filled);
     }
 }

@@ -1,9 +1,7 @@
 //! A coming leader tries its line.
 
-use super::{
-    probe::{Outlook, Probe},
-    *,
-};
+use super::*;
+use crate::handoff::probe::{Outlook, Probe};
 
 const NEEDED_BYTES_PER_S: u64 = 12_000_000;
 
@@ -12,7 +10,7 @@ const NEEDED_BYTES_PER_S: u64 = 12_000_000;
 fn try_line(turn: u64, line_bytes_per_s: u64, trip_ms: impl Fn(usize, usize) -> u64) -> (bool, usize) {
     let mut rig = Rig::among(24).into_voting();
     (0..24).for_each(|id| rig.hear(id, Message::Presence(Presence::default())));
-    let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
+    let (ctx, peers) = (&mut rig.base.ctx, &rig.gateway.peers);
     ctx.me = ctx.leader(Slot(turn));
     ctx.outputs().clear();
     let (mut probe, mut echoes) = (Probe::default(), Vec::<(Moment, GatewayId, u64)>::new());
@@ -21,7 +19,7 @@ fn try_line(turn: u64, line_bytes_per_s: u64, trip_ms: impl Fn(usize, usize) -> 
         ctx.now += MS;
         let now = ctx.now;
         echoes.extract_if(.., |(at, ..)| *at <= now).for_each(|(_, from, sent_us)| probe.hear_echo(ctx, from, sent_us));
-        probe.poll(ctx, &Outlook { roster, running: Slot(1), age, base_trip: 25 * MS }, NEEDED_BYTES_PER_S);
+        probe.poll(ctx, &Outlook { peers, running: Slot(1), age, base_trip: 25 * MS }, NEEDED_BYTES_PER_S);
         for output in std::mem::take(ctx.outputs()) {
             let Output::Send { to, message: Message::Ping { sent_us, padding }, .. } = output else { continue };
             for (place, key) in to.iter().enumerate() {

@@ -16,19 +16,19 @@ fn peer() -> PublicKey {
 fn an_equivocator_is_proved_though_a_takeover_has_skipped_far_ahead() {
     let mut rig = Rig::voting();
     let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
-    let Base { ctx, accuser, .. } = &mut rig.base;
+    let Base { ctx, evidence, .. } = &mut rig.base;
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
-    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header()]));
-    accuser.poll(ctx, Slot(12), &[], &[]);
-    accuser.observe(ctx, &peer(), &Message::Headers(vec![rival]));
-    assert!(accuser.is_convicted(rig.leader));
+    evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header()]));
+    evidence.poll(ctx, Slot(12), &[], &[]);
+    evidence.observe(ctx, &peer(), &Message::Headers(vec![rival]));
+    assert!(evidence.is_convicted(rig.leader));
 }
 
 /// A node keeps one proof against each gateway, and the ledger refuses one about a slot before the gateway's first.
 #[test]
 fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
-    let Base { mut ctx, mut accuser, .. } = Rig::rejoining().base;
+    let Base { mut ctx, mut evidence, .. } = Rig::rejoining().base;
     let last = ctx.schedule.epochs().next_back().unwrap().clone();
     let (joined, mut members) = (last.end_slot, last.members.clone());
     members.push(Member { id: 8, key: key(8).public(), ..members[0].clone() });
@@ -36,14 +36,14 @@ fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
     for slot in [joined - 1, joined] {
         let [armed, denial] =
             [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(8), 8, slot, Slot(0)));
-        accuser.observe(&mut ctx, &peer(), &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
+        evidence.observe(&mut ctx, &peer(), &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
     }
     assert!(matches!(&ctx.outputs()[..], [Output::Offence(kept)] if kept.slot() == joined));
 }
 
 #[test]
 fn a_replaced_key_cannot_shield_itself_with_a_lie_about_a_later_slot() {
-    let Base { mut ctx, mut accuser, .. } = Rig::rejoining().base;
+    let Base { mut ctx, mut evidence, .. } = Rig::rejoining().base;
     let last = ctx.schedule.epochs().next_back().unwrap().clone();
     let (gone, mut members) = (last.end_slot, last.members.clone());
     members[7] = Member { id: 8, key: key(8).public(), ..members[7].clone() };
@@ -51,7 +51,7 @@ fn a_replaced_key_cannot_shield_itself_with_a_lie_about_a_later_slot() {
     for slot in [gone, gone - 1] {
         let [armed, denial] =
             [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(7), 7, slot, Slot(0)));
-        accuser.observe(&mut ctx, &peer(), &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
+        evidence.observe(&mut ctx, &peer(), &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
     }
     assert!(matches!(&ctx.outputs()[..], [Output::Offence(kept)] if kept.slot() == gone - 1));
 }
@@ -61,12 +61,12 @@ fn a_replaced_key_cannot_shield_itself_with_a_lie_about_a_later_slot() {
 fn a_proof_goes_to_a_node_that_only_calls() {
     let mut rig = Rig::voting();
     let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
-    let (caller, Base { ctx, accuser, .. }) = (key(77).public(), &mut rig.base);
+    let (caller, Base { ctx, evidence, .. }) = (key(77).public(), &mut rig.base);
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
-    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
-    accuser.called_by(caller);
-    accuser.poll(ctx, Slot(0), &[key(78).public()], &[]);
+    evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
+    evidence.called_by(caller);
+    evidence.poll(ctx, Slot(0), &[key(78).public()], &[]);
     let told =
         |sent: &Output| matches!(sent, Output::Send { to, message: Message::Offence(_), .. } if to.contains(&caller));
     assert!(ctx.outputs().iter().any(told));
@@ -76,15 +76,15 @@ fn a_proof_goes_to_a_node_that_only_calls() {
 fn a_follower_that_the_flood_has_missed_gets_the_proof_as_soon_as_it_calls() {
     let mut rig = Rig::voting();
     let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
-    let Base { ctx, accuser, .. } = &mut rig.base;
+    let Base { ctx, evidence, .. } = &mut rig.base;
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
-    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
-    accuser.poll(ctx, Slot(0), &[peer()], &[]);
+    evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
+    evidence.poll(ctx, Slot(0), &[peer()], &[]);
     let is_told = [80, 80, 81, 82, 83, 84].map(|caller| {
         ctx.outputs().clear();
-        accuser.called_by(key(caller).public());
-        accuser.poll(ctx, Slot(0), &[peer()], &[]);
+        evidence.called_by(key(caller).public());
+        evidence.poll(ctx, Slot(0), &[peer()], &[]);
         matches!(&ctx.outputs()[..], [Output::Send { to, message: Message::Offence(_), .. }] if *to == [key(caller).public()])
     });
     assert_eq!(is_told, [true, false, true, true, true, false], "callers cannot draw proofs without limit");
@@ -102,24 +102,24 @@ fn a_sign_off_bars_a_witness_only_if_the_ledger_has_slashed_it() {
         loss: Box::new(LostPromise { winner: saved.clone(), saved }),
         takeover: Box::new(FinalOpening { header, backing: Backing::None, opening }),
     }));
-    let Base { ctx, accuser, .. } = &mut rig.base;
-    accuser.observe(ctx, &peer(), &proof);
-    assert!(!accuser.is_convicted(rig.leader));
-    accuser.observe(ctx, &key(rig.me).public(), &proof);
-    assert!(accuser.is_convicted(rig.leader));
+    let Base { ctx, evidence, .. } = &mut rig.base;
+    evidence.observe(ctx, &peer(), &proof);
+    assert!(!evidence.is_convicted(rig.leader));
+    evidence.observe(ctx, &key(rig.me).public(), &proof);
+    assert!(evidence.is_convicted(rig.leader));
 }
 
 #[test]
 fn a_slashed_gateway_is_barred_without_a_proof_and_one_that_turns_up_is_still_kept() {
     let mut rig = Rig::voting();
     let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
-    let Base { ctx, accuser, .. } = &mut rig.base;
+    let Base { ctx, evidence, .. } = &mut rig.base;
     ctx.schedule.set_slashed([rig.leader].into());
-    accuser.follow_schedule(&ctx.schedule);
-    assert!(accuser.is_convicted(rig.leader) && !accuser.is_convicted(rig.me));
+    evidence.follow_schedule(&ctx.schedule);
+    assert!(evidence.is_convicted(rig.leader) && !evidence.is_convicted(rig.me));
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
-    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
+    evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
     assert!(ctx.outputs().iter().any(|output| matches!(output, Output::Offence(_))));
 }
 
@@ -147,12 +147,12 @@ fn a_fragment_from_before_a_restart_convicts_its_signer() {
 }
 
 /// The bytes of proofs that a caller is sent in each of the next seconds.
-fn reminders(Base { ctx, accuser, .. }: &mut Base, final_slot: Slot, seconds: usize) -> Vec<usize> {
+fn reminders(Base { ctx, evidence, .. }: &mut Base, final_slot: Slot, seconds: usize) -> Vec<usize> {
     let (caller, mut bytes) = (key(77).public(), vec![0; seconds]);
     for tick in 0..seconds * 10 {
         ctx.now += Span::from_ms(100);
-        accuser.called_by(caller);
-        accuser.poll(ctx, final_slot, &[peer()], &[]);
+        evidence.called_by(caller);
+        evidence.poll(ctx, final_slot, &[peer()], &[]);
         for output in ctx.outputs().drain(..) {
             if let Output::Send { to, message: Message::Offence(proof), .. } = output
                 && to.contains(&caller)
@@ -169,7 +169,7 @@ fn a_proof_is_repeated_sparingly_until_its_offender_is_slashed_and_has_no_duty_l
     let mut rig = Rig::voting();
     let (headers, base) = (rivals(&rig).map(|rival| *rival.header()), &mut rig.base);
     let size = borsh::object_length(&Offence::ConflictingHeaders(headers[0], headers[1])).unwrap();
-    base.accuser.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
+    base.evidence.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
     reminders(base, Slot(1), 10);
     let is_sparing = |seconds: Vec<usize>| seconds.iter().all(|bytes| (size..=3 * size).contains(bytes));
     let after_its_duties = base.ctx.schedule.end_slot();
@@ -186,7 +186,7 @@ fn many_proofs_are_repeated_within_one_budget() {
         let [armed, denial] =
             [1, 2].map(|slot| ArmVote::sign(base.ctx.schedule.chain(), &key(liar), liar, Slot(slot), Slot(0)));
         let proof = Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial }));
-        base.accuser.observe(&mut base.ctx, &peer(), &proof);
+        base.evidence.observe(&mut base.ctx, &peer(), &proof);
     }
     reminders(&mut base, Slot(1), 10);
     // The caller is one of two that get each.
@@ -204,13 +204,13 @@ fn a_padded_proof_fills_no_line_and_gives_way_to_a_small_one() {
         let seal = Arc::new(Seal { armed: vec![Slot(0); padding_bytes / 8], ..blank }.sign(&chain, &key(liar)));
         let denied = Statement::Arm(ArmVote::sign(&chain, &key(liar), liar, Slot(1), Slot(0)));
         let padded = Arc::new(Offence::FalseSeal { seal, denied, loss: None });
-        base.accuser.observe(&mut base.ctx, &peer(), &Message::Offence(padded.clone()));
-        assert!(base.accuser.is_convicted(liar) && matches!(base.ctx.outputs().last(), Some(Output::Offence(_))));
+        base.evidence.observe(&mut base.ctx, &peer(), &Message::Offence(padded.clone()));
+        assert!(base.evidence.is_convicted(liar) && matches!(base.ctx.outputs().last(), Some(Output::Offence(_))));
         assert!(reminders(base, Slot(1), 15).iter().sum::<usize>() <= most_sent_bytes);
 
-        base.accuser.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
-        base.accuser.observe(&mut base.ctx, &peer(), &Message::Offence(padded));
-        base.accuser.poll(&mut base.ctx, Slot(1), &[peer()], &[]);
+        base.evidence.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
+        base.evidence.observe(&mut base.ctx, &peer(), &Message::Offence(padded));
+        base.evidence.poll(&mut base.ctx, Slot(1), &[peer()], &[]);
         let flooded = base.ctx.outputs().iter().filter_map(|output| match output {
             Output::Send { message: Message::Offence(proof), .. } => Some(proof.kind()),
             _ => None,

@@ -7,7 +7,7 @@ use tidewater_rules::{
 };
 
 use super::*;
-use crate::Testimony;
+use crate::VoidSlotReport;
 
 impl Rig {
     /// Its schedule reaches far, and it has armed every slot below `end` and sealed for that one.
@@ -101,27 +101,27 @@ fn the_largest_honest_seal_is_one_that_a_leader_takes() {
 
 #[test]
 fn an_armed_slot_is_forgotten_only_if_enough_witnesses_have_sealed_it_and_none_has_witnessed_it() {
-    let (slot, none) = (Slot(50), Testimony { from: Slot(1), sealed: Slot(100), witnessed: Slot(0) });
+    let (slot, none) = (Slot(50), VoidSlotReport { from: Slot(1), sealed: Slot(100), witnessed: Slot(0) });
     for (last, own_receipt, is_forgotten) in [
         (vec![none], false, true),
         (vec![], false, false),
         (vec![none], true, false),
-        (vec![Testimony { from: slot + 1, ..none }], false, false),
-        (vec![Testimony { sealed: slot, ..none }], false, false),
-        (vec![Testimony { witnessed: slot + 1, ..none }], false, false),
-        (vec![none, Testimony { witnessed: slot, ..none }], false, false),
+        (vec![VoidSlotReport { from: slot + 1, ..none }], false, false),
+        (vec![VoidSlotReport { sealed: slot, ..none }], false, false),
+        (vec![VoidSlotReport { witnessed: slot + 1, ..none }], false, false),
+        (vec![none, VoidSlotReport { witnessed: slot, ..none }], false, false),
     ] {
         let mut rig = Rig::having_armed(24, Slot(100));
         let duty = rig.base.ctx.duty(slot).unwrap();
         let said = vec![none; duty.rule.seals - 1].into_iter().chain(last.clone());
         let bystanders = (0..24).filter(|id| !duty.witnesses.contains(id)).map(|id| (id, none));
-        for (id, testimony) in duty.witnesses.into_iter().zip(said).chain(bystanders) {
-            rig.hear(id, Message::Testimony(testimony));
+        for (id, void_slot_report) in duty.witnesses.into_iter().zip(said).chain(bystanders) {
+            rig.hear(id, Message::VoidSlotReport(void_slot_report));
         }
         let receipt = FragmentId { position: Position { slot, sequence: 0 }, hash: tidewater_rules::Hash::ZERO };
         let witness = Witness::new(Vec::from_iter(own_receipt.then_some(receipt)));
         let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-        rig.gateway.inquest.poll(&mut rig.base, &[], voter, &witness);
+        rig.gateway.void_slots.poll(&mut rig.base, &[], voter, &witness);
         let seal = rig.next_seal();
         assert_eq!(!seal.armed.contains(&slot), is_forgotten, "{last:?}, {own_receipt}");
         assert!(seal.armed.contains(&Slot(99)) && !rig.is_convicted_by(&seal));
@@ -136,10 +136,10 @@ fn two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name() {
     let liars = Vec::from_iter((0..8).filter(|id| *id != rig.me).zip([end - 1, end - 9]));
     for id in 0..8 {
         let witnessed = liars.iter().find(|(liar, _)| *liar == id).map_or(Slot(0), |(_, slot)| *slot);
-        rig.hear(id, Message::Testimony(Testimony { from: Slot(1), sealed: end, witnessed }));
+        rig.hear(id, Message::VoidSlotReport(VoidSlotReport { from: Slot(1), sealed: end, witnessed }));
     }
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-    rig.gateway.inquest.poll(&mut rig.base, &[], voter, &Witness::default());
+    rig.gateway.void_slots.poll(&mut rig.base, &[], voter, &Witness::default());
     let seal = rig.next_seal();
     assert!(seal.covers_from == Slot(0) && seal.armed.len() <= 2, "{} from {}", seal.armed.len(), seal.covers_from);
 }
@@ -201,20 +201,20 @@ fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id(
 /// Its seal covers nothing below its reports, so the walk must stop there. No quorum may call such a slot unarmed.
 #[test]
 fn a_slot_is_listed_again_when_a_witness_that_was_away_has_a_receipt_in_it() {
-    let (slot, none) = (Slot(50), Testimony { from: Slot(1), sealed: Slot(100), witnessed: Slot(0) });
+    let (slot, none) = (Slot(50), VoidSlotReport { from: Slot(1), sealed: Slot(100), witnessed: Slot(0) });
     for (last_says, is_listed, is_remembered) in
-        [(Testimony { witnessed: slot, ..none }, true, true), (none, false, false)]
+        [(VoidSlotReport { witnessed: slot, ..none }, true, true), (none, false, false)]
     {
         let mut rig = Rig::having_armed(24, Slot(100));
         let witnesses = rig.base.ctx.duty(slot).unwrap().witnesses;
         let mut listed = Vec::new();
         for last_says in [None, Some(last_says)] {
-            rig.base.ctx.now += roster::PRESENCE_EVERY;
-            for (id, testimony) in witnesses.into_iter().zip([none; 9].into_iter().chain(last_says)) {
-                rig.hear(id, Message::Testimony(testimony));
+            rig.base.ctx.now += crate::handoff::peers::PRESENCE_EVERY;
+            for (id, void_slot_report) in witnesses.into_iter().zip([none; 9].into_iter().chain(last_says)) {
+                rig.hear(id, Message::VoidSlotReport(void_slot_report));
             }
             let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-            rig.gateway.inquest.poll(&mut rig.base, &[], voter, &Witness::default());
+            rig.gateway.void_slots.poll(&mut rig.base, &[], voter, &Witness::default());
             listed.push(rig.next_seal().armed.contains(&slot));
         }
         assert_eq!((listed, rig.voter().0.votes().armed.contains(&slot)), (vec![false, is_listed], is_remembered));

@@ -6,15 +6,15 @@ use super::*;
 fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
     gateway.base.ctx.now += 20 * MS;
     gateway.gateway.outbox.forward(&mut gateway.base.ctx, None, Some(Slot(2)), false);
-    let intake = &mut leader.gateway.rounds.begin(&leader.base.ctx, Slot(2)).unwrap().intake;
+    let intake = &mut leader.gateway.slots.begin(&leader.base.ctx, Slot(2)).unwrap().intake;
     let to_itself: Vec<Message> = gateway.base.ctx.loopback.drain(..).collect();
     for message in gateway.sent().chain(to_itself) {
         if let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message {
-            intake.add(0, stream, (from, to), Piece { entries, relies_on, copied }, false);
+            intake.add(0, stream, (from, to), Batch { entries, relies_on, copied }, false);
         }
     }
     let shares = intake.take(usize::MAX, &leader.gateway.seen);
-    shares.iter().flat_map(|share| &share.pieces).flat_map(|piece| piece.1.entries.transactions()).collect()
+    shares.iter().flat_map(|share| &share.batches).flat_map(|batch| batch.1.entries.transactions()).collect()
 }
 
 /// Has a fragment saved, that opens `slot` on `parent`.
@@ -60,7 +60,7 @@ fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
         let ((mut gateway, genesis, all), mut leader) = (with_two_saved(), Rig::voting());
         let rival = open(&mut leader, Slot(1), &genesis, &all[..kept]);
         assert_eq!(taken(&mut gateway, &mut leader), []);
-        assert_eq!(leader.gateway.rounds.get(Slot(2)).unwrap().intake.ready_bytes(), 0);
+        assert_eq!(leader.gateway.slots.get(Slot(2)).unwrap().intake.ready_bytes(), 0);
 
         open(&mut gateway, Slot(1), &genesis, &all[..kept]);
         open(&mut gateway, Slot(2), &rival, &[]);
@@ -104,12 +104,12 @@ fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
             let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message else { continue };
             let is_first = !std::mem::replace(&mut spoilt, true);
             let (to, entries) = if is_first { (u64::MAX, Default::default()) } else { (to, entries) };
-            intake.add(0, stream, (from, to), Piece { entries, relies_on, copied }, false);
+            intake.add(0, stream, (from, to), Batch { entries, relies_on, copied }, false);
         }
     }
     let shares = intake.take(usize::MAX, &leader.gateway.seen);
-    let pieces = shares.iter().flat_map(|share| &share.pieces);
-    assert_eq!(pieces.flat_map(|piece| piece.1.entries.transactions()).collect::<Vec<_>>(), all);
+    let batches = shares.iter().flat_map(|share| &share.batches);
+    assert_eq!(batches.flat_map(|batch| batch.1.entries.transactions()).collect::<Vec<_>>(), all);
 }
 
 #[test]

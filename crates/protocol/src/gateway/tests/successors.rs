@@ -5,7 +5,7 @@ mod holding;
 use tidewater_rules::{Epoch, Invalid, Predecessor};
 
 use super::*;
-use crate::{RecentIds, gateway::round::grant::Grant};
+use crate::{RecentIds, saving::leader::proposal_window::ProposalWindow};
 
 fn sign(rig: &Rig, nonce: u64, expiry: u64, after: Option<Predecessor>) -> Transaction {
     Transaction::sign_after(rig.base.ctx.schedule.chain(), &key(50), nonce, Slot(expiry), after, b"").unwrap()
@@ -192,12 +192,12 @@ fn an_appeal_for_a_successor_is_taken_up_only_once_its_predecessor_is_saved() {
     assert!(is_adopted(&mut rig));
 }
 
-/// What the leader of slot 1 makes of one piece.
-fn cut(mut rig: Rig, piece: &[&Transaction]) -> Arc<Fragment> {
+/// What the leader of slot 1 makes of one batch.
+fn cut(mut rig: Rig, batch: &[&Transaction]) -> Arc<Fragment> {
     let (mut leader, mut intake) = (rig.lead(Slot(1)), Intake::default());
-    let piece = Piece { entries: piece.iter().copied().collect(), relies_on: Vec::new(), copied: false };
-    intake.add(rig.me, 0, (0, 1), piece, false);
-    rig.extend(&mut leader, &mut intake, &mut Grant::new(0));
+    let batch = Batch { entries: batch.iter().copied().collect(), relies_on: Vec::new(), copied: false };
+    intake.add(rig.me, 0, (0, 1), batch, false);
+    rig.extend(&mut leader, &mut intake, &mut ProposalWindow::new(0));
     let Some(Message::Propose { fragment, .. }) = rig.base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
     fragment
 }

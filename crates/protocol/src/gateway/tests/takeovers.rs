@@ -102,7 +102,7 @@ fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded(
     let whole = Opening::new(votes.clone(), Basis::Takeover { floor: floor.clone(), seals: seals.clone() });
     assert!(whole.size() > MAX_OPENING_BYTES);
     assert_eq!(
-        candidate::fitted(schedule, Slot(2), votes, floor, seals, tip.id()).parent(Slot(2), schedule),
+        crate::handoff::takeover::fitted(schedule, Slot(2), votes, floor, seals, tip.id()).parent(Slot(2), schedule),
         Ok(tip.id())
     );
 }
@@ -224,7 +224,7 @@ fn a_slot_is_overshot_if_too_few_with_a_record_can_still_seal_for_it() {
                 }),
             );
         }
-        let is_overshot = |lowest, slot| rig.gateway.roster.is_overshot(&rig.base.ctx, lowest, false, slot);
+        let is_overshot = |lowest, slot| rig.gateway.peers.is_overshot(&rig.base.ctx, lowest, false, slot);
         assert_eq!(
             [is_overshot(Slot(1), Slot(8)), is_overshot(Slot(1), Slot(9)), is_overshot(Slot(2), Slot(8))],
             [overshot, false, false]
@@ -246,7 +246,7 @@ fn a_slot_is_overshot_if_too_few_witnesses_can_still_seal_for_it() {
                 Message::Presence(Presence { arms_from: Slot(arms_from), bound: Slot(bound), ..Presence::default() }),
             );
         }
-        let is_overshot = |armed, target| rig.gateway.roster.is_overshot(&rig.base.ctx, Slot(1), armed, target);
+        let is_overshot = |armed, target| rig.gateway.peers.is_overshot(&rig.base.ctx, Slot(1), armed, target);
         assert_eq!(
             [is_overshot(true, Slot(8)), is_overshot(true, Slot(9)), is_overshot(false, Slot(8))],
             [overshot, false, false]
@@ -291,7 +291,7 @@ fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum()
 fn an_attempt_after_a_sign_off_outlasts_the_wait_for_the_last_seals() {
     let mut rig = Rig::bereft();
     rig.sign_off(Slot(1));
-    let enough_ms = candidate::CONTESTED_WAIT / MS + 200;
+    let enough_ms = crate::handoff::takeover::CONTESTED_WAIT / MS + 200;
     assert_eq!(rig.wish_after(3_000..3_000 + enough_ms, |_| Some(Slot(2))), Slot(2));
 }
 
@@ -301,29 +301,29 @@ fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log()
     let mut log = vec![rig.saved(&rig.base.chain.held().header, &[])];
     (0..3).for_each(|last| log.push(rig.saved(log[last].0.header(), &[])));
     rig.base.chain.certify(&mut rig.base.ctx, log[0].1.clone());
-    let mut chase = Chase::new(&rig.base.ctx, &rig.base.chain);
+    let mut catch_up = CatchUp::new(&rig.base.ctx, &rig.base.chain);
     let mut over = Vec::new();
     for (lap, ms) in [2_000, 500, 120].into_iter().enumerate() {
         let Base { ctx, chain, .. } = &mut rig.base;
-        assert!(!chase.is_over(ctx, chain));
+        assert!(!catch_up.is_over(ctx, chain));
         ctx.now += ms * MS;
         chain.insert(ctx, log[lap].0.clone(), false);
         log[lap..lap + 2].iter().for_each(|(_, receipts)| chain.certify(ctx, receipts.clone()));
-        over.push(chase.is_over(ctx, chain));
+        over.push(catch_up.is_over(ctx, chain));
     }
     assert_eq!(over, [false, false, true]);
     assert_eq!(rig.gateway.closed(&rig.base), None);
-    rig.gateway.chase = Some(chase);
+    rig.gateway.catch_up = Some(catch_up);
     assert_eq!(rig.gateway.closed(&rig.base), Some(Refusal::Unavailable));
 }
 
 #[test]
 fn a_witness_that_is_known_to_be_down_never_collects() {
     let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
-    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
-    assert_eq!(routes.collector(&ctx, me), me);
+    let mut routes = crate::saving::aggregate::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
+    assert_eq!(routes.aggregator(&ctx, me), me);
     routes.pass_over(|id| id == me);
-    assert!((0..8).all(|gateway| routes.collector(&ctx, gateway) != me));
+    assert!((0..8).all(|gateway| routes.aggregator(&ctx, gateway) != me));
 }
 
 #[test]
@@ -336,7 +336,7 @@ fn a_slot_can_be_armed_only_if_its_own_set_has_a_quorum_for_it() {
         let arms_from = if peer < 3 { next + 1 } else { Slot(0) };
         rig.hear(peer, Message::Presence(Presence { serial: 1, arms_from, ..Presence::default() }));
     }
-    let armable = [next - 1, next, next + 1].map(|slot| rig.gateway.roster.can_arm(&rig.base.ctx, Slot(1), slot));
+    let armable = [next - 1, next, next + 1].map(|slot| rig.gateway.peers.can_arm(&rig.base.ctx, Slot(1), slot));
     assert_eq!(armable, [true, false, true]);
 }
 
@@ -347,15 +347,15 @@ fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots
         [(3, 10, 0, None), (3, 13, 0, Some(1)), (3, 10, 300, Some(4)), (6, 13, 0, Some(4)), (2, 10, 0, Some(1))]
     {
         let mut rig = Rig::among(14);
-        let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
+        let (ctx, peers) = (&mut rig.base.ctx, &rig.gateway.peers);
         let mut rejoin = Rejoin::new(ctx, 7);
         for (place, peer) in (0..14).filter(|id| *id != rig.me).take(answering).enumerate() {
             rejoin.answer(peer, 7, if place < ahead { Slot(4) } else { Slot(1) }, Slot(0));
         }
-        rejoin.poll(ctx, roster, Slot(0));
+        rejoin.poll(ctx, peers, Slot(0));
         ctx.now += waited * MS;
         assert_eq!(
-            rejoin.poll(ctx, roster, Slot(0)),
+            rejoin.poll(ctx, peers, Slot(0)),
             expected.map(Slot),
             "{ahead} of {answering} ahead, after {waited} ms"
         );
@@ -433,13 +433,13 @@ fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
     let mut rig = Rig::rejoining();
     let ctx = &mut rig.base.ctx;
     ctx.schedule = Schedule::new(Genesis { time_ms: 3_600_000, ..ctx.schedule.genesis().clone() });
-    let on_its_own_clock = Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.roster, Slot(0));
+    let on_its_own_clock = Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.peers, Slot(0));
     assert_eq!(on_its_own_clock, ctx.schedule.end_slot() - 1);
     (ctx.ledger.0.unix_ms, ctx.ledger.0.has_begun) = (Some(1_000), true);
-    assert_eq!(Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.roster, Slot(0)), on_its_own_clock);
+    assert_eq!(Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.peers, Slot(0)), on_its_own_clock);
     ctx.ledger.0.has_begun = false;
-    let stand_in = Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.roster, Slot(0));
-    assert_eq!(stand_in, rig.gateway.roster.end_slot(ctx) - 1);
+    let stand_in = Rejoin::new(ctx, 7).forgotten(ctx, &rig.gateway.peers, Slot(0));
+    assert_eq!(stand_in, rig.gateway.peers.end_slot(ctx) - 1);
     assert!(stand_in + tidewater_rules::MAX_EARLY_SLOTS < ctx.schedule.end_slot(), "no slot is left to go on in");
 }
 
@@ -447,12 +447,12 @@ fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
 fn forgotten_votes_are_bounded_by_the_schedule_as_of_the_start_whatever_the_clocks_show() {
     for (own_ms, ledger_ms) in [(0, 0), (1_000, 100_000), (201_000, 1_000)] {
         let mut rig = Rig::rejoining();
-        let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
+        let (ctx, peers) = (&mut rig.base.ctx, &rig.gateway.peers);
         (ctx.unix_ms, ctx.ledger.0.unix_ms, ctx.ledger.0.published_below) = (own_ms, Some(ledger_ms), Some(Slot(120)));
         let rejoin = Rejoin::new(ctx, 7);
         for unix_ms in [own_ms, 1_000] {
             ctx.unix_ms = unix_ms;
-            assert_eq!([119, 120].map(|below| rejoin.stand_in(ctx, roster, Slot(below))), [None, Some(Slot(119))]);
+            assert_eq!([119, 120].map(|below| rejoin.stand_in(ctx, peers, Slot(below))), [None, Some(Slot(119))]);
         }
     }
 }
@@ -461,8 +461,8 @@ fn forgotten_votes_are_bounded_by_the_schedule_as_of_the_start_whatever_the_cloc
 #[test]
 fn no_sign_off_stands_in_for_a_gateway_that_has_yet_to_hear_how_much_was_published() {
     let rig = Rig::rejoining();
-    let (ctx, roster) = (&rig.base.ctx, &rig.gateway.roster);
-    assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, roster, ctx.schedule.end_slot() + 1_000), None);
+    let (ctx, peers) = (&rig.base.ctx, &rig.gateway.peers);
+    assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, peers, ctx.schedule.end_slot() + 1_000), None);
 }
 
 /// An empty gateway in slot 0 by its clock. Two peers have disks with wishes for slot 5, and a third answers with `third`.
@@ -503,7 +503,7 @@ fn a_peers_stand_in_that_is_too_high_to_believe_lowers_no_horizon() {
     for third in [40, 168] {
         let rig = emptied(45, third);
         let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { unreachable!() };
-        assert_eq!(rejoin.forgotten(&rig.base.ctx, &rig.gateway.roster, Slot(0)), Slot(44));
+        assert_eq!(rejoin.forgotten(&rig.base.ctx, &rig.gateway.peers, Slot(0)), Slot(44));
     }
 }
 
@@ -532,10 +532,10 @@ fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
 #[test]
 fn a_slow_clock_does_not_make_forgotten_votes_count_as_remembered() {
     let mut rig = Rig::rejoining();
-    let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
+    let (ctx, peers) = (&mut rig.base.ctx, &rig.gateway.peers);
     let (end, first) = (ctx.schedule.end_slot(), ctx.schedule.genesis().first_epoch());
     ctx.schedule.insert(tidewater_rules::Epoch { number: 1, first_slot: end, end_slot: end + 32, ..first });
-    assert_eq!(Rejoin::new(ctx, 7).forgotten(ctx, roster, end + 1), end + 31);
+    assert_eq!(Rejoin::new(ctx, 7).forgotten(ctx, peers, end + 1), end + 31);
 }
 
 /// Its holder has died or witnessed a failed attempt, so the board waits for no seal. The leader picks seals that report nothing.

@@ -123,14 +123,14 @@ fn nobody_can_decline_for_another() {
 #[test]
 fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
     let ctx = &mut Rig::starting().base.ctx;
-    let (mut strain, mut now) = (Strain::default(), Moment::START);
+    let (mut self_check, mut now) = (SelfCheck::default(), Moment::START);
     let mut declines_after = |stalled_ms: &[u64], usual_ms| {
         for stalled in stalled_ms {
             now += 50 * MS;
-            strain.woken(now, *stalled * MS);
+            self_check.woken(now, *stalled * MS);
         }
-        strain.judge(ctx, Span::from_ms(usual_ms), 0);
-        strain.reason().is_some()
+        self_check.judge(ctx, Span::from_ms(usual_ms), 0);
+        self_check.reason().is_some()
     };
     let stutter = [0, 16, 0, 0, 10].repeat(8);
     assert!(!declines_after(&[8], 0));
@@ -145,20 +145,20 @@ fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
 fn no_load_makes_an_ample_line_thin() {
     let ctx = &mut Rig::starting().base.ctx;
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
-        let mut strain = Strain::default();
-        ctx.line.bytes_per_s = Some(line_mbit_s * 125_000);
-        strain.judge(ctx, Span::ZERO, log_mbit_s * 125_000);
-        assert_eq!(strain.reason().is_some(), declines, "{log_mbit_s} Mbit/s on a line of {line_mbit_s}");
+        let mut self_check = SelfCheck::default();
+        ctx.uplink.bytes_per_s = Some(line_mbit_s * 125_000);
+        self_check.judge(ctx, Span::ZERO, log_mbit_s * 125_000);
+        assert_eq!(self_check.reason().is_some(), declines, "{log_mbit_s} Mbit/s on a line of {line_mbit_s}");
     }
 }
 
 #[test]
 fn a_weak_witness_collects_only_for_its_own_users() {
     let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
-    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
+    let mut routes = crate::saving::aggregate::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
     routes.weak = (0..8).collect();
     let leader = ctx.leader(Slot(1)).unwrap();
-    assert_eq!([me, 99].map(|gateway| routes.collector(&ctx, gateway)), [me, leader]);
+    assert_eq!([me, 99].map(|gateway| routes.aggregator(&ctx, gateway)), [me, leader]);
 }
 
 #[test]
@@ -173,23 +173,23 @@ fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
     assert_eq!(rig.sent().filter(|sent| matches!(sent, Message::Presence(_))).count(), 1);
 }
 
-/// Whether a gateway that has just been answered gets the next beat, while so many further transactions of 32 KiB are unsaved.
-fn is_shown_the_beat(unsaved: u64) -> bool {
+/// Whether a gateway that has just been answered gets the next heartbeat, while so many further transactions of 32 KiB are unsaved.
+fn is_shown_the_heartbeat(unsaved: u64) -> bool {
     let mut rig = Rig::voting();
     let (answered, transactions) = (rig.me, rig.transactions(1 + unsaved, 32 << 10));
     let mut leader = rig.lead(Slot(1));
-    let (mut intake, mut grant) = (Intake::default(), Grant::new(0));
-    let piece = |part: &[Transaction]| Piece { entries: part.iter().collect(), relies_on: Vec::new(), copied: true };
+    let (mut intake, mut proposal_window) = (Intake::default(), ProposalWindow::new(0));
+    let batch = |part: &[Transaction]| Batch { entries: part.iter().collect(), relies_on: Vec::new(), copied: true };
 
-    intake.add(answered, 0, (0, 1), piece(&transactions[..1]), false);
-    rig.extend(&mut leader, &mut intake, &mut grant);
+    intake.add(answered, 0, (0, 1), batch(&transactions[..1]), false);
+    rig.extend(&mut leader, &mut intake, &mut proposal_window);
     let Some(Message::Propose { fragment, .. }) = rig.base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
     let signatures = vec![(0, Signature([0; 64]))];
     let receipts = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
     rig.base.chain.certify(&mut rig.base.ctx, Arc::new(receipts));
     for (transactions, offset) in transactions[1..].chunks(2).zip(1..) {
-        intake.add(answered, 0, (offset, offset + 1), piece(transactions), false);
-        rig.extend(&mut leader, &mut intake, &mut grant);
+        intake.add(answered, 0, (offset, offset + 1), batch(transactions), false);
+        rig.extend(&mut leader, &mut intake, &mut proposal_window);
     }
 
     let base = &mut rig.base;
@@ -199,8 +199,8 @@ fn is_shown_the_beat(unsaved: u64) -> bool {
 }
 
 #[test]
-fn a_leader_with_much_unsaved_spares_nobody_its_beat() {
-    assert_eq!([2, 10].map(is_shown_the_beat), [false, true]);
+fn a_leader_with_much_unsaved_spares_nobody_its_heartbeat() {
+    assert_eq!([2, 10].map(is_shown_the_heartbeat), [false, true]);
 }
 
 #[test]
@@ -226,7 +226,7 @@ fn a_coming_leader_gets_little_of_a_backlog_until_its_slot_runs() {
 #[test]
 fn on_lines_in_doubt_a_new_leader_gets_a_backlog_only_as_it_takes_it() {
     let mut rig = Rig::voting();
-    rig.base.ctx.line.is_in_doubt = true;
+    rig.base.ctx.uplink.is_in_doubt = true;
     for transaction in rig.transactions(200, 1_000) {
         rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
     }
@@ -247,7 +247,7 @@ fn on_lines_in_doubt_a_new_leader_gets_a_backlog_only_as_it_takes_it() {
 #[test]
 fn takeovers_that_save_nothing_for_long_put_the_lines_in_doubt_though_no_leader_is_heard() {
     let Base { mut ctx, chain, .. } = Rig::starting().base;
-    let mut detector = crate::gateway::detector::Detector::default();
+    let mut detector = crate::handoff::detector::Detector::default();
     (1..=3).for_each(|slot| detector.begin_attempt(&ctx, Slot(slot)));
     let doubts = [1_900, 2_100].map(|stalled_ms| {
         ctx.now = Moment::from_ms(START_MS + stalled_ms);
@@ -275,7 +275,7 @@ fn the_patience_with_silence_grows_while_takeover_follows_takeover() {
 fn neither_a_chain_s_first_attempt_nor_a_dead_successor_puts_the_lines_in_doubt() {
     let ctx = Rig::starting().base.ctx;
     for (attempts, are_heard, is_in_doubt) in [(2, true, false), (3, true, true), (5, false, false)] {
-        let mut detector = crate::gateway::detector::Detector::default();
+        let mut detector = crate::handoff::detector::Detector::default();
         for slot in Slot(1).through(Slot(attempts)) {
             detector.begin_attempt(&ctx, slot);
             if are_heard {
@@ -289,9 +289,9 @@ fn neither_a_chain_s_first_attempt_nor_a_dead_successor_puts_the_lines_in_doubt(
 #[test]
 fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it_has_waited() {
     let mut rig = Rig::voting();
-    rig.base.ctx.line.is_in_doubt = true;
+    rig.base.ctx.uplink.is_in_doubt = true;
     let mut leader = rig.lead(Slot(1));
-    rig.extend(&mut leader, &mut Intake::default(), &mut Grant::new(0));
+    rig.extend(&mut leader, &mut Intake::default(), &mut ProposalWindow::new(0));
     let (duty, base) = (rig.base.ctx.duty(Slot(1)).unwrap(), &mut rig.base);
     let receipts = tidewater_safety::Tally::new(VoteKind::Receipt, duty.rule.receipts);
     for _ in 0..60 {

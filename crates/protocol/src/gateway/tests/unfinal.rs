@@ -3,7 +3,7 @@
 use tidewater_rules::Record;
 
 use super::*;
-use crate::{MAX_UNFINAL_FRAGMENTS, gateway::round::grant::Grant};
+use crate::{MAX_UNFINAL_FRAGMENTS, saving::leader::proposal_window::ProposalWindow};
 
 /// Saves all but `short` of the fragments that slot 1 may have with no checkpoint.
 fn long_log(short: usize) -> Rig {
@@ -39,9 +39,9 @@ fn a_leader_signs_only_an_empty_opening_beyond_the_limit() {
         let mut rig = long_log(short);
         let (origin, entries) = (rig.me, rig.transactions(1, 0).iter().collect());
         let (mut leader, mut intake) = (rig.lead(Slot(2)), Intake::default());
-        intake.add(origin, 0, (0, 1), Piece { entries, relies_on: Vec::new(), copied: false }, false);
+        intake.add(origin, 0, (0, 1), Batch { entries, relies_on: Vec::new(), copied: false }, false);
         for _ in 0..6 {
-            rig.extend(&mut leader, &mut intake, &mut Grant::new(0));
+            rig.extend(&mut leader, &mut intake, &mut ProposalWindow::new(0));
             rig.base.ctx.now += 30 * MS;
         }
         let count = |sent: &Message| {

@@ -177,7 +177,7 @@ fn an_emptied_gateway_stays_unsure_across_a_restart_until_it_has_passed_the_slot
 fn a_gateway_with_its_record_takes_an_unsure_answer_and_one_of_the_last_release_gets_none() {
     let (mut rig, _) = restarted(Some(Votes::default()));
     for peer in Vec::from_iter((0..8).filter(|id| *id != rig.me)) {
-        let (nonce, floor) = (crate::gateway::forgotten::unsure(NONCE), rig.base.chain.best().clone());
+        let (nonce, floor) = (crate::recovery::forgotten::unsure(NONCE), rig.base.chain.best().clone());
         let [wished, seen, noted] = [Slot(0); 3];
         rig.hear(peer, Message::Horizon { nonce, wished, seen, noted, generation: None, floor });
     }

@@ -23,7 +23,7 @@ impl Rig {
 
     fn benched(&self) -> Vec<GatewayId> {
         let (ctx, gateway) = (&self.base.ctx, &self.gateway);
-        let bench = gateway.pacemaker.benching.choose(ctx, &gateway.roster, Slot(1));
+        let bench = gateway.pacemaker.benching.choose(ctx, &gateway.peers, Slot(1));
         Bench::witnesses(bench, &ctx.duty(Slot(1)).unwrap()).collect()
     }
 }

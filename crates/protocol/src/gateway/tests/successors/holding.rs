@@ -1,7 +1,7 @@
 //! What a gateway owes a successor that waits, and what was sent after it.
 
 use super::*;
-use crate::Hindrance;
+use crate::UnreadyReason;
 
 /// The gateway learns that `slot` runs, and has none of its log.
 fn hear_of(rig: &mut Rig, slot: u64) {
@@ -247,7 +247,7 @@ fn a_clients_order_holds_while_the_gateway_cannot_tell_whether_a_predecessor_was
 }
 
 #[test]
-fn a_successor_whose_predecessor_stays_lost_keeps_neither_the_credit_nor_its_client_waiting() {
+fn a_successor_whose_predecessor_stays_lost_keeps_neither_the_send_window_nor_its_client_waiting() {
     let mut rig = running();
     let ([a, b, c], plain) = (chain_of(&rig, [1, 9, 9]), sign(&rig, 1, 9, None));
     let parent = rig.base.chain.held().header.header;
@@ -295,10 +295,10 @@ fn a_restarted_gateway_is_neither_ready_nor_sure_of_a_refusal_until_it_has_all_t
         wait(rig, 600);
         (rig.gateway.why_users_should_leave(&rig.base), refusals(rig))
     };
-    assert_eq!(stance(&mut rig), (Some(Hindrance::SitsOut), vec![Refusal::Unavailable]));
+    assert_eq!(stance(&mut rig), (Some(UnreadyReason::SitsOut), vec![Refusal::Unavailable]));
     rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), false);
     grow_from(&mut rig, tail.header().header, 2, &[]);
-    assert_eq!(stance(&mut rig), (Some(Hindrance::CatchingUp), vec![Refusal::Unavailable]));
+    assert_eq!(stance(&mut rig), (Some(UnreadyReason::CatchingUp), vec![Refusal::Unavailable]));
     finalize(&mut rig);
     assert_eq!(stance(&mut rig), (None, Vec::new()));
 }

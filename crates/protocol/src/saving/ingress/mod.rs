@@ -1,0 +1,8 @@
+//! The user's gateway: which transactions it takes, in which order, and how they reach a leader.
+
+pub mod allowance;
+pub mod fair_queue;
+pub mod order;
+pub mod overdue;
+pub mod pending;
+pub mod refused;
