@@ -12,7 +12,7 @@ import { type Hex, keccak256, parseGwei } from "viem";
 import { Copy } from "./copy.js";
 import type { Block } from "./engine.js";
 import { PATIENCE_MS, TIDEWATER } from "./programs.js";
-import { type Answer, call, funded, payment, post, unfunded } from "./wallet.js";
+import { type Answer, call, funded, payment, post, range, unfunded } from "./wallet.js";
 
 test("what blocks hand on is the same after any restart", async (t) => {
   const devnet = await Devnet.start();
@@ -23,6 +23,8 @@ test("what blocks hand on is the same after any restart", async (t) => {
 
   const balance = async (address: Hex) => BigInt(await call<Hex>(copy.url, "eth_getBalance", address, "safe"));
   const paid = (address: Hex) => until("a payment", () => balance(address), PATIENCE_MS);
+  const isKnown = async (by: Copy, raw: Hex) => !!(await call(by.url, "eth_getTransactionByHash", keccak256(raw)));
+  const nextNonce = async (by: Copy, of: Hex) => Number(await call(by.url, "eth_getTransactionCount", of, "pending"));
   const restart = async () => {
     await copy.adapter.stop();
     await copy.startAdapter();
@@ -34,14 +36,19 @@ test("what blocks hand on is the same after any restart", async (t) => {
   const height = async () => BigInt(await call<Hex>(calm.url, "eth_blockNumber"));
   const stalePayee = unfunded().address;
   const stale = await payment(funded(2), stalePayee, 1);
-  const sendStale = async () => {
+  const sendEarly = async (through: Copy, raw: Hex) => {
     const mixed = [
-      { id: 1, method: "eth_sendRawTransaction", params: [stale] },
+      { id: 1, method: "eth_sendRawTransaction", params: [raw] },
       { id: 2, method: "eth_gasPrice" },
     ];
-    const [sent] = await post<Answer[]>(calm.url, JSON.stringify(mixed));
-    assert.equal(sent?.error ?? sent?.result, keccak256(stale));
+    const [sent] = await post<Answer[]>(through.url, JSON.stringify(mixed));
+    assert.equal(sent?.error ?? sent?.result, keccak256(raw));
   };
+  const sendStale = () => sendEarly(calm, stale);
+  // So does this one, and only the other adapter will be there to send it again.
+  const orphanPayee = unfunded().address;
+  const orphan = await payment(funded(1), orphanPayee, 2);
+  await sendEarly(calm, orphan);
   await sendStale();
   const staleSince = await height();
 
@@ -55,12 +62,7 @@ test("what blocks hand on is the same after any restart", async (t) => {
   await t.test("a transaction that was saved before its turn runs after its adapter's death", async () => {
     const [from, to] = [funded(0), unfunded().address];
     const early = await payment(from, to, 1);
-    const mixed = [
-      { id: 1, method: "eth_sendRawTransaction", params: [early] },
-      { id: 2, method: "eth_gasPrice" },
-    ];
-    const [sent] = await post<Answer[]>(copy.url, JSON.stringify(mixed));
-    assert.equal(sent?.error ?? sent?.result, keccak256(early));
+    await sendEarly(copy, early);
     await copy.adapter.stop();
     await call(calm.url, "eth_sendRawTransaction", await payment(from, from.address, 0));
     await restart();
@@ -69,11 +71,32 @@ test("what blocks hand on is the same after any restart", async (t) => {
     verifyEthereumPreconfirmation(new Client(devnet.genesis).verifier, keccak256(early), json);
 
     // This one waits through a restart. If the adapter forgot it, its blocks would differ from the calm one's.
-    await post(copy.url, JSON.stringify([{ ...mixed[0], params: [await payment(from, to, 3)] }, mixed[1]]));
+    const waiting = await payment(from, to, 3);
+    await sendEarly(copy, waiting);
     await call(calm.url, "eth_sendRawTransaction", await payment(funded(1), late, 0));
     await paid(late);
     await restart();
+    const known = [await isKnown(copy, waiting), await isKnown(calm, waiting)];
     await call(calm.url, "eth_sendRawTransaction", await payment(from, to, 2));
+    assert.deepEqual([...known, await nextNonce(copy, from.address)], [true, true, 4]);
+  });
+
+  await t.test("two adapters know each other's transactions at once, and give no nonce twice", async () => {
+    const [from, to] = [funded(3), unfunded().address];
+    const send = (through: Copy, raw: Hex) => call<Hex>(through.url, "eth_sendRawTransaction", raw);
+    for (const nonce of range(10)) {
+      const [through, other] = nonce % 2 ? [copy, calm] : [calm, copy];
+      const raw = await payment(from, to, nonce);
+      const hash = await send(through, raw);
+      assert.deepEqual(await Promise.all([isKnown(other, raw), nextNonce(other, from.address)]), [true, nonce + 1]);
+      await assert.rejects(send(other, await payment(from, to, nonce, { value: 2n })), /nonce too low/);
+      assert.equal(await send(other, raw), hash);
+    }
+    const rivals = await Promise.all([payment(from, to, 10), payment(from, to, 10, { value: 2n })]);
+    const answers = await Promise.allSettled([send(copy, rivals[0]), send(calm, rivals[1])]);
+    const hashes = answers.flatMap((answer) => (answer.status === "fulfilled" ? [answer.value] : []));
+    assert.equal(hashes.length, 1);
+    await until("its receipt", () => call(calm.url, "eth_getTransactionReceipt", hashes[0]), PATIENCE_MS);
   });
 
   await t.test("a deposit goes to the address that it names, or to its transaction's signer", async () => {
@@ -102,9 +125,14 @@ test("what blocks hand on is the same after any restart", async (t) => {
     await sendStale();
     await calm.adapter.stop();
     await call(copy.url, "eth_sendRawTransaction", await payment(funded(2), stalePayee, 0));
-    await calm.startAdapter();
-    await calm.ready();
     assert.equal(await paid(stalePayee), 2n);
+  });
+
+  await t.test("an adapter sends again what a block has skipped of one that has died", async (t) => {
+    t.after(() => calm.startAdapter().then(() => calm.ready()));
+    assert(await isKnown(copy, orphan));
+    await call(copy.url, "eth_sendRawTransaction", await payment(funded(1), late, 1));
+    assert.equal(await paid(orphanPayee), 1n);
   });
 
   const safe = await call<Block>(copy.url, "eth_getBlockByNumber", "safe", false);

@@ -119,9 +119,10 @@ test("what a block skips is sent again", async (t) => {
   await copy.startAdapter();
   await copy.ready();
 
-  // See docs/known-issues.md.
-  await t.test("but not by an adapter that has restarted", async () => {
-    assert.equal(await call(copy.url, "eth_getTransactionByHash", keccak256(stranded)), null);
+  await t.test("also by an adapter that has restarted", async () => {
+    assert(await call(copy.url, "eth_getTransactionByHash", keccak256(stranded)));
+    await send(await sign(3));
+    await runs(keccak256(stranded));
   });
 
   await t.test("one that an earlier release has skipped keeps its preconfirmation", async () => {

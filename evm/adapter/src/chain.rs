@@ -1,16 +1,18 @@
 //! The feed's events as blocks: what the next one is made of, how firm each is, and what a rewind leaves. It does no I/O.
 
-use std::{
-    collections::{HashSet, VecDeque},
-    mem,
-};
+use std::{collections::VecDeque, mem};
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{B256, Bytes};
 use alloy_rpc_types_engine::ForkchoiceState;
-use tidewater_client::Cursor;
-use tidewater_rules::{Hash, QueuedMessage, Slot};
+use tidewater_client::{Cursor, Event, Transaction};
+use tidewater_rules::{QueuedMessage, Slot};
 
-use crate::{block::Block, carry::Carry};
+use crate::{
+    block::Block,
+    carry::{Carry, is_waiting},
+    transaction::decode,
+};
 
 /// Over two hours. An earlier block counts as finalized only together with a later one.
 const MAX_UNSETTLED: usize = 1 << 12;
@@ -27,10 +29,6 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn entries(&self) -> HashSet<Hash> {
-        self.offers.iter().filter_map(|offer| offer.entry).collect()
-    }
-
     /// Takes the transactions of the block that it has become.
     pub fn mark(&mut self, ran: &[Bytes]) {
         let mut ran = ran.iter().peekable();
@@ -38,16 +36,42 @@ impl Draft {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Offer {
     pub cursor: Cursor,
-    /// The id of the log's entry. A queued message has none.
-    pub entry: Option<Hash>,
+    /// The log's entry, with its index. A queued message has none.
+    pub entry: Option<(u64, Transaction)>,
     /// Its Ethereum nonce, if its entry asks to wait for its turn.
     pub waits_as: Option<u64>,
     pub raw: Bytes,
+    pub hash: B256,
     /// False too if that is not known, as for a block that the engine had already.
     pub has_run: bool,
+}
+
+impl Offer {
+    /// The Ethereum transactions that an event brings.
+    pub fn all_in(cursor: Cursor, event: &Event, chain_id: u64) -> Vec<Offer> {
+        let offer = |entry: Option<(u64, Transaction)>, payload: &[u8]| {
+            let transaction = decode(payload, chain_id).ok()?;
+            let waits = entry.as_ref().is_some_and(|(_, entry)| is_waiting(entry.fields().nonce()));
+            let (raw, hash) = (Bytes::copy_from_slice(payload), *transaction.tx_hash());
+            Some(Offer { cursor, entry, waits_as: waits.then_some(transaction.nonce()), raw, hash, has_run: false })
+        };
+        match event {
+            Event::Message(message) => Vec::from_iter(offer(None, &message.payload)),
+            Event::Fragment { first_index, entries, .. } => (*first_index..)
+                .zip(entries.transactions())
+                .filter_map(|(index, entry)| offer(Some((index, entry.clone())), entry.fields().payload()))
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn at(cursor: Cursor) -> Offer {
+        Offer { cursor, entry: None, waits_as: None, raw: Bytes::new(), hash: B256::ZERO, has_run: false }
+    }
 }
 
 struct Built {
@@ -99,15 +123,15 @@ impl Chain {
         self.unfinal.push_back(Built { closed, block, draft: mem::take(&mut self.draft), carry });
     }
 
-    /// Returns the drafts of the blocks that have become final.
-    pub fn finalize(&mut self, through: Cursor) -> Vec<Draft> {
+    /// Returns the numbers and drafts of the blocks that have become final.
+    pub fn finalize(&mut self, through: Cursor) -> Vec<(u64, Draft)> {
         let mut drafts = Vec::new();
         while let Some(Built { closed, block, draft, carry }) =
             self.unfinal.pop_front_if(|built| built.closed <= through)
         {
             self.unsettled.push_back((closed, block.hash));
+            drafts.push((block.number, draft));
             (self.safe, self.safe_carry) = (block, carry);
-            drafts.push(draft);
         }
         self.unsettled.drain(..self.unsettled.len().saturating_sub(MAX_UNSETTLED));
         drafts
@@ -139,13 +163,7 @@ mod tests {
     fn three_blocks() -> Chain {
         let mut chain = Chain::new(B256::ZERO, Block::default(), Carry::default());
         for slot in 1..=3 {
-            let offers = (0..2).map(|sequence| Offer {
-                cursor: at(slot, sequence),
-                entry: None,
-                waits_as: None,
-                raw: Bytes::new(),
-                has_run: false,
-            });
+            let offers = (0..2).map(|sequence| Offer::at(at(slot, sequence)));
             chain.draft = Draft { slot: Slot(slot.into()), offers: offers.collect(), ..Draft::default() };
             chain.extend(at(slot, 2), Block { hash: B256::with_last_byte(slot), ..Block::default() }, Carry::default());
         }

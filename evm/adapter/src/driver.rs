@@ -2,28 +2,26 @@
 //!
 //! There is one way to recover, from any failure of either program: read on from the cursor in the engine's `safe` block.
 
+mod ahead;
 mod earlier;
 mod resume;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use alloy_consensus::Transaction;
 use alloy_eips::BlockNumberOrTag;
-use alloy_primitives::Bytes;
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use tidewater_client::{Client, Cursor, Error, Event, FeedOptions, Level};
-use tidewater_rules::{Hash, Position, Slot};
+use tidewater_rules::{Position, Slot};
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
+use self::ahead::Ahead;
 use crate::{
     block::Origin,
-    carry::is_waiting,
     chain::{Chain, Draft, Offer},
     engine::Engine,
     head::Head,
     pool::Pool,
-    transaction::decode,
 };
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -74,16 +72,15 @@ impl Driver {
         let safe = self.engine.block(BlockNumberOrTag::Safe).await?;
         let stored = self.engine.block(BlockNumberOrTag::Latest).await?.number;
         let carry = self.carry_of(&safe).await?;
+        self.refill_pool(&safe).await?;
         let awaited = Some(self.end().await?.slot);
-        let mut feed = self.client.feed(FeedOptions { after: safe.closed()?, ..FeedOptions::default() });
+        let feed = self.client.feed(FeedOptions { after: safe.closed()?, ..FeedOptions::default() });
+        let mut ahead = Ahead::start(feed, self.pool.clone(), self.chain_id);
         info!("executing from block {}", safe.number + 1);
         let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe, carry), stored, awaited };
         loop {
-            match feed.next().await.context("the feed has ended")? {
-                Ok((cursor, event)) => run.apply(cursor, event).await?,
-                Err(Error::LostCursor) => bail!(Error::LostCursor),
-                Err(error) => warn!("cannot read the log: {error}"),
-            }
+            let (cursor, event, offers) = ahead.next().await?;
+            run.apply(cursor, event, offers).await?;
         }
     }
 
@@ -92,27 +89,15 @@ impl Driver {
     }
 
     /// Adds what an event brings to its slot's draft.
-    async fn add(&self, draft: &mut Draft, cursor: Cursor, event: Event) -> Result<()> {
-        let offer = |entry: Option<Hash>, waits: bool, payload: &[u8]| {
-            let nonce = decode(payload, self.chain_id).ok()?.nonce();
-            let raw = Bytes::copy_from_slice(payload);
-            Some(Offer { cursor, entry, waits_as: waits.then_some(nonce), raw, has_run: false })
-        };
+    async fn add(&self, draft: &mut Draft, event: Event, offers: Vec<Offer>) -> Result<()> {
         match event {
             Event::Slot { slot, time_ms, .. } => {
                 *draft = Draft { slot, time_ms, rules: self.rules(slot).await?, ..Draft::default() };
             }
-            Event::Message(message) => {
-                draft.offers.extend(offer(None, false, &message.payload));
-                draft.messages.push(message);
-            }
-            Event::Fragment { entries, .. } => {
-                let offers =
-                    entries.iter().map(|(id, entry)| offer(Some(*id), is_waiting(entry.nonce()), entry.payload()));
-                draft.offers.extend(offers.flatten());
-            }
+            Event::Message(message) => draft.messages.push(message),
             _ => {}
         }
+        draft.offers.extend(offers);
         Ok(())
     }
 }
@@ -128,7 +113,7 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    async fn apply(&mut self, cursor: Cursor, event: Event) -> Result<()> {
+    async fn apply(&mut self, cursor: Cursor, event: Event, offers: Vec<Offer>) -> Result<()> {
         let (before, mut made_final) = (self.chain.fork_choice(), Vec::new());
         match event {
             Event::SlotClosed { .. } => self.close(cursor).await?,
@@ -141,20 +126,22 @@ impl Run<'_> {
                 self.chain.rewind(cursor);
                 warn!(undone_blocks = head - self.chain.head().number, "saved entries have lost");
             }
-            content => self.driver.add(&mut self.chain.draft, cursor, content).await?,
+            content => self.driver.add(&mut self.chain.draft, content, offers).await?,
         }
         let (fork, head) = (self.chain.fork_choice(), self.chain.head());
         if fork != before && head.number >= self.stored {
             self.stored = 0;
             self.driver.engine.choose(fork).await?;
         }
-        if made_final.last().map(|draft| draft.slot) >= self.awaited {
+        if made_final.last().map(|(_, draft)| draft.slot) >= self.awaited {
             self.awaited = None;
         }
         self.driver.head.set(self.awaited.is_none().then_some(head));
         self.driver.head.pass(cursor.position());
-        made_final.iter().for_each(|draft| self.driver.pool.finalize(draft));
-        if made_final.iter().any(|draft| !draft.messages.is_empty()) {
+        for (number, draft) in &made_final {
+            self.driver.pool.finalize(*number, draft).await?;
+        }
+        if made_final.iter().any(|(_, draft)| !draft.messages.is_empty()) {
             self.driver.keep(&self.chain.safe_carry.deposits).await?;
         }
         Ok(())
@@ -162,7 +149,7 @@ impl Run<'_> {
 
     async fn close(&mut self, closed: Cursor) -> Result<()> {
         let (engine, parent, origin) = (&self.driver.engine, self.chain.head(), Origin::from(closed));
-        self.driver.pool.make_room(&self.chain.draft);
+        self.driver.pool.make_room(self.chain.draft.slot);
         let mut carry = self.chain.carry().clone();
         let (offered, credits) = carry.advance(&self.chain.draft, self.driver.chain_id);
         if parent.number < self.stored {

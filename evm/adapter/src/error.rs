@@ -43,6 +43,10 @@ impl RpcError {
         RpcError::new(RpcError::REFUSED, why)
     }
 
+    pub fn nonce_taken(nonce: u64) -> RpcError {
+        RpcError::refused(format_args!("nonce too low: {nonce} has a place in the log, which no fee can take"))
+    }
+
     pub fn unavailable(why: impl Display) -> RpcError {
         RpcError::new(-32002, why)
     }

@@ -1,43 +1,44 @@
 //! Takes wallets' transactions to the gateways, each account's in the order of its nonces, and sees them through.
 
-mod kept;
+mod backlog;
+mod follow;
 mod queue;
 mod states;
 #[cfg(test)]
 mod tests;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     mem,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use alloy_consensus::{Transaction as _, TxEnvelope, transaction::SignerRecoverable};
+use alloy_consensus::TxEnvelope;
 use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::Mutex;
-use tidewater_client::{Client, Error, OrderedSender, Promise, SecretKey, Sent, Transaction, unix_ms};
+use tidewater_client::{Client, Error, OrderedSender, SecretKey, unix_ms};
 use tidewater_rules::Refusal;
 use tokio::{
-    sync::{Semaphore, SetOnce},
-    time::{Instant, sleep_until, timeout_at},
+    sync::{Semaphore, watch},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
+pub use self::backlog::{Held, PENDING_BLOCKS, Ticket};
 use self::{
-    kept::{KEPT_BYTES, Keeping},
-    queue::{Queue, Verdict},
+    backlog::{Backlog, keeping_nonce},
+    queue::Verdict,
     states::{State, States},
 };
 use crate::{
     block::Block,
-    carry::WAITING_BYTES,
-    chain::Draft,
+    carry::{WAITING_BYTES, WAITING_RULES, waiting_nonce},
     engine::Engine,
     error::RpcError,
     head::Heads,
     reader::PATIENCE,
     room::{Room, Share},
-    transaction::{Claim, check_limits, decode},
+    transaction::{Signed, check_limits, decode},
 };
 
 /// How long a send holds up the reads of its batch. Most earlier nonces come within this, and then one entry is enough.
@@ -50,30 +51,29 @@ pub struct Pool {
     head: Heads,
     states: States,
     room: Room,
-    /// An account lives as long as a call or a pending transaction holds it.
+    backlog: Mutex<Backlog>,
+    /// The time of the last fragment that the backlog has.
+    log_time_ms: watch::Sender<u64>,
+    /// An account lives as long as a call, or an entry that is not final, holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
-    pending: Mutex<HashMap<B256, Held>>,
-    kept: Mutex<Keeping>,
-    kept_room: Arc<Semaphore>,
     /// For the entries that wait in the log.
     ahead_room: Arc<Semaphore>,
 }
 
-#[derive(Clone)]
 struct Submission {
-    raw: Bytes,
+    signed: Arc<Signed>,
     transaction: TxEnvelope,
-    hash: B256,
-    from: Address,
-    claim: Claim,
     account: Arc<Account>,
+    /// Then no wallet asks for it, so it may go only while all adapters call it pending.
+    is_resend: bool,
 }
 
 #[derive(Default)]
-struct Account {
-    queue: Mutex<Queue>,
-    /// Held from a verdict until its transaction is in the queue.
+pub struct Account {
+    /// Held from a verdict until its transaction is in the backlog.
     turn: tokio::sync::Mutex<Turn>,
+    /// By the nonce of those who wait for their turn. Dropping one wakes them.
+    early: Mutex<HashMap<u64, watch::Sender<()>>>,
 }
 
 #[derive(Default)]
@@ -83,67 +83,56 @@ struct Turn {
     state: Option<(B256, State)>,
 }
 
-struct Held {
-    pending: Arc<Pending>,
-    account: Arc<Account>,
-    room: Share,
-}
-
-pub struct Pending {
-    pub transaction: TxEnvelope,
-    pub from: Address,
-    /// The entry of the log that carries it.
-    pub entry: Transaction,
-    promise: SetOnce<Result<Promise, RpcError>>,
-    /// Set when an entry that was sent in its turn is final, has expired, or got no promise.
-    has_left: SetOnce<()>,
-}
-
-impl Pending {
-    pub async fn saved(&self) -> Result<&Promise, RpcError> {
-        self.promise.wait().await.as_ref().map_err(RpcError::clone)
-    }
-
-    fn resolve(&self, promise: Result<Promise, Error>) {
-        let unsaved = |why| RpcError::unavailable(format_args!("not saved, but it may run; send it again: {why}"));
-        _ = self.promise.set(promise.map_err(unsaved));
-    }
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.account.queue.lock().remove(self.pending.transaction.nonce());
-        _ = self.pending.has_left.set(());
+impl Account {
+    /// The receiver ends when the nonce before this one has got a place.
+    fn wait_for_turn(&self, nonce: u64) -> watch::Receiver<()> {
+        let mut early = self.early.lock();
+        if early.len() == early.capacity() {
+            early.retain(|_, waiting| !waiting.is_closed());
+            let living = early.len();
+            early.reserve(living);
+        }
+        early.entry(nonce).or_default().subscribe()
     }
 }
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, (accounts, pending, kept)) = (Room::new(engine.clone()), Default::default());
-        let [kept_room, ahead_room] = [KEPT_BYTES, WAITING_BYTES].map(|bytes| Arc::new(Semaphore::new(bytes)));
-        let states = States::new(engine);
-        Pool { client, key, chain_id, head, states, room, accounts, pending, kept, kept_room, ahead_room }
+        let (room, (backlog, log_time_ms, accounts)) = (Room::new(engine.clone()), Default::default());
+        let (states, ahead_room) = (States::new(engine), Arc::new(Semaphore::new(WAITING_BYTES)));
+        Pool { client, key, chain_id, head, states, room, backlog, log_time_ms, accounts, ahead_room }
     }
 
-    pub fn get(&self, hash: &B256) -> Option<Arc<Pending>> {
-        self.sent_in_turn(hash).or_else(|| self.kept.lock().get(hash))
+    /// Looks at a transaction, if it is pending.
+    pub fn look<T>(&self, hash: &B256, look: impl FnOnce(&Held) -> T) -> Option<T> {
+        self.backlog.lock().get(hash).map(look)
     }
 
-    fn sent_in_turn(&self, hash: &B256) -> Option<Arc<Pending>> {
-        self.pending.lock().get(hash).map(|held| held.pending.clone())
+    pub fn has(&self, hash: &B256) -> bool {
+        self.backlog.lock().get(hash).is_some()
+    }
+
+    /// A pending transaction, and its sender.
+    pub fn get(&self, hash: &B256) -> Option<(TxEnvelope, Address)> {
+        let signed = self.look(hash, |held| held.signed.clone())?;
+        Some((decode(&signed.raw, self.chain_id).ok()?, signed.from))
+    }
+
+    fn sent_in_turn(&self, hash: &B256) -> Option<Ticket> {
+        self.look(hash, Held::ticket)?
     }
 
     /// Starts a transaction on its way, unless it already is. After an error, nothing was sent.
-    pub async fn submit(self: &Arc<Self>, raw: &Bytes, holds_up_reads: bool) -> Result<Arc<Pending>, RpcError> {
+    pub async fn submit(self: &Arc<Self>, raw: &Bytes, holds_up_reads: bool) -> Result<Ticket, RpcError> {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
-        let from = transaction.recover_signer().map_err(|_| RpcError::refused("invalid sender: bad signature"))?;
-        let (hash, claim) = (*transaction.tx_hash(), Claim::of(&transaction, from));
-        self.kept.lock().renew(hash);
-        if let Some(repeated) = self.sent_in_turn(&hash) {
+        let signed = Signed::recover(&transaction, raw.clone());
+        let signed = Arc::new(signed.ok_or_else(|| RpcError::refused("invalid sender: bad signature"))?);
+        if let Some(repeated) = self.sent_in_turn(&signed.hash) {
             return Ok(repeated);
         }
-        let submission = Submission { raw: raw.clone(), transaction, hash, from, claim, account: self.account(from) };
-        let is_hurried = holds_up_reads || self.get(&hash).is_some();
+        let account = self.account(signed.from);
+        let submission = Submission { signed: signed.clone(), transaction, account, is_resend: false };
+        let is_hurried = holds_up_reads || self.look(&signed.hash, Held::is_kept) == Some(true);
         let mut gap_wait = if is_hurried { SHORT_GAP_WAIT } else { PATIENCE };
         loop {
             let gap = match self.send_in_turn(&submission, gap_wait).await {
@@ -151,7 +140,7 @@ impl Pool {
                 sent => return sent,
             };
             // A later nonce that has got its hash could not run without this one.
-            let is_needed = submission.account.queue.lock().keeps_any_from(claim.nonce);
+            let is_needed = self.backlog.lock().of(signed.from, signed.claim.nonce).any(Held::is_kept);
             if (is_hurried || is_needed)
                 && let Some(ahead) = self.send_ahead(&submission).await?
             {
@@ -163,12 +152,9 @@ impl Pool {
         }
     }
 
-    async fn send_in_turn(
-        self: &Arc<Self>,
-        submission: &Submission,
-        gap_wait: Duration,
-    ) -> Result<Arc<Pending>, RpcError> {
-        let &Submission { ref transaction, hash, from, claim, ref account, .. } = submission;
+    async fn send_in_turn(self: &Arc<Self>, submission: &Submission, gap_wait: Duration) -> Result<Ticket, RpcError> {
+        let Submission { signed, transaction, account, is_resend } = submission;
+        let Signed { hash, from, claim, .. } = **signed;
         let (mut heads, mut gap_deadline) = (self.head.clone(), None);
         loop {
             let deadline = Instant::now() + PATIENCE;
@@ -176,10 +162,15 @@ impl Pool {
             if let Some(repeated) = self.sent_in_turn(&hash) {
                 return Ok(repeated);
             }
+            // Before the verdict, since another adapter's entry can be read at any time.
+            let mut earlier = account.wait_for_turn(claim.nonce);
             let judge = |head: &Block, state: &State| {
                 check_limits(transaction, head).map_err(refused)?;
-                account.queue.lock().check_free(claim.nonce, hash)?;
-                account.queue.lock().judge(claim, state).map(|verdict| (verdict, head.number, head.gas_limit))
+                let backlog = self.backlog.lock();
+                if *is_resend && !backlog.get(&hash).is_some_and(Held::is_kept) {
+                    return Err(RpcError::refused("it is kept no longer"));
+                }
+                backlog.judge(signed, state).map(|verdict| (verdict, head.number, head.gas_limit))
             };
             // A sound engine is not to blame for the time that the turn and the room have taken.
             let read_by = || self.head.clone().current().map_or(deadline, |_| Instant::now() + PATIENCE);
@@ -189,18 +180,12 @@ impl Pool {
                     let room = room.map_err(|_| no_room())?;
                     // Blocks have come meanwhile, and full ones raise the base fee.
                     let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, read_by(), judge).await??;
-                    if !matches!(verdict, Verdict::Next) {
-                        continue;
+                    if verdict == Verdict::Next && self.sent_in_turn(&hash).is_none() {
+                        // A transaction that is sent again after it was skipped must be a new entry.
+                        return self.send(&mut turn.sender, keeping_nonce(unix_ms()), submission, Some(room)).await;
                     }
-                    // A transaction that is sent again after it was skipped must be a new entry.
-                    let (pending, sent) = self.send(&mut turn.sender, unix_ms(), submission).await?;
-                    account.queue.lock().insert(hash, claim);
-                    let held = Held { pending: pending.clone(), account: account.clone(), room };
-                    self.pending.lock().insert(hash, held);
-                    tokio::spawn(self.clone().await_promise(pending.clone(), sent));
-                    return Ok(pending);
                 }
-                (Verdict::Early { next, turn: mut earlier }, ..) => {
+                (Verdict::Early { next }, ..) => {
                     drop(turn);
                     let gap_deadline = *gap_deadline.get_or_insert(Instant::now() + gap_wait);
                     tokio::select! {
@@ -214,37 +199,49 @@ impl Pool {
         }
     }
 
+    /// Saves a transaction before its turn. A batch is answered whole, and ethers batches whatever calls it has. So it may
+    /// need a read of the very batch that waits before it can sign the missing nonce.
+    ///
+    /// `None` if it cannot wait in the log, for the chain's rules or for lack of room. Then nothing was sent.
+    async fn send_ahead(self: &Arc<Self>, submission: &Submission) -> Result<Option<Ticket>, RpcError> {
+        let Submission { signed, account, .. } = submission;
+        let can_wait = self.has_waiting().await;
+        let mut turn = account.turn.lock().await;
+        if let Some(repeated) = self.sent_in_turn(&signed.hash) {
+            return Ok(Some(repeated));
+        }
+        let room = self.ahead_room.clone().try_acquire_many_owned(signed.raw.len() as u32);
+        let (true, Ok(room)) = (can_wait, room) else { return Ok(None) };
+        self.backlog.lock().check_free(signed)?;
+        let ticket = self.send(&mut turn.sender, waiting_nonce(unix_ms()), submission, None).await?;
+        if let Some(held) = self.backlog.lock().get_mut(&signed.hash) {
+            held.waiting_room.push(room);
+            if !mem::replace(&mut held.is_being_resent, true) {
+                self.resend(signed.clone());
+            }
+        }
+        Ok(Some(ticket))
+    }
+
+    async fn has_waiting(&self) -> bool {
+        let Some(closed) = self.head.clone().current().and_then(|head| head.origin.cursor()) else { return false };
+        let rules = self.client.checked(|verifier| verifier.schedule().rules(closed.position().slot)).await;
+        rules.is_ok_and(|rules| rules >= WAITING_RULES)
+    }
+
     pub async fn next_nonce(&self, address: Address) -> Result<u64, RpcError> {
-        let (account, deadline) = (self.account(address), Instant::now() + PATIENCE);
-        let next = |head: &Block, state: &State| account.queue.lock().unused(state, head.next_base_fee());
+        let deadline = Instant::now() + PATIENCE;
+        self.catch_up(deadline).await?;
+        let next = |head: &Block, state: &State| self.backlog.lock().unused(address, state, head.next_base_fee());
         self.at_head(address, &mut self.head.clone(), &mut None, deadline, next).await
     }
 
-    /// Frees the room of what a closed slot has, so that the next slot fills while this one is executed.
-    pub fn make_room(&self, block: &Draft) {
-        let entries = block.entries();
-        for held in self.pending.lock().values_mut().filter(|held| entries.contains(&held.pending.entry.id())) {
-            held.room.free_room();
-        }
-    }
-
-    /// Lets go of what a final block has run. What it has skipped, or can no longer be ordered, is kept to be sent again.
-    pub fn finalize(self: &Arc<Self>, block: &Draft) {
-        let entries = block.entries();
-        let ran: HashSet<_> =
-            block.offers.iter().filter(|offer| offer.has_run).filter_map(|offer| offer.entry).collect();
-        let is_open = |entry: &Transaction| !entries.contains(&entry.id()) && entry.fields().last_slot() > block.slot;
-        let can_send = self.head.clone().current().is_some();
-        self.kept.lock().finalize(block.slot, can_send, is_open);
-        for (hash, held) in self.pending.lock().extract_if(|_, held| !is_open(&held.pending.entry)) {
-            let Pending { ref transaction, from, ref entry, .. } = *held.pending;
-            if !ran.contains(&entry.id()) {
-                let (raw, claim) = (Bytes::copy_from_slice(entry.fields().payload()), Claim::of(transaction, from));
-                let (transaction, account) = (transaction.clone(), held.account.clone());
-                self.keep_skipped(&Submission { raw, transaction, hash, from, claim, account }, &held.pending);
-            }
-        }
-        self.room.set_overfilled(self.kept.lock().has_skipped());
+    /// Wakes the sends whose turn may have come with a transaction that has got a place.
+    fn wake_next(&self, signed: &Signed) {
+        let Some(account) = self.accounts.lock().get(&signed.from).and_then(Weak::upgrade) else { return };
+        let mut early = account.early.lock();
+        early.remove(&signed.claim.nonce);
+        early.remove(&signed.claim.next_nonce);
     }
 
     fn account(&self, address: Address) -> Arc<Account> {
@@ -262,7 +259,7 @@ impl Pool {
         account
     }
 
-    /// Looks at an account's state while the head stands still. With an older state, a transaction that has left the queue
+    /// Looks at an account's state while the head stands still. With an older state, a transaction that has left the backlog
     /// would seem never to have been sent.
     async fn at_head<T>(
         &self,
@@ -296,30 +293,35 @@ impl Pool {
 
     /// Each entry names the account's last as its predecessor, so no leader can change their order.
     async fn send(
-        &self,
+        self: &Arc<Self>,
         sender: &mut Option<OrderedSender>,
         entry_nonce: u64,
-        Submission { raw, transaction, from, .. }: &Submission,
-    ) -> Result<(Arc<Pending>, Sent), RpcError> {
-        let fresh = || self.client.ordered(self.key.clone());
-        let sent = match sender.get_or_insert_with(fresh).send(entry_nonce, raw).await {
-            Err(Error::Refused(Refusal::PredecessorMissing)) => sender.insert(fresh()).send(entry_nonce, raw).await,
-            sent => sent,
-        };
-        let sent = sent.map_err(RpcError::unavailable)?;
-        let (entry, (promise, has_left)) = (sent.transaction.clone(), Default::default());
-        Ok((Arc::new(Pending { transaction: transaction.clone(), from: *from, entry, promise, has_left }), sent))
-    }
-
-    async fn await_promise(self: Arc<Self>, pending: Arc<Pending>, sent: Sent) {
-        let promise = sent.promise().await;
-        if promise.is_err() {
-            let (mut all, hash) = (self.pending.lock(), pending.transaction.tx_hash());
-            if all.get(hash).is_some_and(|held| Arc::ptr_eq(&held.pending, &pending)) {
-                all.remove(hash);
+        Submission { signed, account, .. }: &Submission,
+        room: Option<Share>,
+    ) -> Result<Ticket, RpcError> {
+        let (fresh, raw) = (|| self.client.ordered(self.key.clone()), &signed.raw);
+        let sending = async {
+            match sender.get_or_insert_with(fresh).send(entry_nonce, raw).await {
+                Err(Error::Refused(Refusal::PredecessorMissing)) => sender.insert(fresh()).send(entry_nonce, raw).await,
+                sent => sent,
             }
-        }
-        pending.resolve(promise);
+        };
+        // An entry that was signed long after its verdict could run when the adapters call it dropped.
+        let sent =
+            timeout(PATIENCE, sending).await.map_err(|_| RpcError::unavailable("no gateway takes it in time"))?;
+        let sent = sent.map_err(RpcError::unavailable)?;
+        let (entry, mut backlog) = (sent.transaction.clone(), self.backlog.lock());
+        let place = backlog.sent(signed, &entry);
+        (place.room, place.account) = (room, Some(account.clone()));
+        self.wake_next(signed);
+        let (pool, hash) = (self.clone(), signed.hash);
+        tokio::spawn(async move {
+            if let Err(why) = sent.promise().await {
+                let why = RpcError::unavailable(format_args!("not saved, but it may run; send it again: {why}"));
+                pool.backlog.lock().failed(&hash, &entry, why);
+            }
+        });
+        Ok(place.ticket.clone())
     }
 }
 

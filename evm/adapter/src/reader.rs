@@ -65,8 +65,8 @@ impl Reader {
         self.unless_hung(Instant::now() + PATIENCE, asking).await
     }
 
-    /// A read may outlast its deadline only while the engine goes on making blocks.
-    async fn unless_hung<T>(
+    /// A call may outlast its deadline only while the engine goes on making blocks.
+    pub async fn unless_hung<T>(
         &self,
         deadline: Instant,
         asking: impl Future<Output = Result<T, RpcError>>,

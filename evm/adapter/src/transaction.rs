@@ -1,8 +1,8 @@
 //! What can be told about an Ethereum transaction without any state.
 
-use alloy_consensus::{Transaction, TxEnvelope, crypto::secp256k1::recover_signer};
+use alloy_consensus::{Transaction, TxEnvelope, crypto::secp256k1::recover_signer, transaction::SignerRecoverable};
 use alloy_eips::{Decodable2718, Encodable2718, eip7825::MAX_TX_GAS_LIMIT_OSAKA};
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Context, Result, ensure};
 use tidewater_rules::MAX_PAYLOAD_BYTES;
 
@@ -51,6 +51,22 @@ pub(crate) fn intrinsic_gas(transaction: &TxEnvelope) -> u64 {
     21_000 + (4 * tokens + creation + access + authorizations).max(10 * tokens)
 }
 
+/// A transaction whose sender is known.
+pub(crate) struct Signed {
+    pub raw: Bytes,
+    pub hash: B256,
+    pub from: Address,
+    pub claim: Claim,
+}
+
+impl Signed {
+    /// `None` if the signature is bad.
+    pub fn recover(transaction: &TxEnvelope, raw: Bytes) -> Option<Signed> {
+        let from = transaction.recover_signer().ok()?;
+        Some(Signed { raw, hash: *transaction.tx_hash(), from, claim: Claim::of(transaction, from) })
+    }
+}
+
 /// What a transaction takes from its sender: nonces, and at most so much of the balance.
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
@@ -62,7 +78,7 @@ pub(crate) struct Claim {
 
 impl Claim {
     /// Each of the sender's own authorizations uses a nonce too.
-    pub fn of(transaction: &TxEnvelope, sender: Address) -> Claim {
+    fn of(transaction: &TxEnvelope, sender: Address) -> Claim {
         let nonce = transaction.nonce();
         let mut next_nonce = nonce.saturating_add(1);
         for signed in transaction.authorization_list().unwrap_or_default() {

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use alloy_primitives::Bytes;
 
-use crate::chain::Draft;
+use crate::chain::{Draft, Offer};
 
 pub const WAITING_RULES: u32 = 6;
 /// How many blocks are offered each, its own included.
@@ -26,6 +26,16 @@ pub fn is_waiting(entry_nonce: u64) -> bool {
     entry_nonce >> 48 == MARK
 }
 
+/// The offers that begin to wait in a block.
+pub fn waiting_in(draft: &Draft) -> impl Iterator<Item = &Offer> {
+    let mut bytes = 0;
+    let marked = draft.offers.iter().filter(|offer| offer.waits_as.is_some() && draft.rules >= WAITING_RULES);
+    marked.take_while(move |offer| {
+        bytes += offer.raw.len();
+        bytes <= WAITING_BYTES
+    })
+}
+
 /// Those of each of the last blocks, with their Ethereum nonces.
 #[derive(Clone, Default)]
 pub struct Waiting(VecDeque<Arc<[(u64, Bytes)]>>);
@@ -37,13 +47,7 @@ impl Waiting {
             self.0.clear();
             return Vec::new();
         }
-        let mut bytes = 0;
-        let marked = draft.offers.iter().filter_map(|offer| Some((offer.waits_as?, offer.raw.clone())));
-        let fitting = marked.take_while(|(_, raw)| {
-            bytes += raw.len();
-            bytes <= WAITING_BYTES
-        });
-        self.0.push_back(fitting.collect());
+        self.0.push_back(waiting_in(draft).filter_map(|offer| Some((offer.waits_as?, offer.raw.clone()))).collect());
         self.0.drain(..self.0.len().saturating_sub(WAITING_BLOCKS as usize));
         let mut all = Vec::from_iter(self.0.iter().flat_map(|block| block.iter()));
         all.sort_by_key(|(nonce, _)| nonce);
@@ -54,18 +58,12 @@ impl Waiting {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::chain::Offer;
 
     /// Each transaction is its nonce, repeated.
     fn draft(rules: u32, nonces: &[u8], bytes: usize) -> Draft {
         let cursor = format!("1.0.3.0.0.{0}.{0}", "00".repeat(32)).parse().unwrap();
-        let offer = |&nonce: &u8| Offer {
-            cursor,
-            entry: None,
-            waits_as: Some(nonce.into()),
-            raw: vec![nonce; bytes].into(),
-            has_run: false,
-        };
+        let offer =
+            |&nonce: &u8| Offer { waits_as: Some(nonce.into()), raw: vec![nonce; bytes].into(), ..Offer::at(cursor) };
         Draft { rules, offers: nonces.iter().map(offer).collect(), ..Draft::default() }
     }
 

@@ -2,7 +2,6 @@
 
 use std::{convert::Infallible, future::pending};
 
-use alloy_primitives::keccak256;
 use anyhow::Result;
 use tokio::time::sleep;
 use tracing::warn;
@@ -25,7 +24,7 @@ impl Driver {
         let mut last: u64 = self.engine.call("tw_unnotedThrough", NO_PARAMS).await?;
         while last > 0 {
             let (parent, mut offered) = (last.saturating_sub(BLOCKS_AT_ONCE), Vec::new());
-            let hashes = |draft: &Draft| Vec::from_iter(draft.offers.iter().map(|offer| keccak256(&offer.raw)));
+            let hashes = |draft: &Draft| Vec::from_iter(draft.offers.iter().map(|offer| offer.hash));
             self.read_again(parent, last, |draft| offered.push(hashes(draft))).await?;
             last = self.engine.call("tw_noteEarlier", (parent, offered)).await?;
         }

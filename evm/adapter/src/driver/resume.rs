@@ -1,15 +1,25 @@
-//! Works out what the engine's `safe` block hands on to the next.
+//! Works out what the engine's `safe` block hands on to the next, and what it leaves pending.
 
+use std::collections::HashSet;
+
+use alloy_primitives::{B256, U64};
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_client::{Error, Event, FeedOptions, Level};
+use serde::Deserialize;
+use tidewater_client::{Error, Event, Feed, FeedOptions, Level};
 
 use super::Driver;
 use crate::{
     block::Block,
     carry::{Carry, Deposits, WAITING_BLOCKS, WAITING_RULES, Waiting},
-    chain::Draft,
+    chain::{Draft, Offer},
     engine::NO_PARAMS,
+    pool::PENDING_BLOCKS,
 };
+
+#[derive(Deserialize)]
+struct Body {
+    transactions: HashSet<B256>,
+}
 
 impl Driver {
     pub(super) async fn carry_of(&self, safe: &Block) -> Result<Carry> {
@@ -21,6 +31,21 @@ impl Driver {
             self.read_again(parent, safe.number, |draft| drop(waiting.advance(draft))).await?;
         }
         Ok(Carry { deposits: self.deposits_of(safe).await?, waiting })
+    }
+
+    /// Shows the pool the final blocks that it has missed, as far back as anything can be pending.
+    pub(super) async fn refill_pool(&self, safe: &Block) -> Result<()> {
+        self.pool.rewind(safe.closed()?);
+        let parent = safe.number.saturating_sub(PENDING_BLOCKS).max(self.pool.final_block()).min(safe.number);
+        let mut drafts = self.final_feed(parent).await?;
+        for number in parent + 1..=safe.number {
+            let draft = self.next_draft(&mut drafts).await?;
+            let ran: Body = self.engine.call("eth_getBlockByNumber", (U64::from(number), false)).await?;
+            let skipped = draft.offers.iter().filter(|offer| !ran.transactions.contains(&offer.hash));
+            self.pool.read(&Vec::from_iter(skipped.cloned())).await?;
+            self.pool.finalize(number, &draft).await?;
+        }
+        Ok(())
     }
 
     /// Has the engine keep the deposits of a final block. That only saves reading all messages again.
@@ -55,18 +80,29 @@ impl Driver {
 
     /// Gives the drafts of the final blocks after the one numbered `parent`, up to `last`.
     pub(super) async fn read_again(&self, parent: u64, last: u64, mut take: impl FnMut(&Draft)) -> Result<()> {
-        let after = self.engine.block(parent.into()).await?.closed()?;
-        let mut feed = self.client.feed(FeedOptions { after, level: Level::Final, until: None });
+        let mut feed = self.final_feed(parent).await?;
         for _ in parent..last {
-            let mut draft = Draft::default();
-            loop {
-                match feed.next().await.context("the feed has ended")?? {
-                    (_, Event::SlotClosed { .. }) => break take(&draft),
-                    (_, Event::Rewind { .. }) => bail!(Error::LostCursor),
-                    (cursor, event) => self.add(&mut draft, cursor, event).await?,
+            take(&self.next_draft(&mut feed).await?);
+        }
+        Ok(())
+    }
+
+    async fn final_feed(&self, parent: u64) -> Result<Feed> {
+        let after = self.engine.block(parent.into()).await?.closed()?;
+        Ok(self.client.feed(FeedOptions { after, level: Level::Final, until: None }))
+    }
+
+    async fn next_draft(&self, feed: &mut Feed) -> Result<Draft> {
+        let mut draft = Draft::default();
+        loop {
+            match feed.next().await.context("the feed has ended")?? {
+                (_, Event::SlotClosed { .. }) => return Ok(draft),
+                (_, Event::Rewind { .. }) => bail!(Error::LostCursor),
+                (cursor, event) => {
+                    let offers = Offer::all_in(cursor, &event, self.chain_id);
+                    self.add(&mut draft, event, offers).await?;
                 }
             }
         }
-        Ok(())
     }
 }

@@ -1,6 +1,8 @@
-//! Accounts' nonces and balances at the engine's head. Reads that overlap share one request.
+//! Accounts' nonces and balances in the engine. Reads of its head that overlap share one request.
 
-use alloy_primitives::{Address, U256};
+use std::collections::HashMap;
+
+use alloy_primitives::{Address, U64, U256};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot};
@@ -22,19 +24,34 @@ pub struct State {
 
 type Read = (Address, oneshot::Sender<Result<State, RpcError>>);
 
-pub struct States(mpsc::Sender<Read>);
+pub struct States {
+    engine: Engine,
+    reads: mpsc::Sender<Read>,
+}
 
 impl States {
     pub fn new(engine: Engine) -> States {
         let (sender, reads) = mpsc::channel(MAX_BATCH);
-        tokio::spawn(serve(engine, reads));
-        States(sender)
+        tokio::spawn(serve(engine.clone(), reads));
+        States { engine, reads: sender }
     }
 
     pub async fn read(&self, address: Address) -> Result<State, RpcError> {
         let (caller, answer) = oneshot::channel();
-        _ = self.0.send((address, caller)).await;
+        _ = self.reads.send((address, caller)).await;
         answer.await.map_err(RpcError::unavailable)?
+    }
+
+    /// Gives none if the block is so far behind the engine's head that its state is gone.
+    pub async fn after_block(&self, number: u64, accounts: Vec<Address>) -> Result<HashMap<Address, State>, RpcError> {
+        if accounts.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let reads = accounts.iter().map(|address| (*address, U64::from(number)));
+        match self.engine.numbered::<State>("eth_getAccount", reads).await?.1 {
+            Err(error) if error.message.contains("historical state") => Ok(HashMap::new()),
+            states => Ok(accounts.into_iter().zip(states?).collect()),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_consensus::Transaction;
-use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_eips::BlockId;
 use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
@@ -11,11 +11,10 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Preconfirmations, Raw};
 use crate::{
-    block::Block,
     engine::NO_PARAMS,
     error::RpcError,
-    pool::{Pending, Pool},
-    reader::Reader,
+    pool::{Pool, Ticket},
+    reader::{PATIENCE, Reader},
 };
 
 /// The engine takes any call from the adapter, so nothing is passed on that is not listed here.
@@ -71,8 +70,7 @@ impl Methods {
             "eth_accounts" => reply(NO_PARAMS),
             "eth_syncing" => self.syncing().await,
             "tw_getPreconfirmation" => {
-                let hash = param(params, 0)?;
-                let found = self.preconfirmations.find(hash, self.pool.get(&hash)).await;
+                let found = self.preconfirmations.find(param(params, 0)?, &self.pool).await;
                 reply(found.map_err(RpcError::unavailable)?)
             }
             _ => reply(self.pass(method, params).await?),
@@ -87,64 +85,63 @@ impl Methods {
         }
     }
 
-    /// `None` if it has run already, so a wallet that repeats a call gets the same answer. The pool could not count such
-    /// a transaction after a rewind, so this waits until its block is safe.
-    async fn submit(&self, raw: &Bytes, holds_up_reads: bool) -> Result<Option<Arc<Pending>>, RpcError> {
-        let (mut heads, deadline) =
-            (self.reader.heads.clone(), Instant::now() + Duration::from_millis(RECEIPT_WAIT_MS));
+    /// `None` if it has run already, so a wallet that repeats a call gets the same answer.
+    async fn submit(&self, raw: &Bytes, holds_up_reads: bool) -> Result<Option<Ticket>, RpcError> {
+        let (mut heads, hash) = (self.reader.heads.clone(), keccak256(raw));
         loop {
             heads.current();
             let refusal = match self.pool.submit(raw, holds_up_reads).await {
                 Err(refusal) if refusal.code == RpcError::REFUSED => refusal,
-                submitted => return submitted.map(Some).map_err(|error| self.unless_kept(raw, error)),
+                submitted => return submitted.map(Some).map_err(|error| self.unless_pending(hash, error)),
             };
-            match self.reader.block_of(keccak256(raw)).await? {
-                None if !heads.has_changed() => return Err(self.unless_kept(raw, refusal)),
-                Some(number) if number <= self.safe_number().await? => return Ok(None),
-                _ => {}
-            }
-            if timeout_at(deadline, heads.changed()).await.is_err() {
-                return Err(RpcError::unavailable("the transaction has run, but its block is not yet safe"));
+            match self.reader.block_of(hash).await? {
+                Some(_) => return Ok(None),
+                None if !heads.has_changed() => return Err(self.unless_pending(hash, refusal)),
+                // A rewind may have freed its nonce.
+                None => {}
             }
         }
     }
 
     /// A wallet takes a refusal to mean that the transaction will not run.
-    fn unless_kept(&self, raw: &Bytes, refusal: RpcError) -> RpcError {
-        match self.pool.get(&keccak256(raw)) {
-            Some(_) => RpcError::unavailable(format_args!("not saved again, but it may run: {refusal}")),
-            None => refusal,
+    fn unless_pending(&self, hash: B256, refusal: RpcError) -> RpcError {
+        match self.pool.has(&hash) {
+            true => RpcError::unavailable(format_args!("not saved again, but it may run: {refusal}")),
+            false => refusal,
         }
     }
 
-    async fn safe_number(&self) -> Result<u64, RpcError> {
-        let safe: Block = self.reader.at_any_head("eth_getBlockByNumber", (BlockNumberOrTag::Safe, false)).await?;
-        Ok(safe.number)
+    /// Waits until the log shows the entry, since only there can one see that no other adapter's has taken its nonce.
+    async fn saved(&self, hash: B256, ticket: Option<Ticket>) -> Result<(), RpcError> {
+        let Some(ticket) = ticket else { return Ok(()) };
+        let waiting = self.reader.unless_hung(Instant::now() + PATIENCE, async { Ok(ticket.wait().await) });
+        let unknown =
+            |why| RpcError::unavailable(format_args!("not known as saved, but it may run; send it again: {why}"));
+        match waiting.await.map_err(unknown)? {
+            Err(taken) if taken.code == RpcError::REFUSED && self.reader.block_of(hash).await?.is_some() => Ok(()),
+            outcome => outcome.clone(),
+        }
     }
 
     async fn send(&self, raw: &Bytes, holds_up_reads: bool) -> Result<B256, RpcError> {
-        if let Some(pending) = self.submit(raw, holds_up_reads).await? {
-            pending.saved().await?;
-        }
-        Ok(keccak256(raw))
+        let hash = keccak256(raw);
+        self.saved(hash, self.submit(raw, holds_up_reads).await?).await.map(|()| hash)
     }
 
     async fn send_for_receipt(&self, raw: Bytes, wait_ms: Option<U64>, holds_up_reads: bool) -> Result<Raw, RpcError> {
         let wait_ms = wait_ms.map(|ms| ms.to()).filter(|ms| (1..RECEIPT_WAIT_MS).contains(ms));
         let deadline = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(RECEIPT_WAIT_MS));
-        let (hash, pending) = (keccak256(&raw), self.submit(&raw, holds_up_reads).await?);
-        timeout_at(deadline, self.receipt(hash, pending)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
+        let (hash, ticket) = (keccak256(&raw), self.submit(&raw, holds_up_reads).await?);
+        timeout_at(deadline, self.receipt(hash, ticket)).await.map_err(|_| RpcError::no_receipt_yet(hash))?
     }
 
-    async fn receipt(&self, hash: B256, pending: Option<Arc<Pending>>) -> Result<Raw, RpcError> {
-        let look = || self.pass("eth_getTransactionReceipt", [hash]);
-        let Some(pending) = pending else { return look().await?.ok_or_else(|| RpcError::no_receipt_yet(hash)) };
-        pending.saved().await?;
+    async fn receipt(&self, hash: B256, ticket: Option<Ticket>) -> Result<Raw, RpcError> {
+        self.saved(hash, ticket).await?;
         let mut heads = self.reader.heads.clone();
         loop {
             heads.current();
-            let has_left = self.pool.get(&hash).is_none();
-            match look().await {
+            let has_left = !self.pool.has(&hash);
+            match self.pass("eth_getTransactionReceipt", [hash]).await {
                 Ok(Some(receipt)) => return Ok(receipt),
                 Ok(None) if has_left => return Err(RpcError::refused("the transaction was saved, but has not run")),
                 _ if has_left => return Err(RpcError::no_receipt_yet(hash)),
@@ -154,12 +151,20 @@ impl Methods {
         }
     }
 
+    /// A wallet takes `null` to mean that the transaction will not run.
     async fn transaction(&self, hash: B256) -> Result<Raw, RpcError> {
-        let (pending, executed) = (self.pool.get(&hash), self.pass("eth_getTransactionByHash", [hash]).await?);
-        let (Some(pending), None) = (pending, &executed) else { return reply(executed) };
-        let mut fields = json!(pending.transaction);
-        fields["from"] = json!(pending.from);
-        fields["gasPrice"] = json!(U128::from(pending.transaction.max_fee_per_gas()));
+        // The pool comes first, since a transaction leaves it only when the engine has it.
+        let look =
+            async || Ok::<_, RpcError>((self.pool.get(&hash), self.pass("eth_getTransactionByHash", [hash]).await?));
+        let mut found = look().await?;
+        if matches!(found, (None, None)) {
+            self.pool.catch_up(Instant::now() + PATIENCE).await?;
+            found = look().await?;
+        }
+        let (Some((transaction, from)), None) = found else { return reply(found.1) };
+        let mut fields = json!(transaction);
+        fields["from"] = json!(from);
+        fields["gasPrice"] = json!(U128::from(transaction.max_fee_per_gas()));
         for place in ["blockHash", "blockNumber", "transactionIndex"] {
             fields[place] = json!(null);
         }

@@ -7,9 +7,16 @@ use std::{sync::Arc, time::Duration};
 use alloy_primitives::{B256, keccak256};
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Event, FeedOptions, Level, Preconfirmation, Transaction};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
-use crate::{carry::WAITING_BLOCKS, pool::Pending, reader::Reader};
+use crate::{
+    carry::WAITING_BLOCKS,
+    pool::{Held, Pool},
+    reader::{PATIENCE, Reader},
+};
 
 const MAX_SEARCHES: usize = 4;
 const SEARCH_TIME: Duration = Duration::from_secs(30);
@@ -31,17 +38,26 @@ impl Preconfirmations {
         Preconfirmations { client, reader, searches: Semaphore::new(MAX_SEARCHES) }
     }
 
-    pub async fn find(&self, hash: B256, pending: Option<Arc<Pending>>) -> Result<Option<Preconfirmation>> {
-        let (promise, entry) = match pending {
-            Some(pending) => (pending.saved().await?.clone(), pending.entry.clone()),
-            None => {
-                let found = timeout(SEARCH_TIME, self.search(hash)).await.context("the log was not read in time")?;
-                let Some((index, entry)) = found? else { return Ok(None) };
-                let promise = self.client.promise_at(index, Level::Saved, Duration::ZERO).await?;
-                (promise.filter(|promise| promise.id == entry.id()).context("its place has changed; ask again")?, entry)
-            }
-        };
+    pub async fn find(&self, hash: B256, pool: &Pool) -> Result<Option<Preconfirmation>> {
+        let deadline = Instant::now() + PATIENCE;
+        let mut found = self.entry(hash, pool).await?;
+        if found.is_none() {
+            pool.catch_up(deadline).await?;
+            let is_on_its_way = pool.look(&hash, Held::has_entry) == Some(true);
+            found = self.entry(hash, pool).await?;
+            ensure!(found.is_some() || !is_on_its_way, "it has no place yet; ask again");
+        }
+        let Some((index, entry)) = found else { return Ok(None) };
+        let promise = self.client.promise_at(index, Level::Saved, Duration::ZERO).await?;
+        let promise = promise.filter(|promise| promise.id == entry.id()).context("its place has changed; ask again")?;
         Ok(Some(self.client.preconfirmation(promise, Some(&entry)).await?))
+    }
+
+    async fn entry(&self, hash: B256, pool: &Pool) -> Result<Option<(u64, Transaction)>> {
+        match pool.look(&hash, Held::saved_entry).flatten() {
+            None => timeout(SEARCH_TIME, self.search(hash)).await.context("the log was not read in time")?,
+            unfinal => Ok(unfinal),
+        }
     }
 
     /// The first entry with that payload in the slot in which it ran or was skipped, or else where it began to wait, and its index.

@@ -1,0 +1,140 @@
+//! Keeps the backlog in step with the log, and sends again what the blocks have skipped.
+
+use std::{collections::HashMap, sync::Arc};
+
+use alloy_primitives::Bytes;
+use anyhow::Result;
+use rayon::prelude::*;
+use tidewater_client::{Cursor, unix_ms};
+use tidewater_rules::Slot;
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, timeout, timeout_at},
+};
+
+use super::{
+    Pool, Submission,
+    backlog::{Held, RESEND_BLOCKS, keeping_nonce},
+    refused,
+    states::State,
+};
+use crate::{
+    block::Block,
+    chain::{Draft, Offer},
+    error::RpcError,
+    reader::PATIENCE,
+    transaction::{Signed, check_limits, decode},
+};
+
+/// A transaction that has only been waiting for room or for running nonces gets a new entry after so many blocks. Keeping it
+/// longer in silence would not do, since the other adapters would call it dropped.
+const RENEWAL_BLOCKS: u64 = RESEND_BLOCKS * 2 / 3;
+
+impl Pool {
+    /// Takes in saved entries of one slot.
+    pub async fn read(&self, offers: &[Offer]) -> Result<()> {
+        let known: Vec<_> = {
+            let backlog = self.backlog.lock();
+            if offers.first().is_none_or(|offer| backlog.has_finalized(offer.cursor.position().slot)) {
+                return Ok(());
+            }
+            let find = |offer: &Offer| backlog.get(&offer.hash).map(|held| held.signed.clone());
+            offers.iter().map(|offer| find(offer).ok_or_else(|| offer.raw.clone())).collect()
+        };
+        let chain_id = self.chain_id;
+        let recover = move |raw: Bytes| Signed::recover(&decode(&raw, chain_id).ok()?, raw).map(Arc::new);
+        let recover = move |known: Result<_, Bytes>| known.map_or_else(recover, Some);
+        let all: Vec<_> = match known.iter().all(Result::is_ok) {
+            true => known.into_iter().map(Result::ok).collect(),
+            false => spawn_blocking(move || known.into_par_iter().map(recover).collect()).await?,
+        };
+        let mut backlog = self.backlog.lock();
+        for (offer, signed) in offers.iter().zip(all) {
+            if let Some(signed) = signed {
+                backlog.read(&signed, offer);
+                self.wake_next(&signed);
+            }
+        }
+        Ok(())
+    }
+
+    /// All entries up to a fragment with this time have been read. Before version 5 of the rules, fragments have none.
+    pub fn pass_time(&self, time_ms: u64) {
+        self.log_time_ms.send_replace(if time_ms == 0 { u64::MAX } else { time_ms });
+    }
+
+    /// Waits for a fragment that was signed after this call. All that was saved before the call, through any adapter, lies
+    /// before that. An idle leader signs one every 25 ms.
+    pub async fn catch_up(&self, deadline: Instant) -> Result<(), RpcError> {
+        let (now, mut times) = (unix_ms(), self.log_time_ms.subscribe());
+        let late = |_| RpcError::unavailable("the adapter has not caught up with the log, or its clock is ahead");
+        timeout_at(deadline, times.wait_for(|time_ms| *time_ms > now)).await.map(drop).map_err(late)
+    }
+
+    pub fn rewind(&self, to: Option<Cursor>) {
+        self.log_time_ms.send_replace(0);
+        self.backlog.lock().rewind(to);
+    }
+
+    pub fn make_room(&self, slot: Slot) {
+        self.backlog.lock().make_room(slot);
+    }
+
+    pub fn final_block(&self) -> u64 {
+        self.backlog.lock().final_block()
+    }
+
+    /// Goes by the accounts' states after that very block, so that all adapters keep the same.
+    pub async fn finalize(self: &Arc<Self>, number: u64, block: &Draft) -> Result<()> {
+        if number <= self.final_block() {
+            return Ok(());
+        }
+        let accounts = self.backlog.lock().take_ran(block);
+        let states: HashMap<_, _> = self.states.after_block(number, accounts).await?;
+        let mut backlog = self.backlog.lock();
+        backlog.finalize(number, block, &states);
+        self.room.set_overfilled(backlog.has_skipped());
+        if self.head.clone().current().is_some() {
+            backlog.take_due(self.key.public()).into_iter().for_each(|signed| self.resend(signed));
+        }
+        Ok(())
+    }
+
+    /// Tries once. One that waits in the log is sent again too, since it would run only at a block's end, after the account's
+    /// later nonces.
+    pub(super) fn resend(self: &Arc<Self>, signed: Arc<Signed>) {
+        let pool = self.clone();
+        tokio::spawn(async move {
+            if let Ok(transaction) = decode(&signed.raw, pool.chain_id) {
+                let account = pool.account(signed.from);
+                let submission = Submission { signed: signed.clone(), transaction, account, is_resend: true };
+                if pool.send_in_turn(&submission, PATIENCE).await.is_err_and(|error| error.code != RpcError::REFUSED) {
+                    _ = timeout(PATIENCE, pool.renew(&submission)).await;
+                }
+            }
+            if let Some(held) = pool.backlog.lock().get_mut(&signed.hash) {
+                held.is_being_resent = false;
+            }
+        });
+    }
+
+    async fn renew(self: &Arc<Self>, submission: &Submission) -> Result<(), RpcError> {
+        let Submission { signed, transaction, account, .. } = submission;
+        let is_ageing = |held: &Held| held.is_kept() && !held.is_in_log() && held.skipped_ago() >= Some(RENEWAL_BLOCKS);
+        if !self.backlog.lock().get(&signed.hash).is_some_and(is_ageing) {
+            return Ok(());
+        }
+        let is_due = |head: &Block, state: &State| {
+            check_limits(transaction, head).map_err(refused)?;
+            let backlog = self.backlog.lock();
+            backlog.check_free(signed)?;
+            let has_no_gap = backlog.unused(signed.from, state, head.next_base_fee()) > signed.claim.nonce;
+            Ok::<_, RpcError>(has_no_gap && backlog.get(&signed.hash).is_some_and(is_ageing))
+        };
+        let (mut turn, deadline) = (account.turn.lock().await, Instant::now() + PATIENCE);
+        if self.at_head(signed.from, &mut self.head.clone(), &mut turn.state, deadline, is_due).await?? {
+            self.send(&mut turn.sender, keeping_nonce(unix_ms()), submission, None).await?;
+        }
+        Ok(())
+    }
+}
