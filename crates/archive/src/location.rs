@@ -3,7 +3,10 @@
 use std::{fmt, fs, io, path::PathBuf, sync::Arc};
 
 use object_store::{
-    ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, path::Path,
+    ClientOptions, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, Checksum},
+    local::LocalFileSystem,
+    path::Path,
     prefix::PrefixStore,
 };
 use serde::{Deserialize, Serialize};
@@ -92,6 +95,8 @@ impl Location {
             .with_region(self.region.as_deref().unwrap_or("us-east-1"))
             .with_access_key_id(id)
             .with_secret_access_key(secret)
+            // A bucket with Object Lock takes no upload without one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
         Ok(Arc::new(PrefixStore::new(builder.build()?, format!("{path}/{prefix}"))))
     }
