@@ -105,8 +105,10 @@ impl Application {
             return Err(format!("it answers with the status {}", response.status()).into());
         }
         let body = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect().await?.to_bytes();
-        let Answer { verdicts } =
-            serde_json::from_slice(&body).map_err(|why| format!("its answer is malformed: {why}"))?;
+        // Anyone is shown this, and the parser's own message would quote the answer.
+        let malformed =
+            |why: serde_json::Error| format!("its answer is malformed at line {} column {}", why.line(), why.column());
+        let Answer { verdicts } = serde_json::from_slice(&body).map_err(malformed)?;
         if verdicts.len() != batch.len() {
             return Err(format!("it gives {} verdicts for {} transactions", verdicts.len(), batch.len()).into());
         }
