@@ -50,6 +50,7 @@ fn failed(error: Error) -> RpcError {
     match error {
         Error::Rejected(rejection) => rejected(rejection),
         Error::Unavailable(_) => RpcError::new(Cause::LedgerUnavailable, error),
+        Error::Lost(_) => RpcError::lost(error),
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 
 use futures_util::{FutureExt, future::FusedFuture};
 use tidewater_client::wire::{Cause, Messages, MessagesFrom, RpcError};
-use tidewater_ledger_client::{Search, wire::LOST};
+use tidewater_ledger_client::Search;
 use tidewater_rules::{Block, Hash, Queue};
 use tokio::time::{sleep, timeout};
 
@@ -36,10 +36,6 @@ pub(crate) struct KeptMessages {
 
 fn count(queue: Option<Queue>) -> u64 {
     queue.map_or(0, |queue| queue.count)
-}
-
-fn is_lost(error: &RpcError) -> bool {
-    error.message.ends_with(LOST)
 }
 
 impl KeptMessages {
@@ -68,7 +64,7 @@ impl KeptMessages {
     async fn fetch(&self, ledger: &dyn Ledger, asked: MessagesFrom) -> Result<Option<Arc<Messages>>, RpcError> {
         let block = match ledger.block(Some(asked.height)).await {
             Ok(Some(block)) => Some(block),
-            Err(error) if !is_lost(&error) => return Err(error),
+            Err(error) if !error.data.is_lost => return Err(error),
             // The ledger may pass that height between the two calls.
             _ => ledger.block(None).await?,
         };
@@ -86,7 +82,7 @@ impl KeptMessages {
                     (search.numbers.end, block, stride) = (height, tried, stride.saturating_mul(2));
                 }
                 Ok(tried) => (search.numbers.start, before) = (height + 1, tried.value.queue),
-                Err(error) if is_lost(&error) => {
+                Err(error) if error.data.is_lost => {
                     search.lost.insert(height);
                     loss = Some(error);
                 }

@@ -1,6 +1,7 @@
 //! A folder or an S3 bucket, in which the base ledger's replicas keep their old files.
 
 mod location;
+mod refusal;
 mod transfer;
 
 use std::{future::Future, io, path::PathBuf, sync::Arc, time::Duration};
@@ -47,10 +48,12 @@ impl Archive {
         &self.name
     }
 
-    /// `None` if there is no such object, or if it has over `max_bytes`.
+    /// `None` only if the archive itself says that it has no such object. One of over `max_bytes` is
+    /// [`io::ErrorKind::InvalidData`].
     pub async fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
         let (store, path) = (self.store.clone(), Path::from(name));
-        self.call(SILENCE, |signs| download(store, path, max_bytes, signs)).await
+        let found = self.call(SILENCE, |signs| download(store, path, max_bytes, signs)).await?;
+        found.map_err(|error| naming(&self.name, error))
     }
 
     /// Atomic and durable.
@@ -72,7 +75,10 @@ impl Archive {
         let work = async move {
             require_marker(folder.clone()).await?;
             let outcome = tokio::select! {
-                outcome = work => outcome?,
+                outcome = work => outcome.map_err(|error| match folder {
+                    Some(_) => error.into(),
+                    None => refusal::describe(&error),
+                })?,
                 // A folder's call holds a thread, so it keeps its place until it has ended, also if its caller has given up.
                 () = signs.closed(), if can_be_ended => return Err(overdue()),
             };
@@ -124,7 +130,8 @@ mod tests {
         std::fs::write(folder.join(MARKER), "").unwrap();
         archive.put("a/b", ["one".into(), "two".into()]).await.unwrap();
         assert_eq!(archive.get("a/b", 6).await.unwrap().unwrap(), "onetwo");
-        assert_eq!((archive.get("a/b", 5).await.unwrap(), archive.get("a/c", 6).await.unwrap()), (None, None));
+        assert_eq!(archive.get("a/b", 5).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(archive.get("a/c", 6).await.unwrap(), None);
         let unmount = async move { object_store::Result::Ok(std::fs::remove_file(folder.join(MARKER))) };
         assert!(archive.call(SILENCE, |_| unmount).await.is_err());
     }

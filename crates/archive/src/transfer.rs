@@ -19,6 +19,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+use crate::refusal::is_absence;
+
 /// How long an archive may give no sign of progress.
 pub const SILENCE: Duration = Duration::from_secs(60);
 /// What an upload is expected to reach at first, and at the least.
@@ -48,23 +50,27 @@ pub async fn while_alive<T>(
     }
 }
 
+/// The inner error is of an object that is too large.
 pub async fn download(
     store: Arc<dyn ObjectStore>,
     path: Path,
     max_bytes: u64,
     signs: Signs,
-) -> object_store::Result<Option<Bytes>> {
+) -> object_store::Result<io::Result<Option<Bytes>>> {
     let found = match store.get(&path).await {
-        Err(object_store::Error::NotFound { .. }) => return Ok(None),
-        Ok(found) if found.meta.size > max_bytes => return Ok(None),
+        Err(error) if is_absence(&error) => return Ok(Ok(None)),
+        Ok(found) if found.meta.size > max_bytes => {
+            return Ok(Err(io::Error::new(io::ErrorKind::InvalidData, format!("its {path} is too large"))));
+        }
         found => found?,
     };
-    match found.payload {
+    let bytes = match found.payload {
         GetResultPayload::Stream(parts) => {
-            collect_bytes(parts.inspect(|_| _ = signs.try_send(())), Some(found.meta.size)).await.map(Some)
+            collect_bytes(parts.inspect(|_| _ = signs.try_send(())), Some(found.meta.size)).await
         }
-        GetResultPayload::File(..) => found.bytes().await.map(Some),
-    }
+        GetResultPayload::File(..) => found.bytes().await,
+    };
+    Ok(Ok(Some(bytes?)))
 }
 
 /// The rate that uploads are given time for. `object_store` does not tell how far one has come, so each that runs out of time
@@ -119,7 +125,7 @@ mod tests {
             store.put(&"a".into(), "twenty bytes of text".into()).await.unwrap();
             let (signs, heard) = mpsc::channel(1);
             let outcome = while_alive(SILENCE, heard, download(Arc::new(store), "a".into(), 20, signs)).await;
-            assert_eq!(outcome.is_ok_and(|found| found.unwrap().is_some()), arrives);
+            assert_eq!(outcome.is_ok_and(|found| found.unwrap().unwrap().is_some()), arrives);
         }
     }
 

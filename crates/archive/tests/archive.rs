@@ -19,21 +19,70 @@ fn the_systemd_unit_lets_a_replica_write_to_the_manuals_folder() {
     assert!(writable.any(|path| Path::new(folder).starts_with(path.trim_start_matches('-'))));
 }
 
-/// That is longer than `object_store` waits by default.
-#[tokio::test]
-async fn an_upload_to_a_bucket_may_take_32_s() {
+const SECRET: &str = "hunter2";
+
+/// A bucket on loopback. `answer` gets the head of each request in lower case, and gives the status and the body.
+async fn bucket(delay: Duration, answer: fn(&str) -> (u16, String)) -> Archive {
     let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (bucket, credentials) =
         (format!("http://{}/history", listener.local_addr().unwrap()), dir.path().join("s3.key"));
-    fs::write(&credentials, "id secret").unwrap();
-    let location = Location { bucket: Some(bucket), credentials: Some(credentials), ..Location::default() };
+    fs::write(&credentials, format!("id {SECRET}")).unwrap();
     tokio::spawn(async move {
-        let (mut stream, mut request) = (listener.accept().await?.0, Vec::new());
-        while !request.ends_with(b"contents") {
-            request.push(stream.read_u8().await?);
+        loop {
+            let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
+            while !request.ends_with(if request.starts_with(b"PUT") { b"contents" } else { b"\r\n\r\n" }) {
+                request.push(stream.read_u8().await.unwrap());
+            }
+            sleep(delay).await;
+            let (status, body) = answer(&String::from_utf8_lossy(&request).to_lowercase());
+            let head =
+                format!("HTTP/1.1 {status} -\r\nETag: \"1\"\r\nConnection: close\r\nContent-Length: {}", body.len());
+            stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
         }
-        sleep(Duration::from_secs(32)).await;
-        stream.write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n").await
     });
-    Archive::open(&location, "chain").unwrap().put("a", ["contents".into()]).await.unwrap();
+    let location = Location { bucket: Some(bucket), credentials: Some(credentials), ..Location::default() };
+    Archive::open(&location, "chain").unwrap()
+}
+
+fn refusal(status: u16, code: &str) -> (u16, String) {
+    (status, format!("<Error><Code>{code}</Code><Message>{SECRET}</Message></Error>"))
+}
+
+/// That is longer than `object_store` waits by default.
+#[tokio::test]
+async fn an_upload_to_a_bucket_may_take_32_s() {
+    bucket(Duration::from_secs(32), |_| (200, String::new())).await.put("a", ["contents".into()]).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_the_buckets_own_word_says_that_an_object_is_missing() {
+    let get = async |answer| bucket(Duration::ZERO, answer).await.get("a", 9).await;
+    assert_eq!(get(|_| refusal(404, "NoSuchKey")).await.unwrap(), None);
+    assert!(get(|_| refusal(404, "NoSuchBucket")).await.is_err());
+    assert!(get(|_| (404, "no such route".into())).await.is_err());
+    assert!(get(|_| (404, String::new())).await.is_err());
+    assert!(get(|_| (200, "<p>We will be back soon.</p>".into())).await.is_err());
+}
+
+#[tokio::test]
+async fn no_error_repeats_a_buckets_text() {
+    let errors = async |answer| {
+        let archive = bucket(Duration::ZERO, answer).await;
+        let errors = [archive.get("a", 9).await.unwrap_err(), archive.put("a", ["contents".into()]).await.unwrap_err()];
+        let texts = errors.map(|error| format!("{error} {error:?}"));
+        assert!(!texts.concat().contains(SECRET), "{texts:?}");
+        texts
+    };
+    assert!(errors(|_| refusal(403, "InvalidAccessKeyId")).await.iter().all(|why| why.contains("InvalidAccessKeyId")));
+    assert!(errors(|_| refusal(400, SECRET)).await.iter().all(|why| why.contains("400")));
+    assert!(errors(|_| (502, SECRET.into())).await.iter().all(|why| why.contains("502")));
+}
+
+#[tokio::test]
+async fn a_bucket_with_object_lock_takes_uploads() {
+    let locked = |head: &str| match head.contains("x-amz-checksum-sha256:") {
+        true => (200, String::new()),
+        false => refusal(400, "InvalidRequest"),
+    };
+    bucket(Duration::ZERO, locked).await.put("a", ["contents".into()]).await.unwrap();
 }

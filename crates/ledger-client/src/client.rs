@@ -26,7 +26,7 @@ use crate::{
     held::Held,
     link::{Link, MAX_RESPONSE, invalid},
     quic::{Dial, Dialer, Line},
-    wire::{Hello, LONG_POLL, LOST, Request, Response},
+    wire::{Hello, LONG_POLL, LOST_BODY, Request, Response},
 };
 
 /// How long a replica may be silent at first: more than two keep-alives. It doubles with each round of silences.
@@ -48,13 +48,9 @@ pub enum Error {
     /// No replica gave a valid answer in time. Whether a submission took effect is unknown.
     #[error("the ledger is unavailable: {0}")]
     Unavailable(String),
-}
-
-impl Error {
-    /// Whether the answer lies in history that the archives have lost. Unlike an outage, that does not pass.
-    pub fn is_lost(&self) -> bool {
-        matches!(self, Error::Unavailable(why) if why.ends_with(LOST))
-    }
+    /// The answer lies in history that the archives have lost. Unlike an outage, that does not pass.
+    #[error("the ledger is unavailable: {0}")]
+    Lost(String),
 }
 
 // Not `#[from]`, which would make the rejection the error's source too, and a report would then repeat it.
@@ -304,7 +300,7 @@ pub(crate) struct Attempts<'a> {
     detours: Vec<Path>,
     failures: u32,
     silences: u32,
-    /// A replica's word that the answer [is lost](Error::is_lost), which a later one's silence must not hide.
+    /// A replica's word that the answer [is lost](Error::Lost), which a later one's silence must not hide.
     loss: Option<Error>,
     /// See [`Link::is_gentle`].
     pub is_gentle: bool,
@@ -343,7 +339,8 @@ impl Attempts<'_> {
         };
         self.client.release(self.path, link);
         if let Response::Unavailable { leader, why } = reply.0 {
-            return self.move_on(leader.map(|leader| leader as usize), why).await.map(|()| None);
+            let kind = if reply.1 == LOST_BODY { Error::Lost } else { Error::Unavailable };
+            return self.move_on(leader.map(|leader| leader as usize), kind, why).await.map(|()| None);
         }
         self.avoid_for(None);
         // Readers that were sent to the leader once do not stay there, or all would end up on one replica.
@@ -358,7 +355,7 @@ impl Attempts<'_> {
     pub async fn failed(&mut self, error: io::Error) -> Result<(), Error> {
         self.silences += u32::from(error.kind() == io::ErrorKind::TimedOut);
         self.avoid_for(Some(DETOUR_TIME));
-        self.move_on(None, error.to_string()).await
+        self.move_on(None, Error::Unavailable, error.to_string()).await
     }
 
     /// `None` if the replica has served the call.
@@ -402,7 +399,7 @@ impl Attempts<'_> {
         (path, path.forward_to.is_some())
     }
 
-    async fn move_on(&mut self, leader: Option<usize>, why: String) -> Result<(), Error> {
+    async fn move_on(&mut self, leader: Option<usize>, kind: fn(String) -> Error, why: String) -> Result<(), Error> {
         let (last, replicas) = (self.path.replica, self.replicas());
         let leader = leader.filter(|&leader| leader < replicas && leader != self.path.forward_to.unwrap_or(last));
         (self.path, self.redirected) = self.next_path(leader);
@@ -410,8 +407,8 @@ impl Attempts<'_> {
             self.client.shared.first[self.route as usize].store(self.path.replica, Relaxed);
         }
         self.failures += 1;
-        let error = Error::Unavailable(format!("{}: {why}", self.client.genesis().ledger[last].name));
-        if error.is_lost() {
+        let error = kind(format!("{}: {why}", self.client.genesis().ledger[last].name));
+        if matches!(error, Error::Lost(_)) {
             self.loss = Some(error.clone());
         }
         if Instant::now() >= self.deadline {

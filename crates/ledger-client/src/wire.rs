@@ -18,8 +18,10 @@ pub const LONG_POLL: Duration = Duration::from_secs(30);
 /// The most pages that a [`PageHead`] names, and that a reader fetches ahead.
 pub const PAGES_AHEAD: usize = 8;
 
-/// Ends the reason of a [`Response::Unavailable`] if each of the replica's archives has answered, and cannot give a file.
-pub const LOST: &str = "; it is lost from every archive";
+/// The frame's body beside a [`Response::Unavailable`], if each of the replica's archives has itself said that it lacks a file.
+pub const LOST_BODY: &[u8] = &[1];
+/// Ends the reason then. Nodes of release 0.5.0 go by these words, and its replicas say them after a mere read error too.
+pub const LOST_WORDS: &str = "; it is lost from every archive";
 
 /// The first frame on a link. It gets no answer of its own.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

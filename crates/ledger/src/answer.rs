@@ -11,7 +11,7 @@ use tidewater_ledger_client::{
 };
 use tokio::time::timeout;
 
-use crate::{replica::Shared, state::Command};
+use crate::{history::is_lost, replica::Shared, state::Command};
 
 /// How long a request waits for its turn, or for the leader to confirm its majority.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -21,6 +21,8 @@ pub enum Failure {
     Rejected(Rejection),
     /// This replica cannot answer, and another may.
     Unavailable(String),
+    /// The answer lies in history that each of its archives has said that it lacks.
+    Lost(String),
 }
 
 impl From<Rejection> for Failure {
@@ -31,7 +33,7 @@ impl From<Rejection> for Failure {
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Failure {
-        Failure::Unavailable(error.to_string())
+        if is_lost(&error) { Failure::Lost(error.to_string()) } else { Failure::Unavailable(error.to_string()) }
     }
 }
 

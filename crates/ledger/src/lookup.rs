@@ -2,7 +2,12 @@
 //!
 //! `None` means that the head known here has not reached it.
 
-use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -16,6 +21,7 @@ use tidewater_rules::{Hash, Header, Position, Segment, SignedEpoch, Slot, merkle
 
 use crate::{
     files::{Key, Record, blocking},
+    history::is_lost,
     replica::Shared,
 };
 
@@ -29,6 +35,12 @@ pub struct Trees(Mutex<VecDeque<(Arc<Record>, Arc<Tree>)>>);
 
 fn has(record: &Record, cursor: Cursor) -> bool {
     cursor.is_within(record.block().tip.position, record.block().settled)
+}
+
+/// Why a search has not read the files that it has ended among. The answer is lost only if all of those are.
+fn least_sure(failures: BTreeMap<u64, io::Error>, search: &Search) -> Option<io::Error> {
+    let left = failures.into_iter().filter(|(number, _)| search.numbers.contains(number));
+    left.map(|(_, error)| error).min_by_key(is_lost)
 }
 
 impl Shared {
@@ -54,14 +66,14 @@ impl Shared {
             true => 1..floor.height,
             false => floor.height + 1..head.block().height,
         });
-        let (mut loss, mut examined) = (None, 0);
+        let (mut failures, mut examined) = (BTreeMap::new(), 0);
         while let Some(middle) = search.next_to_read() {
             match self.decoded(Key::Block(middle)).await {
                 Ok(record) if has(&record, cursor) => search.numbers.end = middle,
                 Ok(_) => search.numbers.start = middle + 1,
                 Err(error) if self.history.may_have_lost(Key::Block(middle)) => {
                     search.lost.insert(middle);
-                    loss = Some(error);
+                    failures.insert(middle, error);
                 }
                 Err(error) => return Err(error),
             }
@@ -77,8 +89,8 @@ impl Shared {
                 }
             }
         }
-        match loss {
-            Some(error) if !search.numbers.is_empty() && !self.are_empty(search.numbers.clone()).await => Err(error),
+        match least_sure(failures, &search) {
+            Some(error) if !self.are_empty(search.numbers.clone()).await => Err(error),
             _ => self.block(search.numbers.end).await,
         }
     }
@@ -109,7 +121,7 @@ impl Shared {
     pub async fn epoch_at(&self, slot: Slot) -> io::Result<Option<SignedEpoch>> {
         let (floor, newest) = (self.history.floor(), self.head().map_or(0, |head| head.head.epoch));
         let numbers = if slot < floor.epochs_end { 1..floor.epoch + 1 } else { floor.epoch + 1..newest + 1 };
-        let (mut search, mut loss) = (Search::new(numbers), None);
+        let (mut search, mut failures) = (Search::new(numbers), BTreeMap::new());
         while let Some(middle) = search.next_to_read() {
             match self.decoded::<SignedEpoch>(Key::Epoch(middle)).await {
                 Ok(epoch) if slot < epoch.value.first_slot => search.numbers.end = middle,
@@ -117,12 +129,12 @@ impl Shared {
                 Ok(epoch) => return Ok(Some(epoch)),
                 Err(error) if self.history.may_have_lost(Key::Epoch(middle)) => {
                     search.lost.insert(middle);
-                    loss = Some(error);
+                    failures.insert(middle, error);
                 }
                 Err(error) => return Err(error),
             }
         }
-        loss.filter(|_| !search.numbers.is_empty()).map_or(Ok(None), Err)
+        least_sure(failures, &search).map_or(Ok(None), Err)
     }
 
     async fn tree_for(&self, cursor: Cursor) -> io::Result<Option<(Arc<Record>, Arc<Tree>)>> {

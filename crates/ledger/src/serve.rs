@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use tidewater_inbox::Outcome;
 use tidewater_ledger_client::{
     link::{Lengths, Link, MAX_REQUEST, invalid},
-    wire::{Hello, Request, Response, VERSION},
+    wire::{Hello, LOST_BODY, LOST_WORDS, Request, Response, VERSION},
 };
 use tidewater_rules::{PublicKey, encode};
 use tidewater_shares::{Occupant, Seat, Source};
@@ -148,7 +148,7 @@ impl Shared {
                 Request::Piece(ref offer) => match self.receive_piece(link, offer, lengths.body).await? {
                     Ok(()) => Ok(Reply::plain(Response::Ready)),
                     Err(failure) => {
-                        link.send(&encode(&self.refusal(failure)), &[]).await?;
+                        link.send(&self.refusal(failure).head, &[]).await?;
                         return Err(invalid("its piece was refused"));
                     }
                 },
@@ -156,7 +156,7 @@ impl Shared {
                 Request::Forward(leader) => return Ok(leader),
                 request => link.busy_for(request.slack(), self.answer_in_turn(caller, &request)).await?,
             };
-            let reply = reply.unwrap_or_else(|failure| Reply::plain(self.refusal(failure)));
+            let reply = reply.unwrap_or_else(|failure| self.refusal(failure));
             *is_sending = true;
             let way = Duration::from_secs((reply.head.len() + reply.body.len()) as u64 / SLOWEST_BYTES_PER_S);
             timeout(TRANSFER_TIMEOUT + way, link.send(&reply.head, &reply.body)).await??;
@@ -164,10 +164,12 @@ impl Shared {
         }
     }
 
-    fn refusal(&self, failure: Failure) -> Response {
+    fn refusal(&self, failure: Failure) -> Reply {
+        let unavailable = |why| Reply::plain(Response::Unavailable { leader: self.leader_to_try(), why });
         match failure {
-            Failure::Rejected(rejection) => Response::Rejected(rejection),
-            Failure::Unavailable(why) => Response::Unavailable { leader: self.leader_to_try(), why },
+            Failure::Rejected(rejection) => Reply::plain(Response::Rejected(rejection)),
+            Failure::Unavailable(why) => unavailable(why),
+            Failure::Lost(why) => Reply { body: LOST_BODY.into(), ..unavailable(why + LOST_WORDS) },
         }
     }
 

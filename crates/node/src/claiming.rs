@@ -220,7 +220,7 @@ impl Ledger for Remote {
         let outcome = match self.runtime.block_on(self.client.submit(&request)) {
             Ok(outcome) => outcome,
             Err(Error::Rejected(rejection)) => return Ok(Err(rejection)),
-            Err(Error::Unavailable(cause)) => return Err(Unavailable(cause)),
+            Err(Error::Unavailable(cause) | Error::Lost(cause)) => return Err(Unavailable(cause)),
         };
         match &outcome {
             Outcome::Claims(verdicts) => {

@@ -71,7 +71,7 @@ impl Tasks<'_> {
     /// Takes in the settled log past the slots in which the node holds anything that is not final. A skip ahead would delete
     /// that unseen, though it may be the only copy of a liar's other fragment, or of a saved one that has lost.
     pub async fn pass_unfinal(&self) -> Result<(), Error> {
-        // A disk that is full may need the skip to get room.
+        // A disk that is full may need the skip to get room. The skip then looks each of those fragments up.
         let Some(highest) = self.log.highest_unfinal().filter(|_| !self.log.is_stalled()) else { return Ok(()) };
         let beyond = Position { slot: highest.slot + 1, sequence: 0 };
         self.stream(|| beyond).await?;
@@ -103,7 +103,7 @@ impl Tasks<'_> {
             let page = match self.claiming_the_line(pages.next()).await {
                 Ok(Some(page)) => page,
                 Ok(None) => break,
-                Err(error) if failures == MAX_FAILURES || error.is_lost() => return Err(error),
+                Err(error) if failures == MAX_FAILURES || matches!(error, Error::Lost(_)) => return Err(error),
                 Err(_) => {
                     failures += 1;
                     continue;

@@ -1,12 +1,13 @@
 //! Following the ledger's blocks, and what they bring: epochs, settlement and slashings.
 
 mod adoption;
+mod skip;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
-use tidewater_rules::{Block, Certificate, FragmentId, GatewayId, Header, Position, SignedBlock, Slot, VALIDITY_SLOTS};
+use tidewater_rules::{Block, FragmentId, GatewayId, Position, SignedBlock, Slot};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -14,8 +15,6 @@ use tokio::{
 
 use crate::{Tasks, Update, epochs::kept_slots, scatter};
 
-/// A node that skips ahead starts at least this far below the settled tip.
-const START_SLOTS: u64 = VALIDITY_SLOTS + 2;
 /// After this much more than a block's time without one, a node looks at what the ledger has instead.
 const OVERDUE: Duration = Duration::from_secs(5);
 /// Blocks that come faster are not all written to disk.
@@ -85,30 +84,14 @@ impl Tasks<'_> {
         } else {
             self.read_time().await;
         }
-        let mut start = self.start(block.tip.position.slot).await?;
-        if start.is_some() {
-            unless_lost(self.pass_unfinal().await)?;
-            start.take_if(|start| start.position() <= self.log.checkpoint().position());
-        }
+        let start = self.start(block.tip.position.slot).await?;
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;
         self.follow_adoption(&mut progress.told).await;
         // Only the leader answers this, and the log is followed without it.
         let slashings = self.learn_slashings(&head).await;
         if let Some(start) = start {
-            let own = self.log.checkpoint().header.header;
-            // Every log continues the genesis, and the archives may have lost its first page.
-            if own != Header::genesis(self.shared.schedule().chain())
-                && let Some(page) = unless_lost(self.shared.client.read(Cursor::after(own.position())).await)?
-            {
-                self.require_continuation(&own, &page.ok_or_else(denied)?).await?;
-            }
-            tracing::info!(slot = start.position().slot.0, "far behind the ledger, so skipping ahead");
             progress.proved.clear();
-            self.send(Update::StartFrom(start.clone())).await;
-            self.recall_proofs().await;
-            if !self.reach(start.position()).await {
-                return Err(Error::Unavailable("the node has not skipped ahead yet".into()));
-            }
+            self.skip_to(start).await?;
         }
         self.shared.tip.send_replace(block.tip.position);
         self.settle(&head, progress).await?;
@@ -157,11 +140,16 @@ impl Tasks<'_> {
             let next = client.block(held.height + 1).await;
             // Another replica may have answered in place of the one that gave the block.
             client.take_contradiction().map_or(Ok(()), |why| Err(self.refuse(why)))?;
-            match next {
-                Err(error) if error.is_lost() => {}
+            let unlinked = match next {
+                Err(error @ Error::Lost(_)) => Some(error),
                 // The archives may be down. A ledger that has settled more of this node's log is the one that the gateways use.
-                Err(_) if block.tip.position > held.tip.position && self.has_final(block.tip).await => {}
-                next => drop(next?.ok_or_else(denied)?),
+                Err(error) if block.tip.position > held.tip.position && self.has_final(block.tip).await => Some(error),
+                next => next?.map(|_| None).ok_or_else(denied)?,
+            };
+            if let Some(error) = unlinked {
+                let (held, height) = (held.height, block.height);
+                tracing::warn!(%error, held, height, "accepting a block without the one that follows this node's last");
+                self.shared.status.lock().unlinked_blocks += 1;
             }
         }
         client.hold(block);
@@ -173,18 +161,6 @@ impl Tasks<'_> {
     async fn has_final(&self, fragment: FragmentId) -> bool {
         let log = self.log.clone();
         matches!(spawn_blocking(move || log.has_final(fragment)).await, Ok(Ok(true)))
-    }
-
-    /// Where to skip ahead to, if the node is far behind a settled log that ends in slot `tip`.
-    async fn start(&self, tip: Slot) -> Result<Option<Arc<Certificate>>, Error> {
-        let own = self.log.checkpoint().position();
-        let far = own.slot.saturating_add(self.shared.config.settings.max_catch_up_slots.max(START_SLOTS));
-        if tip <= far {
-            return Ok(None);
-        }
-        let found = self.shared.client.checkpoint_before(tip - START_SLOTS + 1).await?;
-        // If the chain stood still in between, little would be skipped, and the node keeps its log.
-        Ok(found.map(|(_, checkpoint)| checkpoint).filter(|checkpoint| checkpoint.position().slot + START_SLOTS > far))
     }
 
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
@@ -296,17 +272,6 @@ impl Tasks<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// `None` if the archives have lost what a check before a skip needs. Waiting would only leave the node behind for good.
-fn unless_lost<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
-    match outcome {
-        Err(error) if error.is_lost() => {
-            tracing::warn!(%error, "cannot compare the end of this node's log with the settled one");
-            Ok(None)
-        }
-        outcome => outcome.map(Some),
     }
 }
 

@@ -44,6 +44,8 @@ use crate::{
     time::LedgerTimes,
 };
 
+/// The folder, in a node's own, for what it could not compare with the settled log before it skipped ahead.
+pub const UNCOMPARED: &str = "uncompared";
 /// How long a new schedule waits for the disk.
 const DISK_WAIT: Duration = Duration::from_millis(500);
 
@@ -120,6 +122,8 @@ pub struct Status {
     pub posted_bytes: u64,
     pub failed_posts: u64,
     pub fetched_bytes: u64,
+    /// How often it has accepted a block though the ledger did not give the one after its last.
+    pub unlinked_blocks: u64,
 }
 
 /// Cheap to clone.

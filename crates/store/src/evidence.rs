@@ -2,13 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_rules::{Backing, FragmentId, Header, Level, Position, Promise, SignedBlock, merkle::Tree};
+use tidewater_rules::{
+    Backing, Certificate, Fragment, FragmentId, Header, Level, Position, Promise, SignedBlock, merkle::Tree,
+};
 
 use crate::{
     Error, Log, ReadError,
     cursor::{Cursor, Fault},
     frame::{Item, Point},
-    index::BlockRow,
+    index::{BlockRow, Row},
     log::holder,
 };
 
@@ -16,6 +18,8 @@ const MAX_WAITING_BLOCKS: usize = 4096;
 const CACHED_TREES: usize = 2;
 /// Building a tree takes longer only if it waits for the disk.
 const TREE_TIME: Duration = Duration::from_millis(20);
+
+type Unfinal = (Arc<Fragment>, Option<Arc<Certificate>>);
 
 impl Log {
     /// Evidence for an entry at `level` or better, with as few links as the log allows.
@@ -62,6 +66,18 @@ impl Log {
     /// The highest position of the fragments above the checkpoint, on any branch.
     pub fn highest_unfinal(&self) -> Option<Position> {
         self.journal.current().view.staged.values().map(|fresh| fresh.row.header.position()).max()
+    }
+
+    /// Those fragments by position, each with its receipts if it has them.
+    pub fn unfinal(&self) -> Result<Vec<Unfinal>, ReadError> {
+        self.reading(|cursor| {
+            let mut rows = Vec::from_iter(self.journal.current().view.staged.values().map(|fresh| fresh.row));
+            rows.sort_by_key(|row| (row.header.position(), row.fragment));
+            let read = |row: Row| {
+                Ok((cursor.fragment(row.fragment)?, row.receipts.map(|at| cursor.certificate(at)).transpose()?))
+            };
+            rows.into_iter().map(read).collect()
+        })
     }
 
     /// The block that settled an entry.

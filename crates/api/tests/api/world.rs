@@ -320,7 +320,7 @@ impl Ledger for World {
             return Err(unavailable());
         }
         if height.is_some_and(|height| self.quirks.lock().unwrap().lost_blocks.contains(&height)) {
-            return Err(RpcError::new(Cause::LedgerUnavailable, tidewater_ledger_client::wire::LOST));
+            return Err(RpcError::lost("no archive has it"));
         }
         if self.quirks.lock().unwrap().unsealed.take_if(|unsealed| Some(*unsealed) == height).is_some() {
             return Ok(None);

@@ -71,12 +71,20 @@ pub struct ErrorData {
     pub cause: Cause,
     /// When the same call is worth making again, if ever.
     pub retry_after_ms: Option<u64>,
+    /// The ledger has lost the history that was asked for. It is not sent, since only a node's own call can show that.
+    #[serde(skip)]
+    pub is_lost: bool,
 }
 
 impl RpcError {
     pub fn new(cause: Cause, message: impl ToString) -> RpcError {
-        let data = ErrorData { cause, retry_after_ms: cause.retry_after_ms() };
+        let data = ErrorData { cause, retry_after_ms: cause.retry_after_ms(), is_lost: false };
         RpcError { code: cause.code(), message: message.to_string(), data }
+    }
+
+    pub fn lost(message: impl ToString) -> RpcError {
+        let error = RpcError::new(Cause::LedgerUnavailable, message);
+        RpcError { data: ErrorData { is_lost: true, ..error.data }, ..error }
     }
 
     pub fn not_admitted(reason: &str) -> RpcError {

@@ -1,6 +1,7 @@
 //! Keeping the files whole: whatever file is missing or damaged is fetched from another replica.
 
 mod census;
+mod miss;
 
 use std::{
     io,
@@ -23,6 +24,7 @@ use tokio::{
 };
 
 use self::census::Census;
+pub use self::miss::{Absence, Miss};
 use crate::{
     files::{Extent, Files, Key, Record, blocking},
     history::{Stores, archived, may_skip, skip_archived},
@@ -69,28 +71,6 @@ impl Healing {
     }
 }
 
-/// Why a file could not be had.
-pub struct Miss {
-    pub error: io::Error,
-    /// All that could have it have said that they do not.
-    pub is_certain: bool,
-}
-
-impl Miss {
-    pub fn certain(error: io::Error) -> Miss {
-        Miss { error, is_certain: true }
-    }
-
-    pub fn uncertain(error: io::Error) -> Miss {
-        Miss { error, is_certain: false }
-    }
-
-    /// Of two places. It names the one that has not answered, since an operator can mend that.
-    pub fn and(self, next: Miss) -> Miss {
-        if next.is_certain { self } else { next }
-    }
-}
-
 impl Shared {
     pub async fn ask_others(&self, key: Key, is_worth_asking: impl Fn(usize) -> bool) -> Result<Bytes, Miss> {
         let mut sources = Vec::from_iter(self.peers.others().filter(|replica| is_worth_asking(*replica)));
@@ -106,7 +86,7 @@ impl Shared {
             }
         }
         let error = io::Error::other(format!("no replica in reach has {key:?}"));
-        Err(Miss { error, is_certain: refusals == self.peers.others().count() })
+        Err(if refusals == self.peers.others().count() { Miss::lost(error) } else { Miss::unknown(error) })
     }
 
     /// Fetches a file that should be here, and says how storing it went.

@@ -74,7 +74,7 @@ impl Copier {
     fn first_obstacle(&self, stores: &impl Stores, files: Vec<Secured>) -> Option<(u64, io::Error)> {
         let mut watched = stores.history().watched(self.archive);
         files.into_iter().find_map(|Secured { height, key, outcome }| match outcome.err()? {
-            Failure::NoCopy(miss) if miss.is_certain => {
+            Failure::NoCopy(miss) if miss.may_be_passed() => {
                 watched.note_lacking(key);
                 None
             }
@@ -92,7 +92,7 @@ impl Copier {
                     mark::leave(stores, self.archive, mark, mark.next(stores, &record).await).await?;
                     self.marked = (height, Instant::now());
                 }
-                Err(miss) if miss.is_certain => {}
+                Err(miss) if miss.may_be_passed() => {}
                 Err(miss) => return Err(miss.error),
             }
             self.done = height;

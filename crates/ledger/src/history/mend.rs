@@ -90,7 +90,7 @@ pub async fn secure_blocks(
 ) -> io::Result<Vec<Secured>> {
     let mut epoch = match heights.start() - 1 {
         0 => Ok(0),
-        before => record(stores, before).await.map(|record| record.head.epoch).map_err(|miss| miss.is_certain),
+        before => record(stores, before).await.map(|record| record.head.epoch).map_err(|miss| miss.may_be_passed()),
     };
     let (mut files, mut unlisted) = (Vec::new(), Vec::new());
     let read = |height| async move { (height, record(stores, height).await) };
@@ -105,7 +105,7 @@ pub async fn secure_blocks(
         if let Ok(record) = &record {
             keys.extend(record.files(epoch.unwrap_or(record.head.epoch.saturating_sub(1))));
         }
-        epoch = record.map(|record| record.head.epoch).map_err(|miss| miss.is_certain);
+        epoch = record.map(|record| record.head.epoch).map_err(|miss| miss.may_be_passed());
         files.extend(keys.into_iter().map(|key| (height, key)));
     }
     drop(records);

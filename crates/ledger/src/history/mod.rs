@@ -42,7 +42,7 @@ use tidewater_rules::{Hash, Schedule};
 use self::watched::{Lacking, Watched};
 pub use self::{
     mark::Mark,
-    read::archived,
+    read::{archived, is_lost},
     skip::{floor_for_others, may_skip, skip_archived},
     stores::Stores,
 };

@@ -21,7 +21,7 @@ fn signed(key: Key, payload: &[u8]) -> Hash {
 }
 
 impl Shared {
-    /// `None` if it is missing, or is not what a replica has written under that name.
+    /// See [`Stores::get`](super::Stores::get).
     pub(super) async fn read_object(&self, archive: &Archive, key: Key) -> io::Result<Option<Bytes>> {
         // Only these two grow with a block's backlog.
         let max_bytes = if matches!(key, Key::Block(_) | Key::Leaves(_)) { 1 << 30 } else { 2 * MAX_REQUEST.body };
@@ -33,7 +33,9 @@ impl Shared {
             let (signer, payload) = (base.genesis().ledger.get(replica as usize)?.key, object.slice(range));
             signer.verify(Purpose::Ledger, base.chain(), &signed(key, &payload).0, &signature).then_some(payload)
         };
-        Ok(blocking(check).await)
+        let damaged =
+            || format!("the archive {}: its {} is not what a replica has written", archive.name(), key.name());
+        blocking(check).await.map(Some).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, damaged()))
     }
 
     pub(super) async fn write_object(&self, archive: &Archive, key: Key, payload: Bytes) -> io::Result<()> {

@@ -107,7 +107,7 @@ impl Tally {
             let keys = files_of(stores, height).await;
             let missing = stores.sizes(keys.clone()).await.iter().position(|bytes| *bytes == 0);
             let Some(missing) = missing else { continue };
-            if !find(stores, keys[missing], None).await.is_err_and(|miss| miss.is_certain) {
+            if !find(stores, keys[missing], None).await.is_err_and(|miss| miss.may_be_passed()) {
                 break;
             }
             lost = height;

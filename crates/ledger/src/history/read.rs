@@ -5,7 +5,6 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use tidewater_ledger_client::wire::LOST;
 use tokio::time::timeout;
 
 use super::{
@@ -14,7 +13,7 @@ use super::{
 };
 use crate::{
     files::{Key, Record},
-    heal::Miss,
+    heal::{Absence, Miss},
 };
 
 /// How long one archive has to give a file before the next is asked too. Asking all at once would double a bucket's bill.
@@ -30,6 +29,15 @@ pub enum Object {
     Unreadable(io::Error),
 }
 
+/// Each archive has said that it lacks a file, or has given a damaged one. A reader gets this inside an [`io::Error`].
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct Lost(io::Error);
+
+pub fn is_lost(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Lost>())
+}
+
 /// Fails, and notes that the archive is down, unless it can say that an object is missing. Any that exists may be damaged.
 pub async fn probe(stores: &impl Stores, archive: usize) -> io::Result<()> {
     let unused = Key::Mark(stores.history().setup.replicas + 1);
@@ -37,7 +45,8 @@ pub async fn probe(stores: &impl Stores, archive: usize) -> io::Result<()> {
     outcome.inspect_err(|error| stores.history().watched(archive).note_condition(Condition::Down(error.to_string())))
 }
 
-/// Fails only if the archive is down.
+/// Fails only if the archive is down. A proxy can fail or give its own page for any name, so a failure counts against the
+/// object only if it comes twice, and the archive itself answers after each.
 pub async fn read(stores: &impl Stores, archive: usize, key: Key) -> io::Result<Object> {
     let mut outcome = stores.get(archive, key).await;
     if outcome.is_err() {
@@ -46,7 +55,10 @@ pub async fn read(stores: &impl Stores, archive: usize, key: Key) -> io::Result<
     }
     match outcome {
         Ok(found) => Ok(found.map_or(Object::Missing, Object::Found)),
-        Err(error) => probe(stores, archive).await.map(|()| Object::Unreadable(error)),
+        Err(error) => probe(stores, archive).await.map(|()| match error.kind() {
+            io::ErrorKind::InvalidData => Object::Missing,
+            _ => Object::Unreadable(error),
+        }),
     }
 }
 
@@ -64,8 +76,9 @@ pub async fn read_settled(stores: &impl Stores, archive: usize, key: Key) -> io:
 /// A file for a reader. Archives that were down are asked too, since they may be back.
 pub async fn archived(stores: &impl Stores, key: Key) -> io::Result<Bytes> {
     let may_ask = |watched: &Watched| if watched.is_foreign() { watched.require_up() } else { Ok(()) };
-    from_archives(stores, key, None, may_ask).await.map_err(|Miss { error, is_certain }| {
-        if is_certain { io::Error::other(format!("{error}{LOST}")) } else { error }
+    from_archives(stores, key, None, may_ask).await.map_err(|Miss { error, absence }| match absence {
+        Absence::Lost => io::Error::other(Lost(error)),
+        Absence::Unreadable | Absence::Unknown => error,
     })
 }
 
@@ -81,11 +94,11 @@ async fn from_archives(
         return Ok(bytes.clone());
     }
     let ask = |archive: usize| async move {
-        may_ask(&history.watched(archive)).map_err(Miss::uncertain)?;
-        match read_settled(stores, archive, key).await.map_err(Miss::uncertain)? {
+        may_ask(&history.watched(archive)).map_err(Miss::unknown)?;
+        match read_settled(stores, archive, key).await.map_err(Miss::unknown)? {
             Object::Found(bytes) => Ok((archive, bytes)),
-            Object::Missing => Err(Miss::certain(history.watched(archive).error(format!("it lacks {}", key.name())))),
-            Object::Unreadable(error) => Err(Miss::certain(error)),
+            Object::Missing => Err(Miss::lost(history.watched(archive).error(format!("it lacks {}", key.name())))),
+            Object::Unreadable(error) => Err(Miss { error, absence: Absence::Unreadable }),
         }
     };
     let first = history.quickest.load(Relaxed);
@@ -104,7 +117,7 @@ async fn from_archives(
                 return Ok(bytes);
             }
             Ok(Some(Err(next))) => miss = miss.into_iter().chain([next]).reduce(Miss::and),
-            Ok(None) => return Err(miss.unwrap_or_else(|| Miss::certain(io::Error::other("no archive has it")))),
+            Ok(None) => return Err(miss.unwrap_or_else(|| Miss::lost(io::Error::other("no archive has it")))),
             Err(_) => {}
         }
     }
@@ -134,5 +147,5 @@ pub async fn record(stores: &impl Stores, height: u64) -> Result<Record, Miss> {
         Some(bytes) => bytes,
         None => find(stores, Key::Block(height), None).await?,
     };
-    Record::try_from_slice(&bytes).map_err(Miss::uncertain)
+    Record::try_from_slice(&bytes).map_err(Miss::unknown)
 }

@@ -46,7 +46,8 @@ pub trait Stores {
     async fn remove(&self, key: Key) -> io::Result<()>;
     async fn remove_empty_folders(&self, extent: Extent);
 
-    /// From an archive. `None` if it is missing, or is not what a replica has written under that name.
+    /// From an archive. `None` if that says that it has none. What no replica has written under that name is
+    /// [`io::ErrorKind::InvalidData`].
     async fn get(&self, archive: usize, key: Key) -> io::Result<Option<Bytes>>;
     async fn put(&self, archive: usize, key: Key, payload: Bytes) -> io::Result<()>;
 

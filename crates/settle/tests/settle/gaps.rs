@@ -89,3 +89,68 @@ async fn a_node_whose_log_ends_in_the_lost_part_skips_ahead() {
     running.abort();
     outcome.expect("it needs an empty folder");
 }
+
+/// Its last batch never had a block, and it holds a fragment of a slot that nobody can look up any more.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_keeps_the_tail_that_it_cannot_compare_before_it_skips_ahead() {
+    let (mut cluster, archive) = with_an_archive().await;
+    settle_in(&mut cluster, Slot(5)).await;
+    let early = follower(&cluster, 20);
+    settles(&cluster, &early).await;
+    let (log, writer) = (early.log.clone(), early.writer.clone());
+    early.stop().await;
+    let mut tail = settle_in(&mut cluster, Slot(6)).await;
+    tail.fragments.extend(Chain::new(&cluster.genesis).extend(Slot(10), [Default::default()]).fragments.drain(..1));
+    append(&writer, &tail);
+    settle_in(&mut cluster, Slot(10)).await;
+    lose_blocks(&mut cluster, &archive).await;
+    for slot in [80, 120] {
+        settle_in(&mut cluster, Slot(slot)).await;
+    }
+    let (hasty, dir) = (Settings { max_catch_up_slots: 50, ..Settings::default() }, folder(&cluster, 20));
+    let client = Client::new(cluster.genesis.clone()).with_timeout(Duration::from_secs(1));
+    let (settler, (sender, mut updates)) = (settler_on(client, 20, &dir, hasty, Arc::new(OsDisk)), mpsc::channel(1));
+    let running = tokio::spawn(settler.clone().run(log, sender));
+    within(async { while !matches!(updates.recv().await, Some(Update::StartFrom(_)) | None) {} }).await;
+    running.abort();
+    assert_eq!(settler.status().unlinked_blocks, 1);
+    let files = std::fs::read_dir(dir.join("uncompared")).expect("nothing was set aside");
+    let kept = files.flat_map(|file| {
+        borsh::from_slice::<Segment>(&std::fs::read(file.unwrap().path()).unwrap()).unwrap().fragments
+    });
+    let mut kept = Vec::from_iter(kept.map(|fragment| fragment.id()));
+    kept.sort_by_key(|id| id.position);
+    assert_eq!(kept, Vec::from_iter(tail.fragments.iter().map(|fragment| fragment.id())));
+}
+
+/// A full disk takes in no settled log, so the node looks its unfinal fragments up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_on_a_full_disk_skips_past_fragments_that_have_settled_and_waits_with_one_that_has_not() {
+    let mut cluster = Cluster::plan(1, 120, |_| {}).started().await;
+    let rival = Chain::new(&cluster.genesis).extend(Slot(5), [Default::default()]).fragments.remove(0);
+    let settled = settle_in(&mut cluster, Slot(5)).await.fragments.remove(0);
+    for slot in [80, 120] {
+        settle_in(&mut cluster, Slot(slot)).await;
+    }
+    for (n, fragment, has_settled) in [(20, settled, true), (21, rival, false)] {
+        let (disk, dir) = (tidewater_faultdisk::FaultDisk::new(), folder(&cluster, n));
+        let owner = Owner { chain: cluster.genesis.chain(), key: key(n).public() };
+        Store::init(&dir, &owner, Arc::new(OsDisk)).unwrap();
+        let (writer, log, _) = Store::open(&dir, &owner, Options::default(), disk.clone()).unwrap();
+        disk.set_full(true);
+        writer.append(Record::Fragment(fragment));
+        writer.sync(1);
+        until(|| log.is_stalled()).await;
+        let hasty = Settings { max_catch_up_slots: 50, ..Settings::default() };
+        let (sender, mut updates) = mpsc::channel(1);
+        let running = tokio::spawn(settler_on(cluster.client.clone(), n, &dir, hasty, disk.clone()).run(log, sender));
+        let mut skip = async || while !matches!(updates.recv().await, Some(Update::StartFrom(_)) | None) {};
+        if !has_settled {
+            tokio::time::timeout(Duration::from_secs(2), skip()).await.expect_err("it has dropped the rival");
+            disk.set_full(false);
+        }
+        within(skip()).await;
+        running.abort();
+        assert_eq!(std::fs::read_dir(dir.join("uncompared")).map_or(0, Iterator::count), usize::from(!has_settled));
+    }
+}

@@ -307,7 +307,8 @@ impl Stores for Process {
                 return Ok(bytes);
             }
         }
-        Err(Miss { error: io::Error::other("no replica has it"), is_certain })
+        let error = io::Error::other("no replica has it");
+        Err(if is_certain { Miss::lost(error) } else { Miss::unknown(error) })
     }
 
     async fn other_floors(&self) -> Vec<Mark> {

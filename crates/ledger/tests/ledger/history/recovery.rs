@@ -198,3 +198,20 @@ async fn lost_blocks_hide_no_entry_of_another_and_are_not_passed_over() {
         assert!(client.clone().with_timeout(Duration::ZERO).block_for(cursor).await.is_err());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_is_told_that_a_missing_or_damaged_piece_is_lost_and_not_that_an_unreadable_one_is() {
+    let ([dir], archives) = folders();
+    let cluster = with_archives(1, &archives, 0).await;
+    cluster.pruned().await;
+    let pieces = pieces(&cluster.objects(dir.path()));
+    fs::remove_file(&pieces[0]).and_then(|()| fs::write(&pieces[1], "TWLG")).unwrap();
+    fs::remove_file(&pieces[2]).and_then(|()| std::os::unix::fs::symlink(&pieces[2], &pieces[2])).unwrap();
+    let client = cluster.client.clone().with_timeout(Duration::ZERO);
+    for (index, is_lost) in [(0, true), (5, true), (10, false)] {
+        let error = client.promise(index).await.unwrap_err();
+        assert_eq!(matches!(error, tidewater_ledger_client::Error::Lost(_)), is_lost, "{error}");
+        // That is how nodes of release 0.5.0 tell.
+        assert_eq!(error.to_string().ends_with("; it is lost from every archive"), is_lost, "{error}");
+    }
+}
