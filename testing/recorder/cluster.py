@@ -72,6 +72,8 @@ class Cluster:
     def __init__(self, programs: Path, out: Path, settings: Settings) -> None:
         self.out, self.settings, self.options, self.rng = out, settings, settings.options, random.Random(settings.seed)
         self.programs, self.program = programs, Path(settings.founder or programs) / "tidewater"
+        # Releases before 0.6.0 neither need nor know the flag.
+        self.no_owner = ["--no-owner"] * (b"--no-owner" in subprocess.check_output([self.program, "init", "--help"]))
         self.archives = [out / f"archive{number}" for number in range(settings.archives)]
         out.mkdir(parents=True)
         for folder in self.archives:
@@ -91,7 +93,7 @@ class Cluster:
         surroundings = {"seed": settings.seed, "network": settings.wrapped, "power_loss": True, "liars": False}
         (out / "lab.json").write_text(json.dumps(surroundings | {"peers": self.peers}))
         for name in founders:
-            self.set_up("init", "--config", self.nodes[name].config)
+            self.set_up("init", "--config", self.nodes[name].config, *self.no_owner)
         self.chain, self.record = Chain(genesis), Record(genesis, now())
         # The highest slot that any node has shown.
         self.slot = 0
@@ -117,7 +119,7 @@ class Cluster:
             f'[api]\nlisten = "{node.host}:7401"\n{self.settings.config}\n{admission}{archives}'
         )
         if role != "follower":
-            more = ["--zone", f"z{zone}", "--api", node.api] if role == "gateway" else []
+            more = ["--zone", f"z{zone}", "--api", node.api, *self.no_owner] if role == "gateway" else []
             descriptor = self.set_up("describe", "--config", node.config, "--address", f"{node.host}:7400", *more)
             (self.out / f"{name}.json").write_text(descriptor)
         return name

@@ -31,20 +31,23 @@ export type Level = Value<typeof Level>;
 const Member = struct({ id: u32, name: text, key: bytes32, zone: text, address: text, api: text });
 export type Member = Value<typeof Member>;
 
-export const Genesis = struct({
-  version: u32,
-  name: text,
-  time_ms: u64,
-  block_ms: u64,
-  epoch_slots: u64,
-  lookahead_slots: u64,
-  grace_ms: defaulted(u64, 0),
-  claim_blocks: u64,
-  stake: amount,
-  ledger: list(struct({ name: text, key: bytes32, address: text })),
-  gateways: list(Member),
-  balances: list(pair(bytes32, amount)),
-});
+export const Genesis = marked(
+  {
+    version: u32,
+    name: text,
+    time_ms: u64,
+    block_ms: u64,
+    epoch_slots: u64,
+    lookahead_slots: u64,
+    grace_ms: defaulted(u64, 0),
+    claim_blocks: u64,
+    stake: amount,
+    ledger: list(struct({ name: text, key: bytes32, address: text })),
+    gateways: list(Member),
+    balances: list(pair(bytes32, amount)),
+  },
+  { owners: list(pair(u32, bytes32)) },
+);
 export type Genesis = Value<typeof Genesis>;
 
 const Signatures = list(pair(u32, bytes64));

@@ -282,3 +282,9 @@ test("a key shows its secret only when asked for a key file", () => {
   assert.equal(Key.fromKeyFile(key.toKeyFile()).public, key.public);
   assert.throws(() => Key.fromKeyFile(key.toKeyFile().replace("abab", "abac")), InvalidError);
 });
+
+test("the founders' owners are part of the chain id", () => {
+  const { genesis, chain } = JSON.parse(vectorText("owners")) as { genesis: unknown; chain: string };
+  assert.equal(new Verifier(JSON.stringify(genesis)).chain, chain);
+  assert.notEqual(chain, fresh().chain);
+});

@@ -135,12 +135,14 @@ impl Registry {
             (member.id, Gateway { first_slot: Some(Slot(0)), end_slot, seen: true, ..gateway })
         };
         let next_id = genesis.gateways.last().map_or(0, |member| u64::from(member.id) + 1);
+        let mut owners = Owners::default();
+        genesis.owners.iter().flatten().for_each(|&(id, owner)| owners.set(id, owner));
         Registry {
             gateways: genesis.gateways.iter().map(founder).collect(),
             next_id,
             doubt: Doubt::default(),
             lagging: Lagging::default(),
-            owners: Owners::default(),
+            owners,
             stakers: BTreeMap::new(),
             unproven: BTreeSet::new(),
             answering: BTreeSet::new(),

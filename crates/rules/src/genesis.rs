@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, Epoch, Hash, Invalid, LATEST_RULES, Member, PublicKey, SLOT_MS, Slot, Terms, error::require,
+    ChainId, Epoch, GatewayId, Hash, Invalid, LATEST_RULES, Member, PublicKey, SLOT_MS, Slot, Terms, error::require,
     layout::is_zero, naming,
 };
 
@@ -23,7 +23,7 @@ pub struct Replica {
     pub address: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The version of the rules that the chain starts on. Later epochs may name a higher one, and other settings.
@@ -47,6 +47,9 @@ pub struct Genesis {
     pub gateways: Vec<Member>,
     /// Opening balances on the ledger.
     pub balances: Vec<(PublicKey, u64)>,
+    /// The keys that decide about the founders' stakes from the first block, in the order of the gateways' ids.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owners: Option<Vec<(GatewayId, PublicKey)>>,
 }
 
 impl Genesis {
@@ -65,6 +68,7 @@ impl Genesis {
             ledger,
             gateways,
             balances: Vec::new(),
+            owners: None,
         }
     }
 
@@ -113,7 +117,26 @@ impl Genesis {
         require((1..=10_000).contains(&self.epoch_slots), "epoch_slots must be from 1 to 10000")?;
         self.terms().validate(self.block_ms)?;
         require(self.supply().is_some(), "the stakes and balances add up to more than 64 bits hold")?;
+        self.validate_owners()?;
         self.first_epoch().validate()
+    }
+
+    fn validate_owners(&self) -> Result<(), Invalid> {
+        let Some(owners) = &self.owners else { return Ok(()) };
+        require(!owners.is_empty(), "the list of owners is empty; leave it out")?;
+        require(owners.is_sorted_by(|a, b| a.0 < b.0), "the owners must be in the order of the ids, each id once")?;
+        let nodes = self.ledger.iter().map(|node| node.key).chain(self.gateways.iter().map(|node| node.key));
+        let nodes: BTreeSet<_> = nodes.collect();
+        owners.iter().try_for_each(|(id, owner)| {
+            require(self.gateways.iter().any(|gateway| gateway.id == *id), "an owner has the id of no gateway")?;
+            require(!owner.is_weak(), "an owner's key has small order, so anyone can sign for it")?;
+            require(!nodes.contains(owner), "an owner's key cannot be a node's")
+        })
+    }
+
+    /// The owner that a founding gateway starts with.
+    pub fn owner_of(&self, gateway: GatewayId) -> Option<PublicKey> {
+        self.owners.iter().flatten().find(|(id, _)| *id == gateway).map(|(_, owner)| *owner)
     }
 
     /// All the money that there will ever be, unless the sum overflows.

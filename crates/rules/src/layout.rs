@@ -7,9 +7,9 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ArmVote, Block, Epoch, Header, Opening, Seal};
+use crate::{ArmVote, Block, Epoch, Genesis, Header, Opening, Seal};
 
-/// Stands in front of the longer layout. No height, slot, epoch number or count of votes is this large.
+/// Stands in front of the longer layout. No version, height, slot, epoch number or count of votes is this large.
 pub const LAYOUT_MARK: [u8; 8] = [0xff; 8];
 
 fn malformed(why: &str) -> io::Error {
@@ -74,6 +74,22 @@ macro_rules! marked_layout {
     };
 }
 
+marked_layout!(
+    Genesis {
+        version,
+        name,
+        time_ms,
+        block_ms,
+        epoch_slots,
+        lookahead_slots,
+        grace_ms,
+        claim_blocks,
+        stake,
+        ledger,
+        gateways,
+        balances
+    } + owners
+);
 marked_layout!(Epoch { number, first_slot, end_slot, seed, members } + terms);
 marked_layout!(Block { height, time_ms, parent, tip, settled, fragment_count, fragments_root, state_root } + queue);
 marked_layout!(Opening { votes, basis } + block);

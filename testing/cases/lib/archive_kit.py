@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from ledger_tools import give_up
-from small_chain import CHILDREN, DIR, TW, Chain, until
+from small_chain import CHILDREN, DIR, TW, Chain, no_owner, until
 
 
 def folder(name):
@@ -73,7 +73,9 @@ def files(root, kinds=("blocks", "leaves", "epochs", "pieces")):
 
 
 def doctor(node):
-    done = subprocess.run([TW, "doctor", "--config", node.config], capture_output=True, text=True, timeout=100)
+    done = subprocess.run(
+        [TW, "doctor", "--config", node.config, *no_owner()], capture_output=True, text=True, timeout=100
+    )
     return done.returncode, done.stdout + done.stderr
 
 

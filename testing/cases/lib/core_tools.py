@@ -13,7 +13,7 @@ import sys
 import threading
 import time
 
-from small_chain import DIR, T0, TW, Chain, Node, say, tw, until
+from small_chain import DIR, T0, TW, Chain, Node, no_owner, say, tw, until
 
 REFUSALS = (
     "malformed unknown_version payload_too_large wrong_chain bad_signature expired expiry_too_far overloaded "
@@ -54,7 +54,9 @@ def order(node, what, *more):
 
 
 def register(node):
-    return order(node, "register", "--zone", f"z{node.number % 4}", "--address", node.address, "--api", node.url)
+    return order(
+        node, "register", "--zone", f"z{node.number % 4}", "--address", node.address, "--api", node.url, *no_owner()
+    )
 
 
 def newcomer(chain, each=lambda node: None):

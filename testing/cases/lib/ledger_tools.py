@@ -10,7 +10,7 @@ import sys
 import time
 
 from bridges import door
-from small_chain import CHILDREN, DIR, Chain, Node, base_times, sh, tw, until
+from small_chain import CHILDREN, DIR, Chain, Node, base_times, no_owner, sh, tw, until
 
 ORDER = 2**252 + 27742317777372353535851937790883648493
 R_SCALAR, R_POINT = 7654321, base_times(7654321)  # one R keeps signing cheap; every key here is a throwaway
@@ -119,7 +119,7 @@ class LedgerChain(Chain):
         for node in self.nodes:
             more = ["--zone", f"z{node.number % zones}", "--api", node.url] if node.role == "gateway" else []
             open(f"{node.dir}.json", "w").write(
-                tw("describe", "--config", node.config, "--address", node.address, *more)
+                tw("describe", "--config", node.config, "--address", node.address, *more, *no_owner())
             )
         self.genesis, self.funded = f"{self.dir}/genesis.json", Key(f"{self.dir}/funded.key")
         tw(
@@ -135,7 +135,7 @@ class LedgerChain(Chain):
         self.settings = {**json.load(open(self.genesis)), **settings}
         json.dump(self.settings, open(self.genesis, "w"))
         for node in self.nodes:
-            tw("init", "--config", node.config)
+            tw("init", "--config", node.config, *no_owner())
         self.nonce, self.promised, self.slot = iter(range(1 << 60)), {}, 0
         self.sender, self.r = base_times(1234567), R_POINT
 

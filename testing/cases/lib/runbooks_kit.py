@@ -6,13 +6,13 @@ import time
 
 from ledger_tools import Key, give_up
 from operator_tools import attempt
-from small_chain import DIR, Node, sh, tw, until
+from small_chain import DIR, Node, no_owner, sh, tw, until
 
 FAST = {"block_ms": 1000, "epoch_slots": 4, "lookahead_slots": 6, "claim_blocks": 1}
 
 
 def doctor(node):
-    return attempt("doctor", "--config", node.config)
+    return attempt("doctor", "--config", node.config, *no_owner())
 
 
 def show(chain, name):

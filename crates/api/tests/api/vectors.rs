@@ -88,6 +88,9 @@ fn basics() {
     let signed_bytes = [&[50][..], b"tidewater/1/header", &chain.hash.0, &encode(&a.id())].concat();
     let leader = gateway_key(world.schedule().duty(a.slot).unwrap().leader);
     let signature = leader.sign(Purpose::Header, &chain, &encode(&a.id()));
+    let owned =
+        tidewater_rules::Genesis { owners: Some(vec![(0, user().public()), (3, user().public())]), ..genesis() };
+    pin("owners.json", json!({ "genesis": owned, "chain": owned.chain().hash }));
     pin(
         "basics.json",
         json!({

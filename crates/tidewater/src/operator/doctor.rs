@@ -7,6 +7,7 @@ mod chain;
 mod finding;
 mod ledger;
 mod machine;
+mod owner;
 mod process;
 mod reach;
 mod settling;
@@ -33,6 +34,9 @@ pub struct Args {
     /// Print JSON.
     #[arg(long)]
     json: bool,
+    /// Do not count a gateway's lack of an owner as a fault, as on a devnet.
+    #[arg(long)]
+    no_owner: bool,
 }
 
 /// The node under examination.
@@ -41,13 +45,14 @@ struct Patient {
     config: Config,
     genesis: Genesis,
     key: PublicKey,
+    may_lack_owner: bool,
 }
 
 impl Patient {
-    fn load(file: &Path) -> Result<Patient> {
+    fn load(file: &Path, may_lack_owner: bool) -> Result<Patient> {
         let config = check::load(file)?;
         let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?.public());
-        Ok(Patient { file: file.into(), config, genesis, key })
+        Ok(Patient { file: file.into(), config, genesis, key, may_lack_owner })
     }
 
     fn is_gateway(&self) -> bool {
@@ -59,8 +64,8 @@ impl Patient {
     }
 }
 
-pub async fn run(Args { node, json }: Args) -> Result<()> {
-    let mut findings = match Patient::load(&node.config) {
+pub async fn run(Args { node, json, no_owner }: Args) -> Result<()> {
+    let mut findings = match Patient::load(&node.config, no_owner) {
         Ok(patient) => examine(&patient).await,
         Err(error) => vec![Check::Files.wrong(format!("{error:#}"), "Mend that file, or restore it from your backup.")],
     };

@@ -17,8 +17,8 @@ use super::membership;
 /// How long to look for a ledger that is running already.
 const LEDGER_WAIT: Duration = Duration::from_secs(1);
 
-/// Marks the first boot of all these nodes. If a guard refuses one, none is marked.
-pub async fn mark(configs: &[Config]) -> Result<()> {
+/// The first boots of these nodes, unless a guard refuses one. Writes nothing.
+pub async fn checked(configs: &[Config]) -> Result<Vec<FirstBoot<'_>>> {
     let boots = configs.iter().map(FirstBoot::check).collect::<Result<Vec<_>>>()?;
     // A key restored on a new machine comes without the note of its first boot, but the ledger may know of it.
     let mut ledgers = BTreeMap::new();
@@ -38,16 +38,17 @@ pub async fn mark(configs: &[Config]) -> Result<()> {
             );
         }
     }
-    FirstBoot::mark_all(boots)
+    Ok(boots)
 }
 
 pub fn has_had_duties(gateway: &Gateway, settled: Slot) -> bool {
     settled > Slot(0) && gateway.first_slot.is_some_and(|first| first <= settled)
 }
 
-/// [`mark`], for nodes of a `cluster.json`.
+/// Marks the first boot of these nodes of a `cluster.json`. If a guard refuses one, none is marked.
 pub async fn mark_nodes(nodes: &[NodeEntry]) -> Result<()> {
-    mark(&nodes.iter().map(|node| Config::load(&node.config)).collect::<Result<Vec<_>>>()?).await
+    let configs = nodes.iter().map(|node| Config::load(&node.config)).collect::<Result<Vec<_>>>()?;
+    FirstBoot::mark_all(checked(&configs).await?)
 }
 
 /// The ledger, if any replica says that it has made a block.

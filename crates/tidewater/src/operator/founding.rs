@@ -11,10 +11,15 @@ use tidewater_rules::{
     naming::{check_address, check_api, check_label, check_time, zone_among},
 };
 
-use super::founders;
+use super::{
+    founders,
+    owner::{OwnerChoice, OwnerKey},
+};
 
 /// With fewer, the ledger stops when any one does.
 const MIN_REPLICAS: usize = 3;
+/// Stands for the owner of a gateway whose operator has passed `--no-owner`.
+const NO_OWNER: &str = "none";
 
 /// What an operator tells the others about a node.
 #[derive(Serialize, Deserialize)]
@@ -27,6 +32,9 @@ struct Descriptor {
     address: String,
     zone: Option<String>,
     api: Option<String>,
+    /// A gateway's [`OwnerKey`], or [`NO_OWNER`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    owner: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -42,6 +50,8 @@ pub struct DescribeArgs {
     /// Where clients reach a gateway.
     #[arg(long, value_name = "URL")]
     api: Option<String>,
+    #[command(flatten)]
+    owner: OwnerChoice,
 }
 
 #[derive(clap::Args)]
@@ -76,7 +86,7 @@ fn balance(text: &str) -> Result<(PublicKey, u64)> {
 
 impl Descriptor {
     fn add_to(self, genesis: &mut Genesis) -> Result<()> {
-        let Descriptor { version, role, name, key, address, zone, api } = self;
+        let Descriptor { version, role, name, key, address, zone, api, owner } = self;
         ensure!(version == 1, "the descriptor's version is not 1");
         check_label("name", &name).and(check_address(&address)).map_err(Error::msg)?;
         match role {
@@ -85,14 +95,13 @@ impl Descriptor {
                 let (zone, api) = zone.zip(api).context("a gateway needs --zone and --api")?;
                 check_label("zone", &zone).and(check_api(&api)).map_err(Error::msg)?;
                 let zone = zone_among(genesis.gateways.iter().map(|gateway| &*gateway.zone), &zone).into();
-                genesis.gateways.push(Member {
-                    id: genesis.gateways.len() as GatewayId,
-                    name,
-                    key,
-                    zone,
-                    address,
-                    api,
-                });
+                let id = genesis.gateways.len() as GatewayId;
+                let owner = owner.context("it says nothing of an owner; run `describe` again, with --owner")?;
+                if owner != NO_OWNER {
+                    let OwnerKey(owner) = owner.parse().map_err(Error::msg).context("bad owner")?;
+                    genesis.owners.get_or_insert_default().push((id, owner));
+                }
+                genesis.gateways.push(Member { id, name, key, zone, address, api });
             }
             Role::Follower => bail!("its role is follower, and followers are not part of a genesis"),
         }
@@ -101,9 +110,13 @@ impl Descriptor {
 }
 
 pub fn describe(args: DescribeArgs) -> Result<()> {
-    let DescribeArgs { config, address, zone, api } = args;
+    let DescribeArgs { config, address, zone, api, owner } = args;
     let Config { role, name, key, .. } = Config::load(&config)?;
-    let descriptor = Descriptor { version: 1, role, name, key: keys::load(&key)?.public(), address, zone, api };
+    let owner = match role {
+        Role::Gateway => Some(owner.required()?.map_or(NO_OWNER.into(), |owner| owner.to_string())),
+        Role::Ledger | Role::Follower => owner.unused().map(|()| None)?,
+    };
+    let descriptor = Descriptor { version: 1, role, name, key: keys::load(&key)?.public(), address, zone, api, owner };
     let text = serde_json::to_string_pretty(&descriptor)?;
     let mut alone = Genesis::new("", 0, Vec::new(), Vec::new());
     descriptor.add_to(&mut alone).and_then(|()| founders::check(&alone)).context("cannot describe the node")?;

@@ -10,7 +10,10 @@ use tidewater_node::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{first_boots, founders};
+use super::{
+    first_boots, founders,
+    owner::{OwnerChoice, OwnerKey},
+};
 use crate::{
     funding::{FUNDED_KEY, write_funded},
     supervisor::{Signals, Supervisor},
@@ -20,7 +23,7 @@ use crate::{
 pub enum Command {
     /// Write the genesis, cluster.json, every node's key and configuration, and a funded key.
     ///
-    /// Whoever runs this sees every key. Independent operators use `describe` and `genesis` instead.
+    /// Whoever runs this sees every node's key. Independent operators use `describe` and `genesis` instead.
     New(NewArgs),
     /// Run one host's nodes in the foreground with this program, each with its log in its folder.
     ///
@@ -38,6 +41,8 @@ pub struct NewArgs {
     out: PathBuf,
     #[command(flatten)]
     deal: Deal,
+    #[command(flatten)]
+    owner: OwnerChoice,
     /// Where that folder will be on the hosts [default: the same place]
     #[arg(long, value_name = "DIR")]
     run_dir: Option<PathBuf>,
@@ -82,6 +87,9 @@ fn new(args: NewArgs) -> Result<()> {
         }
     }
     founders::check(&plan.genesis).with_context(|| format!("bad list of hosts {}", args.hosts.display()))?;
+    if let Some(OwnerKey(owner)) = args.owner.required()? {
+        plan.genesis.owners = Some(plan.genesis.gateways.iter().map(|gateway| (gateway.id, owner)).collect());
+    }
     let program = args.program.map_or_else(std::env::current_exe, Ok)?;
     let cluster = write_funded(plan, &args.out, args.run_dir.as_deref().unwrap_or(&args.out), &program)?;
     let path = args.out.join(Cluster::FILE);

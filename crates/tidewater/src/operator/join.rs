@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::{
     membership::{Addresses, registration},
     moving,
-    owner::OwnerKey,
+    owner::{OwnerChoice, OwnerKey, UNOWNED_RISK},
     shell_word,
 };
 
@@ -55,9 +55,8 @@ pub struct Args {
     /// [default: the least that the chain allows]
     #[arg(long, value_name = "AMOUNT")]
     stake: Option<u64>,
-    /// The offline key that alone decides about the stake. `tidewater owner new` makes one.
-    #[arg(long)]
-    owner: Option<OwnerKey>,
+    #[command(flatten)]
+    owner: OwnerChoice,
 }
 
 impl Args {
@@ -71,7 +70,8 @@ impl Args {
 
     fn check(&self) -> Result<()> {
         check_label("name", &self.name).and(check_label("zone", &self.zone)).map_err(Error::msg)?;
-        Addresses { address: self.address.clone(), api: self.api() }.check()
+        Addresses { address: self.address.clone(), api: self.api() }.check()?;
+        self.owner.required().map(drop)
     }
 }
 
@@ -116,7 +116,8 @@ async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: 
         FirstBoot::mark_all(vec![FirstBoot::check(&config)?])?;
     }
     let zone = zone_among(ledger.genesis().gateways.iter().chain(members).map(|member| &*member.zone), &args.zone);
-    let action = registration(name, zone, &Addresses { address: args.address.clone(), api }, stake, args.owner);
+    let action =
+        registration(name, zone, &Addresses { address: args.address.clone(), api }, stake, args.owner.required()?);
     register(ledger, key, action, stake, payer).await?;
     let entry = moving::await_entry(ledger, key.public(), |_| true).await?;
     let entry =
@@ -153,9 +154,9 @@ async fn check_entry(args: &Args, ledger: &Client, Gateway { member, standing, .
         member.address,
         member.api
     );
-    match (ledger.ownership(member.id).await?.1.owner, args.owner) {
+    match (ledger.ownership(member.id).await?.1.owner, args.owner.required()?) {
         (None, None) => {
-            say!("It has no owner, so a copy of its key can take the stake: see `tidewater gateway name-owner`.")
+            say!("It has no owner, so {UNOWNED_RISK}: see `tidewater gateway name-owner`.")
         }
         (owner, Some(OwnerKey(wanted))) if owner != Some(wanted) => {
             bail!(

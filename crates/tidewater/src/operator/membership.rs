@@ -18,7 +18,7 @@ use super::{
     NodeArgs,
     founders::{check_published, one_machine},
     moving,
-    owner::OwnerKey,
+    owner::{OwnerChoice, OwnerKey},
 };
 
 #[derive(clap::Args)]
@@ -43,9 +43,8 @@ enum Command {
         /// [default: the least that the chain allows]
         #[arg(long, value_name = "AMOUNT")]
         stake: Option<u64>,
-        /// The key that alone can leave, withdraw, vote and replace the node's key. `tidewater owner new` makes one.
-        #[arg(long)]
-        owner: Option<OwnerKey>,
+        #[command(flatten)]
+        owner: OwnerChoice,
     },
     /// Give the gateway an owner. That takes as long as leaving and withdrawing would, and can be taken back meanwhile.
     NameOwner {
@@ -147,6 +146,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     let (action, effect) = match command {
         Register { zone, addresses, stake, owner, .. } => {
             addresses.check()?;
+            let owner = owner.required()?;
             let terms = ledger.adoption().await?.terms;
             let stake = stake.unwrap_or(terms.stake);
             repeat = repeat.with("--stake", stake);

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 pub use owner::OwnerKey;
-use tidewater_node::{Config, Environment, Role};
+use tidewater_node::{Config, Environment, FirstBoot, Role};
 
 use crate::block_on;
 
@@ -31,7 +31,13 @@ pub enum Command {
     /// Say what is wrong with a node, running or not, and the next safe step. It fails unless nothing is.
     Doctor(doctor::Args),
     /// Mark a node's first boot on a chain. Never for a node that has lost its disk.
-    Init(NodeArgs),
+    Init {
+        #[command(flatten)]
+        node: NodeArgs,
+        /// Go on although the genesis file gives this gateway no owner.
+        #[arg(long)]
+        no_owner: bool,
+    },
     /// Mark a stopped gateway's data folder before you move or copy it, so that the gateway keeps its votes.
     ///
     /// The first start on that folder or a copy of it keeps them, and needs the ledger. Any other copy keeps only its log.
@@ -94,7 +100,7 @@ impl Command {
             Command::Run(node) => tidewater_node::run(Config::load(&node.config)?, Environment::default()),
             Command::Join(args) => block_on(join::run(args)),
             Command::Doctor(args) => block_on(doctor::run(args)),
-            Command::Init(node) => block_on(init(&node.config)),
+            Command::Init { node, no_owner } => block_on(init(&node.config, no_owner)),
             Command::Move(node) => mark_move(&node.gateway()?),
             Command::Config(ConfigCommand::Defaults) => {
                 show!("{}", tidewater_node::config::DEFAULTS.trim_end())?;
@@ -114,10 +120,24 @@ impl Command {
     }
 }
 
-async fn init(path: &Path) -> Result<()> {
+async fn init(path: &Path, no_owner: bool) -> Result<()> {
     let config = Config::load(path)?;
-    first_boots::mark(std::slice::from_ref(&config)).await?;
+    let boots = first_boots::checked(std::slice::from_ref(&config)).await?;
+    // Someone else may have made the genesis file, and this is the last moment at which it can be turned down.
+    let FirstBoot { genesis, key, .. } = &boots[0];
+    let founder = genesis.gateways.iter().find(|gateway| gateway.key == *key);
+    let owner = founder.and_then(|founder| genesis.owner_of(founder.id));
+    ensure!(
+        founder.is_none() || owner.is_some() || no_owner,
+        "the genesis file gives {} no owner, so {}. Have it made again after `describe --owner`, or pass --no-owner",
+        config.name,
+        owner::UNOWNED_RISK
+    );
+    FirstBoot::mark_all(boots)?;
     say!("Initialised {} in {}.", config.name, config.data_dir.display());
+    if let Some(owner) = owner {
+        say!("Its stake belongs to {}. Start it only if that is your owner.", OwnerKey(owner));
+    }
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! `tidewater owner`: an order is drafted from the ledger, signed where there is no network, and submitted from anywhere.
 
+mod choice;
 mod holding;
 mod key;
 mod order_file;
@@ -10,12 +11,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+pub use choice::{OwnerChoice, UNOWNED_RISK};
 use holding::{Holding, Target};
 pub use key::OwnerKey;
 use order_file::OrderFile;
 use tidewater_client::{keys, read_genesis, unix_ms};
 use tidewater_inbox::{DAY_MS, OwnerAction, OwnerOrder, Ownership, Rejection, VOTE_RULES, Vote};
 use tidewater_ledger_client::{Client, Error};
+use tidewater_node::Config;
 use tidewater_rules::PublicKey;
 
 use super::{
@@ -25,7 +28,7 @@ use super::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make an owner's key, and print its public form. Needs no network.
+    /// Make an owner's key, and print its public form. Run it on a machine that has no node. Needs no network.
     New { file: PathBuf },
     /// Print the public form of an owner's key again. Needs no network.
     Key { file: PathBuf },
@@ -98,13 +101,24 @@ pub enum Order {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::New { file } => say!("{}", OwnerKey(keys::create(&file)?.public())),
+        Command::New { file } => new(&file)?,
         Command::Key { file } => show!("{}", OwnerKey(keys::load(&file)?.public()))?,
         Command::Show(target) => show!("{}", target.find().await?.describe())?,
         Command::Draft { target, out, days, order } => draft(&target, &out, days, order).await?,
         Command::Sign { order, key } => sign(&order, &key)?,
         Command::Submit(order) => submit(&order).await?,
     }
+    Ok(())
+}
+
+fn new(file: &Path) -> Result<()> {
+    let node_key = file.with_file_name(Config::default().key);
+    ensure!(
+        !node_key.exists(),
+        "whoever can copy {} could copy this key too; make it on a machine that runs no node",
+        node_key.display()
+    );
+    say!("{}", OwnerKey(keys::create(file)?.public()));
     Ok(())
 }
 

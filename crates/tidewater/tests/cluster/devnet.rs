@@ -46,8 +46,11 @@ async fn a_list_of_hosts_becomes_a_cluster() {
     let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
     let hosts: Vec<_> = (1..=4).map(|n| format!("{subnet}.{n}")).collect();
     fs::write(dir.join("hosts"), hosts.join("\n")).unwrap();
-    succeeds(dir, "cluster new --hosts hosts --out net --followers 1 --datagram-bytes 8000 --data-root data");
-    fails(dir, "cluster new --hosts hosts --out net", "exists already");
+    succeeds(
+        dir,
+        "cluster new --no-owner --hosts hosts --out net --followers 1 --datagram-bytes 8000 --data-root data",
+    );
+    fails(dir, "cluster new --no-owner --hosts hosts --out net", "exists already");
     fails(dir, "cluster run --cluster net/cluster.json --host elsewhere", "no node on the host elsewhere");
 
     let start = |host| Process::start(dir, &format!("cluster run --cluster net/cluster.json --init --host {host}"));

@@ -24,7 +24,12 @@ pub struct Report(Vec<Value>);
 
 impl Report {
     pub fn of(config: &Path) -> Report {
-        let output = command(Path::new("/"), &format!("doctor --json --config {}", config.display())).output().unwrap();
+        Report::with("--no-owner", config)
+    }
+
+    pub fn with(flags: &str, config: &Path) -> Report {
+        let output =
+            command(Path::new("/"), &format!("doctor --json {flags} --config {}", config.display())).output().unwrap();
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();
         let findings = report["findings"].as_array().unwrap().clone();
         let first_fault = findings.iter().find(|finding| finding["verdict"] == "wrong");

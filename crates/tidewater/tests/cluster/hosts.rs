@@ -45,7 +45,7 @@ async fn a_gateway_and_a_replica_refuse_each_others_folder() {
     for (node, cause) in [(gateway, "belongs to a ledger replica"), (replica, "belongs to a gateway or follower")] {
         let (dir, before) = (node.config.parent().unwrap(), files(&node.data_dir));
         fs::remove_file(dir.join("node.key.chains")).unwrap();
-        refused(dir, "init --config config.toml", cause).await;
+        refused(dir, "init --no-owner --config config.toml", cause).await;
         refused(dir, "run --config config.toml", cause).await;
         assert_eq!(files(&node.data_dir), before);
     }

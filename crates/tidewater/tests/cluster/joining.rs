@@ -40,7 +40,7 @@ async fn balance(bench: &Bench, key: PublicKey) -> u64 {
 
 fn join_line(ports: &Ports, dir: &str, name: &str) -> String {
     let addresses = format!("--address 127.0.0.1:{} --api http://127.0.0.1:{}", ports.list()[0], ports.list()[1]);
-    format!("join --genesis genesis.json --dir {dir} --name {name} --zone north {addresses}")
+    format!("join --no-owner --genesis genesis.json --dir {dir} --name {name} --zone north {addresses}")
 }
 
 /// Runs the line until the ledger has answered, and gives all that it said last.
@@ -73,10 +73,16 @@ async fn a_join_that_fails_is_finished_by_the_next_and_the_gateway_saves() {
     says(&bench, &join_line(&ports, "oslo", "bergen"), "has the name oslo").await;
     let line =
         format!("{line} --key bank.key --owner {}", succeeds(dir, "owner new owner.key").lines().next().unwrap());
+    let line = line.replace(" --no-owner", "");
     says(&bench, &line, "as gateway 8").await;
     says(&bench, &line, "registered already").await;
     let other_owner = succeeds(dir, "owner new other.key");
-    says(&bench, &format!("{} --owner {other_owner}", join_line(&ports, "oslo", "oslo")), "not with that owner").await;
+    says(
+        &bench,
+        &format!("{} --owner {other_owner}", join_line(&ports, "oslo", "oslo").replace(" --no-owner", "")),
+        "not with that owner",
+    )
+    .await;
     assert_eq!((fs::read_to_string(&config).unwrap(), fs::read(dir.join("oslo/node.key")).unwrap()), (edited, key));
 
     let _gateway = Process::start(&dir.join("oslo"), "run --config config.toml");

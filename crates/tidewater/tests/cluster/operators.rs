@@ -23,7 +23,7 @@ fn configure(dir: &Path, name: &str, role: &str, ports: &[u16]) -> String {
 }
 
 fn launch(dir: &Path, name: &str) -> Process {
-    succeeds(&dir.join(name), "init --config config.toml");
+    succeeds(&dir.join(name), "init --no-owner --config config.toml");
     Process::start(&dir.join(name), "run --config config.toml")
 }
 
@@ -33,7 +33,8 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     let (dir, ports): (_, Vec<_>) = (folder.path(), ports.list().chunks(2).collect());
     let founders: Vec<_> = (0..11).map(|n| (format!("n{n}"), if n >= 8 { "ledger" } else { "gateway" })).collect();
     for ((name, role), ports) in founders.iter().zip(&ports) {
-        let descriptor = succeeds(dir, &format!("describe {} --zone z-{name}", set_up(dir, name, role, ports)));
+        let descriptor =
+            succeeds(dir, &format!("describe --no-owner {} --zone z-{name}", set_up(dir, name, role, ports)));
         fs::write(dir.join(format!("{name}.json")), descriptor).unwrap();
     }
     let bank = keys::create(&dir.join("bank.key")).unwrap().public();
@@ -54,7 +55,7 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     ledger_runs(&dir.join("genesis.json")).await;
 
     let addresses = set_up(dir, "new", "gateway", ports[11]);
-    let register = format!("gateway register {addresses} --zone elsewhere");
+    let register = format!("gateway register --no-owner {addresses} --zone elsewhere");
     fails(dir, &register, "the ledger refused it");
     let key = keys::load(&dir.join("new/node.key")).unwrap().public();
     succeeds(dir, &format!("transfer --genesis genesis.json --key bank.key --to {key} --amount 1000000000"));

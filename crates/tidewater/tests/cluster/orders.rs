@@ -270,7 +270,8 @@ async fn the_retry_of_a_registration_is_not_refused_because_its_zone_or_name_rea
         ledger.order_as(id, &key, register(first_name.unwrap_or(&config.name), "newland", 2)).await.unwrap();
         bank.payments().await;
 
-        let retry = format!("gateway register --config {} --zone newland --order {id}", bank.spare.display());
+        let retry =
+            format!("gateway register --no-owner --config {} --zone newland --order {id}", bank.spare.display());
         let retry = |port| format!("{retry} --address 127.0.0.1:{port} --api http://127.0.0.1:{port}");
         assert!(succeeds(dir, &retry(2)).starts_with("Accepted"));
         fails(dir, &retry(3), "may have been carried out");
@@ -284,7 +285,7 @@ async fn an_update_of_the_api_alone_waits_for_its_block() {
     let (key, stake) = (keys::load(&Config::load(&bank.spare).unwrap().key).unwrap(), bank.ledger.genesis().stake);
     succeeds(dir, &format!("transfer --genesis genesis.json --key payer.key --to {} --amount {stake}", key.public()));
     let order = |verb, api| succeeds(dir, &format!("gateway {verb} {config} --address 127.0.0.1:1 --api {api}"));
-    order("register --zone new", "http://127.0.0.1:2");
+    order("register --no-owner --zone new", "http://127.0.0.1:2");
     for api in ["http://127.0.0.1:3", "http://127.0.0.1:4", "http://127.0.0.1:5"] {
         assert!(order("update", api).contains("A block has it"));
         let shown = succeeds(dir, &format!("gateway show {config}"));

@@ -9,7 +9,7 @@ use crate::harness::*;
 
 fn lay_out(dir: &Path) {
     fs::write(dir.join("hosts.txt"), "Host Zone\n127.0.1.1 East\n127.0.1.2 east\n127.0.1.3 west\n").unwrap();
-    succeeds(dir, "cluster new --hosts hosts.txt --out .");
+    succeeds(dir, "cluster new --no-owner --hosts hosts.txt --out .");
 }
 
 fn replace_in(path: &Path, old: &str, new: &str) {

@@ -89,7 +89,7 @@ impl Ledger {
         let mut findings = vec![self.health(patient), self.rules(running), judge_clock(self.clock)];
         findings.extend(patient.is_gateway().then(|| self.registration(patient)));
         findings.extend(self.entry(&patient.key).map(|_| match self.ownership {
-            Some(ownership) => judge_owner(ownership, patient),
+            Some(ownership) => super::owner::judge(ownership, patient),
             None => Check::Owner.note("unknown, since the ledger has not answered"),
         }));
         if let Some(place) = patient.genesis.ledger.iter().position(|replica| replica.key == patient.key) {
@@ -189,19 +189,6 @@ impl Ledger {
                 .note(format!("{found}, which unlocks at block {height}; this is block {}", block.height))
                 .then("It has no more duties, so you may stop it."),
         }
-    }
-}
-
-fn judge_owner(Ownership { owner, next_owner, .. }: Ownership, patient: &Patient) -> Finding {
-    let name_one = patient.command("gateway name-owner --owner OWNER");
-    match (owner, next_owner) {
-        (Some(owner), _) => Check::Owner.ok(OwnerKey(owner).to_string()),
-        (None, Some(next)) => Check::Owner
-            .note(format!("{} is named, and owns it from block {}", OwnerKey(next.key), next.height))
-            .then(format!("If that is not yours, the node's key is stolen: run {name_one} now.")),
-        (None, None) => Check::Owner
-            .note("it has none, so a copy of the node's key can take the stake")
-            .then(format!("Make one offline with `tidewater owner new`, and run {name_one}.")),
     }
 }
 
