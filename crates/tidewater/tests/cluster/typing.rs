@@ -82,6 +82,7 @@ fn a_genesis_refuses_founders_that_cannot_run() {
         json!({
             "version": 1, "role": role, "name": format!("n{n}"), "key": keys::generate().public(),
             "address": format!("{host}:7400"), "zone": format!("z{n}"), "api": format!("http://{host}:7401"),
+            "owner": "none",
         })
     };
     let sound: Vec<Value> = (0..11).map(founder).collect();

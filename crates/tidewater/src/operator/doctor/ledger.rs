@@ -13,7 +13,6 @@ use tidewater_rules::{Block, Incarnation, LATEST_RULES, Member, PublicKey, Sched
 use tidewater_store::OsDisk;
 
 use super::{Check, Finding, Patient, Process, finding::listed};
-use crate::operator::owner::OwnerKey;
 
 /// Each try gives a replica about a second.
 const TRIES: usize = 4;
