@@ -27,7 +27,6 @@ import { Inquiry, type Outcome } from "./outcome.js";
 import { type Peer, uploadMs } from "./peer.js";
 import { Pipeline } from "./pipeline.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
-import { Present } from "./present.js";
 import { type AsOf, Recency } from "./recency.js";
 import { rulesOf } from "./schedule.js";
 import { standing, verdict } from "./standing.js";
@@ -105,7 +104,6 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #clock: Clock;
   readonly #recency: Recency;
-  readonly #present: Present;
   readonly #pipelines = { signed: new Map<string, Pipeline>(), saved: new Map<string, Pipeline>() };
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
@@ -116,7 +114,6 @@ export class Client {
       : Nodes.ofGateways(this.verifier.genesis.gateways, this.verifier);
     this.#clock = new Clock(this.#nodes, this.verifier);
     this.#recency = new Recency(this.#nodes, this.verifier.genesis);
-    this.#present = new Present(this.#nodes, this.#clock, this.verifier);
   }
 
   /** Signs a transaction that expires in about 40 s. Text is sent as UTF-8. */
@@ -408,7 +405,7 @@ export class Client {
 
   /**
    * A public key's balance on the base ledger, where compensation is paid. A stale block needs a second node. A client of
-   * one node asks the schedule's gateways, and if it reaches too few, needs the chain's proof that its own clock is fast.
+   * one node asks the schedule's gateways, and fails if it reaches fewer than two.
    */
   async balance(publicKey: string, options: CallOptions = {}): Promise<bigint> {
     const [account, left] = [plainHex(publicKey), shared(patience(options))];
@@ -416,18 +413,25 @@ export class Client {
     let found = await this.#query(query, patience(options));
     const isDoubtful = () => found.answer.stale && found.answers < 2;
     if (isDoubtful() && this.#nodes.count === 1) {
-      // One of the two may be this client's node under another URL. Half of the time is kept for the proof.
-      const half = shared({ ...left(), timeoutMs: left().timeoutMs / 2 });
-      const asked = this.#present.gateways(found.block, half()).then((others) => this.#query(query, half(), others));
+      // One of the two may be this client's node under another URL.
+      const asked = this.#gatewaysAt(found.block, left()).then((others) => this.#query(query, left(), others));
       found = await asked.catch(() => found);
       options.signal?.throwIfAborted();
     }
-    if (isDoubtful() && !(this.#nodes.count === 1 && (await this.#present.isNear(found.block, left())))) {
+    if (isDoubtful()) {
       const old = `only one node answers, from block ${found.answer.height}, which is old by this machine's clock`;
       throw new NoAnswerError(new Map([[this.#nodes.first, new Error(old)]]));
     }
     const [item] = found.answer.items;
     return item && "account" in item ? item.account.balance : 0n;
+  }
+
+  /** Those that the signed schedule names for the block's time. */
+  async #gatewaysAt({ tip }: Block, patience: Patience): Promise<Nodes> {
+    const { members } = await this.#nodes.ask(patience, (peer) =>
+      peer.verify((verifier) => verifier.epoch(tip.position.slot)),
+    );
+    return Nodes.ofGateways(members, this.verifier);
   }
 
   /** What the first node that answers says about itself. It is not signed. */

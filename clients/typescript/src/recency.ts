@@ -4,7 +4,7 @@ import { type Nodes, type Patience, shared } from "./nodes.js";
 import type { Peer } from "./peer.js";
 
 /** The latest block is at most one block time old. This is room for its signing, and for the clocks. */
-export const LATENESS_MS = 5000;
+const LATENESS_MS = 5000;
 
 export interface AsOf {
   height: number;

@@ -15,16 +15,7 @@ import { merkleRoot } from "#internal/merkle";
 import { preconfirmation } from "#internal/preconfirmation";
 import { slotAt } from "#internal/schedule";
 
-import {
-  Branch,
-  genesis as mockGenesis,
-  ledgerSignatures,
-  type Methods,
-  mockTime,
-  refuse,
-  serve,
-  statusAt,
-} from "./mock.js";
+import { genesis as mockGenesis, ledgerSignatures, type Methods, mockTime, refuse, serve, statusAt } from "./mock.js";
 
 interface Answer {
   block: { value: Block };
@@ -131,54 +122,6 @@ function answerOfSlotOne(context: TestContext) {
   return { key, answer: { ...result, block } };
 }
 
-test("a client of one node tells its own fast clock from a node that replays the past", async (context) => {
-  const { key, answer } = answerOfSlotOne(context);
-  let probes = 0;
-  redirectGateways(context);
-  /** It shows that block and a clock to match, and has transactions saved in `slot`. */
-  const node = (slot?: number) =>
-    serve(context, {
-      tw_ledger: () => answer,
-      tw_status: () => statusAt(1),
-      tw_submit: ({ transaction }) => {
-        const branch = new Branch();
-        probes++;
-        branch.append(parseTransaction(hexToBytes(transaction)), slot ?? refuse("not_a_gateway", null));
-        return branch.promise(0, "saved");
-      },
-    });
-  const balance = async (...urls: Promise<string>[]) => new Client(mockGenesis, await Promise.all(urls)).balance(key);
-  assert((await balance(node(1))) > 0n);
-  const busy = new Client(mockGenesis, [await node(1)]);
-  await Promise.all([1, 2, 3, 4, 5].map(() => busy.balance(key)));
-  assert.equal(probes, 2, "calls at once share one proof");
-  await assert.rejects(balance(node(20)), NoAnswerError);
-  await assert.rejects(balance(node()), NoAnswerError);
-  const down = serve(context, { tw_ledger: () => refuse("ledger_unavailable", null) });
-  await assert.rejects(balance(node(1), down), NoAnswerError);
-});
-
-test("a client of one follower has the gateways tell its fast clock from a replay", async (context) => {
-  const { key, answer } = answerOfSlotOne(context);
-  const follower = await serve(context, {
-    tw_ledger: () => answer,
-    tw_status: () => statusAt(1),
-    tw_submit: () => refuse("not_a_gateway", null),
-  });
-  let slot = 1;
-  const gateway = await serve(context, {
-    tw_ledger: () => refuse("ledger_unavailable", null),
-    tw_submit: ({ transaction }) => {
-      const branch = new Branch();
-      return branch.promise(branch.append(parseTransaction(hexToBytes(transaction)), slot), "saved");
-    },
-  });
-  redirectGateways(context, () => gateway);
-  assert((await new Client(mockGenesis, [follower]).balance(key)) > 0n);
-  slot = 20;
-  await assert.rejects(new Client(mockGenesis, [follower]).balance(key), NoAnswerError);
-});
-
 test("a client of one node with a fast clock asks two gateways, and writes nothing", async (context) => {
   const { key, answer } = answerOfSlotOne(context);
   let writes = 0;
@@ -193,6 +136,11 @@ test("a client of one node with a fast clock asks two gateways, and writes nothi
   assert.equal(writes, 0);
   inReach = 1;
   await assert.rejects(new Client(mockGenesis, [url]).balance(key), NoAnswerError);
+  inReach = 0;
+  await assert.rejects(new Client(mockGenesis, [url]).balance(key), NoAnswerError);
+  const down = await serve(context, { tw_ledger: () => refuse("ledger_unavailable", null) });
+  await assert.rejects(new Client(mockGenesis, [url, down]).balance(key), NoAnswerError);
+  assert.equal(writes, 0, "nor when it fails");
 });
 
 test("the steps of a balance share its timeout", async (context) => {
