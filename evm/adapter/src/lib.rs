@@ -1,7 +1,8 @@
 //! Ethereum on top of Tidewater.
 //!
 //! Wallets call `rpc`, whose `pool` puts their transactions into the log. The `driver` reads the log back, and has the
-//! [`engine`] execute each slot as a [`block`]. The engine's store is the only state on disk.
+//! [`engine`] execute each slot as a [`block`]. The pool too learns from the log what is pending, so the engine's
+//! store is the only state on disk.
 
 pub mod block;
 mod carry;

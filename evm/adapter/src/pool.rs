@@ -216,9 +216,7 @@ impl Pool {
         let ticket = self.send(&mut turn.sender, waiting_nonce(unix_ms()), submission, None).await?;
         if let Some(held) = self.backlog.lock().get_mut(&signed.hash) {
             held.waiting_room.push(room);
-            if !mem::replace(&mut held.is_being_resent, true) {
-                self.resend(signed.clone());
-            }
+            self.resend(held);
         }
         Ok(Some(ticket))
     }

@@ -13,7 +13,7 @@ use tidewater_client::{Cursor, Transaction};
 use tidewater_rules::{PublicKey, Slot};
 use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 
-use super::{Account, states::State};
+use super::{Account, queue::MAX_AHEAD, states::State};
 use crate::{
     carry::{self, WAITING_BLOCKS, is_waiting},
     chain::{Draft, Offer},
@@ -138,6 +138,12 @@ impl Held {
     /// Whether the adapters will send it in its turn.
     pub fn is_kept(&self) -> bool {
         self.skipped_ago().is_some_and(|age| age < RESEND_BLOCKS) || self.places.iter().any(Place::is_early)
+    }
+
+    /// Whether it falls to the adapter with the key `own` to send it again.
+    pub fn is_due(&self, own: PublicKey) -> bool {
+        let is_ours = |skipped: &Skipped| skipped.by == own || skipped.age >= OWNERS_BLOCKS;
+        self.skipped.as_ref().is_some_and(is_ours) && self.ticket().is_none()
     }
 
     pub fn skipped_ago(&self) -> Option<u64> {
@@ -309,19 +315,22 @@ impl Backlog {
                 used.push(hash);
                 continue;
             }
-            let can_pay = states.get(&from).is_none_or(|state| state.balance >= claim.cost);
+            // Anyone can put marked junk in the log, and some of it costs nothing.
+            let is_sound = states.get(&from).is_none_or(|state| {
+                state.balance >= claim.cost && !state.balance.is_zero() && claim.nonce - state.nonce < MAX_AHEAD
+            });
             held.waits_for =
                 if waiting.contains(&hash) { WAITING_BLOCKS - 1 } else { held.waits_for.saturating_sub(passed) };
             held.skipped.iter_mut().for_each(|skipped| skipped.age += passed);
-            held.skipped.take_if(|skipped| !can_pay || skipped.age >= PENDING_BLOCKS);
+            held.skipped.take_if(|skipped| !is_sound || skipped.age >= PENDING_BLOCKS);
             kept_bytes += held.skipped.as_ref().map_or(0, |_| held.bytes());
             let places = held.places.extract_if(.., |place| place.is_closed_by(block.slot));
-            closed.extend(places.filter(Place::asks_to_be_kept).map(|place| (hash, can_pay, place)));
+            closed.extend(places.filter(Place::asks_to_be_kept).map(|place| (hash, is_sound, place)));
         }
         used.iter().for_each(|hash| self.outdate(hash));
         closed.sort_by_key(|(.., place)| place.order());
-        for (hash, can_pay, place) in closed {
-            let will_run = place.is_owed_a_run() && can_pay && self.keep(&hash, &place, &mut kept_bytes);
+        for (hash, is_sound, place) in closed {
+            let will_run = place.is_owed_a_run() && is_sound && self.keep(&hash, &place, &mut kept_bytes);
             let why = || RpcError::unavailable("it has not run, and is not kept; send it again");
             _ = place.ticket.set(if will_run || waiting.contains(&hash) { Ok(()) } else { Err(why()) });
         }
@@ -352,23 +361,13 @@ impl Backlog {
         true
     }
 
-    /// Whether a block has skipped something that was sent in its turn, and that has yet to run.
-    pub fn has_skipped(&self) -> bool {
-        self.held.values().any(|held| held.is_kept() && !held.waits_in_log())
-    }
-
-    /// What the adapter with the key `own` should now try to send again, and is not yet trying to.
-    pub fn take_due(&mut self, own: PublicKey) -> Vec<Arc<Signed>> {
-        let is_due = |held: &&mut Held| {
-            let is_ours =
-                held.skipped.as_ref().is_some_and(|skipped| skipped.by == own || skipped.age >= OWNERS_BLOCKS);
-            is_ours && held.is_kept() && !held.is_being_resent && held.ticket().is_none()
+    /// The skipped transactions that could run now, since no gap and no fee cap is in their way.
+    pub fn runnable(&self, states: &HashMap<Address, State>, base_fee: u64) -> Vec<&Held> {
+        let of_account = |(&from, state): (&Address, &State)| {
+            let unused = self.unused(from, state, base_fee);
+            self.of(from, state.nonce).take_while(move |held| held.signed.claim.nonce < unused)
         };
-        let take = |held: &mut Held| {
-            held.is_being_resent = true;
-            held.signed.clone()
-        };
-        self.held.values_mut().filter(is_due).map(take).collect()
+        states.iter().flat_map(of_account).filter(|held| held.skipped.is_some() && held.is_kept()).collect()
     }
 }
 

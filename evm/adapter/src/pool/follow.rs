@@ -1,6 +1,6 @@
 //! Keeps the backlog in step with the log, and sends again what the blocks have skipped.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{mem, sync::Arc};
 
 use alloy_primitives::Bytes;
 use anyhow::Result;
@@ -90,20 +90,26 @@ impl Pool {
             return Ok(());
         }
         let accounts = self.backlog.lock().take_ran(block);
-        let states: HashMap<_, _> = self.states.after_block(number, accounts).await?;
+        let states = self.states.after_block(number, accounts).await?;
         let mut backlog = self.backlog.lock();
         backlog.finalize(number, block, &states);
-        self.room.set_overfilled(backlog.has_skipped());
-        if self.head.clone().current().is_some() {
-            backlog.take_due(self.key.public()).into_iter().for_each(|signed| self.resend(signed));
+        let Some(head) = self.head.clone().current() else { return Ok(()) };
+        let runnable = backlog.runnable(&states, head.next_base_fee());
+        self.room.set_overfilled(runnable.iter().any(|held| !held.waits_in_log()));
+        let due = runnable.into_iter().filter(|held| held.is_due(self.key.public())).map(|held| held.signed.hash);
+        for hash in Vec::from_iter(due) {
+            backlog.get_mut(&hash).into_iter().for_each(|held| self.resend(held));
         }
         Ok(())
     }
 
-    /// Tries once. One that waits in the log is sent again too, since it would run only at a block's end, after the account's
+    /// Tries once, unless it is trying. One that waits in the log is sent again too, since it would run only at a block's end, after the account's
     /// later nonces.
-    pub(super) fn resend(self: &Arc<Self>, signed: Arc<Signed>) {
-        let pool = self.clone();
+    pub(super) fn resend(self: &Arc<Self>, held: &mut Held) {
+        if mem::replace(&mut held.is_being_resent, true) {
+            return;
+        }
+        let (pool, signed) = (self.clone(), held.signed.clone());
         tokio::spawn(async move {
             if let Ok(transaction) = decode(&signed.raw, pool.chain_id) {
                 let account = pool.account(signed.from);

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// How far a nonce may be beyond the executed ones.
-const MAX_AHEAD: u64 = 4_096;
+pub const MAX_AHEAD: u64 = 4_096;
 
 #[derive(Debug, PartialEq)]
 pub enum Verdict {

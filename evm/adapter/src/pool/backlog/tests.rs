@@ -85,10 +85,9 @@ impl Log {
     }
 
     /// How many the adapter with that key would send again now.
-    fn due(&mut self, seed: u8) -> usize {
-        let due = self.backlog.take_due(key(seed).public());
-        due.iter().for_each(|signed| self.backlog.get_mut(&signed.hash).unwrap().is_being_resent = false);
-        due.len()
+    fn due(&self, seed: u8) -> usize {
+        let runnable = self.backlog.runnable(&[(FROM, state(0, 99))].into(), FEE_CAP);
+        runnable.iter().filter(|held| held.is_due(key(seed).public())).count()
     }
 }
 
@@ -189,6 +188,17 @@ fn only_what_asks_for_it_and_can_pay_is_kept() {
     assert_eq!(MARKS.map(|mark| is_held(mark, 1, state(0, 9))), [false, true, false]);
     assert_eq!(MARKS.map(|mark| is_held(mark, WAITING_BLOCKS, state(0, 9))), [false; 3]);
     assert_eq!(MARKS.map(|mark| is_held(mark, 1, state(2, 10))), [false; 3]);
+}
+
+#[test]
+fn junk_is_not_kept_and_nothing_past_a_gap_is_tried() {
+    let mut log = Log::of([0, 2, MAX_AHEAD]);
+    log.pass(1, state(0, 99));
+    assert_eq!((log.due(1), log.has(2, 0), log.has(MAX_AHEAD, 0)), (1, true, false));
+    let free = Signed { claim: Claim { cost: U256::ZERO, ..signed(1, 0).claim }, raw: Bytes::new(), ..*signed(1, 0) };
+    log.add(&Arc::new(free), keeping_nonce);
+    log.pass(1, state(0, 0));
+    assert!(!log.has(1, 0));
 }
 
 #[test]
