@@ -4,7 +4,9 @@ mod location;
 mod refusal;
 mod transfer;
 
-use std::{future::Future, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, fs, future::Future, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::Duration,
+};
 
 use bytes::Bytes;
 pub use location::Location;
@@ -28,6 +30,8 @@ pub struct Archive {
     name: String,
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
+    /// Where the objects lie, if that is a folder which is not said to be redundant.
+    plain_folder: Option<PathBuf>,
     places: Arc<Semaphore>,
     pace: Pace,
     runtime: Option<Runtime>,
@@ -41,7 +45,8 @@ impl Archive {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = Some(builder.worker_threads(1).thread_name("archive").enable_all().build()?);
         let (folder, places) = (location.folder.clone(), Semaphore::new(PLACES).into());
-        Ok(Archive { name, store, folder, places, pace: Pace::default(), runtime })
+        let plain_folder = folder.as_ref().filter(|_| !location.redundant).map(|folder| folder.join(prefix));
+        Ok(Archive { name, store, folder, plain_folder, places, pace: Pace::default(), runtime })
     }
 
     pub fn name(&self) -> &str {
@@ -62,6 +67,21 @@ impl Archive {
         let bytes = payload.content_length() as u64;
         let upload = |limit| self.call(limit, |_| async move { store.put(&path, payload).await.map(drop) });
         self.pace.time(bytes, upload).await
+    }
+
+    /// Whether what all of these have outlives the loss of a disk: one is a bucket or a redundant folder, or they are two
+    /// folders. Links and mounts can change, so it looks each time.
+    pub async fn are_redundant(archives: &[Archive]) -> io::Result<bool> {
+        let Some(folders) = archives.iter().map(|it| it.plain_folder.clone()).collect::<Option<Vec<_>>>() else {
+            return Ok(true);
+        };
+        let mut identities = BTreeSet::new();
+        for (archive, folder) in archives.iter().zip(folders).filter(|_| archives.len() > 1) {
+            let look = |_| async move { Ok(spawn_blocking(move || fs::metadata(folder)).await?) };
+            let found = archive.call(SILENCE, look).await??;
+            identities.insert((found.dev(), found.ino()));
+        }
+        Ok(identities.len() > 1)
     }
 
     /// Fails once `work` has given no sign of progress for `patience`.

@@ -12,13 +12,18 @@ use object_store::{
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-const FORMS: &str = "an archive has either `folder`, or `bucket` with `credentials` and perhaps `region`";
+const FORMS: &str =
+    "an archive has either `folder` and perhaps `redundant`, or `bucket` with `credentials` and perhaps `region`";
 
 /// A bucket has no default host, and its credentials come neither from the environment nor from a cloud's metadata service.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Location {
     pub folder: Option<PathBuf>,
+    /// The operator's word that the folder outlives the loss of a disk, so that replicas may prune to it alone. It is off by default,
+    /// since nothing shows whether that is so: see journal/bugs/pruned-to-one-folder.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub redundant: bool,
     /// `https://HOST/BUCKET`, and perhaps a further path.
     pub bucket: Option<String>,
     /// A file with the access key's id, and then its secret.
@@ -51,11 +56,25 @@ impl Bucket {
     }
 }
 
+/// The access key's id, and its secret.
+fn read_credentials(file: &std::path::Path) -> io::Result<[String; 2]> {
+    let bytes = fs::read(file).map_err(|error| invalid(format!("cannot read {}: {error}", file.display())))?;
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    let words = text.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    let words = words.map(|word| word.iter().all(u8::is_ascii_graphic).then(|| String::from_utf8_lossy(word).into()));
+    words.collect::<Option<Vec<_>>>().and_then(|words| words.try_into().ok()).ok_or_else(|| {
+        invalid(format!(
+            "{} must hold the access key's id, and then its secret, in ASCII and not UTF-16",
+            file.display()
+        ))
+    })
+}
+
 impl Location {
     pub fn validate(&self) -> io::Result<()> {
         match self {
-            Location { folder: Some(_), bucket: None, credentials: None, region: None } => Ok(()),
-            Location { folder: None, bucket: Some(bucket), credentials: Some(_), region } => {
+            Location { folder: Some(_), bucket: None, credentials: None, region: None, .. } => Ok(()),
+            Location { folder: None, bucket: Some(bucket), credentials: Some(_), region, redundant: false } => {
                 let is_word = |region: &String| region.bytes().all(|byte| byte.is_ascii_graphic());
                 region
                     .as_ref()
@@ -72,6 +91,11 @@ impl Location {
         self.folder.iter_mut().chain(&mut self.credentials)
     }
 
+    /// Fails as [`Archive::open`](crate::Archive::open) would. It makes no call.
+    pub fn check(&self) -> io::Result<()> {
+        self.store("").map(drop)
+    }
+
     pub(crate) fn store(&self, prefix: &str) -> io::Result<Arc<dyn ObjectStore>> {
         self.validate()?;
         if let Some(folder) = &self.folder {
@@ -80,11 +104,7 @@ impl Location {
             return Ok(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), root)));
         }
         let (Some(bucket), Some(file)) = (&self.bucket, &self.credentials) else { return Err(invalid(FORMS)) };
-        let text = fs::read_to_string(file).map_err(|e| invalid(format!("cannot read {}: {e}", file.display())))?;
-        let words = Vec::from_iter(text.split_whitespace());
-        let (&[id, secret], true) = (&words[..], words.concat().bytes().all(|byte| byte.is_ascii_graphic())) else {
-            return Err(invalid(format!("{} must hold the access key's id, and then its secret", file.display())));
-        };
+        let [id, secret] = read_credentials(file)?;
         let Bucket { endpoint, name, path } = Bucket::parse(bucket)?;
         let builder = AmazonS3Builder::new()
             // Its own limit of 30 s is on a whole transfer, which a slow line would never finish.
@@ -130,7 +150,7 @@ mod tests {
             fs::write(&file, text).unwrap();
             assert!(refusal(url, Some(&file)).unwrap().contains("must hold"), "{text}");
         }
-        fs::write(&file, "id\r\nsecret\r\n").unwrap();
+        fs::write(&file, "\u{feff}id\r\nsecret\r\n").unwrap();
         for url in ["old", "s3://old", "http://127.0.0.1:1", "http://id:secret@127.0.0.1/old", "http://127.0.0.1/old?a"]
         {
             assert!(refusal(url, Some(&file)).unwrap().contains("must be a URL"), "{url}");

@@ -191,6 +191,10 @@ pub struct HistoryStatus {
     /// What the files on its disk count for.
     pub kept_bytes: u64,
     pub archives: Vec<ArchiveStatus>,
+    /// Why it prunes nothing though its archives work. Only the replica's own API tells this.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub not_pruning: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ const READ_BYTES: usize = 600_000_000;
 const TRIES: usize = 5;
 
 fn settings(dir: &std::path::Path) -> Settings {
-    let archives = vec![Location { folder: Some(dir.join("archive")), ..Location::default() }];
+    let archives = vec![Location { folder: Some(dir.join("archive")), redundant: true, ..Location::default() }];
     Settings { archives, keep_bytes: KEEP_BYTES, snapshot_entries: 16, ..Settings::default() }
 }
 

@@ -15,7 +15,7 @@ def folder(name):
     """Sets an archive up as docs/operating/ledger.md#archive says, and gives its setting."""
     os.makedirs(f"{DIR}/{name}", exist_ok=True)
     Path(f"{DIR}/{name}/tidewater-archive").touch()
-    return f'[[ledger.archives]]\nfolder = "{DIR}/{name}"\n'
+    return f'[[ledger.archives]]\nfolder = "{DIR}/{name}"\nredundant = true\n'
 
 
 def start(archives, keep=1_000_000, block_ms=500, more="", settings={}, gateway=""):
@@ -110,7 +110,7 @@ class Bucket:
                 if not status and self.command == "PUT" and len(sent) == length:
                     bucket.objects[self.path] = sent
                 elif not status:
-                    body = bucket.objects.get(self.path, b"")
+                    body = bucket.objects.get(self.path, b"<Error><Code>NoSuchKey</Code></Error>")
                 self.send_response(status or (200 if self.path in bucket.objects else 404))
                 for name, value in [
                     ("Content-Length", len(body)),

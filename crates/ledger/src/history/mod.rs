@@ -29,7 +29,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -56,6 +56,7 @@ const PARALLEL_FILES: usize = 8;
 /// A job notes its progress after so many blocks, or so many files.
 const ROUND_BLOCKS: u64 = 64;
 const ROUND_FILES: usize = 256;
+const ONE_PLAIN_FOLDER: &str = "its only archive is one folder, which would leave one copy on one disk";
 const FLOORS: [Key; 2] = [Key::Floor, Key::Pruned];
 
 /// What the jobs need of the genesis and the settings.
@@ -82,6 +83,7 @@ pub struct History {
     kept_bytes: AtomicU64,
     /// The same for the files below it that could not be deleted yet.
     leftover_bytes: AtomicU64,
+    has_one_plain_folder: AtomicBool,
     /// The archive that answered the last read first.
     quickest: AtomicUsize,
     /// The blocks and epochs that were read from an archive last. Each search passes the same few.
@@ -126,6 +128,7 @@ impl History {
             saved_floors: (marked.height, floor.height).into(),
             kept_bytes: 0.into(),
             leftover_bytes: 0.into(),
+            has_one_plain_folder: false.into(),
             quickest: 0.into(),
             cache: Mutex::default(),
         }
@@ -156,7 +159,9 @@ impl History {
     pub fn status(&self) -> Option<HistoryStatus> {
         let archives = Vec::from_iter(self.archives.iter().map(|watched| watched.lock().status()));
         let kept_bytes = self.kept_bytes.load(Relaxed) + self.leftover_bytes.load(Relaxed);
-        (!archives.is_empty()).then(|| HistoryStatus { pruned_height: self.floor().height, kept_bytes, archives })
+        let not_pruning = self.has_one_plain_folder.load(Relaxed).then(|| ONE_PLAIN_FOLDER.into());
+        let pruned_height = self.floor().height;
+        (!archives.is_empty()).then_some(HistoryStatus { pruned_height, kept_bytes, archives, not_pruning })
     }
 }
 

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::{
     Mark, ROUND_BLOCKS, ROUND_FILES, Stores,
     read::{find, record},
-    release::read_back,
+    release::{read_back, require_redundancy},
 };
 use crate::files::{Key, Record};
 
@@ -68,6 +68,7 @@ impl Tally {
         let marks =
             history.archives.iter().map(|watched| watched.lock()).map(|it| it.is_up().then_some(it.mark.height));
         let marked = marks.collect::<Option<Vec<_>>>()?.into_iter().max().filter(|_| self.floor == floor.height)?;
+        require_redundancy(stores).await.ok()?;
         // It leaves the sending to the copier, unless that is still busy with older blocks, as after a restore, or is stuck.
         let is_stuck = marked > 0 && history.archives.iter().all(|watched| watched.lock().is_stuck());
         let last =

@@ -10,7 +10,7 @@ use tidewater_rules::Position;
 use tokio::time::sleep;
 
 use super::{
-    History, PARALLEL_FILES, ROUND_FILES, Stores,
+    History, ONE_PLAIN_FOLDER, PARALLEL_FILES, ROUND_FILES, Stores,
     mend::secure,
     prune::weigh,
     read::{Object, read},
@@ -29,11 +29,22 @@ pub struct ReadBack {
     lacking: usize,
 }
 
-/// Reads files from every archive, after sending this disk's where they are missing. Fails if any archive is down.
+/// Fails unless history would outlive the loss of a disk once it has left the replicas.
+pub async fn require_redundancy(stores: &impl Stores) -> io::Result<()> {
+    let are_redundant = stores.are_redundant().await?;
+    if !stores.history().has_one_plain_folder.swap(!are_redundant, Relaxed) && !are_redundant {
+        tracing::warn!("nothing is pruned, since {ONE_PLAIN_FOLDER}");
+    }
+    are_redundant.then_some(()).ok_or_else(|| io::Error::other(ONE_PLAIN_FOLDER))
+}
+
+/// Reads files from every archive, after sending this disk's where they are missing. Fails if any archive is down, or if they are
+/// not redundant.
 pub async fn read_back(stores: &impl Stores, keys: Vec<Key>) -> io::Result<ReadBack> {
     let archives = &stores.history().archives;
     assert!(!archives.is_empty(), "nothing is deleted without an archive");
     archives.iter().try_for_each(|watched| watched.lock().require_up())?;
+    require_redundancy(stores).await?;
     let each = |key| async move {
         let is_here = stores.load(key).await.is_some();
         let is_in = |archive| async move {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{Mark, ROUND_FILES, Stores, mark::read_marks, prune::raise_floor};
+use super::{Mark, ROUND_FILES, Stores, mark::read_marks, prune::raise_floor, release::require_redundancy};
 use crate::files::Key;
 
 /// A replica that lacks fewer blocks fetches them.
@@ -45,6 +45,8 @@ pub async fn skip_archived(stores: &impl Stores) {
             return;
         }
         floors
+    } else if !matches!(timeout(ANSWER_TIME, require_redundancy(stores)).await, Ok(Ok(()))) {
+        return;
     } else {
         let marks = try_join_all((0..stores.history().archives.len()).map(|archive| read_marks(stores, archive)));
         timeout(ANSWER_TIME, marks).await.into_iter().flatten().flatten().map(|marks| marks.highest).collect()

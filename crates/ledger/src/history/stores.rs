@@ -5,6 +5,7 @@ use std::{io, sync::Arc, time::Instant};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::future::join_all;
+use tidewater_archive::Archive;
 use tidewater_rules::Slot;
 
 use super::{History, Mark, skip::ANSWER_TIME};
@@ -50,6 +51,8 @@ pub trait Stores {
     /// [`io::ErrorKind::InvalidData`].
     async fn get(&self, archive: usize, key: Key) -> io::Result<Option<Bytes>>;
     async fn put(&self, archive: usize, key: Key, payload: Bytes) -> io::Result<()>;
+    /// See [`Archive::are_redundant`].
+    async fn are_redundant(&self) -> io::Result<bool>;
 
     async fn ask_replicas(&self, key: Key) -> Result<Bytes, Miss>;
     /// Those of the other replicas that answer.
@@ -129,6 +132,10 @@ impl Stores for Shared {
 
     async fn put(&self, archive: usize, key: Key, payload: Bytes) -> io::Result<()> {
         self.write_object(&self.archives[archive], key, payload).await
+    }
+
+    async fn are_redundant(&self) -> io::Result<bool> {
+        Archive::are_redundant(&self.archives).await
     }
 
     async fn ask_replicas(&self, key: Key) -> Result<Bytes, Miss> {

@@ -26,7 +26,7 @@ use crate::common::*;
 
 fn folder(path: &Path) -> Location {
     fs::write(path.join("tidewater-archive"), "").unwrap();
-    Location { folder: Some(path.into()), ..Location::default() }
+    Location { folder: Some(path.into()), redundant: true, ..Location::default() }
 }
 
 fn pieces(dir: &Path) -> Vec<PathBuf> {

@@ -23,7 +23,7 @@ async fn with_an_archive() -> (Cluster, TempDir) {
     let archive = tempfile::tempdir().unwrap();
     std::fs::write(archive.path().join("tidewater-archive"), "").unwrap();
     let settings = &mut cluster.nodes[0].config.settings;
-    settings.archives = vec![Location { folder: Some(archive.path().into()), ..Location::default() }];
+    settings.archives = vec![Location { folder: Some(archive.path().into()), redundant: true, ..Location::default() }];
     settings.keep_bytes = 0;
     (cluster.started().await, archive)
 }

@@ -39,5 +39,7 @@ fn faults(config: &Config) -> Vec<String> {
     }
     let bad_seeds = config.network.seeds.iter().filter_map(|seed| check_address(&seed.address).err());
     faults.extend(bad_seeds.map(|why| format!("network.seeds: {why}")));
+    let archives = config.ledger.archives.iter().filter(|_| config.role == Role::Ledger);
+    faults.extend(archives.filter_map(|archive| archive.check().err()).map(|why| format!("ledger.archives: {why}")));
     faults
 }

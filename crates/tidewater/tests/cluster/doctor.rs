@@ -199,6 +199,13 @@ async fn the_doctor_finds_a_failed_archive_behind_a_ready_replica() {
     fs::write(&file, config.to_toml().unwrap()).unwrap();
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     diagnosed(&file, &["archive"], "archive", "unmounted").await;
+    let folder = bench.folder.path().join("unmounted");
+    fs::create_dir(&folder).and_then(|()| fs::write(folder.join("tidewater-archive"), "")).unwrap();
+    diagnosed(&file, &[], "archive", "nothing is pruned").await;
+    let bucket = config.ledger.archives.push_mut(Default::default());
+    (bucket.bucket, bucket.credentials) = (Some("http://127.0.0.1:1/old".into()), Some(folder.join("s3.key")));
+    fs::write(&file, config.to_toml().unwrap()).unwrap();
+    diagnosed(&file, &["files"], "files", "s3.key").await;
 }
 
 #[tokio::test]

@@ -294,6 +294,10 @@ impl Stores for Process {
         Ok(())
     }
 
+    async fn are_redundant(&self) -> io::Result<bool> {
+        Ok(true)
+    }
+
     async fn ask_replicas(&self, key: Key) -> Result<Bytes, Miss> {
         sleep(Duration::from_millis(1)).await;
         let others = self.others();

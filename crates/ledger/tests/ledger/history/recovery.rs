@@ -215,3 +215,24 @@ async fn a_reader_is_told_that_a_missing_or_damaged_piece_is_lost_and_not_that_a
         assert_eq!(error.to_string().ends_with("; it is lost from every archive"), is_lost, "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_pruned_to_one_plain_folder_however_often_it_is_named() {
+    let ([dir, other], [first, second]) = folders();
+    let link = other.path().join("link");
+    std::os::unix::fs::symlink(dir.path(), &link).unwrap();
+    let [first, second, link] =
+        [first, second, folder(&link)].map(|it| Location { folder: it.folder, ..Location::default() });
+    let mut cluster = with_archives(1, std::slice::from_ref(&first), 0).await;
+    for archives in [vec![first.clone()], vec![first.clone(), first.clone(), link]] {
+        cluster.set_archives(&archives, 0);
+        cluster.restart(0).await;
+        let height = cluster.top();
+        cluster.until_archives(|archive| archive.height > height + 10).await;
+        assert_eq!((pieces(&cluster.data(0)).len(), cluster.history(0).pruned_height), (3, 0));
+        assert!(cluster.history(0).not_pruning.is_some());
+    }
+    cluster.set_archives(&[first, second], 0);
+    cluster.restart(0).await;
+    cluster.pruned().await;
+}

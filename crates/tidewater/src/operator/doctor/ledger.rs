@@ -272,7 +272,7 @@ mod tests {
     fn an_archive_that_is_unchecked_or_unknown_or_not_in_use_is_not_ok() {
         let status = |height, pruned_height| {
             let archive = ArchiveStatus { name: "a".into(), height, copied_height: 0, lacking_files: 0, fault: None };
-            let history = HistoryStatus { pruned_height, kept_bytes: 0, archives: vec![archive] };
+            let history = HistoryStatus { pruned_height, archives: vec![archive], ..HistoryStatus::default() };
             Some(Status { history: Some(history), ..Status::default() })
         };
         let verdicts = |status: Option<Status>| {

@@ -5,6 +5,7 @@ use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path, sync::Arc}
 use serde_json::{Value, json};
 use tidewater_client::{Error, Rpc, wire::Status};
 use tidewater_inbox::Standing;
+use tidewater_ledger_client::wire::HistoryStatus;
 use tidewater_node::{Config, FirstBoot, Role, inspect_folder};
 use tidewater_rules::{Incarnation, Slot, Succession};
 use tidewater_settle::Settler;
@@ -25,6 +26,8 @@ pub enum Process {
     Running {
         /// A replica's has other fields.
         status: Option<Box<Status>>,
+        /// A replica's, if it has an archive.
+        history: Option<HistoryStatus>,
         release: String,
         readiness: anyhow::Result<()>,
     },
@@ -44,7 +47,13 @@ impl Process {
             return Process::Other(format!("the node {}, with another key or chain,", status["name"]));
         }
         let release = status["version"].as_str().unwrap_or_default().into();
-        Process::Running { status: serde_json::from_value(status).ok(), release, readiness: readiness(&url).await }
+        let history = serde_json::from_value(status["history"].clone()).ok();
+        Process::Running {
+            status: serde_json::from_value(status).ok(),
+            history,
+            release,
+            readiness: readiness(&url).await,
+        }
     }
 
     pub fn status(&self) -> Option<&Status> {
@@ -86,7 +95,7 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
             Check::Process
                 .wrong(format!("{who} listens at {api}"), "Give this node another api.listen, or stop the other."),
         ],
-        Process::Running { status, release, readiness } => {
+        Process::Running { status, history, release, readiness } => {
             let ready = match readiness {
                 Err(_) if has_left => Check::Ready.note("it takes no transactions, since it has left the schedule"),
                 Err(why) => Check::Ready.wrong(
@@ -105,9 +114,20 @@ pub async fn examine(patient: &Patient, process: &Process, ledger: &Ledger) -> V
                 true => Check::Process.ok(format!("it runs release {release}")),
                 false => Check::Process.note(format!("it runs release {release}, and this program is {own}")),
             };
-            vec![Check::Folder.ok("the node has it open, and watches it"), runs, ready]
+            let folder = Check::Folder.ok("the node has it open, and watches it");
+            [folder, runs, ready].into_iter().chain(history.as_ref().and_then(judge_pruning)).collect()
         }
     }
+}
+
+fn judge_pruning(history: &HistoryStatus) -> Option<Finding> {
+    let found = format!("nothing is pruned, since {}", history.not_pruning.as_ref()?);
+    let step =
+        "Add a second archive. Or, if the folder itself outlives the loss of a disk, give it `redundant = true`.";
+    Some(match history.pruned_height {
+        0 => Check::Archive.note(found).then(step),
+        height => Check::Archive.wrong(format!("{found}; it has the only copy of the blocks up to {height}"), step),
+    })
 }
 
 async fn examine_stopped(patient: &Patient, ledger: &Ledger) -> Vec<Finding> {
