@@ -1,5 +1,7 @@
 """What a figure depends on besides the programs, and the folders and processes of a run."""
 
+import os
+import signal
 import subprocess
 import tempfile
 from collections.abc import Iterator, Sequence
@@ -26,10 +28,11 @@ def scratch(parent: Path) -> Iterator[Path]:
 
 @contextmanager
 def started(command: Sequence[str | Path], output: IO[str]) -> Iterator[subprocess.Popen[bytes]]:
-    """A process that is asked to end, and waited for, however the block is left."""
-    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+    """A process that is interrupted with its children, and waited for, however the block is left."""
+    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)
     try:
         yield process
     finally:
-        process.terminate()
+        if process.poll() is None:
+            os.killpg(process.pid, signal.SIGINT)
         process.wait()
