@@ -12,7 +12,7 @@ pub use self::missing::Missing;
 use crate::{
     ArmVote, ArmedSlots, Batch, Bench, Certificate, ChainId, Epoch, Fragment, FragmentId, GatewayId, Hash, Invalid,
     MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Notes, Position, PublicKey, Purpose, Schedule, SecretKey, Segment, Signature,
-    SignedSeal, Slot, Verify, Vote, VoteKind, bench, error::require,
+    SignedSeal, Slot, Verify, Vote, VoteKind, WIDE_RULES, bench, error::require,
 };
 
 /// About how much of a tail a node reads, or fetches from the board, at a time.
@@ -328,8 +328,9 @@ impl Verify for Post {
                 let is_in_order = votes.is_sorted_by(|a, b| a.signer < b.signer && a.slot == b.slot);
                 require(is_in_order && !votes.is_empty(), "the votes must be for one slot, in order of signer")?;
                 let slot = votes[0].slot;
-                let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
-                require(epoch.wide_quorum(schedule.genesis()) > epoch.quorum(), "a quorum is enough for that slot")?;
+                let duty = schedule.duty(slot)?;
+                // A slot whose own set needs no list is listed too, since its opening may have to pass slots of a set that does.
+                require(schedule.rules(slot)? >= WIDE_RULES, "these rules list no slot")?;
                 let benched = Bench::witnesses(bench::by_votes(schedule, slot, votes, Epoch::quorum)?, duty);
                 require(benched.count() <= duty.rule.spare(), "the votes admit too few witnesses")?;
                 votes.iter().try_for_each(|vote| vote.collect(schedule, batch))

@@ -1,7 +1,7 @@
 //! Chains on which fewer than two thirds of the gateways are up, and liars that would make two quorums of them.
 
 use rayon::prelude::*;
-use tidewater_rules::WIDE_RULES;
+use tidewater_rules::{LATEST_RULES, WIDE_RULES, quorum};
 use tidewater_sim::{Action::*, Lie as L, Plan, Target::*, run};
 
 use crate::{count, each_seed, longest_gap};
@@ -57,4 +57,46 @@ fn a_leader_that_has_its_slot_listed_and_vanishes_or_lies_costs_one_takeover() {
         });
         assert!(count(&outcomes, "slot listed") >= 6 && longest_gap(&outcomes) < 3_000, "{outcomes:?}");
     }
+}
+
+/// A chain whose set changes within a minute.
+fn changing(seed: u64, version: u32, gateways: usize) -> Plan {
+    Plan { version, epoch_slots: 8, lookahead_slots: 8, heal_ms: 40_000, ..Plan::calm(seed, gateways) }
+}
+
+/// A quorum of 14 is not wide, and one of 13 is. The new set's opening needs the list to pass the old set's last slots.
+#[test]
+fn a_bare_quorum_goes_on_when_its_set_shrinks_to_one_that_needs_no_list() {
+    const DOWN: &[usize] = &[0, 1, 2, 3, 4];
+    each_seed(4, |seed| {
+        changing(seed, [WIDE_RULES, LATEST_RULES][seed as usize % 2], 14).with(0, Hosts(DOWN), PowerLoss, None).with(
+            500,
+            Hosts(&[0]),
+            Leave,
+            None,
+        )
+    });
+}
+
+/// Sets of 13 and 15 need no list, and those of 14 and 16 do. Once the change is published, both sets lose all that they can spare.
+#[test]
+fn a_bare_quorum_passes_each_change_of_size_with_and_without_new_rules() {
+    const HOSTS: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+    const SIZES: [(usize, usize); 6] = [(13, 14), (14, 13), (14, 15), (15, 14), (15, 16), (16, 15)];
+    let outcomes = each_seed(12, |seed| {
+        let (from, to) = SIZES[seed as usize / 2];
+        let (smaller, spare) = (from.min(to), |size| size - quorum(size));
+        let mover = Hosts(&HOSTS[smaller..=smaller]);
+        let mut plan = Plan { spares: usize::from(to > from), ..changing(seed, WIDE_RULES, from) }
+            .with(500, mover, if to > from { Join } else { Leave }, None)
+            // In two steps, since a takeover waits for five witnesses that die at once.
+            .with(24_500, Hosts(&HOSTS[..3]), PowerLoss, None)
+            .with(29_000, Hosts(&HOSTS[3..spare(smaller)]), PowerLoss, None);
+        if spare(smaller + 1) > spare(smaller) {
+            plan = plan.with(24_500, mover, PowerLoss, None);
+        }
+        if seed % 2 == 1 { plan.with(500, All, Adopt, None) } else { plan }
+    });
+    assert!(outcomes.iter().all(|outcome| outcome.counts.contains_key("slot listed")), "{outcomes:?}");
+    assert_eq!(["set change", "change of rules"].map(|path| count(&outcomes, path)), [12, 6]);
 }
