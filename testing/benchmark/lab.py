@@ -33,6 +33,16 @@ class Setup:
     keep: Path | None
 
 
+def load(row: str, setup: Setup) -> tuple[str, str]:
+    """The row's first rate and its seconds, after `--short`, `--set rate=` and `--set duration=`."""
+    scenario = tomllib.loads(ROWS[row].file.read_text())
+    # A fault that came after the end would be a violation.
+    seconds = SHORT_S if setup.short and "fault" not in scenario else scenario["duration_s"]
+    values = {"rate": str(scenario["traffic"]["rate"][0][1]), "duration": str(seconds)}
+    values |= {key: value for key, _, value in (setting.partition("=") for setting in setup.settings)}
+    return values["rate"], values["duration"]
+
+
 @dataclass(frozen=True)
 class Running:
     process: subprocess.Popen[bytes]
@@ -60,15 +70,10 @@ class Run:
         return f"{self.row:<15} {self.programs} seed={self.seed}" + (f" rate={self.rate}" if self.rate else "")
 
     def command(self, out: Path) -> list[str | Path]:
-        row = ROWS[self.row]
-        scenario = ROOT / f"scenarios/{row.scenario}.toml"
-        settings = [*row.settings, *self.setup.settings] + ([f"rate={self.rate}"] if self.rate else [])
-        if self.setup.short:
-            # A fault that came after the end would be a violation.
-            has_faults = "fault" in tomllib.loads(scenario.read_text())
-            settings = ["genesis.block_ms=2000", *([] if has_faults else [f"duration={SHORT_S}"]), *settings]
+        settings = ["genesis.block_ms=2000", f"duration={load(self.row, self.setup)[1]}"] if self.setup.short else []
+        settings += [*ROWS[self.row].settings, *self.setup.settings, *([f"rate={self.rate}"] if self.rate else [])]
         options = [f"--out={out}", f"--seed={self.seed}", *(f"--set={setting}" for setting in settings)]
-        return [self.programs.resolve() / "tidewater-lab", "run", scenario, *options]
+        return [self.programs.resolve() / "tidewater-lab", "run", ROWS[self.row].file, *options]
 
     @contextmanager
     def start(self) -> Iterator[Running]:

@@ -4,11 +4,10 @@ import argparse
 import math
 import re
 import subprocess
-import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from .lab import SHORT_S, Setup
+from .lab import Setup, load
 from .machine import ROOT, conditions, scratch, started
 
 PEERS = ROOT / "testing/peers"
@@ -48,17 +47,9 @@ def build(rows: Iterable[str]) -> None:
             )
 
 
-def load_of_lan(setup: Setup) -> tuple[str, str]:
-    """The rate and the seconds. Of the lab's settings, only `rate` and `duration` reach a peer."""
-    lan = tomllib.loads((ROOT / "scenarios/lan.toml").read_text())
-    load = {"rate": str(lan["traffic"]["rate"][0][1]), "duration": str(SHORT_S if setup.short else lan["duration_s"])}
-    load |= {key: value for key, _, value in (setting.partition("=") for setting in setup.settings)}
-    return load["rate"], load["duration"]
-
-
 def run(peer: str, flags: Flags, seed: int, setup: Setup) -> float | None:
-    """Prints the run's line, and returns its p99 if it could be made."""
-    rate, seconds = load_of_lan(setup)
+    """Prints the run's line, and returns its p99 if it could be made. Of the lab's settings, it heeds only the load."""
+    rate, seconds = load("lan", setup)
     with scratch(setup.disk) as folder:
         command: list[str | Path]
         if peer == "etcd":

@@ -1,6 +1,9 @@
 """The runs by which the saving path is judged."""
 
 from dataclasses import dataclass
+from pathlib import Path
+
+from .machine import ROOT
 
 
 @dataclass(frozen=True)
@@ -9,6 +12,10 @@ class Row:
     # All nodes share one disk, which the peak fills. In memory, a run shows the code and not that disk.
     in_memory: bool = True
     settings: tuple[str, ...] = ()
+
+    @property
+    def file(self) -> Path:
+        return ROOT / f"scenarios/{self.scenario}.toml"
 
 
 ROWS = {
