@@ -12,5 +12,6 @@ mod partitions;
 mod reach;
 mod reads;
 mod rejoining;
+mod restoring;
 mod service;
 mod uploads;
