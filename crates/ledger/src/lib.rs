@@ -28,7 +28,11 @@ mod state;
 mod unfinished;
 mod upload;
 
-pub use raft::replay::Mismatch;
+pub use raft::{
+    rejoin::WAITS_FOR_SILENT,
+    replay::Mismatch,
+    waiver::{Wait, waive},
+};
 pub use replica::{Config, Replica, Settings};
 pub use tidewater_archive::Location;
 pub use tidewater_ledger_client::Status;

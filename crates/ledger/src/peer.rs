@@ -1,6 +1,6 @@
 //! What replicas ask of each other, and how they answer.
 
-use std::{fmt, io, sync::Arc, time::Duration};
+use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
@@ -65,6 +65,8 @@ pub enum Message {
     Fence,
     /// Nothing, with the [`Mark`](crate::history::Mark) from which a new disk may start as body.
     Floor,
+    /// The [`Wait`](crate::Wait), which is over if this is its id. Only the replica's own operator may ask.
+    Waive(Option<String>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +108,11 @@ impl Peers {
         };
         let hello = encode(&Hello { is_peer: true, ..Hello::new(base.chain(), Some(key.public())) });
         Peers { hello, me, ways: base.genesis().ledger.iter().map(way).collect() }
+    }
+
+    /// Calls a replica elsewhere than the genesis says.
+    pub fn set_address(&mut self, replica: usize, address: SocketAddr) {
+        self.ways[replica].dial.replica.address = address.to_string();
     }
 
     pub fn others(&self) -> impl Iterator<Item = usize> + use<> {
@@ -204,7 +211,7 @@ pub async fn serve(shared: Arc<Shared>, mut link: Link, peer: PublicKey) -> io::
         if matches!(message, Ok(Message::Stand)) {
             link.busy(shared.note_start(&peer)).await?;
         }
-        let (head, body) = match link.busy(async { answer(&shared, message?, body).await }).await? {
+        let (head, body) = match link.busy(async { answer(&shared, peer, message?, body).await }).await? {
             Ok(answer) => answer,
             Err(error) => (postcard::to_stdvec(&Err::<(), _>(error.to_string())).map_err(invalid)?, Bytes::new()),
         };
@@ -220,7 +227,7 @@ fn reply_in_body(value: impl Serialize) -> io::Result<(Vec<u8>, Bytes)> {
     Ok((reply(())?.0, postcard::to_stdvec(&value).map_err(invalid)?.into()))
 }
 
-async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(Vec<u8>, Bytes)> {
+async fn answer(shared: &Shared, peer: PublicKey, message: Message, body: Bytes) -> io::Result<(Vec<u8>, Bytes)> {
     let raft = || shared.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"));
     match message {
         Message::Ping => {
@@ -231,10 +238,9 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             shared.contacts.lock().note_probe_by(from, shared.fresh_until(from));
             reply(())
         }
-        Message::Stand => {
-            let standing = shared.standing();
-            Ok((reply(&standing)?.0, encode(&standing.is_bound_by_its_disk).into()))
-        }
+        Message::Stand => reply(shared.standing()),
+        Message::Waive(id) if peer == shared.key.public() => reply(shared.waivers.ask(id).await?),
+        Message::Waive(_) => Err(invalid("only a replica's own key can end its wait")),
         Message::Fence => reply(shared.fence().await?),
         Message::Floor => {
             Ok((reply(())?.0, encode(&floor_for_others(shared).await.ok_or(io::ErrorKind::NotFound)?).into()))

@@ -42,7 +42,6 @@ use crate::{
     port,
     raft::{
         self, Encoded, Raft,
-        binding::{self, Binding},
         contact::Contacts,
         image::Image,
         journal::{self, Journal},
@@ -52,6 +51,7 @@ use crate::{
         quorum,
         replay::Mismatch,
         stall::StallWatch,
+        waiver::Waivers,
     },
     serve::Limits,
     state::Command,
@@ -149,7 +149,7 @@ pub(crate) struct Shared {
     pub gate: Option<Arc<dyn Gate>>,
     pub settings: Settings,
     pub journal: Journal,
-    pub binding: Binding,
+    pub waivers: Waivers,
     pub files: Files,
     pub views: Views,
     pub peers: Arc<Peers>,
@@ -184,7 +184,7 @@ pub(crate) struct Shared {
 }
 
 /// The place of `key` in the genesis file, and the mark of its journal.
-fn identify(genesis: &Genesis, key: PublicKey) -> io::Result<(usize, Hash)> {
+pub(crate) fn identify(genesis: &Genesis, key: PublicKey) -> io::Result<(usize, Hash)> {
     let me = genesis.ledger.iter().position(|replica| replica.key == key);
     let me = me.ok_or_else(|| invalid("the key belongs to no ledger replica of the genesis file"))?;
     Ok((me, Hash::tagged("replica", &(genesis.chain().hash, key))))
@@ -236,7 +236,6 @@ impl Replica {
         shared.spawn(shared.clone().log_hangs(dir));
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(quorum::run(shared.clone()));
-        shared.spawn(binding::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
         shared.spawn(commit_batches(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
@@ -318,7 +317,6 @@ impl Shared {
         if let Err(error) = copied::adopt(&*disk, &dir, copied::sync_file_system) {
             tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }
-        let binding = Binding::open(disk.clone(), &dir);
         let files = Files::open(disk, &dir, claim)?;
         let open = |location| Archive::open(location, &base.chain().hash.to_string());
         let archives = settings.archives.iter().map(open).collect::<io::Result<_>>()?;
@@ -343,6 +341,7 @@ impl Shared {
             stalled: false.into(),
             contacts: Mutex::new(Contacts::new(replicas)),
             making: Mutex::default(),
+            waivers: Waivers::default(),
             yielding: false.into(),
             reign: watch::Sender::default(),
             raft: Mutex::new(Err("it has just started".into())),
@@ -354,7 +353,6 @@ impl Shared {
             gate,
             settings,
             journal,
-            binding,
             files,
             wall,
             owner,

@@ -1,6 +1,5 @@
 //! What openraft needs: types, a log, a state machine and a network.
 
-pub mod binding;
 pub mod contact;
 pub mod image;
 pub mod journal;
@@ -13,6 +12,7 @@ pub mod rejoin;
 pub mod replay;
 pub mod stall;
 mod touch;
+pub mod waiver;
 
 use std::{fmt, io};
 

@@ -57,7 +57,7 @@ impl Needed {
     }
 }
 
-pub fn binds(membership: &Membership, replica: usize) -> bool {
+fn binds(membership: &Membership, replica: usize) -> bool {
     Needed::by(membership).bound.contains(&(replica as u64))
 }
 
@@ -123,18 +123,8 @@ impl Shared {
     /// know that.
     pub fn is_in_every_quorum(&self, raft: &Raft, image: &Image) -> bool {
         let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
-        binds(committed.membership(), self.me) && self.stays_bound(image, *committed.log_id())
-            || self.is_bound_by_its_disk(image)
-    }
-
-    /// The same by the [note](super::binding) on its disk. Until the replica has rejoined, that disk may be an old one.
-    pub fn is_bound_by_its_disk(&self, image: &Image) -> bool {
-        let noted = self.binding.noted();
-        noted.is_some() && noted <= image.reach() && self.stays_bound(image, noted)
-    }
-
-    fn stays_bound(&self, image: &Image, after: Option<LogId>) -> bool {
-        image.memberships().all(|(id, membership)| id <= after || binds(membership, self.me))
+        let stays_bound = |(id, membership)| id <= *committed.log_id() || binds(membership, self.me);
+        binds(committed.membership(), self.me) && image.memberships().all(stays_bound)
     }
 
     /// Those that are bound, if that is committed and none is being released.

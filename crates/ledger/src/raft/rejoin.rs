@@ -12,14 +12,17 @@
 //! - The others have committed an entry without it, which their leader made after this start. That log holds all that it can
 //!   have helped to commit. And the entry's majority refuses every candidate that can have a forgotten vote, whose log is older.
 //! - A replica that runs, and [is in every quorum](super::quorum), has answered, and so has the one that it has voted for.
-//! - The disks of a majority [say the same](super::binding) of their replicas. At most a minority's are old, so one is right.
+//! - Its operator [gives the word](super::waiver).
+//!
+//! What a disk says never ends the wait, since all that answer may have been restored from snapshots together.
 
 use std::{io, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures_util::future::join_all;
+use futures_util::StreamExt;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
+use tidewater_rules::Member;
 use tokio::time::sleep;
 
 use super::{Entry, LogId, Vote, higher, image::Image};
@@ -33,6 +36,9 @@ use crate::{
 const RETRY: Duration = Duration::from_millis(50);
 /// After a survey that has failed although all have answered.
 const RETRY_REFUSED: Duration = Duration::from_secs(1);
+/// How the status begins while a start waits for silent replicas. Their names follow.
+pub const WAITS_FOR_SILENT: &str =
+    "a start needs every other replica, or else its operator's `tidewater rejoin`, and these have not answered";
 const UNFOUNDED: &str =
     "no replica has the ledger's log, and only `init` founds one; if the ledger has run before, check the data folders";
 
@@ -46,13 +52,19 @@ pub struct Standing {
     /// Whether it has a journal, if only the empty one that `init` writes.
     pub has_journal: bool,
     pub is_in_every_quorum: bool,
-    /// It travels in the body, which an earlier release leaves empty.
-    #[serde(skip)]
-    pub is_bound_by_its_disk: bool,
 }
 
 /// Each with its replica's place.
 type Standings = Vec<(usize, Standing)>;
+
+/// The highest vote, with the highest log if that is not this replica's own.
+pub(super) struct Highest {
+    pub image: Image,
+    /// The last block whose signatures the highest log has.
+    pub height: u64,
+    /// The newest set in that log's snapshot.
+    pub gateways: Option<Vec<Member>>,
+}
 
 #[derive(Debug, PartialEq)]
 struct Rejoin {
@@ -84,13 +96,8 @@ fn is_vouched_for(me: usize, standings: &[(usize, Standing)]) -> bool {
     standings.iter().any(|(_, it)| it.is_in_every_quorum && leader_has_answered(it, me, standings))
 }
 
-fn bound_disks(me: usize, own: &Standing, standings: &[(usize, Standing)]) -> usize {
-    let all = standings.iter().map(|(_, standing)| standing).chain([own]);
-    all.filter(|it| it.is_bound_by_its_disk && leader_has_answered(it, me, standings)).count()
-}
-
-/// The highest block whose signatures a log has.
-fn signed_height(image: &Image) -> u64 {
+/// See [`Highest`].
+fn height_and_gateways(image: &Image) -> (u64, Option<Vec<Member>>) {
     let published = |entry: &Entry| match &entry.payload {
         EntryPayload::Normal(command)
             if let Ok(Command::Publish { height, .. }) = Command::try_from_slice(&command.0) =>
@@ -100,8 +107,9 @@ fn signed_height(image: &Image) -> u64 {
         _ => None,
     };
     let state = image.snapshot.as_ref().and_then(|(_, state)| State::try_from_slice(state).ok());
+    let gateways = state.as_ref().and_then(|state| Some(state.inbox.schedule().epochs().next_back()?.members.clone()));
     let compacted = state.and_then(|state| state.latest).map_or(0, |record| record.block().height);
-    image.entries.values().filter_map(published).fold(compacted, u64::max)
+    (image.entries.values().filter_map(published).fold(compacted, u64::max), gateways)
 }
 
 impl Shared {
@@ -115,19 +123,26 @@ impl Shared {
             height,
             has_journal: image.owner.is_some(),
             is_in_every_quorum,
-            is_bound_by_its_disk: !self.journal.had_read_error() && self.is_bound_by_its_disk(&image),
         }
     }
 
     /// Gives the highest vote, with the highest log if that is not its own.
     pub async fn rejoin(&self) -> Image {
+        let (mut requests, start) = (self.waivers.open(), rand::random());
         loop {
-            let Some(standings) = self.ask_standings().await else {
+            let standings = tokio::select! {
+                standings = self.ask_standings() => standings,
+                Some(request) = requests.recv() => match self.consider(request, start).await {
+                    Some(image) => return image,
+                    None => continue,
+                },
+            };
+            let Some(standings) = standings else {
                 sleep(RETRY).await;
                 continue;
             };
             match self.take_highest(standings).await {
-                Ok(image) => return image,
+                Ok(highest) => return highest.image,
                 Err(why) => self.wait_to_rejoin(why),
             }
             sleep(RETRY_REFUSED).await;
@@ -140,7 +155,7 @@ impl Shared {
         }
     }
 
-    async fn take_highest(&self, standings: Standings) -> Result<Image, String> {
+    pub(super) async fn take_highest(&self, standings: Standings) -> Result<Highest, String> {
         let (replicas, others): (Vec<usize>, Vec<Standing>) = standings.into_iter().unzip();
         let (journal, owner) = (self.journal.clone(), self.owner);
         blocking(move || journal.read_again(owner)).await;
@@ -153,7 +168,7 @@ impl Shared {
             image = copy.ok_or("the replica with the highest log has not handed it over")?;
         }
         let highest = if image.reach().is_some() { image.clone() } else { self.journal.image().clone() };
-        let logged = blocking(move || signed_height(&highest)).await;
+        let (logged, gateways) = blocking(move || height_and_gateways(&highest)).await;
         let filed = others.iter().fold(own.height, |height, other| height.max(other.height));
         if logged < filed {
             return Err(format!(
@@ -161,7 +176,7 @@ impl Shared {
             ));
         }
         image.vote = higher(image.vote, vote);
-        Ok(image)
+        Ok(Highest { image, height: logged, gateways })
     }
 
     /// Gives standings that cover all that it may have forgotten.
@@ -186,26 +201,19 @@ impl Shared {
     }
 
     /// Standings that are enough without a new entry. Otherwise it says whose is missing, and gives the rest.
-    async fn survey(&self) -> Result<Standings, Standings> {
-        let ask = async |replica| (replica, self.peers.call(replica, &Message::Stand, &[]).await);
-        let (mut standings, mut silent) = (Vec::new(), Vec::new());
-        for (replica, answer) in join_all(self.peers.others().map(ask)).await {
-            match answer {
-                Ok((standing, body)) => {
-                    standings.push((replica, Standing { is_bound_by_its_disk: *body == [1], ..standing }))
-                }
-                Err(_) => silent.push(self.base.genesis().ledger[replica].name.as_str()),
-            }
-        }
-        let is_bound = bound_disks(self.me, &self.standing(), &standings) >= self.base.genesis().ledger_majority();
-        if silent.is_empty() || is_bound || is_vouched_for(self.me, &standings) {
+    pub(super) async fn survey(&self) -> Result<Standings, Standings> {
+        let standings: Standings = self.peers.ask_all(&Message::Stand).collect().await;
+        let silent = self.silent_names(&standings);
+        if silent.is_empty() || is_vouched_for(self.me, &standings) {
             return Ok(standings);
         }
-        self.wait_to_rejoin(format!(
-            "a start needs every other replica, and these have not answered: {}",
-            silent.join(", ")
-        ));
+        self.wait_to_rejoin(format!("{WAITS_FOR_SILENT}: {}", silent.join(", ")));
         Err(standings)
+    }
+
+    pub(super) fn silent_names(&self, standings: &Standings) -> Vec<String> {
+        let silent = self.peers.others().filter(|other| standings.iter().all(|(replica, _)| replica != other));
+        silent.map(|replica| self.base.genesis().ledger[replica].name.clone()).collect()
     }
 
     /// Has the leader among those that have answered commit an entry, and notes where it stands then.

@@ -87,7 +87,7 @@ async fn vote_out_and_in(replicas: u32) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_bare_majority_can_restart_together_unless_one_of_its_disks_is_a_snapshot() {
+async fn a_bare_majority_restarts_together_only_by_its_operators_word_and_no_snapshot_keeps_that() {
     tokio::join!(restart_together(3), restart_together(5));
 }
 
@@ -96,8 +96,7 @@ async fn restart_together(replicas: u32) {
     let ranks = cluster.by_rank().await;
     let (silent, left) = ranks.split_at(ranks.len() / 2);
     silent.iter().for_each(|&n| cluster.cut(n, true));
-    let has_note = |cluster: &Cluster, n| fs::metadata(cluster.data(n).join("bound")).is_ok_and(|it| it.len() > 0);
-    until(|| left.iter().all(|&n| has_note(&cluster, n))).await;
+    until(|| left.iter().all(|&n| cluster.status(n).voted_out.len() == silent.len())).await;
     // A folder that is put aside keeps its files' identities, as a volume's snapshot does. All but one go on with a copy.
     let (restored, ignorant) = (&left[1..], left[0]);
     for is_first in [true, false] {
@@ -108,6 +107,11 @@ async fn restart_together(replicas: u32) {
         }
         for &n in left {
             cluster.start(n).await;
+        }
+        until(|| left.iter().all(|&n| cluster.waits(n))).await;
+        for &n in left {
+            let wait = cluster.waive(n, None).await.unwrap();
+            cluster.waive(n, Some(&wait)).await.unwrap();
         }
         for &n in restored.iter().filter(|_| !is_first) {
             cluster.settle().await;
@@ -134,10 +138,9 @@ async fn restart_together(replicas: u32) {
     for &n in left {
         cluster.start(n).await;
     }
-    let waits = |n| cluster.status(n).waiting_for.is_some_and(|why| why.contains("have not answered"));
-    until(|| left.iter().all(|&n| waits(n))).await;
+    until(|| left.iter().all(|&n| cluster.waits(n))).await;
     sleep(SEVERAL_ELECTIONS).await;
-    assert!(left.iter().all(|&n| waits(n)));
+    assert!(left.iter().all(|&n| cluster.waits(n)));
     for &n in silent {
         cluster.start(n).await;
     }

@@ -1,7 +1,10 @@
 //! Replicas that come back on snapshots of their volumes, and the operator's command that ends a wait.
 
-use std::fs;
+use std::{fs, io, time::Duration};
 
+use tidewater_ledger::{Config, Wait, waive};
+use tidewater_ledger_client::{link::MAX_REQUEST, quic::Dial, wire::Hello};
+use tidewater_rules::encode;
 use tokio::time::sleep;
 
 use crate::{
@@ -25,7 +28,26 @@ impl Cluster {
         fs::rename(self.data(n).with_extension("snapshot"), self.data(n)).unwrap();
     }
 
-    fn waits(&self, n: usize) -> bool {
+    /// Has a replica describe its wait, or end the one that it has described.
+    pub async fn waive(&self, n: usize, wait: Option<&Wait>) -> io::Result<Wait> {
+        let Config { genesis, key, listen, .. } = self.nodes[n].config.clone();
+        waive(genesis, key, listen, wait.map(|wait| wait.id.clone())).await
+    }
+
+    /// Sends replica `n` the word, as a peer that has proved the key of replica `caller`.
+    async fn waive_as(&self, caller: usize, n: usize, wait: &Wait) -> io::Result<Wait> {
+        /// The place of `Waive` among the messages between replicas.
+        const WAIVE: u8 = 13;
+        let (key, patience) = (self.nodes[caller].config.key.clone(), Duration::from_secs(60));
+        let hello = Hello { is_peer: true, ..Hello::new(&self.genesis.chain(), Some(key.public())) };
+        let mut link = Dial { key: Some(key), ..self.dial(n) }.link(patience).await?;
+        link.send(&encode(&hello), &[]).await?;
+        link.send(&postcard::to_stdvec(&(WAIVE, Some(&wait.id))).unwrap(), &[]).await?;
+        let (head, _) = link.receive(patience, MAX_REQUEST).await?;
+        postcard::from_bytes::<Result<Wait, String>>(&head).unwrap().map_err(io::Error::other)
+    }
+
+    pub fn waits(&self, n: usize) -> bool {
         self.status(n).waiting_for.is_some_and(|why| why.contains("have not answered"))
     }
 
@@ -81,6 +103,42 @@ async fn restore_a_bare_majority(replicas: u32) {
     }
     assert!(left.iter().all(|&n| cluster.waits(n)));
     cluster.start_each(&silent).await;
+    cluster.settle().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operators_word_ends_one_wait_and_is_refused_where_it_is_plainly_wrong() {
+    let mut cluster = Cluster::running(3).await;
+    let refuses = |outcome: io::Result<Wait>, why| assert!(outcome.unwrap_err().to_string().contains(why));
+    refuses(cluster.waive(0, None).await, "waits for no other");
+    let height = cluster.status(0).height;
+    cluster.stop_each(&[2, 1, 0]).await;
+    cluster.start(0).await;
+    refuses(cluster.waive(0, None).await, "needs a majority");
+
+    let aside = cluster.data(1).with_extension("snapshot");
+    fs::rename(cluster.data(1), aside).unwrap();
+    cluster.start(1).await;
+    refuses(cluster.waive(0, None).await, "needs a majority");
+    refuses(cluster.waive(1, None).await, "journal is missing");
+    cluster.stop(1).await;
+    cluster.restore_snapshot(1);
+    cluster.start(1).await;
+
+    let earlier = cluster.waive(0, None).await.unwrap();
+    assert!(earlier.silent == ["ledger-2"] && earlier.height >= height && earlier.gateways.len() == GATEWAYS as usize);
+    cluster.stop(0).await;
+    cluster.start(0).await;
+    refuses(cluster.waive(0, Some(&earlier)).await, "another wait");
+
+    // Another replica's key, which takes the caller as far as any can come.
+    let wait = cluster.waive(0, None).await.unwrap();
+    refuses(cluster.waive_as(1, 0, &wait).await, "own key");
+    assert!(cluster.waits(0) && cluster.waits(1));
+
+    cluster.waive(0, Some(&wait)).await.unwrap();
+    cluster.waive(1, Some(&cluster.waive(1, None).await.unwrap())).await.unwrap();
     cluster.settle().await;
     cluster.check().await;
 }

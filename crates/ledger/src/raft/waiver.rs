@@ -1,0 +1,107 @@
+//! An operator's word that a [starting](super::rejoin) replica need not hear from the silent ones.
+//!
+//! The word comes over the replica's port, from a caller that has proved the replica's own key. It names one [`Wait`] of one
+//! process and is never stored, so no copy of a disk and no script can carry it to another.
+
+use std::{io, net::SocketAddr, sync::OnceLock};
+
+use serde::{Deserialize, Serialize};
+use tidewater_ledger_client::link::invalid;
+use tidewater_rules::{Genesis, Hash, Schedule, SecretKey};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{image::Image, rejoin::Highest};
+use crate::{
+    peer::{Message, Peers},
+    replica::{Shared, identify},
+};
+
+const NOT_WAITING: &str = "it waits for no other replica";
+
+/// What a replica would go on from, and without whom.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    /// It changes with a restart, and with who is silent.
+    pub id: String,
+    /// The names of the replicas that have not answered.
+    pub silent: Vec<String>,
+    /// The last block that the others and this one know.
+    pub height: u64,
+    /// The URLs of the gateways, which may have seen a later one.
+    pub gateways: Vec<String>,
+}
+
+/// Has the replica with this key, which listens at `address`, describe its wait. With that wait's id, it also ends it.
+///
+/// **That can fork the ledger** if the replica's folder is older than the one that it last ran on.
+pub async fn waive(genesis: Genesis, key: SecretKey, address: SocketAddr, id: Option<String>) -> io::Result<Wait> {
+    let (me, _) = identify(&genesis, key.public())?;
+    let mut peers = Peers::new(Schedule::new(genesis), key, me, None, Default::default());
+    peers.set_address(me, address);
+    Ok(peers.call(me, &Message::Waive(id), &[]).await?.0)
+}
+
+pub struct Request {
+    id: Option<String>,
+    answer: oneshot::Sender<Result<Wait, String>>,
+}
+
+/// Takes requests to the task that rejoins, for as long as that runs.
+#[derive(Default)]
+pub struct Waivers(OnceLock<mpsc::Sender<Request>>);
+
+impl Waivers {
+    pub(super) fn open(&self) -> mpsc::Receiver<Request> {
+        let (sender, requests) = mpsc::channel(1);
+        self.0.set(sender).expect("a process rejoins once");
+        requests
+    }
+
+    pub async fn ask(&self, id: Option<String>) -> io::Result<Wait> {
+        let (answer, answered) = oneshot::channel();
+        if let Some(requests) = self.0.get() {
+            _ = requests.send(Request { id, answer }).await;
+        } else {
+            drop(answer);
+        }
+        answered.await.map_err(|_| invalid(NOT_WAITING))?.map_err(invalid)
+    }
+}
+
+impl Shared {
+    /// Gives what to go on from, if the request ends the wait. `start` is this process's random number.
+    pub(super) async fn consider(&self, Request { id, answer }: Request, start: u64) -> Option<Image> {
+        let (outcome, image) = match self.describe_wait(start).await {
+            Ok((wait, _)) if id.is_none() => (Ok(wait), None),
+            Ok((wait, image)) if id.as_ref() == Some(&wait.id) => {
+                tracing::warn!(silent = ?wait.silent, wait.height, "going on by the operator's word");
+                (Ok(wait), Some(image))
+            }
+            Ok(_) => (Err("that is the id of another wait".into()), None),
+            Err(why) => (Err(why), None),
+        };
+        _ = answer.send(outcome);
+        image
+    }
+
+    /// Fails where an operator's word would be wrong, or of no use.
+    async fn describe_wait(&self, start: u64) -> Result<(Wait, Image), String> {
+        let Err(standings) = self.survey().await else { return Err(NOT_WAITING.into()) };
+        let genesis = self.base.genesis();
+        if self.standing().reach.is_none() || self.journal.had_read_error() {
+            return Err("its own Raft journal is missing or damaged, so it may have forgotten anything".into());
+        }
+        let logs = 1 + standings.iter().filter(|(_, standing)| standing.reach.is_some()).count();
+        if logs < genesis.ledger_majority() {
+            return Err(format!(
+                "only {logs} of the {} replicas run and have a log, and the ledger needs a majority",
+                genesis.ledger.len()
+            ));
+        }
+        let silent = self.silent_names(&standings);
+        let Highest { image, height, gateways } = self.take_highest(standings).await?;
+        let id = Hash::tagged("wait", &(start, &silent)).to_string()[..8].into();
+        let gateways = gateways.as_ref().unwrap_or(&genesis.gateways).iter().map(|it| it.api.clone()).collect();
+        Ok((Wait { id, silent, height, gateways }, image))
+    }
+}
