@@ -110,8 +110,7 @@ async fn restart_together(replicas: u32) {
         }
         until(|| left.iter().all(|&n| cluster.waits(n))).await;
         for &n in left {
-            let wait = cluster.waive(n, None).await.unwrap();
-            cluster.waive(n, Some(&wait)).await.unwrap();
+            cluster.end_wait(n).await;
         }
         for &n in restored.iter().filter(|_| !is_first) {
             cluster.settle().await;

@@ -29,9 +29,16 @@ impl Cluster {
     }
 
     /// Has a replica describe its wait, or end the one that it has described.
-    pub async fn waive(&self, n: usize, wait: Option<&Wait>) -> io::Result<Wait> {
+    async fn waive(&self, n: usize, wait: Option<&Wait>) -> io::Result<Wait> {
         let Config { genesis, key, listen, .. } = self.nodes[n].config.clone();
         waive(genesis, key, listen, wait.map(|wait| wait.id.clone())).await
+    }
+
+    /// Another that has gone on before may have vouched for it meanwhile.
+    pub async fn end_wait(&self, n: usize) {
+        if let Err(error) = async { self.waive(n, Some(&self.waive(n, None).await?)).await }.await {
+            assert_eq!(error.to_string(), "it waits for no other replica");
+        }
     }
 
     /// Sends replica `n` the word, as a peer that has proved the key of replica `caller`.
@@ -138,7 +145,7 @@ async fn an_operators_word_ends_one_wait_and_is_refused_where_it_is_plainly_wron
     assert!(cluster.waits(0) && cluster.waits(1));
 
     cluster.waive(0, Some(&wait)).await.unwrap();
-    cluster.waive(1, Some(&cluster.waive(1, None).await.unwrap())).await.unwrap();
+    cluster.end_wait(1).await;
     cluster.settle().await;
     cluster.check().await;
 }
