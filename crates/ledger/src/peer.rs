@@ -67,6 +67,11 @@ pub enum Message {
     Floor,
     /// The [`Wait`](crate::Wait), which is over if this is its id. Only the replica's own operator may ask.
     Waive(Option<String>),
+    /// The same as `Fence`, passed on to the leader. The standing is the asked replica's, once it has the entry.
+    FenceFor {
+        starter: usize,
+        leader: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -242,6 +247,7 @@ async fn answer(shared: &Shared, peer: PublicKey, message: Message, body: Bytes)
         Message::Waive(id) if peer == shared.key.public() => reply(shared.waivers.ask(id).await?),
         Message::Waive(_) => Err(invalid("only a replica's own key can end its wait")),
         Message::Fence => reply(shared.fence().await?),
+        Message::FenceFor { starter, leader } => reply(shared.fence_for(starter, leader).await?),
         Message::Floor => {
             Ok((reply(())?.0, encode(&floor_for_others(shared).await.ok_or(io::ErrorKind::NotFound)?).into()))
         }

@@ -216,13 +216,33 @@ impl Shared {
         silent.map(|replica| self.base.genesis().ledger[replica].name.clone()).collect()
     }
 
-    /// Has the leader among those that have answered commit an entry, and notes where it stands then.
+    /// Has the leader commit an entry, through another replica if the leader has not answered, and notes where that one stands then.
     async fn have_fenced(&self, mut standings: Standings) -> Option<Standings> {
-        let votes = standings.iter().filter_map(|(_, standing)| standing.vote).filter(|vote| vote.committed);
-        let leader = votes.map(|vote| vote.leader_id).max()?.node_id as usize;
-        let (_, standing) = standings.iter_mut().find(|(replica, _)| *replica == leader)?;
-        *standing = self.peers.call_within(Duration::MAX, leader, &Message::Fence, &[]).await.ok()?.0;
+        let vote = standings.iter().filter_map(|(_, standing)| standing.vote).filter(|vote| vote.committed);
+        let vote = vote.max_by_key(|vote| vote.leader_id)?;
+        let leader = Some(vote.leader_id.node_id as usize).filter(|leader| *leader != self.me)?;
+        let (replica, standing) =
+            standings.iter_mut().max_by_key(|(replica, it)| (*replica == leader, it.vote == Some(vote)))?;
+        let message = if *replica == leader { Message::Fence } else { Message::FenceFor { starter: self.me, leader } };
+        *standing = self.peers.call_within(Duration::MAX, *replica, &message, &[]).await.ok()?.0;
         Some(standings)
+    }
+
+    /// The same as [`Shared::fence`] for a starter that cannot reach the leader, and so copies the entry from this replica.
+    pub async fn fence_for(&self, starter: usize, leader: usize) -> io::Result<Standing> {
+        let replicas = &self.base.genesis().ledger;
+        let (starting, _) = replicas.get(starter).zip(replicas.get(leader)).ok_or(io::ErrorKind::InvalidInput)?;
+        if leader == self.me {
+            self.note_start(&starting.key).await;
+            return self.fence().await;
+        }
+        self.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"))?;
+        let message = Message::FenceFor { starter, leader };
+        let (fenced, _): (Standing, _) = self.peers.call_within(Duration::MAX, leader, &message, &[]).await?;
+        while self.journal.image().reach() < fenced.reach {
+            sleep(RETRY).await;
+        }
+        Ok(self.standing())
     }
 
     /// Commits an entry for a replica that is starting, and so has no part in that.

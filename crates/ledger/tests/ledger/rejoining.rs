@@ -195,6 +195,22 @@ async fn two_followers_that_cannot_reach_each_other_rejoin_through_their_leader(
     cluster.check().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_cannot_reach_the_leader_rejoins_through_another_and_can_then_stand_in() {
+    let (network, mut cluster) = Network::with_cluster(3).await;
+    let [leader, _, restarted] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(restarted).await;
+    fs::remove_dir_all(cluster.data(restarted)).unwrap();
+    network.set([(leader, restarted, Harm::Cut), (restarted, leader, Harm::Cut)]);
+    cluster.settle().await;
+    cluster.check().await;
+    cluster.start(restarted).await;
+    until(|| cluster.status(restarted).term > 0).await;
+    cluster.stop(leader).await;
+    cluster.settle().await;
+    cluster.check().await;
+}
+
 impl Cluster {
     async fn stop_in_order(&mut self, n: usize) {
         within(self.nodes[n].replica.as_ref().unwrap().hand_over()).await;
