@@ -24,6 +24,8 @@ pub const PROBE_BYTES: usize = 10 << 10;
 pub const MEMORY: Duration = Duration::from_secs(4);
 /// A replica that has answered nobody for this long may be [voted out](super::quorum).
 pub const SILENCE: Duration = Duration::from_secs(30);
+/// The same for one whose port has been closed for this long. Its process has ended, so it could stand in for nobody anyway.
+const CLOSED: Duration = Duration::from_secs(2);
 /// Links that come up together are found up to a probe apart.
 const GRACE: Duration = Duration::from_millis(1_500);
 /// One heartbeat is out at a time, so no lease has gaps up to this round trip.
@@ -73,6 +75,8 @@ struct Other {
     probed_by_at: Option<Instant>,
     word: Option<(Instant, Word)>,
     answered_at: Option<Instant>,
+    /// When its machine first refused a call after that.
+    refused_at: Option<Instant>,
     trip: Duration,
 }
 
@@ -84,6 +88,10 @@ impl Other {
     /// Whether large messages get through in both directions.
     fn is_probed(&self, now: Instant) -> bool {
         is_recent(self.probed_at, now) && is_recent(self.probed_by_at, now)
+    }
+
+    fn is_closed(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| at + CLOSED <= now)
     }
 
     fn word(&self, now: Instant) -> Option<&Word> {
@@ -142,12 +150,24 @@ impl Contacts {
         if word.takes_part && word.heirs.is_none() && !self.heirs.contains(&(word.from as u64)) {
             self.heirs.clear();
         }
-        self.others.get_mut(word.from).into_iter().for_each(|other| other.answered_at = Some(now));
+        self.others
+            .get_mut(word.from)
+            .into_iter()
+            .for_each(|other| (other.answered_at, other.refused_at) = (Some(now), None));
+    }
+
+    pub fn note_refusal(&mut self, replica: usize, now: Instant) {
+        self.others[replica].refused_at.get_or_insert(now);
+    }
+
+    /// Whether the ports of all replicas but these have long been closed.
+    pub fn are_closed_but(&self, places: &BTreeSet<u64>, now: Instant) -> bool {
+        (0..).zip(&self.others).all(|(place, other)| places.contains(&place) || other.is_closed(now))
     }
 
     /// The places of those that have lately answered.
     pub fn heard(&self, now: Instant) -> BTreeSet<u64> {
-        let is_heard = |other: &Other| other.answered_at.is_some_and(|at| now < at + SILENCE);
+        let is_heard = |other: &Other| other.answered_at.is_some_and(|at| now < at + SILENCE) && !other.is_closed(now);
         (0..).zip(&self.others).filter(|(_, other)| is_heard(other)).map(|(place, _)| place).collect()
     }
 
@@ -201,6 +221,19 @@ mod tests {
 
     fn word(from: usize, central: bool, leader: Option<Reign>) -> Word {
         Word { from, height: 0, takes_part: true, central, leader, ..Word::default() }
+    }
+
+    #[test]
+    fn a_closed_port_counts_sooner_than_silence_and_only_until_the_next_answer() {
+        let (mut contacts, start) = (Contacts::new(3), Instant::now());
+        (1..3).for_each(|from| contacts.note_answer(&word(from, true, None), start));
+        [start, start + CLOSED / 2].into_iter().for_each(|at| contacts.note_refusal(2, at));
+        let heard = |contacts: &Contacts, after| Vec::from_iter(contacts.heard(start + after));
+        assert_eq!([CLOSED / 2, CLOSED, SILENCE].map(|after| heard(&contacts, after)), [vec![1, 2], vec![1], vec![]]);
+        assert!(contacts.are_closed_but(&[0, 1].into(), start + CLOSED));
+        assert!(!contacts.are_closed_but(&[0].into(), start + SILENCE));
+        contacts.note_answer(&word(2, true, None), start + CLOSED);
+        assert_eq!(heard(&contacts, CLOSED), [1, 2]);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! is enough for a replica that starts. It is released by an entry that still needs it, so it has stopped giving that word
 //! before anything is committed without it.
 //!
-//! After a long silence all of the majority are bound, since any may crash. One that is told to stop has only the others
+//! After a long silence, or once the others' ports are closed, all of the majority are bound, since any may crash. One that is told to stop has only the others
 //! bound, so a silent replica that returns can stand in for it.
 
 use std::{
@@ -79,7 +79,9 @@ pub async fn run(shared: Arc<Shared>) {
         let mut heard = shared.contacts.lock().heard_by_any(now);
         heard.insert(shared.me as u64);
         // One that has just started has not been listening, but those who were bound have.
-        let is_silence_long = now >= shared.started + SILENCE || !needed.bound.is_empty();
+        let is_silence_long = now >= shared.started + SILENCE
+            || !needed.bound.is_empty()
+            || shared.contacts.lock().are_closed_but(&heard, now);
         let wanted = match heard.len() {
             _ if !heirs.is_empty() => heirs,
             count if count > majority => Places::new(),

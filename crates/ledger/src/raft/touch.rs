@@ -59,7 +59,11 @@ impl Shared {
     }
 
     pub async fn exchange_words(&self, replica: usize) -> io::Result<(Pulse, Word)> {
-        let (pulse, word) = self.peers.call(replica, &Message::Ping, &self.word()).await?;
+        let answer = self.peers.call(replica, &Message::Ping, &self.word()).await;
+        if answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused) {
+            self.contacts.lock().note_refusal(replica, Instant::now());
+        }
+        let (pulse, word) = answer?;
         let word = self.hear_word(&word).ok_or(io::ErrorKind::InvalidData)?;
         self.contacts.lock().note_answer(&word, self.fresh_until(replica));
         Ok((pulse, word))
