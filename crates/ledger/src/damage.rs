@@ -214,14 +214,7 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
     let request = |message| -> Sample { (plain(message), |bytes| from_postcard::<Message>(bytes).is_some()) };
     let mut samples: Vec<Sample> = messages.iter().map(request).collect();
     samples.extend([
-        answer(Standing {
-            vote: Some(vote),
-            reach: last,
-            height: 1,
-            has_journal: true,
-            is_in_every_quorum: true,
-            ..Standing::default()
-        }),
+        answer(Standing { vote: Some(vote), reach: last, height: 1, has_journal: true, is_in_every_quorum: true }),
         answer(VoteResponse::<Types>::new(vote, last, true)),
         answer(Err::<Option<LogId>, _>(StreamAppendError::<Types>::HigherVote(vote))),
         answer(vec![tidewater_rules::Signature([7; 64])]),
