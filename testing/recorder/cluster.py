@@ -116,7 +116,8 @@ class Cluster:
         archives = "".join(f'[[ledger.archives]]\nfolder = "{path}"\n' for path in self.archives if role == "ledger")
         node.config.write_text(
             f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n[network]\nlisten = "{node.host}:7400"\n'
-            f'[api]\nlisten = "{node.host}:7401"\n{self.settings.config}\n{admission}{archives}'
+            f'[api]\nlisten = "{node.host}:7401"\nlimits.trusted = ["127.0.0.1", "::1"]\n'
+            f'{self.settings.config}\n{admission}{archives}'
         )
         if role != "follower":
             more = ["--zone", f"z{zone}", "--api", node.api, *self.no_owner] if role == "gateway" else []

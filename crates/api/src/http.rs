@@ -4,7 +4,7 @@ use axum::{
     Extension, Router,
     body::{Body, HttpBody},
     extract::{Query, Request, rejection::QueryRejection},
-    http::{HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderValue, StatusCode, header},
     middleware::map_response,
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -31,6 +31,8 @@ use crate::{
 
 const UPGRADE: [(header::HeaderName, &str); 2] = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
 pub(crate) const JSON: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/json");
+pub(crate) const NOT_A_MONITOR: (StatusCode, &str) =
+    (StatusCode::FORBIDDEN, "the metrics go only to the addresses in api.limits.monitors, and never through a proxy\n");
 
 pub(crate) fn router() -> Router {
     monitoring()
@@ -214,7 +216,10 @@ pub(crate) fn readiness(why_not_ready: Option<String>) -> (StatusCode, String) {
     }
 }
 
-async fn metrics(Extension(peer): Extension<Peer>) -> Response {
+async fn metrics(Extension(peer): Extension<Peer>, headers: HeaderMap) -> Response {
+    if !peer.quotas.limits.shows_metrics(peer.caller, &headers) {
+        return NOT_A_MONITOR.into_response();
+    }
     if let Err(error) = peer.quota.admit_read(0) {
         return failure(&peer, StatusCode::TOO_MANY_REQUESTS, error);
     }

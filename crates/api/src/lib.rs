@@ -3,6 +3,7 @@
 //!
 //! A node implements [`Backend`], calls [`serve`], and passes the protocol's outputs to [`Answers`].
 
+mod addresses;
 pub mod admission;
 mod answers;
 mod backend;
@@ -40,6 +41,7 @@ mod submit;
 mod subscription;
 mod websocket;
 
+pub use addresses::AddressRange;
 pub use answers::Answers;
 pub use backend::{Backend, Identity};
 pub use ledger::Ledger;

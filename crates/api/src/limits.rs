@@ -2,7 +2,16 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use axum::http::HeaderMap;
 use serde::{Deserialize, Serialize};
+
+use crate::addresses::{AddressRange, is_listed};
+
+/// Where `deploy/nginx.conf` calls from. A proxy that nobody has set up to name its clients calls from 127.0.0.1, and passes
+/// on whatever they claim, so that address is not believed.
+const SHIPPED_PROXY: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 74, 1));
+/// A request with one of these has come through a proxy.
+const PROXY_HEADERS: [&str; 4] = ["x-forwarded-for", "forwarded", "x-real-ip", "via"];
 
 /// The largest HTTP body or WebSocket message. The largest transaction takes a quarter of it as hex.
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -22,7 +31,14 @@ pub struct Limits {
     /// How long a client may leave a response unread, take to send a request, or idle while the node is full.
     pub stall_ms: u64,
     /// Addresses that only the totals above apply to. A proxy among them names its client in `X-Forwarded-For`.
-    pub trusted: Vec<IpAddr>,
+    pub trusted: Vec<AddressRange>,
+    /// Addresses that are believed when they name a client in `X-Forwarded-For`, and get nothing else for it.
+    // This and the next are written only when set, since earlier releases refuse a file that has them.
+    #[serde(skip_serializing_if = "is_shipped_proxy")]
+    pub proxies: Vec<AddressRange>,
+    /// Addresses that may read the metrics, besides the trusted.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub monitors: Vec<AddressRange>,
     /// What all other clients may read together.
     pub public_read_bytes_per_s: u64,
     pub client_connections: u64,
@@ -36,6 +52,33 @@ pub struct Limits {
     pub client_read_bytes_per_s: u64,
 }
 
+fn is_shipped_proxy(proxies: &[AddressRange]) -> bool {
+    proxies == [SHIPPED_PROXY.into()]
+}
+
+impl Limits {
+    /// For a devnet or a test, where one program on the node's machine stands for many users.
+    pub fn trusting_loopback() -> Limits {
+        let loopback: [IpAddr; 2] = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        Limits { trusted: loopback.map(AddressRange::from).into(), ..Limits::default() }
+    }
+
+    pub(crate) fn trusts(&self, address: IpAddr) -> bool {
+        is_listed(&self.trusted, address)
+    }
+
+    /// Whether this address may speak for other clients.
+    pub(crate) fn believes(&self, address: IpAddr) -> bool {
+        self.trusts(address) || is_listed(&self.proxies, address)
+    }
+
+    /// The metrics tell an attacker how near each limit is, so they go only to a listed `caller` that asks for itself.
+    pub(crate) fn shows_metrics(&self, caller: IpAddr, headers: &HeaderMap) -> bool {
+        (self.trusts(caller) || is_listed(&self.monitors, caller))
+            && !PROXY_HEADERS.iter().any(|name| headers.contains_key(*name))
+    }
+}
+
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
@@ -46,7 +89,9 @@ impl Default for Limits {
             buffer_bytes: 128 << 20,
             stall_ms: 10_000,
             public_read_bytes_per_s: 100 << 20,
-            trusted: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
+            trusted: Vec::new(),
+            proxies: vec![SHIPPED_PROXY.into()],
+            monitors: Vec::new(),
             client_connections: 100,
             client_in_flight: 50_000,
             client_in_flight_bytes: 16 << 20,

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{self, Write},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     ops::Deref,
     pin::Pin,
     sync::{
@@ -59,6 +59,8 @@ const SPARE_WAIT: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub server: Arc<Server>,
+    /// The other end of the connection, which may be a proxy.
+    pub caller: IpAddr,
     pub quota: Arc<Quota>,
     pub connection: Arc<Connection>,
     /// The connection's own number as a client.
@@ -118,9 +120,10 @@ async fn accept(listener: TcpListener, server: Arc<Server>) {
     let mut spares: VecDeque<(oneshot::Sender<()>, JoinHandle<()>)> = VecDeque::new();
     loop {
         let (socket, address) = next_client(&listener).await;
-        let quota = server.quotas.of(address.ip());
+        let quota = server.quotas.of_connection(address.ip());
         let peer = |connection| Peer {
             server: server.clone(),
+            caller: address.ip(),
             quota: quota.clone(),
             connection: Arc::new(connection),
             number: new_client_number(),
@@ -189,7 +192,7 @@ async fn converse(socket: TcpStream, peer: Peer, router: Router, keep_alive: boo
         socket.await_head(false);
         let forwarded = request.headers().get_all("x-forwarded-for").into_iter();
         // A user may have put any bytes before what the proxy appended.
-        let quota = peer.quotas.behind(&peer.quota, forwarded.map(|value| last_text(value.as_bytes())));
+        let quota = peer.quotas.behind(peer.caller, forwarded.map(|value| last_text(value.as_bytes())));
         peer.connection.forward_for((!Arc::ptr_eq(&quota, &peer.quota)).then(|| quota.clone()));
         request.extensions_mut().insert(Peer { quota: quota.clone(), ..peer.clone() });
         let (mut router, socket, is_refused) = (router.clone(), &socket, &is_refused);

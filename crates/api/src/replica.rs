@@ -1,12 +1,12 @@
 //! The HTTP port of a ledger replica. It has the routes and the JSON-RPC envelope of other nodes, and one method.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Router,
     body::{Body, to_bytes},
     extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
     middleware::map_response,
     response::{IntoResponse, Response},
     routing::get,
@@ -24,7 +24,8 @@ use tokio::{
 use tower_service::Service;
 
 use crate::{
-    http::{JSON, add_common_headers, preflight, readiness},
+    Limits,
+    http::{JSON, NOT_A_MONITOR, add_common_headers, preflight, readiness},
     jsonrpc,
     listener::{http_builder, next_client},
     page,
@@ -47,9 +48,8 @@ pub trait Monitor: Send + Sync + 'static {
 
 type Shared = State<Arc<dyn Monitor>>;
 
-/// Accepts connections until it is dropped.
-pub async fn serve(listener: TcpListener, monitor: Arc<dyn Monitor>) {
-    let metrics = async |State(monitor): Shared| ([(CONTENT_TYPE, "text/plain; version=0.0.4")], monitor.metrics());
+/// Accepts connections until it is dropped. Of the `limits`, it heeds only who may read the metrics.
+pub async fn serve(listener: TcpListener, limits: Limits, monitor: Arc<dyn Monitor>) {
     let router = Router::new()
         .route("/", get(page::index).post(call).options(preflight))
         .route("/page/{file}", get(page::file))
@@ -58,12 +58,13 @@ pub async fn serve(listener: TcpListener, monitor: Arc<dyn Monitor>) {
         .route("/readyz", get(async |State(monitor): Shared| readiness(monitor.why_not_ready())))
         .route("/metrics", get(metrics))
         .layer(map_response(add_common_headers))
+        .layer(Extension(Arc::new(limits)))
         .with_state(monitor);
     let (room, descriptors) = (Room::open(MAX_CONNECTIONS), Arc::new(Semaphore::new(MAX_CONNECTIONS + CLOSING_PLACES)));
     while let Ok(descriptor) = descriptors.clone().acquire_owned().await {
         let ((socket, address), occupant) = (next_client(&listener).await, Occupant::new());
         let Some(seat) = room.enter(Source::stranger(address.ip()), &occupant, 1) else { continue };
-        let conversation = converse(socket, router.clone());
+        let conversation = converse(socket, address.ip(), router.clone());
         tokio::spawn(async move {
             occupant.stay(timeout(REQUEST_TIME, conversation)).await;
             drop((seat, descriptor));
@@ -71,9 +72,24 @@ pub async fn serve(listener: TcpListener, monitor: Arc<dyn Monitor>) {
     }
 }
 
-async fn converse(socket: TcpStream, router: Router) -> io::Result<()> {
-    let service = service_fn(|request: Request<Incoming>| router.clone().call(request));
+async fn converse(socket: TcpStream, caller: IpAddr, router: Router) -> io::Result<()> {
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(caller);
+        router.clone().call(request)
+    });
     http_builder(false).serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
+}
+
+async fn metrics(
+    State(monitor): Shared,
+    Extension(limits): Extension<Arc<Limits>>,
+    Extension(caller): Extension<IpAddr>,
+    headers: HeaderMap,
+) -> Response {
+    if !limits.shows_metrics(caller, &headers) {
+        return NOT_A_MONITOR.into_response();
+    }
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], monitor.metrics()).into_response()
 }
 
 async fn call(State(monitor): Shared, body: Body) -> Response {

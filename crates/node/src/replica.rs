@@ -113,7 +113,11 @@ pub async fn run(
     tokio::spawn(address_book.keep());
     let service =
         Arc::new(Service { name: config.name, key: key.public(), names, hosts, replica, adoption: Mutex::default() });
-    tokio::spawn(tidewater_api::replica::serve(bind_api(config.api.listen)?, service.clone()));
+    tokio::spawn(tidewater_api::replica::serve(
+        bind_api(config.api.listen)?,
+        config.api.limits.clone(),
+        service.clone(),
+    ));
     tokio::spawn(give_readiness(service.clone(), client, key));
     let watched = service.clone();
     tokio::spawn(clock_watch::watch(move || watched.replica.clock_offsets()));

@@ -28,7 +28,7 @@ pub(super) struct Table {
 
 /// The quotas of the clients that are connected, owe time or have lately been slow.
 pub(crate) struct Quotas {
-    limits: Limits,
+    pub limits: Limits,
     total: Arc<Usage>,
     trusted: Arc<Quota>,
     public_reads: Arc<SharedReads>,
@@ -86,26 +86,32 @@ impl Quotas {
         }
     }
 
-    /// The client for whom `proxy` has sent a request, given its `X-Forwarded-For` values. Each proxy appends the address
-    /// that it was called from, so the list is believed from its end for as long as it names trusted addresses.
-    pub fn behind<'a>(&self, proxy: &Arc<Quota>, values: impl DoubleEndedIterator<Item = &'a str>) -> Arc<Quota> {
+    /// What a connection counts against. A proxy has many users' connections, so only the total applies to them.
+    pub fn of_connection(&self, caller: IpAddr) -> Arc<Quota> {
+        if self.limits.believes(caller) { self.trusted.clone() } else { self.of(caller) }
+    }
+
+    /// The client for whom `caller` has sent a request, given its `X-Forwarded-For` values. Each proxy appends the address
+    /// that it was called from, so the list is believed from its end for as long as it names proxies. A proxy that names
+    /// nobody is the client itself.
+    pub fn behind<'a>(&self, caller: IpAddr, values: impl DoubleEndedIterator<Item = &'a str>) -> Arc<Quota> {
         let mut hops = values.rev().flat_map(|value| value.rsplit(',')).map(str::trim);
-        let mut client = proxy.clone();
-        while client.trusted
+        let mut client = caller;
+        while self.limits.believes(client)
             && let Some(hop) = hops.next()
             && let Ok(address) = hop
                 .parse()
                 .map(|with_port: SocketAddr| with_port.ip())
                 .or_else(|_| hop.trim_matches(['[', ']']).parse())
         {
-            client = self.of(address);
+            client = address;
         }
-        client
+        self.of(client)
     }
 
     pub fn of(&self, address: IpAddr) -> Arc<Quota> {
         let (address, limits) = (address.to_canonical(), &self.limits);
-        if limits.trusted.contains(&address) {
+        if limits.trusts(address) {
             return self.trusted.clone();
         }
         let mut table = self.table.lock().unwrap();

@@ -7,7 +7,7 @@ use crate::{Limits, connections::Connection, reads::PAGE_ROOM_BYTES};
 
 #[test]
 fn one_client_cannot_use_up_another_and_leases_come_back() {
-    let quotas = Quotas::new(Limits { connections: 3, client_connections: 2, ..Limits::default() });
+    let quotas = Quotas::new(Limits { connections: 3, client_connections: 2, ..Limits::trusting_loopback() });
     let connect = |address: &str| quotas.of(address.parse().unwrap()).lease(Resource::Connections, 1);
     let first = [connect("2001:db8::1").unwrap(), connect("2001:db8::2").unwrap()];
     assert!(connect("2001:db8::3").is_err(), "one /64 is one client");
@@ -20,7 +20,7 @@ fn one_client_cannot_use_up_another_and_leases_come_back() {
 
 #[test]
 fn watchers_pause_for_longer_the_more_there_are_and_most_for_their_own_clients() {
-    let quotas = Quotas::new(Limits::default());
+    let quotas = Quotas::new(Limits::trusting_loopback());
     let [greedy, modest] = ["192.0.2.1", "192.0.2.2"].map(|address| quotas.of(address.parse().unwrap()));
     let (many, one) = ((0..999).map(|_| greedy.watch(1)).collect::<Vec<_>>(), modest.watch(1));
     assert_eq!([&many[0], &one].map(|watcher| watcher.pause_time().as_millis()), [249, 50]);
@@ -31,7 +31,7 @@ fn watchers_pause_for_longer_the_more_there_are_and_most_for_their_own_clients()
 #[tokio::test]
 async fn clients_read_one_at_a_time_and_within_the_public_rate() {
     use futures_util::FutureExt;
-    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });
+    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::trusting_loopback() });
     let [first, second, own] = ["192.0.2.1", "192.0.2.2", "::1"].map(|address| quotas.of(address.parse().unwrap()));
     let may_read = || [&first, &second, &own].map(|quota| quota.turn(Tier::Memory).now_or_never().is_some());
     let turns = (first.turn(Tier::Memory).await, own.turn(Tier::Memory).await);
@@ -43,7 +43,7 @@ async fn clients_read_one_at_a_time_and_within_the_public_rate() {
 
 #[tokio::test]
 async fn answers_that_never_wait_run_up_no_debt_for_other_readers() {
-    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 10_000, ..Limits::default() });
+    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 10_000, ..Limits::trusting_loopback() });
     let [poller, reader] = [1, 2].map(|host| quotas.of([192, 0, 2, host].into()));
     // At the public rate, these would take hours.
     (0..100_000).for_each(|_| poller.spend_answer(1_000, 4_096));
@@ -53,7 +53,7 @@ async fn answers_that_never_wait_run_up_no_debt_for_other_readers() {
 #[tokio::test]
 async fn a_burst_of_readers_meets_the_public_rate_before_most_of_them_have_read() {
     use futures_util::FutureExt;
-    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });
+    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::trusting_loopback() });
     let readers = Vec::from_iter((0..24).map(|host| quotas.of([192, 0, 2, host].into())));
     let mut waiting = Vec::from_iter(readers.iter().map(|reader| Box::pin(reader.turn(Tier::Memory))));
     let mut admitted = Vec::new();
@@ -67,7 +67,7 @@ async fn a_burst_of_readers_meets_the_public_rate_before_most_of_them_have_read(
 #[tokio::test]
 async fn reads_that_wait_for_the_ledger_take_no_turn_from_other_reads() {
     use futures_util::FutureExt;
-    let quotas = Quotas::new(Limits::default());
+    let quotas = Quotas::new(Limits::trusting_loopback());
     let readers = Vec::from_iter((0..24).map(|host| quotas.of([192, 0, 2, host].into())));
     let _stuck = Vec::from_iter(readers.iter().map(|reader| reader.turn(Tier::Ledger).now_or_never()));
     let may_read = [Tier::Memory, Tier::Disk, Tier::Ledger].map(|tier| readers[0].turn(tier).now_or_never().is_some());
@@ -77,7 +77,7 @@ async fn reads_that_wait_for_the_ledger_take_no_turn_from_other_reads() {
 #[tokio::test]
 async fn readers_that_wait_for_their_own_rate_hold_no_shared_place() {
     use futures_util::FutureExt;
-    let quotas = Quotas::new(Limits { client_read_bytes_per_s: 1000, ..Limits::default() });
+    let quotas = Quotas::new(Limits { client_read_bytes_per_s: 1000, ..Limits::trusting_loopback() });
     let readers = Vec::from_iter((0..24).map(|host| quotas.of([192, 0, 2, host].into())));
     readers[1..].iter().for_each(|reader| reader.reads.spend(1_000_000));
     let mut waiting = Vec::from_iter(readers[1..].iter().map(|reader| Box::pin(reader.ledger_turn(|| true))));
@@ -86,7 +86,7 @@ async fn readers_that_wait_for_their_own_rate_hold_no_shared_place() {
 }
 
 fn has_room_for_a_page_beside(slow_subscribers: u32) -> bool {
-    let quotas = Quotas::new(Limits::default());
+    let quotas = Quotas::new(Limits::trusting_loopback());
     let client = |number: u32| quotas.of(std::net::Ipv4Addr::from(0xc612_0000 + number).into());
     // Each holds two pages, as hex.
     let hold =
@@ -115,7 +115,7 @@ struct Crowd {
 
 impl Crowd {
     fn new() -> Crowd {
-        let mut crowd = Crowd { quotas: Quotas::new(Limits::default()), held: Vec::new() };
+        let mut crowd = Crowd { quotas: Quotas::new(Limits::trusting_loopback()), held: Vec::new() };
         crowd.read(1..=1_000);
         crowd
     }
@@ -172,7 +172,7 @@ async fn overdue_pages_make_way_for_a_prompt_reader_and_not_for_a_slow_one() {
 
 #[test]
 fn only_trusted_proxies_are_believed_about_their_clients() {
-    let quotas = Quotas::new(Limits::default());
+    let quotas = Quotas::new(Limits::trusting_loopback());
     let of = |address: &str| quotas.of(address.parse().unwrap());
     let cases: [(&str, &[&str], &str); 7] = [
         ("127.0.0.1", &[], "127.0.0.1"),
@@ -184,13 +184,38 @@ fn only_trusted_proxies_are_believed_about_their_clients() {
         ("192.0.2.1", &["127.0.0.1"], "192.0.2.1"),
     ];
     for (caller, values, client) in cases {
-        assert!(Arc::ptr_eq(&quotas.behind(&of(caller), values.iter().copied()), &of(client)), "{values:?}");
+        assert!(
+            Arc::ptr_eq(&quotas.behind(caller.parse().unwrap(), values.iter().copied()), &of(client)),
+            "{values:?}"
+        );
     }
 }
 
 #[test]
+fn by_default_nobody_is_trusted_and_only_the_shipped_proxy_is_believed() {
+    let quotas = Quotas::new(Limits::default());
+    let address = |text: &str| text.parse::<IpAddr>().unwrap();
+    let cases: [(&str, &[&str], &str); 7] = [
+        ("127.0.0.1", &[], "127.0.0.1"),
+        ("::1", &["192.0.2.1"], "::1"),
+        ("127.0.74.1", &[], "127.0.74.1"),
+        ("127.0.74.1", &["unknown"], "127.0.74.1"),
+        ("127.0.74.1", &["127.0.74.1"], "127.0.74.1"),
+        ("127.0.74.1", &["192.0.2.9, 127.0.0.1"], "127.0.0.1"),
+        ("::ffff:127.0.74.1", &["192.0.2.9, 192.0.2.1"], "192.0.2.1"),
+    ];
+    for (caller, values, client) in cases {
+        let found = quotas.behind(address(caller), values.iter().copied());
+        assert!(!found.trusted && Arc::ptr_eq(&found, &quotas.of(address(client))), "{caller} {values:?}");
+    }
+    let connections =
+        |caller| [(); 101].map(|()| quotas.of_connection(address(caller)).lease(Resource::Connections, 1));
+    assert_eq!(["127.0.0.1", "127.0.74.1"].map(|caller| connections(caller).iter().flatten().count()), [100, 101]);
+}
+
+#[test]
 fn bulk_leaves_room_for_small_things() {
-    let quota = Quotas::new(Limits { buffer_bytes: 4 << 20, ..Limits::default() }).of([127, 0, 0, 1].into());
+    let quota = Quotas::new(Limits { buffer_bytes: 4 << 20, ..Limits::trusting_loopback() }).of([127, 0, 0, 1].into());
     let bulk = [(); 4].map(|()| quota.lease(Resource::BufferBytes, 1 << 20));
     assert_eq!(bulk.iter().flatten().count(), 3);
     assert!(quota.lease(Resource::BufferBytes, 2_000).is_ok());
@@ -198,7 +223,7 @@ fn bulk_leaves_room_for_small_things() {
 
 #[test]
 fn a_client_in_debt_is_remembered_and_idle_ones_are_not() {
-    let quotas = Quotas::new(Limits { client_read_bytes_per_s: 10, ..Limits::default() });
+    let quotas = Quotas::new(Limits { client_read_bytes_per_s: 10, ..Limits::trusting_loopback() });
     let debtor: IpAddr = "192.0.2.1".parse().unwrap();
     quotas.of(debtor).reads.spend(10_000);
     (0..10_000u32).for_each(|n| drop(quotas.of(IpAddr::from((10 << 24 | n).to_be_bytes()))));
@@ -223,7 +248,7 @@ fn waiting_to_settle(quotas: &Quotas, addresses: u32) -> Vec<Lease> {
 
 #[test]
 fn submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call() {
-    let quotas = Quotas::new(Limits::default());
+    let quotas = Quotas::new(Limits::trusting_loopback());
     let (_crowd, lease) = (waiting_to_settle(&quotas, 600), |host| lease_of(&quotas, host));
     assert!(quotas.used(Resource::InFlightBytes) > 112 << 20);
     assert!(lease(0).hold_submission(3_500, Level::Settled).is_err());
@@ -234,14 +259,14 @@ fn submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call(
 
 #[test]
 fn thousands_of_addresses_leave_a_newcomer_room_to_wait_for_a_block() {
-    let quotas = Quotas::new(Limits::default());
+    let quotas = Quotas::new(Limits::trusting_loopback());
     let _crowd = waiting_to_settle(&quotas, 3_000);
     assert!(lease_of(&quotas, 3_000).hold_submission(3_500, Level::Settled).is_ok(), "the newcomer has no room");
 }
 
 #[test]
 fn a_client_of_each_connection_has_one_small_submission_wait_for_a_block_and_no_more() {
-    let (limits, quotas) = (Limits::default(), Quotas::new(Limits::default()));
+    let (limits, quotas) = (Limits::trusting_loopback(), Quotas::new(Limits::trusting_loopback()));
     let crowd = waiting_to_settle(&quotas, limits.connections as u32);
     assert!(crowd.iter().all(|lease| lease.held(Resource::InFlight) > 0));
     assert!(crowd[3_000..].iter().all(|lease| lease.held(Resource::InFlight) == 1));
@@ -253,7 +278,7 @@ fn a_client_of_each_connection_has_one_small_submission_wait_for_a_block_and_no_
 
 #[tokio::test(start_paused = true)]
 async fn a_page_that_waits_for_the_rest_of_its_batch_makes_no_reader_slow() {
-    let quota = Quotas::new(Limits::default()).of(std::net::Ipv4Addr::new(198, 18, 0, 1).into());
+    let quota = Quotas::new(Limits::trusting_loopback()).of(std::net::Ipv4Addr::new(198, 18, 0, 1).into());
     let lease = quota.lease_page(1 << 20, &Arc::new(Connection::uncounted())).unwrap();
     let page = Leased { bytes: Vec::new(), lease }.kept().unwrap();
     tokio::time::advance(std::time::Duration::from_secs(1)).await;

@@ -49,7 +49,7 @@ impl View {
             let receipts = world.certify(VoteKind::Receipt, fragment.header());
             [Record::Fragment(fragment), Record::Certificate(receipts)].into_iter().for_each(|r| writer.append(r));
         }
-        View { node: Node::with(world, log, Limits::default()), writer, _folder }
+        View { node: Node::with(world, log, Limits::trusting_loopback()), writer, _folder }
     }
 
     /// It has saved fragments of these sizes too, which the world never sees.

@@ -40,7 +40,7 @@ pub async fn await_gauge(node: &Node, name: &str, at_least: usize) {
 
 /// Limits under which nothing is given up for being slow.
 pub fn patient() -> Limits {
-    Limits { stall_ms: 600_000, ..Limits::default() }
+    Limits { stall_ms: 600_000, ..Limits::trusting_loopback() }
 }
 
 async fn next_answer(socket: &mut TcpStream) -> Answer {
@@ -79,7 +79,7 @@ async fn unfinished_websocket_messages_are_counted_and_leave_room_for_others() {
 #[tokio::test]
 async fn unfinished_messages_and_frames_are_given_up_after_the_stall_time() {
     let world = World::new();
-    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::default() });
+    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::trusting_loopback() });
     let mut socket = raw::websocket(&node, 2).await;
     socket.write_all(&raw::frame(TEXT, &[b' '; 100_000])[..90_000]).await.unwrap();
     assert_eq!(raw::close_code(&mut socket).await, 1008);
@@ -163,7 +163,7 @@ async fn a_client_with_many_connections_makes_way_for_one_with_few() {
 #[tokio::test]
 async fn idle_connections_make_way_even_for_their_own_address() {
     let world = World::new();
-    let quick = Limits { stall_ms: 100, ..Limits::default() };
+    let quick = Limits { stall_ms: 100, ..Limits::trusting_loopback() };
     for (limits, host) in
         [(Limits { connections: 1, ..quick.clone() }, 1), (Limits { client_connections: 1, ..quick }, 2)]
     {
@@ -192,7 +192,8 @@ async fn by_default_a_client_may_submit_megabytes_but_not_without_end() {
 #[tokio::test]
 async fn a_client_behind_a_trusted_proxy_has_limits_of_its_own() {
     let world = World::new();
-    let node = Node::with(&world, world.log.clone(), Limits { client_submit_bytes_per_s: 10, ..Limits::default() });
+    let node =
+        Node::with(&world, world.log.clone(), Limits { client_submit_bytes_per_s: 10, ..Limits::trusting_loopback() });
     let body = submit(&world.transactions(1, 10_000)[0]).to_string();
     let post_for = async |client: &str| {
         let mut socket = raw::connect(&node, 1).await;

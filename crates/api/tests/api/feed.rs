@@ -223,7 +223,7 @@ async fn a_reader_resumes_after_any_event_from_a_store_or_from_the_ledger() {
         assert_eq!(standing(&chain.read(&[&chain.node.url], None, level).await), history[..length]);
     }
     let (writer, log, _folder) = open_store(&chain.world.chain);
-    let newcomer = Node::with(&chain.world, log, Limits::default());
+    let newcomer = Node::with(&chain.world, log, Limits::trusting_loopback());
     for url in [chain.node.url.clone(), newcomer.url.clone()] {
         for (place, (cursor, _)) in history.iter().enumerate() {
             let rest = chain.read(&[&url], Some(cursor.to_string().parse().unwrap()), Level::Saved).await;
@@ -286,7 +286,7 @@ async fn a_running_reader_is_told_that_a_sign_off_has_replaced_what_was_final() 
 async fn a_node_on_a_branch_that_has_lost_holds_no_reader_and_cannot_bring_that_branch_back() {
     let chain = Chain::new();
     let (writer, log, _folder) = open_store(&chain.world.chain);
-    let (start, stale) = (chain.world.tip(), Node::with(&chain.world, log, Limits::default()));
+    let (start, stale) = (chain.world.tip(), Node::with(&chain.world, log, Limits::trusting_loopback()));
     let (fragment, receipts) = chain.world.save_signed(chain.sign(&start, 1, 5, false));
     writer.append(Record::Fragment(fragment));
     writer.append(Record::Certificate(receipts));
@@ -339,7 +339,7 @@ async fn a_lying_node_changes_nothing_that_a_reader_gets() {
 async fn a_node_that_trickles_is_left() {
     let chain = Chain::new();
     let (writer, log, _folder) = open_store(&chain.world.chain);
-    let slow = Node::with(&chain.world, log, Limits::default());
+    let slow = Node::with(&chain.world, log, Limits::trusting_loopback());
     let all = Vec::from_iter((0..300).map(|_| chain.world.save_signed(chain.sign(&chain.world.tip(), 1, 1, false))));
     chain.world.finalize();
     let trickle = async {
@@ -424,7 +424,7 @@ async fn an_entry_that_neither_the_node_nor_the_ledger_can_read_is_not_called_ab
     chain.save(1, 2);
     let (writer, log, _folder) = open_store(&chain.world.chain);
     writer.start_from(chain.world.finalize()).unwrap();
-    let node = Node::with(&chain.world, log, Limits::default());
+    let node = Node::with(&chain.world, log, Limits::trusting_loopback());
     for method in ["tw_read", "tw_promise"] {
         let ask = async |index: u64| node.rpc().call::<Value>(method, json!({ "index": index })).await;
         assert!(ask(1).await.is_err() && ask(2).await.unwrap().is_null(), "{method}");
@@ -463,7 +463,7 @@ async fn older_gateway(node: &Node, change: fn(&mut Value)) -> String {
 #[tokio::test]
 async fn a_node_without_the_ledger_has_the_whole_feed_from_an_honest_gateway_among_liars() {
     let (chain, apart) = (Chain::usual(), Chain::new());
-    let node = Node::with(&apart.world, chain.world.log.clone(), Limits::default());
+    let node = Node::with(&apart.world, chain.world.log.clone(), Limits::trusting_loopback());
     let gateway_apis = vec![
         older_gateway(&chain.node, |found| *found = Value::Null).await,
         older_gateway(&chain.node, |found| found["messages"][0]["amount"] = 99.into()).await,

@@ -23,7 +23,7 @@ async fn a_promise_at_any_node_outranks_the_word_of_the_first() {
     let world = World::new();
     let (_writer, empty, _folder) = open_store(&world.chain);
     let (cut_off, sound) =
-        (Node::with(&world, empty, Limits::default()).acting(Conduct::Ignoring), Node::start(&world));
+        (Node::with(&world, empty, Limits::trusting_loopback()).acting(Conduct::Ignoring), Node::start(&world));
     let transaction = &world.transactions(1, 0)[0];
     let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: Level::Saved, timeout_ms: Some(1) };
     cut_off.rpc().call::<Promise>("tw_submit", submit).await.unwrap_err();

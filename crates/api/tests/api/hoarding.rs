@@ -82,7 +82,7 @@ async fn a_batch_reads_no_more_pages_than_it_has_room_for_and_small_ones_all_pas
     world.settle();
     let (writer, log, _folder) = open_store(&world.chain);
     writer.start_from(world.finalize()).unwrap();
-    let node = Node::with(&world, log, Limits { client_read_bytes_per_s: 1 << 40, ..Limits::default() });
+    let node = Node::with(&world, log, Limits { client_read_bytes_per_s: 1 << 40, ..Limits::trusting_loopback() });
     let served = async |host, index: u64| {
         let answers = ask(&node, host, &json!(vec![call("tw_read", json!([index])); 200])).await;
         let pages = answers.as_array().unwrap().iter().filter(|answer| answer["result"].is_object()).count();
@@ -100,7 +100,7 @@ async fn an_old_promise_costs_the_piece_that_is_fetched_for_it() {
     world.save(&world.transactions(1, 8));
     world.settle();
     writer.start_from(world.finalize()).unwrap();
-    let node = Node::with(&world, log, Limits { client_read_bytes_per_s: 300_000, ..Limits::default() });
+    let node = Node::with(&world, log, Limits { client_read_bytes_per_s: 300_000, ..Limits::trusting_loopback() });
     for (host, is_cold) in [(2, false), (3, true)] {
         *world.is_cold.lock().unwrap() = is_cold;
         assert!(ask(&node, host, &call("tw_promise", params.clone())).await["result"].is_object());
@@ -294,7 +294,8 @@ async fn the_calls_of_a_client_that_has_gone_end_and_those_of_one_that_only_list
 #[tokio::test]
 async fn a_client_that_draws_errors_without_end_is_heard_slowly() {
     let world = World::new();
-    let node = Node::with(&world, world.log.clone(), Limits { client_requests_per_s: 2_500, ..Limits::default() });
+    let node =
+        Node::with(&world, world.log.clone(), Limits { client_requests_per_s: 2_500, ..Limits::trusting_loopback() });
     let (batch, started) = (json!(vec![1; 1_000]), Instant::now());
     // The first 2,500 errors come at once, and the fifth batch only after the 1,500 beyond them have been paid for.
     let over_http = async {
@@ -318,7 +319,7 @@ async fn a_client_that_draws_errors_without_end_is_heard_slowly() {
 #[tokio::test]
 async fn a_head_or_a_small_message_that_stalls_is_told_so() {
     let world = World::new();
-    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::default() });
+    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::trusting_loopback() });
     let mut socket = raw::connect(&node, 2).await;
     socket.write_all(b"POST / HTTP/1.1\r\nHost").await.unwrap();
     assert!(response(socket).await.starts_with("HTTP/1.1 408"));
@@ -371,7 +372,7 @@ impl replica::Monitor for Ready {
 async fn silent_connections_keep_no_health_check_of_a_replica_waiting() {
     let listener = tidewater_api::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let (address, mut silent) = (listener.local_addr().unwrap(), Vec::new());
-    tokio::spawn(replica::serve(listener, Arc::new(Ready)));
+    tokio::spawn(replica::serve(listener, Limits::default(), Arc::new(Ready)));
     for _ in 0..6 * replica::MAX_CONNECTIONS {
         silent.push(TcpStream::connect(address).await.unwrap());
     }

@@ -88,7 +88,7 @@ async fn rates_are_limited_and_say_when_to_retry() {
 #[tokio::test]
 async fn slow_and_oversized_clients_are_dropped() {
     let world = World::new();
-    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::default() });
+    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::trusting_loopback() });
     for (length, status) in [(100, "HTTP/1.1 408"), (2 << 20, "HTTP/1.1 413")] {
         let mut socket = TcpStream::connect(node.address()).await.unwrap();
         let head = format!("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: {length}\r\n\r\n");

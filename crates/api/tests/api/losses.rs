@@ -269,7 +269,7 @@ async fn a_claim_convicts_old_backups_though_their_takeover_came_many_epochs_lat
 async fn a_claim_convicts_a_lying_leader_at_a_node_that_does_not_hold_its_slot() {
     let world = World::new();
     let (_writer, empty, _folder) = open_store(&world.chain);
-    let node = Node::with(&world, empty, Limits::default());
+    let node = Node::with(&world, empty, Limits::trusting_loopback());
     let (first, victim) = (world.save(&world.transactions(1, 0)).0, world.transactions(1, 0));
     let fragment = *world.fragment(first.header(), Slot(1), &victim).header();
     world.save(&[]);
@@ -287,7 +287,7 @@ async fn a_claim_convicts_a_leader_whose_lie_forks_from_where_a_takeover_has_end
     for is_adopted in [false, true] {
         let world = World::new();
         let (_writer, empty, _folder) = open_store(&world.chain);
-        let node = Node::with(&world, empty, Limits::default());
+        let node = Node::with(&world, empty, Limits::trusting_loopback());
         let ((first, below), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
         let (last, on_last) = world.save(&[]);
         let hidden = Header { parent: Hash::ZERO, ..last.header().header };

@@ -191,17 +191,18 @@ pub struct Node {
 
 impl Node {
     pub fn start(world: &Arc<World>) -> Node {
-        Node::with(world, world.log.clone(), Limits::default())
+        Node::with(world, world.log.clone(), Limits::trusting_loopback())
     }
 
     pub fn with(world: &Arc<World>, log: Log, limits: Limits) -> Node {
+        let limits = Limits { monitors: Limits::trusting_loopback().trusted, ..limits };
         Node::launch(world, log, limits, Answers::default(), Conduct::Honest, None)
     }
 
     /// A gateway that has not been ready since its start.
     pub fn restarted(world: &Arc<World>, log: Log, clock_ms: Option<u64>) -> Node {
         let conduct = Conduct::Refusing(Refusal::Unavailable);
-        Node::launch(world, log, Limits::default(), Answers::of_gateway(), conduct, clock_ms)
+        Node::launch(world, log, Limits::trusting_loopback(), Answers::of_gateway(), conduct, clock_ms)
     }
 
     fn launch(

@@ -45,7 +45,7 @@ impl Latecomer {
     fn start(world: &Arc<World>) -> Latecomer {
         let (writer, log, _folder) = open_store(&world.chain);
         writer.start_from(world.finalize()).unwrap();
-        Latecomer { node: Node::with(world, log, Limits::default()).acting(EXPIRED), writer, _folder }
+        Latecomer { node: Node::with(world, log, Limits::trusting_loopback()).acting(EXPIRED), writer, _folder }
     }
 
     fn catch_up(&self, world: &World) {

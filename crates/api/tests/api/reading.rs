@@ -86,7 +86,7 @@ async fn what_a_node_has_pruned_comes_from_the_ledger() {
     let (fragment, receipts) = world.save(&world.transactions(2, 0));
     [Record::Fragment(fragment), Record::Certificate(receipts)].into_iter().for_each(|record| writer.append(record));
     assert_eq!(log.first_index(), 6);
-    let node = Node::with(&world, log, Limits::default());
+    let node = Node::with(&world, log, Limits::trusting_loopback());
     let client = client(&[&node]);
     assert_eq!(read_all(&client, 1, Level::Saved).await, stored(&world)[1..]);
     assert_eq!(client.promise_at(3, Level::Settled, Default::default()).await.unwrap().unwrap().id, stored(&world)[3]);
@@ -104,11 +104,11 @@ async fn held_entries_are_served_without_the_ledger_though_their_block_is_not_al
     log.settle((*world.settle()).clone()).unwrap();
     assert_eq!((log.first_index(), log.lengths().settled), (2, 4));
 
-    let with_ledger = Node::with(&world, log.clone(), Limits::default());
+    let with_ledger = Node::with(&world, log.clone(), Limits::trusting_loopback());
     let promise = client(&[&with_ledger]).lookup(stored(&world)[3]).await.unwrap().unwrap();
     assert_eq!(promise.level(), Level::Settled);
     // The ledger of another world has none of it.
-    let without = Node::with(&World::new(), log, Limits::default());
+    let without = Node::with(&World::new(), log, Limits::trusting_loopback());
     let client = client(&[&without]);
     for level in [Level::Saved, Level::Final] {
         assert_eq!(read_all(&client, 2, level).await, stored(&world)[2..]);
@@ -165,7 +165,7 @@ async fn a_subscription_loses_nothing_when_its_node_skips_to_a_checkpoint() {
             .for_each(|record| writer.append(record));
     };
     copy(world.save(&world.transactions(2, 0)));
-    let node = Node::with(&world, log.clone(), Limits::default());
+    let node = Node::with(&world, log.clone(), Limits::trusting_loopback());
     let (mut subscription, mut seen) = (client(&[&node]).subscribe(0, Level::Saved), Vec::new());
     catch_up(&mut subscription, 0, &mut seen, &world).await;
     (0..3).for_each(|_| drop(world.save(&world.transactions(2, 0))));
@@ -185,7 +185,7 @@ async fn a_node_that_skips_ahead_takes_back_only_what_was_replaced() {
         for (fragment, receipts) in saved.clone() {
             [Record::Fragment(fragment), Record::Certificate(receipts)].into_iter().for_each(|r| writer.append(r));
         }
-        let node = Node::with(&world, log, Limits::default());
+        let node = Node::with(&world, log, Limits::trusting_loopback());
         let mut socket = Socket::open(&node).await;
         socket.send(&call("tw_subscribe", json!([0]))).await;
         while socket.next().await["params"]["result"]["page"].is_null() {}
@@ -261,8 +261,8 @@ async fn a_node_on_the_losing_branch_cannot_rewind_a_subscriber() {
         .into_iter()
         .for_each(|r| writer.append(r));
     world.save_in(Slot(2), &world.transactions(1, 0));
-    let [doomed, stale, good] =
-        [world.log.clone(), stale_log, world.log.clone()].map(|log| Node::with(&world, log, Limits::default()));
+    let [doomed, stale, good] = [world.log.clone(), stale_log, world.log.clone()]
+        .map(|log| Node::with(&world, log, Limits::trusting_loopback()));
     let (mut subscription, mut seen) = (client(&[&doomed, &stale, &good]).subscribe(0, Level::Saved), Vec::new());
     catch_up(&mut subscription, 0, &mut seen, &world).await;
     drop(doomed);

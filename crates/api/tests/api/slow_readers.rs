@@ -46,7 +46,7 @@ async fn a_quiet_subscription_holds_up_no_other_on_its_connection() {
 #[tokio::test]
 async fn a_subscriber_that_reads_slowly_and_steadily_stays() {
     let world = World::new();
-    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 2_000, ..Limits::default() });
+    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 2_000, ..Limits::trusting_loopback() });
     (0..40).for_each(|_| drop(world.save(&world.transactions(2, 120_000))));
     let mut socket = raw::websocket(&node, 1).await;
     socket2::SockRef::from(&socket).set_recv_buffer_size(64 << 10).unwrap();

@@ -161,7 +161,7 @@ async fn a_client_that_reads_late_loses_no_answer_and_a_deaf_one_is_dropped() {
     };
     tokio::join!(async move { sender.flush().await.unwrap() }, receive);
 
-    let strict = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::default() });
+    let strict = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::trusting_loopback() });
     let (mut sender, _deaf) = stream::connect(&strict.url, false).await.unwrap();
     while sender.flush().await.is_ok() {
         (0..100_000).for_each(|tag| sender.push(tag, b""));

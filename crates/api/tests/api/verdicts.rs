@@ -33,7 +33,7 @@ const REFUSALS: [Refusal; 6] = [
 async fn no_word_of_a_gateway_makes_a_refusal() {
     let world = World::new();
     let (_writer, empty, _folder) = open_store(&world.chain);
-    let liar = Node::with(&world, empty, Limits::default());
+    let liar = Node::with(&world, empty, Limits::trusting_loopback());
     for refusal in REFUSALS {
         liar.set_conduct(Conduct::Denying(refusal));
         let sent = client(&[&liar]).with_timeout(3 * SHORT).send(&user(), 1, b"pay", Level::Saved).await;
@@ -55,7 +55,7 @@ async fn a_refusal_after_another_gateways_silence_leaves_the_outcome_unknown() {
 async fn a_promise_that_any_node_holds_ends_a_submission() {
     let world = World::new();
     let (_writer, empty, _folder) = open_store(&world.chain);
-    let liar = Node::with(&world, empty, Limits::default()).acting(Conduct::Denying(Refusal::BadSignature));
+    let liar = Node::with(&world, empty, Limits::trusting_loopback()).acting(Conduct::Denying(Refusal::BadSignature));
     let follower = Node::start(&world).acting(Conduct::Refusing(Refusal::NotAGateway));
     let (client, transaction) = (client(&[&liar, &follower]).with_patience(AMPLE), &world.transactions(1, 0)[0]);
     assert_eq!(client.submit(transaction, Level::Saved).await.unwrap().index, 0);

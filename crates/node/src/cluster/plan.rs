@@ -124,6 +124,10 @@ impl Plan {
             config.genesis = "../../genesis.json".into();
             config.network.listen = placement.listen(placement.port);
             config.api.listen = placement.listen(placement.api_port);
+            // A cluster that is laid out on loopback serves no public.
+            if config.api.listen.ip().is_loopback() {
+                config.api.limits = tidewater_api::Limits::trusting_loopback();
+            }
             PlannedNode { key_seed: Hash::tagged("node key", &(seed, &placement.name)).0, placement, config }
         };
         let nodes: Vec<PlannedNode> = placements.into_iter().map(plan).collect();

@@ -105,7 +105,9 @@ impl Layout {
         // The lab stands for many clients, so the limits for one do not apply to it, on whichever host it runs.
         let labs = nodes.iter().filter(|node| node.role == Role::Gateway).map(|node| node.address.ip());
         let labs: BTreeSet<_> = labs.filter(|_| place.host.is_some()).collect();
-        plan.nodes.iter_mut().for_each(|node| node.config.api.limits.trusted.extend(&labs));
+        let mut trusted = tidewater_api::Limits::trusting_loopback().trusted;
+        trusted.extend(labs.into_iter().map(tidewater_api::AddressRange::from));
+        plan.nodes.iter_mut().for_each(|node| node.config.api.limits.trusted = trusted.clone());
         ensure!(!plan.nodes.is_empty(), "the list of hosts puts no node on {}", place.host.unwrap_or_default());
 
         folders::clear_earlier_run(dir)?;
