@@ -3,6 +3,7 @@
 use std::{fs, io, os::unix::fs::PermissionsExt, path::Path};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tidewater_rules::{Hash, PublicKey, SecretKey};
 
 use crate::files::{about, create_private, invalid};
@@ -38,20 +39,19 @@ pub fn create_from_seed(path: &Path, seed: [u8; 32]) -> io::Result<SecretKey> {
     Ok(key)
 }
 
-/// Reads a key file. One that its group or any other user can read or change is refused.
+/// Reads a key file. One that other users can read or change is refused. Its group may read one that nobody may write, since
+/// that is how Kubernetes and systemd hand a secret to a service.
 pub fn load(path: &Path) -> io::Result<SecretKey> {
     let read = || {
-        let bytes = fs::read(path)?;
-        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-        // The parser's own message could quote the seed.
-        let file: KeyFile = serde_json::from_slice(json).map_err(|_| invalid("not a key file"))?;
-        let key = SecretKey::from_seed(file.seed.0);
+        let file = parse(&fs::read(path)?).map_err(|why| invalid(format!("not a key file: {why}")))?;
+        let (key, mode) = (SecretKey::from_seed(file.seed.0), fs::metadata(path)?.permissions().mode());
+        let forbidden = if mode & 0o222 == 0 { 0o026 } else { 0o066 };
         if file.version != 1 {
             Err(invalid("the key file's version is not 1"))
         } else if key.public() != file.public {
             Err(invalid("the key file is damaged: its seed does not give its public key"))
-        } else if fs::metadata(path)?.permissions().mode() & 0o066 != 0 {
-            Err(invalid("the key file is open to other users; run `chmod 600` on it"))
+        } else if mode & forbidden != 0 {
+            Err(invalid("the key file is open to other users; run `chmod 600` on it, or mount it with mode 0440"))
         } else {
             Ok(key)
         }
@@ -59,9 +59,63 @@ pub fn load(path: &Path) -> io::Result<SecretKey> {
     read().map_err(|error| about(path, error))
 }
 
+/// A refusal never has the parser's own message, which could quote the seed.
+fn parse(bytes: &[u8]) -> Result<KeyFile, String> {
+    let text = str::from_utf8(bytes).map_err(|_| "it is not UTF-8 text")?.trim_start_matches('\u{feff}');
+    if text.trim().is_empty() {
+        return Err("it is empty".into());
+    }
+    let json: Value = serde_json::from_str(text).map_err(|error| match error.is_eof() {
+        true => "it is cut short".into(),
+        false => format!("it is not JSON, at line {} column {}", error.line(), error.column()),
+    })?;
+    serde_json::from_str(text).map_err(|_| {
+        if !json["version"].is_u64() {
+            "it has no `version` that is a number".into()
+        } else if let Some(field) = ["public", "seed"].iter().find(|field| Hash::deserialize(&json[field]).is_err()) {
+            format!("it has no `{field}` of 64 hex digits")
+        } else {
+            "it must have the fields `version`, `public` and `seed`, each once, and no other".into()
+        }
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_refusal_names_its_cause_and_never_the_seed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, seed) = (folder.path().join("user.key"), "ab".repeat(32));
+        create_from_seed(&path, [0xab; 32]).unwrap();
+        let text = fs::read_to_string(&path).unwrap();
+        for (bytes, cause) in [
+            (Vec::new(), "it is empty"),
+            (format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(), "not UTF-8"),
+            (text[..text.len() - 9].into(), "cut short"),
+            (seed.clone().into(), "not JSON, at line 1"),
+            (text.replace(": 1,", &format!(": \"{seed}\",")).into(), "no `version`"),
+            (text.replace(&seed, &format!("{seed} ")).into(), "no `seed` of 64 hex digits"),
+            (text.replace("public", "Public").into(), "no `public`"),
+            (text.replace('{', &format!("{{\"{seed}\": 1,")).into(), "no other"),
+        ] {
+            fs::write(&path, bytes).unwrap();
+            let error = load(&path).unwrap_err().to_string();
+            assert!(error.contains(cause) && !error.contains("abab"), "{error}");
+        }
+    }
+
+    #[test]
+    fn only_a_read_only_key_may_be_read_by_its_group() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("user.key");
+        create(&path).unwrap();
+        for (mode, is_taken) in [(0o400, true), (0o440, true), (0o444, false), (0o460, false), (0o442, false)] {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            assert_eq!(load(&path).is_ok(), is_taken, "{mode:o}");
+        }
+    }
 
     #[test]
     fn a_key_file_may_have_a_byte_order_mark_but_no_access_for_its_group() {

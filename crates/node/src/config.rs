@@ -43,6 +43,7 @@ pub struct Config {
     pub genesis: PathBuf,
     pub key: PathBuf,
     pub data_dir: PathBuf,
+    pub notes_dir: Option<PathBuf>,
     pub network: NetworkConfig,
     pub api: ApiConfig,
     pub gateway: GatewayConfig,
@@ -116,6 +117,7 @@ impl Default for Config {
             genesis: "genesis.json".into(),
             key: "node.key".into(),
             data_dir: "data".into(),
+            notes_dir: None,
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
             gateway: GatewayConfig::default(),
@@ -170,17 +172,46 @@ impl ApiConfig {
     }
 }
 
+/// Where a path setting leads. One that was written for a shell is refused, unless a node has been using it as it stands.
+fn resolve(folder: &Path, path: &Path) -> Result<PathBuf> {
+    let (text, resolved) = (path.to_string_lossy(), folder.join(path));
+    if !resolved.exists() {
+        let is_for_shell = text.starts_with('~') || text.contains('$') || path.iter().any(|part| part == "~");
+        ensure!(!is_for_shell, "`{text}` has a `~` or a `$`, which only a shell expands; write the path out");
+        ensure!(text.trim() == text, "`{text}` starts or ends with a space");
+    }
+    Ok(resolved)
+}
+
 impl Config {
     /// Reads and validates a file, and makes its paths absolute.
     pub fn load(path: &Path) -> Result<Config> {
         let mut config: Config = read_toml(path)?;
-        config.validate().with_context(|| format!("bad file {}", path.display()))?;
+        let shown = path.display();
+        config.validate().with_context(|| format!("bad file {shown}"))?;
         let folder = std::path::absolute(path)?.with_file_name("");
-        let others = config.ledger.archives.iter_mut().flat_map(|it| it.paths()).chain(&mut config.log.marks_file);
-        for path in [&mut config.genesis, &mut config.key, &mut config.data_dir].into_iter().chain(others) {
-            *path = folder.join(&*path);
+        for (key, path) in config.paths() {
+            *path = resolve(&folder, path).with_context(|| format!("bad {key} in {shown}"))?;
         }
+        let is_lost_with_data = config.notes_dir.as_ref().is_some_and(|dir| dir.starts_with(&config.data_dir));
+        ensure!(!is_lost_with_data, "bad notes_dir in {shown}: it must be outside data_dir, which it has to outlive");
         Ok(config)
+    }
+
+    /// Every setting that is a path, with its name.
+    fn paths(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
+        let archives = self.ledger.archives.iter_mut().flat_map(|archive| archive.paths());
+        [("genesis", &mut self.genesis), ("key", &mut self.key), ("data_dir", &mut self.data_dir)]
+            .into_iter()
+            .chain(self.notes_dir.iter_mut().map(|path| ("notes_dir", path)))
+            .chain(self.log.marks_file.iter_mut().map(|path| ("log.marks_file", path)))
+            .chain(archives.map(|path| ("ledger.archives", path)))
+    }
+
+    /// The file for one `kind` of note about the key's past, which must outlive the data folder.
+    pub fn key_note(&self, kind: &str) -> PathBuf {
+        let beside_key = self.key.with_added_extension(kind);
+        self.notes_dir.as_ref().zip(beside_key.file_name()).map_or(beside_key.clone(), |(dir, name)| dir.join(name))
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -254,6 +285,25 @@ mod tests {
     }
 
     #[test]
+    fn no_path_is_taken_literally_that_was_meant_for_a_shell() {
+        let bucket = "[[ledger.archives]]\nbucket = 'https://s3.example/old'\ncredentials";
+        for key in ["genesis", "key", "data_dir", "notes_dir", "log.marks_file", "[[ledger.archives]]\nfolder", bucket]
+        {
+            for path in ["~", "~/x", "~me/x", "/srv/~/x", "$HOME/x", "/srv/${NAME}", " /srv/x", "x "] {
+                let error = format!("{:#}", load(&format!("role = 'ledger'\n{key} = '{path}'")).unwrap_err());
+                assert!(error.contains(&format!("`{path}`")), "{key}: {error}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_folder_with_such_a_name_that_is_in_use_still_opens() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(folder.path().join("~/data")).unwrap();
+        assert_eq!(resolve(folder.path(), Path::new("~/data")).unwrap(), folder.path().join("~/data"));
+    }
+
+    #[test]
     fn no_limit_of_the_api_may_be_zero() {
         let defaults: toml::Table = DEFAULTS.parse().unwrap();
         for (key, _) in defaults["api"]["limits"].as_table().unwrap().iter().filter(|(_, value)| value.is_integer()) {
@@ -277,6 +327,11 @@ mod tests {
             ("[admission]\nurl = 'localhost:9000'", "admission.url must be"),
             ("[admission]\nurl = 'http://127.0.0.1:9000'", "for gateways only"),
             ("[log]\nfilter = 'loud'", "`loud`"),
+            ("[log]\nfilter = ''", "log.filter has an empty part"),
+            ("[log]\nfilter = 'info,'", "log.filter has an empty part"),
+            ("[log]\nfilter = 'openraft='", "log.filter has an empty part"),
+            ("[api.limits]\ntrusted = ['10.0.0.7/8']", "10.0.0.0/8"),
+            ("notes_dir = 'data/notes'", "outside data_dir"),
         ] {
             let error = format!("{:#}", load(text).unwrap_err());
             assert!(error.contains(named) && error.contains("config.toml"), "{error}");

@@ -64,7 +64,7 @@ pub fn inspect_folder(config: &Config) -> Result<Contents> {
 
 /// See [`Options::runs_note`].
 fn first_runs_note(config: &Config) -> PathBuf {
-    config.key.with_added_extension("runs")
+    config.key_note("runs")
 }
 
 /// The file that notes this key's runs on this chain.

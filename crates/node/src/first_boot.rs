@@ -19,7 +19,7 @@ pub struct FirstBoot<'a> {
     pub config: &'a Config,
     pub genesis: Genesis,
     pub key: PublicKey,
-    /// A note beside the key outlives the data folder, so that a wiped node is not initialised again by mistake.
+    /// A note about the key outlives the data folder, so that a wiped node is not initialised again by mistake.
     note: PathBuf,
     chains: String,
 }
@@ -27,7 +27,7 @@ pub struct FirstBoot<'a> {
 impl FirstBoot<'_> {
     fn read(config: &Config) -> Result<FirstBoot<'_>> {
         let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?.public());
-        let note = config.key.with_added_extension("chains");
+        let note = config.key_note("chains");
         let chains = if note.exists() { read_text(&note)? } else { String::new() };
         Ok(FirstBoot { config, genesis, key, note, chains })
     }
@@ -78,7 +78,9 @@ impl FirstBoot<'_> {
             refusal()
         );
         claim_folder(&OsDisk, dir).with_context(refusal)?;
-        write_atomically(&probe, "\n")?;
+        write_atomically(&probe, "\n").context(
+            "cannot note the first boot; if the key's folder is read-only, set notes_dir to a folder that exists and lasts",
+        )?;
         Ok(OsDisk.remove(&probe)?)
     }
 

@@ -4,7 +4,7 @@
 
 use std::io::{self, IsTerminal};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
@@ -32,6 +32,12 @@ pub fn finish() {
 
 impl LogConfig {
     pub(crate) fn targets(&self) -> Result<Targets> {
+        // The parser takes an empty level for `error`.
+        let is_whole = |part: &str| part.split('=').all(|word| !word.trim().is_empty());
+        ensure!(
+            self.filter.split(',').all(is_whole),
+            "log.filter has an empty part; write `off` for no log, or delete the line"
+        );
         // A bare word would be taken for a module, and a misspelt level would then silence everything else.
         for level in self.filter.split(',').filter(|part| !part.contains('=')) {
             let known = level.parse::<tracing::level_filters::LevelFilter>().ok();

@@ -1,5 +1,7 @@
 //! The genesis file: the one thing that a reader has to trust.
 
+mod name;
+
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -82,6 +84,9 @@ impl Genesis {
         }
         if genesis.version >= CHECKED_NAMES_VERSION {
             naming::check_founders(&genesis)?;
+        }
+        if genesis.version >= name::CHECKED_VERSION {
+            Genesis::check_name(&genesis.name)?;
         }
         Ok(genesis)
     }

@@ -7,6 +7,7 @@ mod output;
 
 mod demo;
 mod devnet;
+mod first_process;
 mod funding;
 mod operator;
 mod supervisor;
@@ -45,14 +46,28 @@ fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
+impl Command {
+    /// Whether it listens for SIGTERM, to stop its nodes in good order.
+    fn runs_nodes(&self) -> bool {
+        use operator::Command::{Cluster, Run};
+        matches!(self, Command::Demo | Command::Devnet(_) | Command::Operator(Run(_) | Cluster(_)))
+    }
+
+    fn run(self) -> Result<()> {
+        if !self.runs_nodes() {
+            first_process::end_on_signals()?;
+        }
+        match self {
+            Command::Demo => block_on(demo::run()),
+            Command::Devnet(args) => block_on(devnet::run(args)),
+            Command::User(command) => command.run(),
+            Command::Operator(command) => command.run(),
+        }
+    }
+}
+
 fn main() -> ExitCode {
-    let outcome = match Cli::parse().command {
-        Command::Demo => block_on(demo::run()),
-        Command::Devnet(args) => block_on(devnet::run(args)),
-        Command::User(command) => command.run(),
-        Command::Operator(command) => command.run(),
-    };
-    match outcome {
+    match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             remark!("error: {error:#}");

@@ -8,6 +8,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_rules::Genesis;
 
+pub fn chain_name(text: &str) -> Result<String, String> {
+    Genesis::check_name(text).map(|()| text.into())
+}
+
 /// Refuses an address that reaches no single node, and two nodes with one address or one key.
 pub fn check(genesis: &Genesis) -> Result<()> {
     let replicas = genesis.ledger.iter().map(|node| (&node.name, node.key, &node.address));

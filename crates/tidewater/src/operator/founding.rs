@@ -57,7 +57,7 @@ pub struct DescribeArgs {
 #[derive(clap::Args)]
 pub struct GenesisArgs {
     /// The chain's name.
-    #[arg(long)]
+    #[arg(long, value_parser = founders::chain_name)]
     name: String,
     /// The file to make.
     #[arg(long, value_name = "FILE")]

@@ -56,7 +56,7 @@ pub struct NewArgs {
     #[arg(long, value_name = "BYTES", default_value_t = 1200)]
     datagram_bytes: usize,
     /// The chain's name.
-    #[arg(long, default_value = "tidewater")]
+    #[arg(long, default_value = "tidewater", value_parser = founders::chain_name)]
     name: String,
     /// Seconds from now until the first slot.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
