@@ -34,7 +34,8 @@ mod tests {
 
     #[test]
     fn a_name_that_looks_like_another_is_refused_unless_its_chain_may_be_running() {
-        let old = Genesis::from_json(include_str!("../../../../vectors/genesis.json")).unwrap();
+        let mut old = Genesis::from_json(include_str!("../../../../vectors/genesis.json")).unwrap();
+        old.gateways.iter_mut().for_each(|gateway| gateway.zone = format!("z{}", gateway.id));
         let read = |version, name: &str| {
             let genesis = Genesis { version, name: name.into(), ..old.clone() };
             Genesis::from_json(&serde_json::to_string(&genesis).unwrap()).map(|genesis| genesis.name)
