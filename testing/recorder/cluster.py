@@ -117,7 +117,7 @@ class Cluster:
         node.config.write_text(
             f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n[network]\nlisten = "{node.host}:7400"\n'
             f'[api]\nlisten = "{node.host}:7401"\nlimits.trusted = ["127.0.0.1", "::1"]\n'
-            f'{self.settings.config}\n{admission}{archives}'
+            f"{self.settings.config}\n{admission}{archives}"
         )
         if role != "follower":
             more = ["--zone", f"z{zone}", "--api", node.api, *self.no_owner] if role == "gateway" else []
