@@ -5,7 +5,7 @@
 //! is enough for a replica that starts. It is released by an entry that still needs it, so it has stopped giving that word
 //! before anything is committed without it.
 //!
-//! After a long silence all of the majority are bound, since any may crash. One that is told to stop has only the others
+//! After a long silence, or once the others' ports are closed, all of the majority are bound, since any may crash. One that is told to stop has only the others
 //! bound, so a silent replica that returns can stand in for it.
 
 use std::{
@@ -57,7 +57,7 @@ impl Needed {
     }
 }
 
-pub fn binds(membership: &Membership, replica: usize) -> bool {
+fn binds(membership: &Membership, replica: usize) -> bool {
     Needed::by(membership).bound.contains(&(replica as u64))
 }
 
@@ -79,7 +79,9 @@ pub async fn run(shared: Arc<Shared>) {
         let mut heard = shared.contacts.lock().heard_by_any(now);
         heard.insert(shared.me as u64);
         // One that has just started has not been listening, but those who were bound have.
-        let is_silence_long = now >= shared.started + SILENCE || !needed.bound.is_empty();
+        let is_silence_long = now >= shared.started + SILENCE
+            || !needed.bound.is_empty()
+            || shared.contacts.lock().are_closed_but(&heard, now);
         let wanted = match heard.len() {
             _ if !heirs.is_empty() => heirs,
             count if count > majority => Places::new(),
@@ -123,18 +125,8 @@ impl Shared {
     /// know that.
     pub fn is_in_every_quorum(&self, raft: &Raft, image: &Image) -> bool {
         let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
-        binds(committed.membership(), self.me) && self.stays_bound(image, *committed.log_id())
-            || self.is_bound_by_its_disk(image)
-    }
-
-    /// The same by the [note](super::binding) on its disk. Until the replica has rejoined, that disk may be an old one.
-    pub fn is_bound_by_its_disk(&self, image: &Image) -> bool {
-        let noted = self.binding.noted();
-        noted.is_some() && noted <= image.reach() && self.stays_bound(image, noted)
-    }
-
-    fn stays_bound(&self, image: &Image, after: Option<LogId>) -> bool {
-        image.memberships().all(|(id, membership)| id <= after || binds(membership, self.me))
+        let stays_bound = |(id, membership)| id <= *committed.log_id() || binds(membership, self.me);
+        binds(committed.membership(), self.me) && image.memberships().all(stays_bound)
     }
 
     /// Those that are bound, if that is committed and none is being released.
