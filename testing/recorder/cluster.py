@@ -113,7 +113,9 @@ class Cluster:
         self.peers.append({"name": name, "role": role, "key": key, "address": f"{node.host}:7400", "zone": zone})
         asks = role == "gateway" and self.settings.admission
         admission = f'[admission]\nurl = "http://{node.host}:7500"\n' if asks else ""
-        archives = "".join(f'[[ledger.archives]]\nfolder = "{path}"\n' for path in self.archives if role == "ledger")
+        archives = "".join(
+            f'[[ledger.archives]]\nfolder = "{path}"\nredundant = true\n' for path in self.archives if role == "ledger"
+        )
         node.config.write_text(
             f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n[network]\nlisten = "{node.host}:7400"\n'
             f'[api]\nlisten = "{node.host}:7401"\nlimits.trusted = ["127.0.0.1", "::1"]\n'
