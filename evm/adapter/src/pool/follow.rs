@@ -64,7 +64,7 @@ impl Pool {
     }
 
     /// Waits for a fragment that was signed after this call. All that was saved before the call, through any adapter, lies
-    /// before that. An idle leader signs one every 25 ms.
+    /// before that. On an idle chain, a follower gets one every 100 ms.
     pub async fn catch_up(&self, deadline: Instant) -> Result<(), RpcError> {
         let (now, mut times) = (unix_ms(), self.log_time_ms.subscribe());
         let late = |_| RpcError::unavailable("the adapter has not caught up with the log, or its clock is ahead");
