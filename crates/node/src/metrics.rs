@@ -308,4 +308,5 @@ fn add_relay(sheet: &mut Sheet, stats: tidewater_relay::Stats) {
     sheet.gauge("relay_parents", "Nodes that feed this one", stats.parents as u64);
     sheet.gauge("relay_children", "Nodes that this one feeds", stats.children as u64);
     sheet.gauge("relay_depth", "Followers between a gateway and this node", stats.depth as u64);
+    sheet.gauge("relay_home_depth", "Hops from a gateway in the stripe that it relays", stats.home_depth as u64);
 }

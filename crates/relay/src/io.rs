@@ -79,6 +79,8 @@ pub struct Stats {
     pub children: usize,
     /// Followers between a gateway and this node, on its longest stripe.
     pub depth: usize,
+    /// Hops from a gateway in the stripe that it relays, or zero if it has no parent there.
+    pub home_depth: usize,
 }
 
 /// The clock, the dice and the outputs, which every part of a relay shares.

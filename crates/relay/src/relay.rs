@@ -427,7 +427,8 @@ impl Relay {
     pub fn stats(&self) -> Stats {
         let (parents, children, depth) = (self.parents.keys().count(), self.children.len(), self.parents.depth());
         let parents_missing = if self.gateways.seated() { 0 } else { DATA_STRIPES.saturating_sub(parents) };
-        Stats { parents, parents_missing, children, depth, ..self.io.stats.clone() }
+        let home_depth = self.parents.path(home_stripe(&self.io.me)).map_or(0, |above| above.len() + 1);
+        Stats { parents, parents_missing, children, depth, home_depth, ..self.io.stats.clone() }
     }
 
     fn advance(&mut self, now: Now) {

@@ -20,6 +20,8 @@ pub struct Sighting {
     pub slot: Option<Slot>,
     pub convicted: BTreeSet<GatewayId>,
     pub ledger_leader: Option<usize>,
+    /// The followers that head the relay's trees, if they were asked.
+    pub top_followers: BTreeSet<String>,
 }
 
 /// Verified blocks, each with the Unix microseconds at which it arrived.

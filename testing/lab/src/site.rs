@@ -13,6 +13,7 @@ use crate::{
     check::Stretch,
     cluster::{Node, Wanted},
     load::{self, Offer},
+    observe::Scrape,
     scenario::Action,
     wrapped::Note,
 };
@@ -45,6 +46,8 @@ pub trait Site: Sync {
 
     /// What these nodes, and the ledger's replicas if `ask_ledger`, say within `time`.
     fn look(&self, nodes: &[&Node], ask_ledger: bool, time: Duration) -> Sighting;
+    /// The metrics of those nodes that answer.
+    fn scrape(&self, nodes: &[&Node]) -> Scrape;
     /// For each gateway that answers and is not well: its name, its slot, and what it waits for if it says.
     fn troubles(&self) -> Vec<(String, Slot, Option<String>)>;
     fn notes(&self, node: &Node) -> Vec<Note>;

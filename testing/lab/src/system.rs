@@ -5,6 +5,8 @@ use std::{os::unix::process::CommandExt, process::Command};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{self, Signal};
 
+use crate::observe::ThreadTimes;
+
 /// Makes the calling thread wake on time, and, if the user may, run ahead of the nodes that it is measuring.
 pub fn make_thread_punctual() {
     _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1));
@@ -30,6 +32,17 @@ pub fn usage(pid: u32) -> Option<(f64, f64)> {
     let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     let ticks: f64 = ticks.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
     Some((ticks / rustix::param::clock_ticks_per_second() as f64, status_mb(pid, "VmHWM:")?))
+}
+
+/// Zero once the process has ended.
+pub fn thread_times(pid: u32) -> ThreadTimes {
+    let of_thread = |thread: std::fs::DirEntry| {
+        let text = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        let mut micros = text.split(' ').map(|nanos| Some(nanos.parse::<u64>().ok()? / 1_000));
+        micros.next()?.zip(micros.next()?)
+    };
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().filter_map(of_thread);
+    threads.fold((0, 0), |(all_ran, wanted), (ran, waited)| (all_ran + ran, wanted + ran + waited))
 }
 
 /// A running process's resident size now.

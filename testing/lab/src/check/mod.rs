@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 pub mod fixture;
+mod followers;
 mod history;
 mod liars;
 mod log;
@@ -10,6 +11,7 @@ mod resumption;
 #[cfg(test)]
 mod tests;
 
+pub use followers::check_followers;
 pub use history::check_record;
 pub use liars::{Noted, ProofHeld, check_deeds, check_liars, find_conflicts};
 pub use log::{Log, Stretch, View, after};
@@ -45,6 +47,8 @@ pub enum Kind {
     Unsettled,
     /// A running, connected follower has ended without the settled log.
     FollowerBehind,
+    /// A follower that was far behind fell further, though its processor and line had room.
+    FollowerFallingBehind,
     SavingNotResumed,
     FaultNeverFired,
     /// A node's process ended with no fault to explain it.

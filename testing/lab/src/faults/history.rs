@@ -40,6 +40,16 @@ impl History {
         self.0.iter().filter(move |fired| fired.nodes.iter().any(|hit| hit == node))
     }
 
+    /// The same as a history of that node alone, which is quick to ask.
+    pub fn of(&self, node: &str) -> History {
+        History(self.on(node).map(|fired| Fired { nodes: vec![node.into()], ..*fired }).collect())
+    }
+
+    /// The faults that were in force at any time in `time`.
+    pub fn during(&self, time: &Range<u64>) -> impl Iterator<Item = &Fired> {
+        self.0.iter().filter(move |fired| fired.overlaps(time))
+    }
+
     /// The actions in force on a node.
     pub fn active(&self, node: &str) -> BTreeSet<Action> {
         self.on(node).filter(|fired| fired.ended_us.is_none()).map(|fired| fired.action).collect()

@@ -25,6 +25,7 @@ use crate::{
     clock::Clock,
     cluster::{Layout, Node},
     load::seeded,
+    observe::heads_a_tree,
     scenario::{Action, Firing, Target},
     site::{Pending, Site},
 };
@@ -120,9 +121,14 @@ impl Player<'_> {
     fn aim(&self, timetable: &[Firing], at_us: u64, failures: &mut Vec<String>) -> Vec<Fired> {
         let (scenario, history) = (&self.layout.scenario, self.history.lock().unwrap().clone());
         let firings: Vec<&Firing> = timetable.iter().filter(|firing| firing.at_us == at_us).collect();
-        let wants_ledger = firings.iter().any(|firing| scenario.faults[firing.fault].target == Target::LedgerLeader);
+        let aims_at = |target| firings.iter().any(|firing| scenario.faults[firing.fault].target == target);
         let time = Duration::from_micros(AIM_US * 2 / 3);
-        let sighting = self.site.look(&self.lookouts(&history), wants_ledger, time);
+        let mut sighting = self.site.look(&self.lookouts(&history), aims_at(Target::LedgerLeader), time);
+        if aims_at(Target::TopFollowers) {
+            let followers = Vec::from_iter(self.layout.readers().filter(|node| node.role == Role::Follower));
+            let top = self.site.scrape(&followers).into_iter().filter(|(_, (_, metrics))| heads_a_tree(metrics));
+            sighting.top_followers = top.map(|(node, _)| node).collect();
+        }
         let schedule = self.site.schedule();
         let scene = Scene::new(self.layout, &schedule, &history, sighting, self.clock.unix_ms(at_us), self.busiest);
         let mut aimed = Vec::new();

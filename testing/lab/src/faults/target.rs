@@ -90,7 +90,8 @@ impl<'a> Scene<'a> {
                 names.retain(|name| self.history.is_upgraded(name) != (fault.action == Action::Upgrade));
             }
             names.shuffle(rng);
-            names.sort_by_key(|name| (has_the_other_part(name), self.history.is_silent(name)));
+            let is_low = |name| fault.target == Target::TopFollowers && !self.sighting.top_followers.contains(name);
+            names.sort_by_key(|name| (has_the_other_part(name), self.history.is_silent(name), is_low(*name)));
             names.into_iter().take(fault.count).collect()
         };
         let gateways =
@@ -119,7 +120,7 @@ impl<'a> Scene<'a> {
                 let joined = |node: &Node| fault.action == Action::Join && self.has_done(node, Action::Join);
                 self.names(|node| node.spare && !joined(node)).into_iter().take(fault.count).collect()
             }
-            Target::Followers => some_of(self.names(|node| node.role == Role::Follower)),
+            Target::Followers | Target::TopFollowers => some_of(self.names(|node| node.role == Role::Follower)),
             Target::Ledger => some_of(self.names(|node| node.role == Role::Ledger)),
             Target::BusiestGateway => {
                 self.layout.gateways().nth(self.busiest).map(|node| &*node.name).into_iter().collect()

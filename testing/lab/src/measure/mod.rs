@@ -50,6 +50,14 @@ impl Growth {
     pub fn time_of(&self, index: u64) -> Option<u64> {
         self.0.get(self.0.partition_point(|(_, length)| *length <= index)).map(|(at_us, _)| *at_us)
     }
+
+    pub fn length_at(&self, at_us: u64) -> u64 {
+        self.0[..self.0.partition_point(|(seen_us, _)| *seen_us <= at_us)].last().map_or(0, |(_, length)| *length)
+    }
+
+    pub fn growth(&self, time: &Range<u64>) -> u64 {
+        self.length_at(time.end) - self.length_at(time.start)
+    }
 }
 
 /// What became of the valid transactions of measured time.

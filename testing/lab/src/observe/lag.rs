@@ -24,16 +24,60 @@ use crate::{
 const RATES: (f64, f64) = (500.0, 25.0);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 
-/// In milliseconds of run time: when a follower held how many entries, and since when it had been running.
-type Sample = (u32, u64, u32);
+/// How many entries a follower held. Times are milliseconds of run time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "(u32, u64, u32)", into = "(u32, u64, u32)")]
+pub struct Sample {
+    at_ms: u32,
+    pub held: u64,
+    /// Since when it had been running and connected.
+    pub since_ms: u32,
+}
+
+impl From<(u32, u64, u32)> for Sample {
+    fn from((at_ms, held, since_ms): (u32, u64, u32)) -> Sample {
+        Sample { at_ms, held, since_ms }
+    }
+}
+
+impl From<Sample> for (u32, u64, u32) {
+    fn from(sample: Sample) -> (u32, u64, u32) {
+        (sample.at_ms, sample.held, sample.since_ms)
+    }
+}
+
+impl Sample {
+    pub fn new(at_us: u64, held: u64) -> Sample {
+        Sample { at_ms: at_us.div_ceil(1000) as u32, held, since_ms: 0 }
+    }
+
+    pub fn at_us(&self) -> u64 {
+        u64::from(self.at_ms) * 1000
+    }
+
+    /// How long ago the first entry that it lacked was saved.
+    pub fn age_us(&self, saving: &Growth) -> u64 {
+        saving.time_of(self.held).map_or(0, |saved_us| self.at_us().saturating_sub(saved_us))
+    }
+
+    /// The same, but an entry that was saved while the follower was down counts from its return.
+    pub fn lag_us(&self, saving: &Growth) -> u64 {
+        self.age_us(saving).min(u64::from(self.at_ms.saturating_sub(self.since_ms)) * 1000)
+    }
+
+    /// The saved entries from the first that it lacked on.
+    pub fn missing(&self, saving: &Growth) -> u64 {
+        saving.length_at(self.at_us()).saturating_sub(self.held)
+    }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lags(pub BTreeMap<String, Vec<Sample>>);
 
 impl Lags {
-    /// The times between the questions to one follower.
-    pub fn gaps_us(layout: &Layout, node: &Node) -> impl Iterator<Item = u64> + use<> {
-        let rate = (RATES.0 / layout.with_role(Role::Follower).count() as f64).min(RATES.1);
+    /// The times between the questions to one follower, which gets at least `least_per_s`.
+    pub fn gaps_us(layout: &Layout, node: &Node, least_per_s: f64) -> impl Iterator<Item = u64> + use<> {
+        let rate = (RATES.0 / layout.with_role(Role::Follower).count() as f64).clamp(least_per_s, RATES.1);
         let mut rng = seeded(layout.scenario.seed, &node.name, 0);
         std::iter::repeat_with(move || (rng.random_range(0.0..2e6) / rate) as u64)
     }
@@ -43,7 +87,7 @@ impl Lags {
         let sample = async |node: &Node| {
             let (measured, mut samples, mut held) = (layout.scenario.measured(), Vec::new(), 0);
             let mut next_us = measured.start;
-            for gap_us in Lags::gaps_us(layout, node) {
+            for gap_us in Lags::gaps_us(layout, node, 0.0) {
                 next_us = next_us.max(clock.now_us()) + gap_us;
                 if next_us >= measured.end {
                     break;
@@ -52,7 +96,7 @@ impl Lags {
                 let asked_us = clock.now_us();
                 let answer = timeout(ANSWER_TIME, node.rpc.lengths(Level::Saved, 0, Duration::ZERO)).await;
                 held = answer.ok().and_then(Result::ok).map_or(held, |lengths| lengths.saved);
-                samples.push((asked_us.midpoint(clock.now_us()).div_ceil(1000) as u32, held, 0));
+                samples.push(Sample::new(asked_us.midpoint(clock.now_us()), held));
             }
             (node.name.clone(), samples)
         };
@@ -62,24 +106,22 @@ impl Lags {
 
     /// Keeps the samples of followers that were running, connected and honest.
     pub fn while_running(mut self, history: &History) -> Lags {
-        self.0.retain(|node, _| !history.liars().contains(&**node));
+        let liars = history.liars();
+        self.0.retain(|node, _| !liars.contains(&**node));
         for (node, samples) in &mut self.0 {
-            samples.retain_mut(|(at_ms, _, since_ms)| {
-                let at_us = u64::from(*at_ms) * 1000;
-                *since_ms = (history.running_since(node, at_us) / 1000) as u32;
+            let history = history.of(node);
+            samples.retain_mut(|sample| {
+                let at_us = sample.at_us();
+                sample.since_ms = (history.running_since(node, at_us) / 1000) as u32;
                 !history.is_silenced(node, at_us..at_us)
             });
         }
         self
     }
 
-    /// An entry that was saved while a follower was down counts from its return.
     pub fn behind(&self, saving: &Growth) -> Histogram {
         let mut lags = Histogram::default();
-        for (at_ms, held, since_ms) in self.0.values().flatten() {
-            let owed_us = saving.time_of(*held).map_or(u64::MAX, |saved_us| saved_us.max(u64::from(*since_ms) * 1000));
-            lags.add((u64::from(*at_ms) * 1000).saturating_sub(owed_us));
-        }
+        self.0.values().flatten().for_each(|sample| lags.add(sample.lag_us(saving)));
         lags
     }
 }
@@ -91,7 +133,7 @@ mod tests {
     #[test]
     fn lag_is_the_age_of_the_first_missing_entry() {
         let saving = Growth::new(vec![(300_000, 30), (100_000, 10), (200_000, 20), (250_000, 15)], 0);
-        let lag_ms = |sample| Lags([("f".into(), vec![sample])].into()).behind(&saving).quantile_ms(1.0).unwrap();
+        let lag_ms = |sample| Lags([("f".into(), vec![Sample::from(sample)])].into()).behind(&saving).quantile_ms(1.0).unwrap();
         assert_eq!([(290, 10, 0), (290, 20, 0), (900, 30, 0), (900, 0, 850)].map(lag_ms), [90.0, 0.0, 0.0, 50.0]);
     }
 }

@@ -17,6 +17,8 @@ const PAYLOAD: &str = "tidewater_net_payload_bytes_sent_total";
 const RECEIVED: &str = "tidewater_net_bytes_received_total";
 const FROM_PEERS: &str = "tidewater_fetched_bytes_total";
 const FETCHED: &str = "tidewater_ledger_fetched_bytes_total";
+const LEDGER_CALLS: &str = "tidewater_ledger_calls_total";
+const HOME_DEPTH: &str = "tidewater_relay_home_depth";
 const DATAGRAMS: [&str; 2] = ["tidewater_net_datagrams_sent_total", "tidewater_net_datagrams_received_total"];
 
 /// Values by series, such as `name{label="value"}`.
@@ -45,10 +47,15 @@ pub struct Traffic {
 }
 
 pub fn parse_metrics(text: &str) -> Series {
-    let names = [STAGES, SENT, PAYLOAD, RECEIVED, FROM_PEERS, FETCHED, DATAGRAMS[0], DATAGRAMS[1]];
+    let names = [STAGES, SENT, PAYLOAD, RECEIVED, FROM_PEERS, FETCHED, LEDGER_CALLS, HOME_DEPTH, DATAGRAMS[0], DATAGRAMS[1]];
     let lines = text.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
     let series = lines.filter_map(|line| line.rsplit_once(' '));
     series.filter_map(|(series, value)| Some((series.to_owned(), value.parse().ok()?))).collect()
+}
+
+/// Whether a gateway feeds this follower in the stripe that it relays.
+pub fn heads_a_tree(metrics: &Series) -> bool {
+    metrics.get(HOME_DEPTH) == Some(&1.0)
 }
 
 fn label<'a>(series: &'a str, name: &str) -> Option<&'a str> {
@@ -74,8 +81,9 @@ impl Metrics {
         let mut metrics = Metrics::default();
         for (node, (role, after)) in last {
             let before = first.get(node).map(|(_, before)| before);
-            let before = before.filter(|before| before.iter().all(|(series, value)| after.get(series) >= Some(value)));
-            for (series, value) in after {
+            let has_grown = |(series, value): (&String, _)| series == HOME_DEPTH || after.get(series) >= Some(value);
+            let before = before.filter(|before| before.iter().all(has_grown));
+            for (series, value) in after.iter().filter(|(series, _)| *series != HOME_DEPTH) {
                 metrics.add(role, series, value - before.and_then(|before| before.get(series)).unwrap_or(&0.0));
             }
         }
@@ -109,6 +117,16 @@ impl Metrics {
     /// From the ledger.
     pub fn bytes_followers_fetched(&self) -> u64 {
         self.sum(Role::Follower, FETCHED)
+    }
+
+    pub fn followers_ledger_calls(&self) -> u64 {
+        self.sum(Role::Follower, LEDGER_CALLS)
+    }
+
+    /// Stands in for the counters of the followers' links to the ledger, which `simulate` does not run.
+    pub fn add_followers_use_of_ledger(&mut self, calls: u64, bytes: u64) {
+        self.add(Role::Follower.name(), LEDGER_CALLS, calls as f64);
+        self.add(Role::Follower.name(), FETCHED, bytes as f64);
     }
 
     /// Of the gateways.

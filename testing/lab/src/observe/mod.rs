@@ -1,15 +1,17 @@
 //! Watching the nodes during measured time, lightly enough not to disturb them.
 
 mod duty;
+mod effort;
 mod lag;
 mod machine;
 mod metrics;
 mod sizes;
 
 pub use duty::{DUTY_MARGIN_US, duty_packets_per_s};
-pub use lag::Lags;
+pub use effort::{Effort, Efforts, ThreadTimes};
+pub use lag::{Lags, Sample};
 pub use machine::{HostLoad, busy_time};
-pub use metrics::{Metrics, Scrape, Stage, Traffic, parse_metrics};
+pub use metrics::{Metrics, Scrape, Stage, Traffic, heads_a_tree, parse_metrics, scrape};
 pub use sizes::Sizes;
 
 use crate::{

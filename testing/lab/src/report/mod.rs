@@ -1,5 +1,6 @@
 //! `report.json`: the figures of the hosts' parts together.
 
+mod followers;
 mod part;
 mod plot;
 mod sum;
@@ -12,6 +13,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+#[cfg(test)]
+pub use followers::tests;
+use followers::{Fate, Group};
 pub use part::{Findings, Part};
 use serde::Serialize;
 use sum::{add_up, judge};
@@ -146,6 +150,9 @@ pub struct Report {
     pub entries_checked: u64,
     pub entries_from_ledger: u64,
     pub follower_lag_ms: Percentiles,
+    pub followers: BTreeMap<Fate, Group>,
+    pub follower_ledger_calls_per_s: Option<f64>,
+    pub follower_ledger_mb: Option<f64>,
     pub send_lateness_ms: Percentiles,
     pub cost: BTreeMap<&'static str, Cost>,
     pub lab_cores: f64,
@@ -227,7 +234,7 @@ impl Report {
         let mut sum = add_up(parts);
         let distinct: BTreeSet<&String> = sum.usage.iter().map(|usage| &usage.node).collect();
         ensure!(distinct.len() == sum.usage.len(), "a part was given twice");
-        let proof_us = judge(&mut sum, cluster_size);
+        let proof_us = judge(&mut sum, &scenario, cluster_size);
         let (tally, measured) = (&sum.tally, scenario.measured());
         let whole = tally.whole();
         let (offered, saved) = (whole.waits.count(), whole.waits.ended());
@@ -257,6 +264,7 @@ impl Report {
         };
         let (small, cpu_s) = (&whole.small_senders, sum.usage.iter().map(|node| node.cpu_s).sum::<f64>());
         let owed_bytes = tally.saved_bytes * scenario.cluster.followers as u64;
+        let per_follower = |all: f64| (scenario.cluster.followers > 0).then(|| all / scenario.cluster.followers as f64);
         Ok(Report {
             violations: sum.violations.clone(),
             stalled: sum.stalled.is_some(),
@@ -304,6 +312,9 @@ impl Report {
             entries_checked: sum.entries_checked,
             entries_from_ledger: sum.entries_from_ledger,
             follower_lag_ms: (&lag).into(),
+            followers: followers::groups(&sum, &scenario),
+            follower_ledger_calls_per_s: per_follower(sum.metrics.followers_ledger_calls() as f64 / scenario.duration_s),
+            follower_ledger_mb: per_follower(sum.metrics.bytes_followers_fetched() as f64 / 1e6),
             send_lateness_ms: (&sum.lateness).into(),
             cost: costs(&sum, scenario.duration_s),
             lab_cores: sum.lab_cpu_s / scenario.duration_s,

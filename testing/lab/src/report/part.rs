@@ -11,7 +11,7 @@ use crate::{
     faults::History,
     floor::Floor,
     measure::{Growth, Histogram, Tally, Turns},
-    observe::{HostLoad, Lags, Metrics, Sizes},
+    observe::{Efforts, HostLoad, Lags, Metrics, Sizes},
     scenario::Scenario,
     trace::Trace,
 };
@@ -39,6 +39,7 @@ pub struct Findings {
     /// When this host's clients saw the saved log grow.
     pub saving: Growth,
     pub lags: Lags,
+    pub efforts: Efforts,
     pub noted: Noted,
     /// The hashes of the ledger's blocks that this host has seen, by height.
     pub blocks: BTreeMap<u64, Hash>,
@@ -68,9 +69,16 @@ pub struct Findings {
     pub hosts: Vec<HostLoad>,
 }
 
+impl Findings {
+    /// The mean size of the transactions that were saved in measured time.
+    pub fn entry_bytes(&self, scenario: &Scenario) -> f64 {
+        self.tally.saved_bytes as f64 / self.saving.growth(&scenario.measured()).max(1) as f64
+    }
+}
+
 impl Part {
     pub const FILE: &str = "part.json";
-    pub const VERSION: u32 = 6;
+    pub const VERSION: u32 = 7;
 
     pub fn new(layout: &Layout, findings: Findings) -> Part {
         let (scenario, chain) = (layout.scenario.clone(), layout.genesis.chain().hash);

@@ -4,9 +4,10 @@ use tidewater_node::Role;
 
 use super::{Findings, Part};
 use crate::{
-    check::{Kind, check_deeds, check_liars, check_resumption},
+    check::{Kind, check_deeds, check_followers, check_liars, check_resumption},
     measure::Growth,
     observe::Sizes,
+    scenario::Scenario,
 };
 
 pub fn add_up(parts: Vec<Part>) -> Findings {
@@ -20,6 +21,7 @@ pub fn add_up(parts: Vec<Part>) -> Findings {
         sum.lateness.merge(&part.lateness);
         sightings.extend(part.saving.0);
         sum.lags.0.extend(part.lags.0);
+        sum.efforts.extend(part.efforts);
         sum.noted.merge(part.noted);
         for (height, hash) in part.blocks {
             if let Some(other) = sum.blocks.insert(height, hash).filter(|other| *other != hash) {
@@ -58,7 +60,8 @@ pub fn add_up(parts: Vec<Part>) -> Findings {
 }
 
 /// Applies the rules that span hosts, and returns the slowest proof's microseconds.
-pub fn judge(sum: &mut Findings, cluster_size: usize) -> Option<u64> {
+pub fn judge(sum: &mut Findings, scenario: &Scenario, cluster_size: usize) -> Option<u64> {
+    sum.violations.merge(&check_followers(sum, scenario));
     let Findings { violations, warnings, history, noted, usage, tally, stalled, slashed, .. } = sum;
     if usage.len() < cluster_size {
         violations.add(Kind::HostMissing, || format!("the parts cover {} of {cluster_size} nodes", usage.len()));

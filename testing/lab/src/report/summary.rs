@@ -1,10 +1,12 @@
 //! The report as text.
 
-use super::{FaultFired, Percentiles, Report, SlotRow, median};
+use super::{FaultFired, Group, Percentiles, Report, SlotRow, median};
 use crate::{observe::HostLoad, trace::Breakdown};
 
 /// How many of the worst slots, and of the nodes at fault, are named.
 const WORST: usize = 3;
+/// At how many moments of a run the followers' missing bytes are shown.
+const MOMENTS: usize = 20;
 
 /// About three digits, or `null`.
 fn figure(value: Option<f64>) -> String {
@@ -34,6 +36,23 @@ fn breakdown(of: &Breakdown) -> [String; 2] {
     let stages = of.stage_percent.iter().map(|(stage, percent)| format!("{stage} {percent:.0}%  "));
     let nodes = of.at_fault.iter().take(WORST);
     [stages.collect(), nodes.map(|node| format!("{} ({}) {:.0}%  ", node.node, node.stage, node.percent)).collect()]
+}
+
+/// Nothing if none of the group fell behind.
+fn catching_up(group: &Group) -> Vec<String> {
+    let (rate, after, at) = (figure(group.catch_up_mb_s), figure(group.level_after_s), figure(group.level_at_s));
+    let end = match (group.fell_behind, group.never_level) {
+        (0, _) => return Vec::new(),
+        (_, 0) => format!("level within {after} s, the last at {at} s"),
+        (_, never) => format!("{never} were never level"),
+    };
+    let step = group.timeline.len().div_ceil(MOMENTS);
+    let missing = group.timeline.iter().step_by(step).map(|second| second.missing_p50_mb);
+    let missing = missing.map(|mb| mb.map_or(" -".into(), |mb| format!(" {mb:.0}")));
+    vec![
+        format!("{} fell behind, and took in {rate} MB/s; {end}", group.fell_behind),
+        format!("MB that the median one lacked, every {step} s:{}", missing.collect::<String>()),
+    ]
 }
 
 fn hosts(hosts: &[HostLoad]) -> String {
@@ -83,6 +102,12 @@ pub fn summary(report: &Report) -> String {
     if report.follower_lag_ms.p50.is_some() {
         let (lag, ratio) = (percentiles(&report.follower_lag_ms), figure(report.follower_wire_ratio));
         row("lag, ms", format!("{lag}; a follower is sent {ratio} times the log"));
+        let (calls, mb) = (figure(report.follower_ledger_calls_per_s), figure(report.follower_ledger_mb));
+        row("", format!("each calls the ledger {calls} times a second, and has read {mb} MB there"));
+    }
+    for (fate, group) in report.followers.iter().filter(|(_, of)| of.fell_behind > 0 || report.followers.len() > 1) {
+        row(&format!("{fate:?}").to_lowercase(), format!("{} followers: lag {}", group.nodes, percentiles(&group.lag_ms)));
+        catching_up(group).into_iter().for_each(|line| row("", line));
     }
     if report.scenario.has_liars() {
         let (proof, lost) = (figure(report.proof_max_ms), report.saved_promises_lost);

@@ -17,7 +17,7 @@ use crate::{
     faults::{History, too_few_nodes},
     load::{self, Live, Offer, Outcome},
     measure::{Growth, Tally, turns},
-    observe::{Cost, Lags, Sizes},
+    observe::{Cost, Efforts, Lags, Sizes},
     record::Record,
     report::Findings,
     scenario::Action,
@@ -38,6 +38,7 @@ pub struct Seen {
     pub outcomes: Vec<Outcome>,
     pub sizes: Vec<Sizes>,
     pub lags: Lags,
+    pub efforts: Efforts,
     pub views: Vec<Result<View, String>>,
     pub unfired: Vec<String>,
     pub cost: Cost,
@@ -87,10 +88,11 @@ impl Judge<'_> {
     }
 
     pub fn conclude(&self, seen: Seen, claimant: &mut Claimant) -> Result<Findings> {
-        let Seen { books, mut outcomes, sizes, lags, views, unfired, cost: Cost { usage, lab_cpu_s, metrics } } = seen;
+        let Seen { books, mut outcomes, sizes, lags, efforts, views, unfired, cost } = seen;
+        let Cost { usage, lab_cpu_s, metrics } = cost;
         let (history, Books { log, findings }) = (self.history(), books);
         let mut findings =
-            Findings { lags: lags.while_running(&history), sizes, usage, lab_cpu_s, metrics, ..findings };
+            Findings { lags: lags.while_running(&history), efforts, sizes, usage, lab_cpu_s, metrics, ..findings };
         if !self.has_clients {
             // Long enough for the proof of a lie at the very end.
             self.site.sleep_until(self.site.now_us() + 2 * SLOT_MS * 1000);

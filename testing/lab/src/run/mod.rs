@@ -37,7 +37,7 @@ use crate::{
     faults::{Fired, History, Player},
     floor::{self, Station},
     load::{self, Live, Offer, Setting, Signed, Signer},
-    observe::{self, HostLoad, Lags, Sizes},
+    observe::{self, Effort, HostLoad, Lags, Sizes},
     report::{Part, faults_fired},
     scenario::Scenario,
 };
@@ -270,6 +270,7 @@ impl Run {
             let cost = scope.spawn(|| observe::measure_cost(layout, &self.keepers, chain, clock));
             let watcher = scope.spawn(move || chain.runtime.block_on(watch()));
             let sizes = scope.spawn(|| Sizes::sample(layout, &self.keepers, clock));
+            let efforts = scope.spawn(|| Effort::sample(layout, &self.keepers, clock));
             let floor = self.station.as_ref().map(|station| scope.spawn(move || station.run(layout, chain, clock)));
             let duty = scope.spawn(move || chain.runtime.block_on(observe::duty_packets_per_s(layout, chain, clock)));
             let host = scope.spawn(move || HostLoad::sample(layout, clock));
@@ -288,6 +289,7 @@ impl Run {
                 outcomes,
                 sizes: sizes.join().expect("no panic"),
                 lags,
+                efforts: efforts.join().expect("no panic"),
                 views,
                 unfired: player.join().expect("no panic"),
                 cost: cost.join().expect("no panic"),

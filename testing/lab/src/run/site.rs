@@ -16,6 +16,7 @@ use crate::{
     check::Stretch,
     cluster::{Node, Wanted},
     load::{self, Lane, Offer, Streams},
+    observe::{Scrape, scrape},
     scenario::Action,
     site::{Pending, SettledRun, Site, Word},
     wrapped::{Note, read_notes},
@@ -56,6 +57,10 @@ impl Site for Run {
 
     fn look(&self, nodes: &[&Node], ask_ledger: bool, time: Duration) -> Sighting {
         self.chain.look(nodes, if ask_ledger { self.layout.genesis.ledger.len() } else { 0 }, time)
+    }
+
+    fn scrape(&self, nodes: &[&Node]) -> Scrape {
+        self.chain.runtime.block_on(scrape(nodes.iter().copied()))
     }
 
     fn troubles(&self) -> Vec<(String, Slot, Option<String>)> {

@@ -37,6 +37,7 @@ pub enum Target {
     Witnesses,
     Gateways,
     Followers,
+    TopFollowers,
     Ledger,
     BusiestGateway,
     LedgerLeader,
@@ -88,7 +89,7 @@ impl Target {
         match self {
             Target::Zone | Target::All => true,
             Target::Ledger | Target::LedgerLeader => role == Role::Ledger,
-            Target::Followers => role == Role::Follower,
+            Target::Followers | Target::TopFollowers => role == Role::Follower,
             _ => role == Role::Gateway,
         }
     }

@@ -53,8 +53,18 @@ pub struct Parcel {
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
     pub busy: Nanos,
+    pub runnable: Nanos,
+    pub ledger_calls: u64,
+    pub bytes_from_ledger: u64,
     pub bytes_to_followers: u64,
     pub line_drops: u64,
+}
+
+impl Counts {
+    fn add_times(&mut self, process: &Process) {
+        self.busy += process.processor.busy;
+        self.runnable += process.processor.runnable;
+    }
 }
 
 pub struct Host {
@@ -133,8 +143,14 @@ impl Host {
     }
 
     pub fn counts(&self) -> Counts {
-        let busy = self.counts.busy + self.process.as_ref().map_or(0, |process| process.processor.busy);
-        Counts { busy, line_drops: self.lines.dropped(), ..self.counts }
+        let mut counts = Counts { line_drops: self.lines.dropped(), ..self.counts };
+        self.process.iter().for_each(|process| counts.add_times(process));
+        counts
+    }
+
+    pub fn note_ledger_call(&mut self, bytes_read: usize) {
+        self.counts.ledger_calls += 1;
+        self.counts.bytes_from_ledger += bytes_read as u64;
     }
 
     fn is_meant_to_run(&self) -> bool {
@@ -185,7 +201,7 @@ impl Host {
         self.stopping_by = None;
         let Some(process) = self.process.take() else { return };
         process.door.callers().into_iter().for_each(|caller| self.answer(now, Answers::reset(caller)));
-        self.counts.busy += process.processor.busy;
+        self.counts.add_times(&process);
         self.installation.storage.lock().unwrap().end_process(self.has(Action::PowerLoss));
         process.end();
     }

@@ -185,10 +185,10 @@ impl Simulation {
         for host in &self.atlas.gateways {
             outcomes.extend(self.world().hosts[*host].clients.take_outcomes());
         }
-        let seen = Seen { books, outcomes, sizes: Vec::new(), lags: watch.lags(), views: watch.views, unfired, cost };
+        let (lags, Watch { views, efforts, .. }) = (watch.lags(), watch);
+        let seen = Seen { books, outcomes, sizes: Vec::new(), lags, efforts, views, unfired, cost };
         let mut findings = judge.conclude(seen, &mut claimant)?;
         self.read_marks(&mut findings);
-        watch::describe_faults_on_followers(&findings).iter().for_each(|line| judge.say(line));
         judge.say("done");
         Ok(Part::new(layout, findings))
     }

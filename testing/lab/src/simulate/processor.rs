@@ -63,6 +63,8 @@ pub struct Processor {
     pub clock_error_ms: i64,
     /// The time that the node has had of all cores together.
     pub busy: Nanos,
+    /// The time for which its threads have run or waited for a core.
+    pub runnable: Nanos,
 }
 
 impl Processor {
@@ -79,6 +81,7 @@ impl Processor {
             frozen: false,
             clock_error_ms: 0,
             busy: 0,
+            runnable: 0,
         }
     }
 
@@ -149,6 +152,7 @@ impl Processor {
         if self.frozen || elapsed == 0 {
             return;
         }
+        self.runnable += elapsed * self.running.len() as u64;
         for &place in &self.running {
             let work = elapsed * self.speed(&self.threads[place]);
             let thread = &mut self.threads[place];

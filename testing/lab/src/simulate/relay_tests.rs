@@ -5,7 +5,7 @@ use tidewater_rules::MAX_WITNESSES;
 use super::*;
 use crate::{
     measure::{Growth, Histogram},
-    observe::Lags,
+    observe::{Lags, Sample},
     report::Report,
 };
 
@@ -151,7 +151,7 @@ fn gateways_lag(played: &Played) -> Histogram {
         held.sort_unstable();
         (all[0][poll].0 / 1_000, held[held.len() - 1 - (1 + MAX_WITNESSES)])
     });
-    let samples = |node| polls(node).map(|(at, held)| ((at / MS) as u32, held, 0)).collect();
+    let samples = |node| polls(node).map(|(at, held)| Sample::new(at / MS * 1_000, held)).collect();
     let lags = Lags(simulation.layout.gateways().map(|node| (node.name.clone(), samples(node))).collect());
     lags.while_running(&played.findings.history).behind(&Growth::new(growth.collect(), 0))
 }

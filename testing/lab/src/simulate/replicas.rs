@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tidewater_client::Verifier;
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Rejection, Request};
-use tidewater_node::Role;
+use tidewater_node::{Role, cluster::Plan};
 use tidewater_rules::{Block, Certificate, Hash, Position, SecretKey, Segment, Slot};
 use tidewater_sim::Ledger;
 
@@ -28,6 +28,9 @@ pub struct Replicas {
     leader: Option<usize>,
     /// Since when a majority has been without a leader.
     electing_since: Option<Nanos>,
+    /// When each replica may send a follower its next page.
+    next_pages: Vec<Nanos>,
+    follower_read_bytes_per_s: u64,
     seed: u64,
 }
 
@@ -43,10 +46,12 @@ pub fn unix_ms(now: Nanos) -> u64 {
 }
 
 impl Replicas {
-    pub fn new(layout: &Layout) -> Replicas {
+    pub fn new(layout: &Layout, plan: &Plan) -> Replicas {
         let keys: Vec<SecretKey> = layout.with_role(Role::Ledger).map(|replica| replica.key.clone()).collect();
         Replicas {
             hosts: 0..keys.len(),
+            next_pages: vec![0; keys.len()],
+            follower_read_bytes_per_s: plan.nodes[0].config.ledger.follower_read_bytes_per_s,
             ledger: Ledger::replicated(layout.genesis.clone(), keys),
             blocks: Vec::new(),
             checkpoints: Vec::new(),
@@ -120,6 +125,13 @@ impl Replicas {
         let (block, answer) =
             self.latest().zip(self.ledger.state.answer(&query)).context("the ledger has no block yet")?;
         Ok((*block, answer.verify(&query, block)?))
+    }
+
+    /// When a follower gets a page that it asks for now. Those of one replica take turns within its pace.
+    pub fn pace(&mut self, replica: usize, bytes: usize, now: Nanos) -> Nanos {
+        let start = now.max(self.next_pages[replica]);
+        self.next_pages[replica] = start + bytes as u64 * 1_000 * MS / self.follower_read_bytes_per_s;
+        start
     }
 
     /// The settled fragments from `first` to the end of its batch, with that batch's checkpoint.

@@ -23,6 +23,8 @@ use super::{
 const NEAR_SLOTS: u64 = 16;
 /// How long a node has to take in a batch.
 const PATIENCE: Nanos = 5_000 * MS;
+/// About the size of a piece, which is what a page holds.
+const PAGE_BYTES: usize = 1 << 20;
 
 /// Bytes on their way from one host to another.
 struct Transfer {
@@ -66,6 +68,13 @@ enum CatchUp {
     Waiting {
         until: Nanos,
         entries: Option<u64>,
+    },
+    /// So many bytes of the batch are still to be asked for, after the page that the replica sends at this time.
+    Queuing {
+        batch: Segment,
+        page: usize,
+        left: usize,
+        until: Nanos,
     },
     Fetching(Segment, Transfer),
     /// The node has been given a batch that ends here.
@@ -121,6 +130,7 @@ impl Settling {
         if let Some(leader) = replicas.leader().filter(|leader| in_touch(&hosts[self.host], &hosts[*leader])) {
             let reporter = hosts[self.host].installation.key.public();
             for (_, offence) in self.reports.extract_if(.., |(at, _)| *at <= now) {
+                hosts[self.host].note_ledger_call(0);
                 // All but the first are refused.
                 _ = replicas.submit(Request::Report { offence, reporter }, now);
             }
@@ -140,7 +150,9 @@ impl Settling {
             return;
         }
         let (host, schedule) = (&mut hosts[self.host], &replicas.ledger.schedule);
+        host.note_ledger_call(0);
         if host.installation.schedule.end_slot() < schedule.end_slot() {
+            host.note_ledger_call(0);
             host.installation.schedule = schedule.clone();
             let update = Update::Schedule(schedule.clone().with_scheme(&Charged));
             host.tell(now, |core| core.hear_ledger(update));
@@ -161,16 +173,14 @@ impl Settling {
         }
     }
 
-    fn catch_up(&mut self, hosts: &mut Hosts, replicas: &Replicas, source: usize) {
+    fn catch_up(&mut self, hosts: &mut Hosts, replicas: &mut Replicas, source: usize) {
         let (now, tip, gateway) = (hosts.now(), replicas.settled_position(), hosts[self.host].role() == Role::Gateway);
         let storage = hosts[self.host].installation.storage.clone();
         let storage = storage.lock().unwrap();
         let own = storage.disk.checkpoint().position();
-        let fetch = |hosts: &mut Hosts, host| {
-            replicas.batch_from(Position { sequence: own.sequence + 1, ..own }).map_or(CatchUp::Idle, |batch| {
-                let transfer = Transfer::start(hosts, source, host, batch.size());
-                CatchUp::Fetching(batch, transfer)
-            })
+        let fetch = || {
+            let batch = replicas.batch_from(Position { sequence: own.sequence + 1, ..own });
+            batch.map_or(CatchUp::Idle, |batch| CatchUp::Queuing { page: 0, left: batch.size(), batch, until: now })
         };
         self.catch_up = match std::mem::take(&mut self.catch_up) {
             _ if own >= tip => CatchUp::Idle,
@@ -180,7 +190,7 @@ impl Settling {
                 CatchUp::Waiting { until: self.scattered(now, 1_500..2_500), entries: Some(storage.saved_entries()) }
             }
             CatchUp::Waiting { entries: Some(before), .. } if storage.saved_entries() > before => CatchUp::Idle,
-            CatchUp::Waiting { .. } => fetch(hosts, self.host),
+            CatchUp::Waiting { .. } => fetch(),
             CatchUp::Fetching(_, transfer) if transfer.is_broken(hosts) => CatchUp::Idle,
             CatchUp::Fetching(mut batch, transfer) if transfer.is_through(hosts) => {
                 let end = batch.certificates[0].position();
@@ -193,10 +203,29 @@ impl Settling {
                 });
                 CatchUp::Storing { end, until: now + PATIENCE }
             }
-            CatchUp::Storing { end, .. } if own >= end => fetch(hosts, self.host),
+            CatchUp::Storing { end, .. } if own >= end => fetch(),
             CatchUp::Storing { until, .. } if now >= until => CatchUp::Idle,
             under_way => under_way,
         };
+        self.read_pages(hosts, replicas, source);
+    }
+
+    /// Takes the pages whose turn has come. A gateway's wait for no turn.
+    fn read_pages(&mut self, hosts: &mut Hosts, replicas: &mut Replicas, source: usize) {
+        let (now, gateway) = (hosts.now(), hosts[self.host].role() == Role::Gateway);
+        while let CatchUp::Queuing { batch, page, left, until } = &mut self.catch_up
+            && *until <= now
+        {
+            let transfer = Transfer::start(hosts, source, self.host, *page);
+            if *left == 0 {
+                self.catch_up = CatchUp::Fetching(std::mem::take(batch), transfer);
+                return;
+            }
+            *page = PAGE_BYTES.min(*left);
+            *left -= *page;
+            *until = if gateway { now } else { replicas.pace(source, *page, now) };
+            hosts[self.host].note_ledger_call(*page);
+        }
     }
 
     /// A gateway posts all through the slot after each of its own that it has not declined, by the ledger's clock.

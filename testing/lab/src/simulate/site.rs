@@ -19,6 +19,7 @@ use crate::{
     check::{Stretch, after},
     cluster::{Node, Wanted},
     load::{self, Offer},
+    observe::{Scrape, parse_metrics},
     record::PATIENCE_US,
     scenario::Action,
     site::{CATCH_UP, Pending, SettledRun, Site, Word},
@@ -110,6 +111,13 @@ impl Site for Simulation {
             }
         }
         sighting
+    }
+
+    fn scrape(&self, nodes: &[&Node]) -> Scrape {
+        let scrape = |node: &&Node| {
+            Some((node.name.clone(), (node.role.name(), parse_metrics(&self.inspect(node, Core::metrics)?))))
+        };
+        nodes.iter().filter_map(scrape).collect()
     }
 
     fn troubles(&self) -> Vec<(String, Slot, Option<String>)> {

@@ -2,24 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_node::{Core, Role};
+use tidewater_node::Role;
 use tidewater_rules::{SLOT_MS, Slot};
 
 use super::{
-    MS, Simulation,
+    Simulation,
     host::{Counts, Event},
 };
 use crate::{
     check::View,
     cluster::{Node, Usage},
-    observe::{Cost, DUTY_MARGIN_US, Lags, Metrics, Scrape, parse_metrics},
+    observe::{Cost, DUTY_MARGIN_US, Effort, Efforts, Lags, Metrics, Sample, Scrape},
     report::Findings,
     run::GLANCE_US,
     site::Site,
 };
 
-/// A follower that lags by no more has caught up.
-const CAUGHT_UP_MS: f64 = 250.0;
+/// A question costs nothing here, so each of many followers gets enough to time its catching up.
+const POLLS_PER_S: f64 = 10.0;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Look {
@@ -27,6 +27,7 @@ enum Look {
     End,
     DutyBegins,
     DutyEnds,
+    Efforts,
     /// At the last settled entry of the reader with this number.
     Glance(usize),
 }
@@ -47,6 +48,7 @@ pub struct Watch<'a> {
     duty_began: (u64, BTreeMap<&'a str, u64>),
     duty_packets_per_s: BTreeMap<Slot, f64>,
     pub views: Vec<Result<View, String>>,
+    pub efforts: Efforts,
 }
 
 impl<'a> Watch<'a> {
@@ -64,7 +66,7 @@ impl<'a> Watch<'a> {
         agenda.extend(measured.clone().step_by(GLANCE_US as usize).zip(readers));
         for node in layout.with_role(Role::Follower) {
             let (host, mut at_us) = (&mut simulation.world().hosts[simulation.host_of(node)], measured.start);
-            for gap_us in Lags::gaps_us(layout, node) {
+            for gap_us in Lags::gaps_us(layout, node, POLLS_PER_S) {
                 at_us += gap_us;
                 if at_us >= measured.end {
                     break;
@@ -72,8 +74,9 @@ impl<'a> Watch<'a> {
                 host.schedule(simulation.origin + at_us * 1_000, Event::Poll);
             }
         }
-        let (first, last, duty_began, duty_packets_per_s, views) = Default::default();
-        Watch { simulation, agenda, first, last, duty_began, duty_packets_per_s, views }
+        agenda.extend(Effort::moments(layout).map(|at_us| (at_us, Look::Efforts)));
+        let (first, last, duty_began, duty_packets_per_s, views, efforts) = Default::default();
+        Watch { simulation, agenda, first, last, duty_began, duty_packets_per_s, views, efforts }
     }
 
     /// Runs the simulation until `run_us`, stopping for each look.
@@ -86,6 +89,7 @@ impl<'a> Watch<'a> {
                 Look::End => self.last = self.read(),
                 Look::DutyBegins => self.duty_began = (at_us, self.datagrams_on_duty(at_us)),
                 Look::DutyEnds => self.end_duty(at_us),
+                Look::Efforts => self.read_efforts(),
                 Look::Glance(reader) => self.glance(reader),
             }
         }
@@ -93,11 +97,15 @@ impl<'a> Watch<'a> {
     }
 
     fn read(&self) -> Reading {
-        let scrape = |node: &Node| {
-            Some((node.name.clone(), (node.role.name(), parse_metrics(&self.simulation.inspect(node, Core::metrics)?))))
-        };
-        let metrics = self.simulation.layout.readers().filter_map(scrape).collect();
+        let metrics = self.simulation.scrape(&Vec::from_iter(self.simulation.layout.readers()));
         Reading { metrics, counts: self.simulation.world().hosts.iter().map(|host| host.counts()).collect() }
+    }
+
+    fn read_efforts(&mut self) {
+        for node in self.simulation.layout.with_role(Role::Follower) {
+            let Counts { busy, runnable, .. } = self.simulation.world().hosts[self.simulation.host_of(node)].counts();
+            self.efforts.entry(node.name.clone()).or_default().0.push((busy / 1_000, runnable / 1_000));
+        }
     }
 
     fn slot_at(&self, run_us: u64) -> Slot {
@@ -136,10 +144,7 @@ impl<'a> Watch<'a> {
         let (simulation, world) = (self.simulation, self.simulation.world());
         let samples = |node: &Node| {
             let polls = world.hosts[simulation.host_of(node)].polls.iter();
-            (
-                node.name.clone(),
-                polls.map(|(at, held)| ((at - simulation.origin).div_ceil(MS) as u32, *held, 0)).collect(),
-            )
+            (node.name.clone(), polls.map(|(at, held)| Sample::new((at - simulation.origin).div_ceil(1_000), *held)).collect())
         };
         Lags(simulation.layout.with_role(Role::Follower).map(samples).collect())
     }
@@ -157,23 +162,11 @@ impl<'a> Watch<'a> {
             cpu_s: (last.busy - first.busy) as f64 / 1e9,
             max_rss_mb: 0.0,
         };
-        Cost {
-            usage: self.simulation.layout.nodes.iter().zip(counts()).map(usage).collect(),
-            lab_cpu_s: 0.0,
-            metrics: Metrics::between(&self.first.metrics, &self.last.metrics),
+        let (nodes, mut metrics) = (&self.simulation.layout.nodes, Metrics::between(&self.first.metrics, &self.last.metrics));
+        for (_, (first, last)) in nodes.iter().zip(counts()).filter(|(node, _)| node.role == Role::Follower) {
+            let bytes = last.bytes_from_ledger - first.bytes_from_ledger;
+            metrics.add_followers_use_of_ledger(last.ledger_calls - first.ledger_calls, bytes);
         }
+        Cost { usage: nodes.iter().zip(counts()).map(usage).collect(), lab_cpu_s: 0.0, metrics }
     }
-}
-
-/// What the report's one figure of lag hides, if faults hit followers: how the others fared, and how long those that
-/// came back were seen to lag.
-pub fn describe_faults_on_followers(findings: &Findings) -> Option<String> {
-    let is_hit = |(node, _): &(String, _)| findings.history.on(node).next().is_some();
-    let (hit, spared): (BTreeMap<_, _>, _) = findings.lags.0.clone().into_iter().partition(is_hit);
-    let p99_ms = |samples| Lags(samples).behind(&findings.saving).quantile_ms(0.99);
-    let spared_ms = p99_ms(spared).filter(|_| !hit.is_empty())?;
-    let is_behind = |sample| p99_ms([(String::new(), vec![sample])].into()) > Some(CAUGHT_UP_MS);
-    let returned = hit.into_values().flatten().filter(|sample @ (.., since_ms)| *since_ms > 0 && is_behind(*sample));
-    let behind_ms = returned.map(|(at_ms, _, since_ms)| at_ms.saturating_sub(since_ms)).max().unwrap_or(0);
-    Some(format!("followers that no fault hit: lag p99 {spared_ms:.0} ms; that came back: behind for {behind_ms} ms"))
 }

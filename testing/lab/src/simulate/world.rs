@@ -40,7 +40,7 @@ impl World {
     /// Starts every node. `verifier` is kept up to date with the ledger's epochs.
     pub fn new(layout: &Layout, plan: &Plan, verifier: Arc<Verifier>) -> World {
         let (atlas, commons) = (Arc::new(Atlas::new(layout)), Arc::<Commons>::default());
-        let replicas = Replicas::new(layout);
+        let replicas = Replicas::new(layout, plan);
         let first_schedule = replicas.ledger.schedule.clone();
         let host = |number: usize| {
             let node = atlas.node_of(number);
