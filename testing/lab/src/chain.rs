@@ -64,6 +64,7 @@ impl Chain {
             slot: statuses.iter().map(|status| status.slot).max(),
             convicted: statuses.iter().flat_map(|status| &status.offences).map(|known| known.offender).collect(),
             ledger_leader: leader.map(|(n, status)| status.leader.map_or(n, |leader| leader as usize)),
+            top_followers: BTreeSet::new(),
         }
     }
 }

@@ -337,3 +337,19 @@ fn bursts_of_large_transactions_on_slow_lines_depose_no_leader() {
     let report: Value = serde_json::from_str(&report_text(&[traffic, lines, cluster, "duration_s=16"], 2)).unwrap();
     assert_eq!(report["takeovers"], 0, "sound leaders are deposed");
 }
+
+/// Expected to fail: see journal/followers-streams.md. All miss 2 s of the peak's bytes, and the gateways alone have them.
+#[test]
+#[should_panic(expected = "followers catch up at")]
+fn followers_that_all_miss_the_same_stretch_catch_up_at_three_times_the_peak() {
+    let traffic = "traffic={ rate = [[0, 40], [0.1, 400], [2, 10]], payload_bytes = [[20000, 1.0]] }";
+    let fault = "fault=[{ at_s = 0, target = 'followers', count = 20, action = 'isolate', for_s = 2 }]";
+    let cluster = ["cluster={ gateways = 8, followers = 20 }", "network.loss_percent=20", "genesis.block_ms=12000"];
+    let returned = &report(&[&cluster[..], &[traffic, fault, "duration_s=5"]].concat())["followers"]["returned"];
+    assert_eq!(returned["fell_behind"], 20);
+    assert!(
+        returned["catch_up_mb_s"].as_f64() >= Some(26.0),
+        "followers catch up at {} MB/s",
+        returned["catch_up_mb_s"]
+    );
+}

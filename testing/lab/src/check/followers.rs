@@ -58,7 +58,8 @@ fn has_cores(effort: &Effort, time: &Range<u64>, scenario: &Scenario) -> bool {
 /// With every gateway throttled, the log has no way to the followers that has room.
 fn has_lines(bytes_per_s: f64, time: &Range<u64>, history: &History, scenario: &Scenario) -> bool {
     let line_bytes_per_s = scenario.network.line_mbit_s * 1e6 / 8.0;
-    let throttled = history.during(time).filter(|fired| fired.action == Action::Throttle).flat_map(|fired| &fired.nodes);
+    let throttled =
+        history.during(time).filter(|fired| fired.action == Action::Throttle).flat_map(|fired| &fired.nodes);
     (line_bytes_per_s == 0.0 || line_bytes_per_s >= ROOMY_LINE * bytes_per_s)
         && throttled.filter(|node| node.starts_with("gateway")).count() < scenario.cluster.gateways
 }

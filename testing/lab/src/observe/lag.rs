@@ -133,7 +133,8 @@ mod tests {
     #[test]
     fn lag_is_the_age_of_the_first_missing_entry() {
         let saving = Growth::new(vec![(300_000, 30), (100_000, 10), (200_000, 20), (250_000, 15)], 0);
-        let lag_ms = |sample| Lags([("f".into(), vec![Sample::from(sample)])].into()).behind(&saving).quantile_ms(1.0).unwrap();
+        let lag_ms =
+            |sample| Lags([("f".into(), vec![Sample::from(sample)])].into()).behind(&saving).quantile_ms(1.0).unwrap();
         assert_eq!([(290, 10, 0), (290, 20, 0), (900, 30, 0), (900, 0, 850)].map(lag_ms), [90.0, 0.0, 0.0, 50.0]);
     }
 }

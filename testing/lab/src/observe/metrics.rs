@@ -47,7 +47,8 @@ pub struct Traffic {
 }
 
 pub fn parse_metrics(text: &str) -> Series {
-    let names = [STAGES, SENT, PAYLOAD, RECEIVED, FROM_PEERS, FETCHED, LEDGER_CALLS, HOME_DEPTH, DATAGRAMS[0], DATAGRAMS[1]];
+    let names =
+        [STAGES, SENT, PAYLOAD, RECEIVED, FROM_PEERS, FETCHED, LEDGER_CALLS, HOME_DEPTH, DATAGRAMS[0], DATAGRAMS[1]];
     let lines = text.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
     let series = lines.filter_map(|line| line.rsplit_once(' '));
     series.filter_map(|(series, value)| Some((series.to_owned(), value.parse().ok()?))).collect()

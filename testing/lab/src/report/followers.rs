@@ -110,7 +110,8 @@ fn group(nodes: &[&String], sum: &Findings, scenario: &Scenario) -> Group {
     }
     let second = |(second, samples): (usize, &Vec<Sample>)| {
         let ages_ms = || samples.iter().map(|sample| (sample.age_us(saving) / 1_000) as f64);
-        let missing_mb = || samples.iter().map(|sample| (sample.missing(saving) as f64 * entry_mb * 10.0).round() / 10.0);
+        let missing_mb =
+            || samples.iter().map(|sample| (sample.missing(saving) as f64 * entry_mb * 10.0).round() / 10.0);
         Second {
             second,
             age_p50_ms: median(ages_ms()),

@@ -313,7 +313,9 @@ impl Report {
             entries_from_ledger: sum.entries_from_ledger,
             follower_lag_ms: (&lag).into(),
             followers: followers::groups(&sum, &scenario),
-            follower_ledger_calls_per_s: per_follower(sum.metrics.followers_ledger_calls() as f64 / scenario.duration_s),
+            follower_ledger_calls_per_s: per_follower(
+                sum.metrics.followers_ledger_calls() as f64 / scenario.duration_s,
+            ),
             follower_ledger_mb: per_follower(sum.metrics.bytes_followers_fetched() as f64 / 1e6),
             send_lateness_ms: (&sum.lateness).into(),
             cost: costs(&sum, scenario.duration_s),

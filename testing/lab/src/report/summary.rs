@@ -106,7 +106,10 @@ pub fn summary(report: &Report) -> String {
         row("", format!("each calls the ledger {calls} times a second, and has read {mb} MB there"));
     }
     for (fate, group) in report.followers.iter().filter(|(_, of)| of.fell_behind > 0 || report.followers.len() > 1) {
-        row(&format!("{fate:?}").to_lowercase(), format!("{} followers: lag {}", group.nodes, percentiles(&group.lag_ms)));
+        row(
+            &format!("{fate:?}").to_lowercase(),
+            format!("{} followers: lag {}", group.nodes, percentiles(&group.lag_ms)),
+        );
         catching_up(group).into_iter().for_each(|line| row("", line));
     }
     if report.scenario.has_liars() {

@@ -144,7 +144,10 @@ impl<'a> Watch<'a> {
         let (simulation, world) = (self.simulation, self.simulation.world());
         let samples = |node: &Node| {
             let polls = world.hosts[simulation.host_of(node)].polls.iter();
-            (node.name.clone(), polls.map(|(at, held)| Sample::new((at - simulation.origin).div_ceil(1_000), *held)).collect())
+            (
+                node.name.clone(),
+                polls.map(|(at, held)| Sample::new((at - simulation.origin).div_ceil(1_000), *held)).collect(),
+            )
         };
         Lags(simulation.layout.with_role(Role::Follower).map(samples).collect())
     }
@@ -162,7 +165,8 @@ impl<'a> Watch<'a> {
             cpu_s: (last.busy - first.busy) as f64 / 1e9,
             max_rss_mb: 0.0,
         };
-        let (nodes, mut metrics) = (&self.simulation.layout.nodes, Metrics::between(&self.first.metrics, &self.last.metrics));
+        let (nodes, mut metrics) =
+            (&self.simulation.layout.nodes, Metrics::between(&self.first.metrics, &self.last.metrics));
         for (_, (first, last)) in nodes.iter().zip(counts()).filter(|(node, _)| node.role == Role::Follower) {
             let bytes = last.bytes_from_ledger - first.bytes_from_ledger;
             metrics.add_followers_use_of_ledger(last.ledger_calls - first.ledger_calls, bytes);
