@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -86,6 +86,7 @@ pub(crate) struct Shared {
     lost_until: [Mutex<Vec<Option<Instant>>>; 2],
     /// The replica to try first, by [`Route`].
     first: [AtomicUsize; 2],
+    requests: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -158,6 +159,7 @@ impl Client {
             idle: Mutex::default(),
             lost_until,
             first,
+            requests: AtomicU64::new(0),
         };
         Client {
             shared: Arc::new(shared),
@@ -198,6 +200,11 @@ impl Client {
         self.shared.dialers.iter().map(Dialer::carried).sum()
     }
 
+    /// How often it has tried to call a replica.
+    pub fn requests(&self) -> u64 {
+        self.shared.requests.load(Relaxed)
+    }
+
     /// See [`Line::repair_time`].
     pub fn repair_time(&self) -> Duration {
         self.shared.line.repair_time()
@@ -220,6 +227,7 @@ impl Client {
     }
 
     async fn link_on(&self, path: Path, patience: Duration) -> io::Result<Link> {
+        self.shared.requests.fetch_add(1, Relaxed);
         let idle = std::iter::from_fn(|| self.shared.idle.lock().get_mut(&path)?.pop());
         if let Some(mut link) = { idle }.find_map(|mut link| link.is_reusable().then_some(link)) {
             link.patience = patience;

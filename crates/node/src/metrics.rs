@@ -203,6 +203,7 @@ pub fn scrape(shared: &Shared, log: &Log, settler: &Settler, registration: Optio
     add_progress(&mut sheet, shared, log);
     sheet.surroundings(&shared.names, settler.clock_offsets());
     add_link(&mut sheet, settler.status());
+    sheet.counter("ledger_calls", "Attempts to call a replica of the ledger", settler.requests());
     if shared.gateway {
         sheet.registration(registration);
     }

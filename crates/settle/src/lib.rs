@@ -138,6 +138,11 @@ struct Shared {
     past: Past,
     /// The node lacks the latest schedule.
     epochs_offered: Notify,
+    /// See [`Client::requests`].
+    pub fn requests(&self) -> u64 {
+        self.0.client.requests()
+    }
+
     /// The highest block that the node has accepted.
     block: Mutex<Option<Block>>,
     /// That block, and the slashed gateways.

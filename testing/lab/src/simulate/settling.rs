@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use tidewater_inbox::{Action as Order, Request, StallRequest, Standing};
-use tidewater_ledger_client::Direction;
+use tidewater_ledger_client::{Direction, PIECE_BYTES};
 use tidewater_node::Role;
 use tidewater_rules::{ArmedSlots, Offence, Position, Post, Segment, Slot};
 use tidewater_settle::Update;
@@ -23,8 +23,6 @@ use super::{
 const NEAR_SLOTS: u64 = 16;
 /// How long a node has to take in a batch.
 const PATIENCE: Nanos = 5_000 * MS;
-/// About the size of a piece, which is what a page holds.
-const PAGE_BYTES: usize = 1 << 20;
 
 /// Bytes on their way from one host to another.
 struct Transfer {
@@ -221,7 +219,7 @@ impl Settling {
                 self.catch_up = CatchUp::Fetching(std::mem::take(batch), transfer);
                 return;
             }
-            *page = PAGE_BYTES.min(*left);
+            *page = PIECE_BYTES.min(*left);
             *left -= *page;
             *until = if gateway { now } else { replicas.pace(source, *page, now) };
             hosts[self.host].note_ledger_call(*page);
