@@ -138,11 +138,6 @@ struct Shared {
     past: Past,
     /// The node lacks the latest schedule.
     epochs_offered: Notify,
-    /// See [`Client::requests`].
-    pub fn requests(&self) -> u64 {
-        self.0.client.requests()
-    }
-
     /// The highest block that the node has accepted.
     block: Mutex<Option<Block>>,
     /// That block, and the slashed gateways.
@@ -342,6 +337,11 @@ impl Settler {
     /// As a gateway last read it from the ledger.
     pub fn adoption(&self) -> Option<AdoptionStatus> {
         self.0.adoption.lock().clone()
+    }
+
+    /// See [`Client::requests`].
+    pub fn requests(&self) -> u64 {
+        self.0.client.requests()
     }
 
     pub fn clock_offsets(&self) -> ClockOffsets {
