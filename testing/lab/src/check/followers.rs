@@ -12,7 +12,7 @@ use crate::{
 
 /// A follower that lags by so much is not merely waiting for a repair or a new parent.
 const FAR_BEHIND_US: u64 = 2_000_000;
-/// It must have gained after this long.
+/// After this long it must have gained, since the start of that time or since its middle.
 const PATIENCE_US: u64 = 5_000_000;
 /// A processor has room while the follower's threads together run or wait for a core at most this share of the time.
 const ROOMY_CORES: f64 = 0.6;
@@ -25,11 +25,12 @@ pub fn check_followers(sum: &Findings, scenario: &Scenario) -> Violations {
     for (node, samples) in &sum.lags.0 {
         let (Some(effort), history) = (sum.efforts.get(node), sum.history.of(node)) else { continue };
         let fall = |first: &Sample| {
-            let last = samples.get(samples.partition_point(|later| later.at_us() < first.at_us() + PATIENCE_US))?;
+            let after = |us| samples.get(samples.partition_point(|later| later.at_us() < first.at_us() + us));
+            let (middle, last) = (after(PATIENCE_US / 2)?, after(PATIENCE_US)?);
             let time = first.at_us()..last.at_us();
             let between = || samples.iter().filter(|sample| time.contains(&sample.at_us()));
             let bytes_per_s = sum.saving.growth(&time) as f64 * entry_bytes * 1e6 / (time.end - time.start) as f64;
-            let falls = last.missing(&sum.saving) > first.missing(&sum.saving)
+            let falls = last.missing(&sum.saving) > first.missing(&sum.saving).max(middle.missing(&sum.saving))
                 && between().chain([last]).all(|sample| sample.age_us(&sum.saving) >= FAR_BEHIND_US)
                 && !history.is_hit(node, time.clone())
                 && has_cores(effort, &time, scenario)
