@@ -152,8 +152,8 @@ pub mod tests {
     /// Twenty seconds of a log that grows by an entry of 1,000 bytes each millisecond, and a follower on a tenth of a core.
     pub fn one_follower(settings: &[&str], held_at_ms: impl Fn(u64) -> u64) -> (Findings, Scenario) {
         let scenario = small("", &[&["duration=20", "warmup_s=0"], settings].concat()).unwrap();
-        let mut findings = Findings::default();
-        findings.saving = Growth::new((1..=20_000).map(|ms| (ms * 1_000, ms)).collect(), 0);
+        let saving = Growth::new((1..=20_000).map(|ms| (ms * 1_000, ms)).collect(), 0);
+        let mut findings = Findings { saving, ..Findings::default() };
         findings.tally.saved_bytes = 20_000_000;
         let samples = (0..200).map(|tenth| Sample::new(tenth * 100_000, held_at_ms(tenth * 100)));
         findings.lags.0.insert("follower-0".into(), samples.collect());
