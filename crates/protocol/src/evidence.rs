@@ -8,10 +8,8 @@ use std::{
 use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Record, Recovered, Schedule, Slot, Verify};
 use tidewater_safety::Watch;
 
-use crate::{
-    Delivery, Message, Moment, Output, Span,
-    context::{Context, Every},
-};
+use crate::{Delivery, Message, Moment, Output, Span, context::Context};
+use tidewater_time::Every;
 
 /// A follower does it less often: the relay shows it the saved branch anyway.
 const COMPARE_EVERY: [Span; 2] = [Span::from_ms(400), Span::from_ms(100)];
@@ -225,7 +223,7 @@ impl EquivocationDetector {
         let gateway = ctx.pick(gateways);
         let peers = Vec::from_iter(ctx.keys(gateway).into_iter().chain(ctx.pick(sample)));
         let Some(peer) = ctx.pick(&peers) else { return };
-        let headers = self.watch.sample(ctx.random());
+        let headers = self.watch.sample(ctx.saving.random());
         if !headers.is_empty() {
             ctx.send_keys(vec![peer], Delivery::Gossip, Message::Headers(headers));
         }

@@ -4,45 +4,11 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, ArmedSlots, Backing, Board, Errand, Fragment, FragmentId, GatewayId, Generations, Hash, Offence, Position,
-    PublicKey, Record, Refusal, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, SignedHeader, Slot,
-    Transaction, Vote, merkle::Tree,
+    ArmVote, ArmedSlots, Board, Fragment, FragmentId, GatewayId, Generations, PublicKey, Refusal, Schedule, SecretKey,
+    Segment, SignedBlock, Slot, Transaction,
 };
-use tidewater_safety::Dropped;
 
-use crate::{Checked, Message, Moment, Span};
-
-/// Names one submission. The driver chooses it.
-pub type Ticket = u64;
-
-/// Who submits. Clients share a gateway evenly, and each one's order is kept. The driver chooses the numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Client {
-    /// All connections from one address.
-    Address(u64),
-    /// One connection from an address that the operator trusts. It may stand for many users.
-    Trusted(u64),
-    /// Another gateway, which has appealed against the leader. A driver never names one.
-    Gateway(GatewayId),
-}
-
-/// A transaction whose chain and signature have been checked.
-#[derive(Clone, Debug)]
-pub struct Submission {
-    pub ticket: Ticket,
-    pub client: Client,
-    /// Which of the client's connections it came on. A successor that waits for its predecessor holds up only that one.
-    pub connection: u64,
-    pub transaction: Transaction,
-}
-
-/// A transaction, and where it was promised.
-#[derive(Clone, Debug)]
-pub struct Placed {
-    pub transaction: Transaction,
-    pub fragment: FragmentId,
-    pub index: u64,
-}
+use crate::{Checked, Client, Loss, Moment, Output, Placed, Span, Submission};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -115,13 +81,13 @@ pub enum Input {
     Drain,
     /// The ledger's board. It is given several times a second, changed or not, while it is in use or the final log stands still.
     Board(Arc<Board>),
-    /// The answer to an [`Errand::List`].
+    /// The answer to an `Errand::List`.
     Listed(ArmedSlots),
     /// Fragments from the board, with their leaders' signatures checked.
     Posted(Vec<Arc<Fragment>>),
     /// The gateway's receipts in what a start has cut off its journal. Their fragments come before, as [`Input::Settled`].
     Witnessed(Vec<FragmentId>),
-    /// Those of an [`Errand::Keep`] that is now on disk. It need not be given if there are none.
+    /// Those of an `Errand::Keep` that is now on disk. It need not be given if there are none.
     Kept(Generations),
 }
 
@@ -140,211 +106,6 @@ pub struct LedgerWord {
     pub is_superseded: Option<bool>,
     /// The node is asking for those.
     pub is_asking: bool,
-}
-
-/// What a typical link between gateways loses.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Loss {
-    /// The share of datagrams, and the mean number that are lost in a row: of sends, where those are lost whole.
-    pub datagrams: f32,
-    pub run: f32,
-}
-
-impl Loss {
-    pub(crate) fn is_heavy(&self) -> bool {
-        self.datagrams >= 0.05
-    }
-
-    pub(crate) fn is_heavy_in_runs(&self) -> bool {
-        self.is_heavy() && self.run >= 2.0
-    }
-}
-
-/// How hard the network should try.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Delivery {
-    Urgent,
-    /// Urgent, unless earlier messages to the peer are still on their way. Its sender will try again.
-    Repeat,
-    /// Urgent, to all witnesses of the message's slot, for which the driver may send what [`crate::code_for_witnesses`] gives instead.
-    Coded,
-    /// As quick as `Urgent`, with fewer copies, and never repaired: a later message supersedes it, or its sender retries.
-    LatestOnly,
-    /// Repaired, but with the copies of `LatestOnly`, since it has a second way to its receiver.
-    Redundant,
-    Bulk,
-    Gossip,
-}
-
-#[derive(Debug)]
-pub enum Output {
-    Send {
-        to: Vec<PublicKey>,
-        delivery: Delivery,
-        message: Message,
-    },
-    /// Append to the journal, in this order.
-    Store(Record),
-    /// Sync the journal, then give [`Input::Synced`] with this number. Never after a failed write or sync.
-    Sync(u64),
-    /// Send `to` a [`Message::Log`] with up to about 2 MiB of the stored final fragments above `after`.
-    Serve {
-        to: PublicKey,
-        after: Position,
-        /// The asker has what lies above this fragment.
-        tip: Option<Hash>,
-        /// About how much to send.
-        bytes: usize,
-    },
-    /// Send `to` a [`Message::Epoch`] with the epoch of `slot`.
-    ServeEpoch {
-        to: PublicKey,
-        slot: Slot,
-    },
-    /// A peer has brought the next epoch. Keep it like one from the ledger, and give the new [`Input::Schedule`].
-    Epoch(Arc<SignedEpoch>),
-    /// As leader of `slot`, relay this to every node. Each gets it as a [`Message::Log`] from itself.
-    Publish {
-        slot: Slot,
-        segment: Segment,
-        /// Gateways that have it already.
-        holders: Vec<GatewayId>,
-    },
-    /// Decode and check this, and give it as a message `from` that node, who has coded it.
-    Reassembled {
-        from: PublicKey,
-        message: Vec<u8>,
-    },
-    /// These submissions are saved, each at its offset in the fragment. `tree` proves those offsets.
-    Saved {
-        tickets: Vec<(Ticket, u32)>,
-        header: SignedHeader,
-        backing: Backing,
-        tree: Arc<Tree>,
-    },
-    /// This submission was saved before it came, at this index, and the records already handed out hold the evidence.
-    Found {
-        ticket: Ticket,
-        index: u64,
-    },
-    /// The leader has promised these positions. [`Output::Saved`] or another answer follows.
-    Signed {
-        tickets: Vec<(Ticket, u32)>,
-        header: SignedHeader,
-        tree: Arc<Tree>,
-    },
-    Refused {
-        ticket: Ticket,
-        refusal: Refusal,
-    },
-    /// Comes before each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
-    Promised(Promised),
-    /// The votes of an opening that is saved. A claim needs them if a takeover hides that whole slot.
-    Arms(Vec<ArmVote>),
-    /// The final log has passed these over, and the gateway answers for their promises. They must be on disk before any later
-    /// [`Output::Store`] is, since no recovery gives them back after that.
-    Dropped(Vec<Dropped>),
-    /// Another gateway's own receipts for fragments that it has dropped. Their signatures have not been checked.
-    Receipts(Vec<Vote>),
-    /// A proof that this node had not seen, to be handed to the ledger.
-    Offence(Arc<Offence>),
-    /// For the ledger's board.
-    Errand(Errand),
-    Event(Event),
-}
-
-/// Promises from one fragment that have been given to users.
-#[derive(Debug)]
-pub struct Promised {
-    pub header: SignedHeader,
-    /// Who has signed it.
-    pub leader: Option<GatewayId>,
-    pub backing: Backing,
-    pub tree: Arc<Tree>,
-    /// Each after its offset in the fragment, which `tree` proves.
-    pub transactions: Vec<(u32, Transaction)>,
-}
-
-/// Something worth a log line or a metric.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "event", rename_all = "snake_case")]
-pub enum Event {
-    /// The log has moved on to `slot`. `adopted` fragments of an earlier slot were kept without being known as saved.
-    Handoff {
-        slot: Slot,
-        leader: GatewayId,
-        takeover: bool,
-        skipped: u64,
-        adopted: u32,
-    },
-    /// This node has opened its slot. `signed_off` if only a sign-off let it.
-    Opened {
-        slot: Slot,
-        takeover: bool,
-        signed_off: bool,
-        adopted: bool,
-    },
-    /// This node has given up on the running slot.
-    GaveUp {
-        slot: Slot,
-        reason: &'static str,
-    },
-    /// This node cannot keep up as a leader. It closes early if it leads, and declines its turns until it has `Recovered`.
-    Declining {
-        reason: &'static str,
-    },
-    Recovered,
-    /// The log has moved on without this node's turn in `slot`, or before its end.
-    LostTurn {
-        slot: Slot,
-        reason: &'static str,
-        declined: bool,
-    },
-    Sealed {
-        slot: Slot,
-    },
-    /// The ledger has signed off the slots up to this one, and this gateway holds all that it kept.
-    SignedOff {
-        slot: Slot,
-    },
-    /// As the leader of `slot`, this node does without a gateway's seal.
-    SetAside {
-        slot: Slot,
-        signer: GatewayId,
-        reason: &'static str,
-    },
-    /// As a witness, this node has refused a fragment.
-    Rejected {
-        position: Position,
-        reason: String,
-    },
-    /// After a start, this node may vote from `from` on. `blank` if it can say nothing of earlier slots, and `stale`
-    /// if that is because peers showed its disk to be out of date.
-    Rejoined {
-        from: Slot,
-        blank: bool,
-        stale: bool,
-    },
-    /// This gateway has registered again. It rejoins under its new `id`.
-    Renumbered {
-        former: GatewayId,
-        id: GatewayId,
-    },
-    /// Saved entries from `index` on were replaced, which takes a lie or a sign-off.
-    Rewound {
-        index: u64,
-    },
-    /// A certified chain does not extend the final log. More gateways have lied than the protocol can bear.
-    Diverged {
-        position: Position,
-    },
-    /// How long one step took: `queue` (submitted to forwarded), `trip` (forwarded to saved), each
-    /// for the oldest transaction of a group; `save` (signed to saved, at the leader); `sync` for the disk.
-    Stage {
-        stage: &'static str,
-        #[serde(rename = "micros")]
-        took: Span,
-    },
 }
 
 /// A snapshot, from `Node::status`.

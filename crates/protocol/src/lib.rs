@@ -4,31 +4,25 @@
 //! each [`Input`] that is ready, `poll` for the [`Output`]s, and sleep until the next input or `deadline`. The same
 //! inputs give the same outputs, so a real node and the simulator run the same code.
 
-mod compact;
 mod context;
 mod evidence;
 mod gateway;
 mod handoff;
 mod io;
-mod message;
-mod moving_average;
 mod node;
 mod recovery;
-mod saving;
 mod sync;
-mod time;
 mod unready;
 
-pub use compact::{CompactFragment, Share, checksum};
 pub use gateway::attendance::{Attendance, Attendee, Condition, Remedy};
-pub use io::{
-    Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised, Status,
-    Submission, Ticket,
-};
-pub use message::{Checked, MAX_POOLED_RECEIPTS, Message, Origin, Presence, check};
+pub use io::{Config, Input, LedgerWord, Machine, Now, Status};
 pub use node::Node;
 pub use recovery::keeper::Keeper;
-pub use saving::route::coded::{ShardList, code_for_witnesses};
+pub use tidewater_messages::{
+    Checked, CompactFragment, Delivery, Event, MAX_POOLED_RECEIPTS, Message, Origin, Output, Presence, Promised,
+    ShardList, Share, Ticket, check, checksum,
+};
 pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, VoidSlotReport};
-pub use time::{Moment, Span};
+pub use tidewater_saving::{Client, Loss, Placed, Submission, code_for_witnesses};
+pub use tidewater_time::{Moment, Span};
 pub use unready::UnreadyReason;

@@ -6,6 +6,7 @@ use tidewater_rules::{
     ArmVote, Fragment, FragmentId, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Slot, Transaction,
 };
 use tidewater_safety::Chain;
+use tidewater_saving::BEHIND;
 
 use crate::{
     Client, Config, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status, Submission, UnreadyReason,
@@ -15,8 +16,6 @@ use crate::{
     sync::{epochs::Epochs, recency::Recency, repair::Repair},
 };
 
-/// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
-pub(crate) const BEHIND: Span = Span::from_ms(1_000);
 const FOLLOWER_TICK: Span = Span::from_ms(400);
 const MAX_SAMPLE: usize = 32;
 
@@ -101,7 +100,7 @@ impl Node {
         gateway.why_unfit(&self.base).filter(|unfit| *unfit != UnreadyReason::PastSchedule || other.is_some()).or(other)
     }
 
-    fn receive(&mut self, from: PublicKey, message: Message) {
+    pub(crate) fn receive(&mut self, from: PublicKey, message: Message) {
         let Base { ctx, chain, repair, evidence, recency } = &mut self.base;
         evidence.observe(ctx, &from, &message);
         match &message {
@@ -158,7 +157,7 @@ impl Machine for Node {
     fn handle(&mut self, now: Now, input: Input) {
         self.base.ctx.set_time(now);
         match (input, &mut self.gateway) {
-            (Input::Message(checked), _) => self.receive(checked.from, checked.message),
+            (Input::Message(checked), _) => self.receive(checked.sender(), checked.into_message()),
             (Input::Settled(segment), _) => {
                 let Base { ctx, chain, .. } = &mut self.base;
                 segment.fragments.iter().for_each(|fragment| chain.insert_settled(ctx, fragment.clone()));
@@ -206,15 +205,18 @@ impl Machine for Node {
     fn poll(&mut self, now: Now) -> Vec<Output> {
         self.base.ctx.set_time(now);
         loop {
-            while let Some(message) = self.base.ctx.loopback.pop_front() {
+            while let Some(message) = self.base.ctx.saving.loopback.pop_front() {
                 self.receive(self.base.ctx.public_key(), message);
             }
-            let filled = self.gateway.as_mut().map(|gateway| gateway.rebuild_fragments(&mut self.base));
+            let filled = self
+                .gateway
+                .as_mut()
+                .map(|gateway| gateway.saving.rebuild_fragments(&mut self.base.ctx.saving, &self.base.chain));
             filled.into_iter().flatten().for_each(|(leader, proposal)| self.receive(leader, proposal));
             if let Some(gateway) = &mut self.gateway {
                 gateway.poll(&mut self.base);
             }
-            if self.base.ctx.loopback.is_empty() {
+            if self.base.ctx.saving.loopback.is_empty() {
                 break;
             }
         }
@@ -276,16 +278,18 @@ impl Machine for Node {
 
     fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         self.base.ctx.set_time(now);
-        self.gateway.as_mut().map(|gateway| gateway.screen(&self.base, client, transactions)).unwrap_or_default()
+        self.gateway.as_mut().map(|gateway| gateway.screen(&mut self.base, client, transactions)).unwrap_or_default()
     }
 
     fn knows(&self, transactions: &[Transaction]) -> Vec<bool> {
-        let knows = |transaction| self.gateway.as_ref().is_some_and(|gateway| gateway.knows(&self.base, transaction));
+        let knows = |transaction| {
+            self.gateway.as_ref().is_some_and(|gateway| gateway.saving.knows(&self.base.chain, transaction))
+        };
         transactions.iter().map(knows).collect()
     }
 
     fn gather_period(&self) -> Span {
-        self.base.ctx.distance.batch_period()
+        self.base.ctx.saving.distance.batch_period()
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

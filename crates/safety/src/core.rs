@@ -6,7 +6,7 @@ use tidewater_rules::{
     ArmVote, ArmedSlots, Board, Duty, FragmentId, GatewayId, Generation, Notes, Position, Post, PublicKey, Record,
     Report, Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
 };
-use tidewater_time::Moment;
+use tidewater_time::{Moment, Span};
 
 use crate::{Disk, VoidSlotReport};
 
@@ -111,6 +111,10 @@ impl Core {
 
     pub fn public_key(&self) -> PublicKey {
         self.key.public()
+    }
+
+    pub fn since(&self, then: Moment) -> Span {
+        self.now.since(then)
     }
 
     pub(crate) fn sign_vote(&self, signer: GatewayId, kind: VoteKind, fragment: FragmentId) -> Vote {

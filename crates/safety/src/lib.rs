@@ -10,6 +10,7 @@
 //! | [`Voter`] | It arms and seals only what a quorum has [`Agreed`] on, never goes back, and opens a slot once |
 //! | [`Proposer`] | A leader signs one branch, of entries that a [`Draft`] has taken |
 //! | [`Witness`] | Receipts go to one valid branch in each slot, and to none that is sealed |
+//! | [`Signer`] | The saving path can extend a slot and vote on fragments, and cannot arm or seal |
 //! | [`Unsynced`] | No vote can be read before its record is on disk |
 //! | [`horizon`], [`horizon_without_record`], [`Disk`] | A restarted gateway signs nothing that it may have contradicted |
 //! | [`Watch`] | Two statements that contradict each other become a proof |
@@ -24,6 +25,7 @@ mod notes;
 mod proposer;
 mod recent;
 mod seen;
+mod signer;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -41,6 +43,7 @@ pub use self::{
     holders::Objection,
     proposer::Proposer,
     seen::{Draft, RecentIds, Seen, Validity},
+    signer::{Authority, Permit, Signer},
     tally::Tally,
     void::VoidSlotReport,
     voter::{MAX_ARMED, MAX_REPORTS, Voter},

@@ -3,12 +3,19 @@
 //! The wall clock is another matter: it is compared between machines and may be wrong. Its readings are plain numbers
 //! with names that end in `unix_ms`, or in `_ms`.
 
+mod every;
+mod moving_average;
 mod rate_limiter;
 
 use std::ops::{Add, AddAssign, Div, Mul, Sub};
 
+pub use every::Every;
+pub use moving_average::MovingAverage;
 pub use rate_limiter::RateLimiter;
 use serde::Serialize;
+
+/// One millisecond.
+pub const MS: Span = Span::from_ms(1);
 
 /// A reading of the clock that never goes back. It means nothing to another node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,12 +4,8 @@ use serde::Serialize;
 use tidewater_rules::{Epoch, GatewayId, Slot, walk::Unresolved};
 
 use super::Gateway;
-use crate::{
-    Moment, Span,
-    handoff::peers::ALIVE_FOR,
-    node::{BEHIND, Base},
-    recovery::stall,
-};
+use crate::{Moment, Span, handoff::peers::ALIVE_FOR, node::Base, recovery::stall};
+use tidewater_saving::BEHIND;
 
 /// What one gateway knows of itself and of the others.
 #[derive(Clone, Debug, Default, Serialize)]

@@ -3,11 +3,8 @@
 use tidewater_rules::{MAX_LIARS, Refusal, Slot, VALIDITY_SLOTS};
 
 use super::Gateway;
-use crate::{
-    UnreadyReason,
-    context::Context,
-    node::{BEHIND, Base},
-};
+use crate::{UnreadyReason, context::Context, node::Base};
+use tidewater_saving::BEHIND;
 
 /// Clients let a transaction expire this many slots after their clock's.
 const USUAL_EXPIRY_SLOTS: u64 = 20;
@@ -42,6 +39,11 @@ impl Gateway {
         }
     }
 
+    /// Why no new transaction is taken now.
+    pub(super) fn closed(&self, base: &Base) -> Option<Refusal> {
+        self.saving.closed(&base.ctx.saving, &base.chain, self.view(base))
+    }
+
     /// Why a gateway that is fit and has the log is not ready all the same.
     pub fn why_users_should_leave(&self, base: &Base) -> Option<UnreadyReason> {
         let (ctx, running) = (&base.ctx, base.chain.running());
@@ -68,7 +70,7 @@ impl Gateway {
     }
 
     pub fn is_leading(&self) -> bool {
-        self.slots.leader().is_some()
+        self.saving.leading().is_some()
     }
 
     /// Whether it hears a quorum, and no honest one of them has gone on to a later slot.

@@ -1,6 +1,5 @@
-//! A gateway: holds the parts that admit, lead, witness and vote, and gives each its turn.
+//! A gateway: holds the saving path and the parts that hand over and recover, and gives each its turn.
 
-mod admit;
 pub mod attendance;
 mod health;
 mod receive;
@@ -9,12 +8,15 @@ mod status;
 #[cfg(test)]
 mod tests;
 
-use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
-use tidewater_safety::{Chain, Change, Losses, Seen, Voter};
+use tidewater_rules::{
+    Basis, FragmentId, GatewayId, Header, MAX_LIARS, Opening, PublicKey, Refusal, Slot, Transaction, Votes,
+};
+use tidewater_safety::{Chain, Change, Permit, Voter};
+use tidewater_saving::{BEHIND, Opened, Progress, Saving, Scope, View};
 
 use crate::{
-    Config, Event, Input, Message, Moment, Output, Span,
-    context::{Context, MS},
+    Client, Config, Event, Input, Moment, Span,
+    context::Context,
     handoff::{
         decline::SelfCheck,
         detector::Health,
@@ -23,10 +25,9 @@ use crate::{
         peers::PeerTable,
         probe,
         tail_prefetch::TailPrefetch,
-        takeover::Candidate,
+        takeover::{Candidate, with_block},
         voter::VoteSender,
     },
-    moving_average::MovingAverage,
     node::Base,
     recovery::{
         forgotten::PeerAnswers,
@@ -34,25 +35,11 @@ use crate::{
         rejoin::{CatchUp, Rejoin},
         void_slots::VoidSlotReports,
     },
-    saving::{
-        ingress::{order::Successors, overdue, pending::Outbox, refused::Refused},
-        leader::{
-            proposal_window::{ProposalWindow, RelayLag},
-            propose::Leader,
-        },
-        slots::Slots,
-        witness::receipt::ReceiptSender,
-    },
 };
 
 /// The timers that need no precision run this often during a handoff, and otherwise.
 const TICK: Span = Span::from_ms(10);
 const CALM_TICK: Span = Span::from_ms(60);
-/// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
-const DOUBLE_FORWARD_MS: u64 = 30;
-/// A slot that this gateway has sealed may still go on without it. One that has saved nothing for this long does not.
-const ABANDONED_AFTER: Span = Span::from_ms(500);
-
 #[expect(clippy::large_enum_variant, reason = "a gateway has only one")]
 enum Standing {
     /// Just started, with what its disk says if that can be believed.
@@ -64,7 +51,14 @@ enum Standing {
     Voting(Box<VoteSender>),
 }
 
+impl Standing {
+    fn voter(&self) -> Option<&Voter> {
+        if let Standing::Voting(voter) = self { Some(voter) } else { None }
+    }
+}
+
 pub(crate) struct Gateway {
+    pub saving: Saving,
     standing: Standing,
     peer_answers: PeerAnswers,
     peers: PeerTable,
@@ -72,25 +66,11 @@ pub(crate) struct Gateway {
     heartbeat: Heartbeat,
     tail_prefetch: TailPrefetch,
     self_check: SelfCheck,
-    slots: Slots,
-    seen: Seen,
-    successors: Successors,
-    receipts: ReceiptSender,
     candidate: Candidate,
     void_slots: VoidSlotReports,
     register: generations::Register,
-    /// The bytes that the log has taken, under any leader.
-    logged: MovingAverage,
-    relay_lag: RelayLag,
-    refused: Refused,
-    outbox: Outbox,
-    max_backlog_bytes: u64,
-    backlog_bytes: u64,
     draining_since: Option<Moment>,
     hears_quorum: bool,
-    /// When it last saw the whole log stand still.
-    stalled_at: Moment,
-    turn: overdue::Turn,
     /// The running leader has passed over one of its transactions.
     passed_over: bool,
     /// It takes no duty and no transaction until this is over.
@@ -113,6 +93,7 @@ impl Gateway {
         let peer_answers = PeerAnswers::new(ctx);
         let rejoin = Rejoin::new(ctx, peer_answers.nonce);
         let mut gateway = Gateway {
+            saving: Saving::new(&mut ctx.saving, config.max_backlog_bytes, witnessed),
             standing: Standing::Rejoining { rejoin, votes, signed_off_below: Slot(0) },
             peer_answers,
             peers: PeerTable::default(),
@@ -120,23 +101,11 @@ impl Gateway {
             heartbeat: Heartbeat::default(),
             tail_prefetch: TailPrefetch::default(),
             self_check: SelfCheck::default(),
-            slots: Slots::default(),
-            seen: Seen::default(),
-            successors: Successors::default(),
-            receipts: ReceiptSender::new(witnessed),
             candidate: Candidate::default(),
             void_slots: VoidSlotReports::default(),
             register: generations::Register::default(),
-            logged: MovingAverage::default(),
-            relay_lag: RelayLag::default(),
-            refused: Refused::default(),
-            outbox: Outbox::new(ctx.random()),
-            max_backlog_bytes: config.max_backlog_bytes,
-            backlog_bytes: 0,
             draining_since: None,
             hears_quorum: false,
-            stalled_at: Moment::START,
-            turn: overdue::Turn::default(),
             passed_over: false,
             catch_up: None,
             ticked_at: Moment::START,
@@ -173,7 +142,7 @@ impl Gateway {
 
     /// The highest slot that it expects fragments of.
     pub fn highest_slot(&self) -> Slot {
-        self.slots.highest().max(self.voter().map_or(Slot(0), |voter| voter.votes().wished))
+        self.saving.highest_slot().max(self.voter().map_or(Slot(0), |voter| voter.votes().wished))
     }
 
     pub fn audience(&self) -> &[GatewayId] {
@@ -202,7 +171,7 @@ impl Gateway {
         let alive = || self.peers.alive(ctx.now);
         let ahead = alive().filter(|(_, presence)| presence.held > chain.held().position()).map(|(id, _)| id);
         let has_duty = ctx.me.is_some_and(|me| {
-            [chain.running(), self.slots.highest()]
+            [chain.running(), self.saving.highest_slot()]
                 .into_iter()
                 .filter_map(|slot| ctx.duty(slot))
                 .any(|duty| duty.involves(me))
@@ -219,30 +188,39 @@ impl Gateway {
     }
 
     fn voter(&self) -> Option<&Voter> {
-        if let Standing::Voting(voter) = &self.standing { Some(voter) } else { None }
+        self.standing.voter()
     }
 
     pub fn handle(&mut self, base: &mut Base, input: Input) {
         match (input, &mut self.standing) {
-            (Input::Submit(submissions), _) => self.admit(base, submissions),
-            (Input::Replay(ids), _) => self.seen = (*ids).into(),
-            (Input::Resume(promised), _) => self.resume(base, promised),
-            (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
+            (Input::Submit(submissions), _) => {
+                self.follow_chain(base);
+                let (saving, mut scope) = self.saving(base);
+                saving.admit(&mut scope, submissions);
+            }
+            (Input::Replay(ids), _) => self.saving.seen = (*ids).into(),
+            (Input::Resume(promised), _) => {
+                self.follow_chain(base);
+                let (saving, mut scope) = self.saving(base);
+                saving.resume(&mut scope, promised);
+            }
+            (Input::WantSigned(wanted), _) => self.saving.want_signed(wanted),
             (Input::Block(block), _) => base.ctx.block = Some(block),
-            (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
+            (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,
             (Input::Uplink { bytes_per_s, limit_bytes_per_s }, _) => {
-                (base.ctx.uplink.bytes_per_s, base.ctx.uplink.limit_bytes_per_s) = (bytes_per_s, limit_bytes_per_s);
+                (base.ctx.saving.uplink.bytes_per_s, base.ctx.saving.uplink.limit_bytes_per_s) =
+                    (bytes_per_s, limit_bytes_per_s);
             }
-            (Input::Unrelayed(bytes), _) => base.ctx.uplink.unrelayed_bytes = bytes,
+            (Input::Unrelayed(bytes), _) => base.ctx.saving.uplink.unrelayed_bytes = bytes,
             (Input::Loss(loss), _) => {
-                base.ctx.loss = loss;
-                base.ctx.distance.follow_loss(loss, self.peers.audience.len());
+                base.ctx.saving.loss = loss;
+                base.ctx.saving.distance.follow_loss(loss, self.peers.audience.len());
             }
-            (Input::Distance(round_trip), _) => base.ctx.distance.round_trip = round_trip,
-            (Input::PresentRoundTrip(round_trip), _) => base.ctx.distance.present_round_trip = round_trip,
-            (Input::ShortestTick(tick), _) => base.ctx.distance.shortest_tick = tick,
+            (Input::Distance(round_trip), _) => base.ctx.saving.distance.round_trip = round_trip,
+            (Input::PresentRoundTrip(round_trip), _) => base.ctx.saving.distance.present_round_trip = round_trip,
+            (Input::ShortestTick(tick), _) => base.ctx.saving.distance.shortest_tick = tick,
             // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
-            (Input::Stalled(_), _) if self.slots.leader().is_some() => {}
+            (Input::Stalled(_), _) if self.saving.leading().is_some() => {}
             (Input::Stalled(stalled), _) => self.self_check.woken(base.ctx.now, stalled),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),
@@ -257,51 +235,43 @@ impl Gateway {
         }
     }
 
+    /// What the saving path is told of the rest.
+    fn view(&self, base: &Base) -> View {
+        let is_in_step = self.hears_quorum && self.is_scheduled(&base.ctx) && self.catch_up.is_none();
+        View {
+            clock_ms: self.clock_ms(&base.ctx),
+            is_serving: self.voter().is_some() && self.draining_since.is_none(),
+            is_current: is_in_step && base.repair.lag(&base.ctx) < BEHIND,
+            may_lack_own_answers: self.may_lack_own_answers(base),
+            declines: self.self_check.reason().is_some(),
+        }
+    }
+
+    /// The saving path, and what it is lent for a call.
+    fn saving<'a>(&'a mut self, base: &'a mut Base) -> (&'a mut Saving, Scope<'a>) {
+        let (view, permit) = (self.view(base), self.standing.voter().map(Permit::from));
+        (
+            &mut self.saving,
+            Scope { ctx: &mut base.ctx.saving, chain: &mut base.chain, peers: &self.peers, permit, view },
+        )
+    }
+
+    /// See [`crate::Machine::screen`].
+    pub fn screen(&mut self, base: &mut Base, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        let (saving, scope) = self.saving(base);
+        saving.screen(&scope, client, transactions)
+    }
+
     /// Passes the log's changes on to the parts that depend on them.
     fn follow_chain(&mut self, Base { ctx, chain, .. }: &mut Base) {
-        self.slots.follow(ctx, chain.running());
-        self.outbox.follow_slot(chain.running());
-        let (mut finalized, mut lost) = (false, Vec::new());
-        for change in std::mem::take(&mut chain.changes) {
-            match change {
-                Change::Saved(fragments, certificate) => {
-                    self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
-                    for logged in fragments.iter().flat_map(|fragment| self.successors.take_logged(fragment)) {
-                        self.outbox.join_or_push(ctx, logged);
-                    }
-                    self.outbox.logged(ctx, &fragments, &certificate);
-                    for fragment in &fragments {
-                        let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());
-                        ctx.uplink.meet(ctx.now, fragment.size(), sizes);
-                    }
-                    self.outbox.widen_ignored_streams();
-                    self.slots.saved(&fragments);
-                    let openings = fragments.iter().filter_map(|fragment| fragment.opening());
-                    ctx.outputs().extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
-                }
-                Change::Final(fragments, losers) => {
-                    let Losses { dropped, arms } = self.receipts.witness.finalize(ctx, &fragments, &losers);
-                    let dropped = (!dropped.is_empty()).then_some(Output::Dropped(dropped));
-                    // Ahead of the checkpoint's record, after which no restart would find them.
-                    ctx.outputs().splice(..0, arms.into_iter().map(Output::Arms).chain(dropped));
-                    self.final_at = ctx.now;
-                    self.seen.finalize(&fragments);
-                    self.slots.forget_through(chain.root().position);
-                    finalized = true;
-                    lost.extend(losers);
-                    if fragments.iter().any(|fragment| fragment.opening().is_some()) {
-                        self.peers.follow_schedule(ctx, chain.root().position.slot);
-                    }
-                }
+        for change in &chain.changes {
+            let Change::Final(fragments, _) = change else { continue };
+            self.final_at = ctx.now;
+            if fragments.iter().any(|fragment| fragment.opening().is_some()) {
+                self.peers.follow_schedule(ctx, chain.root().position.slot);
             }
         }
-        self.seen.include_log(chain);
-        self.outbox.recover(ctx, chain, &self.seen);
-        self.outbox.review_orphans(ctx, chain, &self.seen);
-        if finalized {
-            self.outbox.rescue_predecessors(ctx, chain, &self.seen, &lost);
-            self.outbox.finalize(ctx, chain.root().position);
-        }
+        self.saving.follow_chain(&mut ctx.saving, chain);
     }
 
     fn rejoin(&mut self, Base { ctx, chain, .. }: &mut Base) {
@@ -335,19 +305,11 @@ impl Gateway {
         (self.standing, self.catch_up) = (Standing::Voting(Box::new(voter)), Some(CatchUp::new(ctx, chain)));
     }
 
-    /// The compact fragments that have become whole, as the proposals that their leaders would have sent.
-    pub fn rebuild_fragments(&mut self, Base { ctx, chain, .. }: &mut Base) -> Vec<(PublicKey, Message)> {
-        let filled =
-            Vec::from_iter(self.slots.iter_mut().flat_map(|(_, state)| state.copies.poll(ctx, chain, &state.duty)))
-                .into_iter();
-        filled.filter_map(|(leader, proposal)| Some((ctx.schedule.key(leader).ok()?, proposal))).collect()
-    }
-
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
-        self.receipts.time_saving(base);
         self.pacemaker.detector.observe(&base.ctx, &base.chain);
-        self.release_held(base);
+        let (saving, mut scope) = self.saving(base);
+        saving.begin_turn(&mut scope);
         let ticked = base.ctx.now >= self.next_tick(base);
         self.watch_itself(base, ticked);
         if ticked {
@@ -358,96 +320,81 @@ impl Gateway {
             self.hears_quorum =
                 epoch.is_ok_and(|epoch| self.peers.members_alive(base.ctx.now, epoch) >= epoch.quorum());
         }
-        self.relay_lag.report(&mut base.ctx, &base.chain, self.outbox.send_window.base_trip());
-        let growing_for = base.ctx.since(self.stalled_at);
-        let passed_over = self.outbox.watch_leader(&mut base.ctx, &base.chain, &self.peers.audience, growing_for);
+        let (saving, mut scope) = self.saving(base);
+        let passed_over = saving.watch_leader(&mut scope);
         self.stirred |= passed_over != std::mem::replace(&mut self.passed_over, passed_over);
-        let is_due = self.stirred || ticked;
-        let unfit = is_due.then(|| self.why_unfit(base)).flatten();
-        let Standing::Voting(voter) = &mut self.standing else { return };
-        if is_due {
-            self.stirred = false;
-            let ctx = &base.ctx;
-            let health = Health {
-                starved_for: self.outbox.neglected_for(ctx),
-                passed_over,
-                unfit,
-                declines: self.self_check.reason(),
-                lateness: self.self_check.lateness(),
-                forwarded_bytes_per_s: self.outbox.inlining.bytes_per_s(ctx.now),
-                line_bytes_per_s: ctx.uplink.bytes_per_s,
-            };
-            self.pacemaker.poll(base, &mut self.peers, voter, health);
-            base.ctx.uplink.log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
-            self.outbox.inlining.plan(&base.ctx, &self.peers, base.chain.running());
-            if let Some(tip) = self.receipts.witness.receipts().get(&base.chain.running()) {
-                self.tail_prefetch.tell(base, &self.peers, *tip, self.pacemaker.said().wish);
-            }
-            self.tail_prefetch.fetch(base, voter);
-            self.void_slots.poll(base, &self.peers.audience, voter, &self.receipts.witness);
-            voter.poll(base, &self.receipts.witness);
-            let since = self.pacemaker.fresh_since(&base.ctx);
-            let in_reach = self.peers.alive(base.ctx.now).map(|(id, _)| id);
-            let closing = self.slots.get(base.chain.running()).and_then(|state| state.closing);
-            if let Some((slot, parent, opening)) = self.candidate.poll(base, &mut self.seen, voter, in_reach, closing) {
-                if let Some(mut previous) = self.slots.take_leader() {
-                    previous.show(&mut base.ctx, &base.chain, &self.peers.audience, true);
-                }
-                if let Some(state) = self.slots.begin(&base.ctx, slot)
-                    && let Some(mut leader) = Leader::open(base, voter, slot, parent, opening, self.outbox.save_time)
-                {
-                    state.proposal_window = ProposalWindow::for_new_slot(&base.ctx, &self.logged);
-                    leader.routes.pass_over(|id| !self.peers.is_fit(id, slot, since));
-                    state.leader = Some(leader);
-                }
-            }
+        if self.voter().is_none() {
+            return;
         }
-        for (slot, state) in self.slots.iter_mut() {
-            voter.vote_checkpoint(base, &mut state.checkpoint_requests);
-            self.receipts.poll(base, &mut self.seen, voter, &self.peers, slot, &mut state.proposals);
-        }
-
-        let (running, clock_ms) = (base.chain.running(), self.peers.clock_ms(&base.ctx));
-        let closed = base.chain.best().header.closing || voter.votes().sealed > running;
-        let left_ms = self.peers.left_ms(&base.ctx, running);
-        let ending = left_ms <= DOUBLE_FORWARD_MS || self.peers.leader_declines(&base.ctx, running);
-        let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
-        // On a line in doubt, a takeover's votes and opening must not wait behind what its leader may never order.
-        let holds_back = base.ctx.uplink.is_in_doubt && voter.votes().sealed > running;
-        let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
-        let is_abandoned = holds_back && base.ctx.since(base.chain.progress_at) > ABANDONED_AFTER;
-        let is_open = !(base.chain.best().header.closing || is_abandoned);
-        self.outbox.forward(&mut base.ctx, is_open.then_some(running), next, leaving);
-
-        for (slot, state) in self.slots.iter_mut() {
-            let Some(leader) = &mut state.leader else { continue };
-            leader.routes.weak = state.duty.witnesses.into_iter().filter(|id| self.peers.declines(*id)).collect();
-            let over = running > slot || !voter.may_sign_in(slot);
-            leader.show(&mut base.ctx, &base.chain, &self.peers.audience, over);
-            if over {
-                state.leader = None;
-            } else if base.ctx.loopback.is_empty() {
-                // A leader that declines is at the end of its turn, and closes as soon as it has a successor.
-                let declines = self.self_check.reason().is_some() && voter.bound() > slot;
-                (leader.clock_ms, leader.declines) = (clock_ms, declines);
-                leader.extend(base, voter, &mut self.seen, &mut state.intake, &mut state.proposal_window);
-                leader.resend(&mut base.ctx, &state.receipts);
+        if std::mem::take(&mut self.stirred) || ticked {
+            if let Some((slot, parent, opening)) = self.poll_handoff(base) {
+                self.open(base, slot, parent, opening);
             }
+            let (saving, mut scope) = self.saving(base);
+            saving.plan_route(&mut scope);
         }
+        let (saving, mut scope) = self.saving(base);
+        let (wants, is_abandoned) = (saving.poll(&mut scope), scope.is_abandoned());
+        wants.into_iter().for_each(|want| base.repair.want(&base.ctx, want.tip, want.holders, want.wait));
         let working = self.working_on(base);
         self.heartbeat.poll(&mut base.ctx, working, is_abandoned, &self.peers.audience);
+    }
+
+    /// Wishes, arms and seals. Gives a slot of its own that it can open now, with the parent and the opening.
+    fn poll_handoff(&mut self, base: &mut Base) -> Option<(Slot, Header, Opening)> {
+        let progress = self.saving.progress(&base.ctx.saving, &base.chain);
+        let health = Health {
+            starved_for: progress.neglected_for,
+            passed_over: self.passed_over,
+            unfit: self.why_unfit(base),
+            declines: self.self_check.reason(),
+            lateness: self.self_check.lateness(),
+            forwarded_bytes_per_s: progress.forwarded_bytes_per_s,
+            line_bytes_per_s: base.ctx.saving.uplink.bytes_per_s,
+        };
+        let Standing::Voting(voter) = &mut self.standing else { return None };
+        let Saving { seen, witness, .. } = &mut self.saving;
+        self.pacemaker.poll(base, &mut self.peers, voter, health);
+        if let Some(tip) = witness.receipts().get(&base.chain.running()) {
+            self.tail_prefetch.tell(base, &self.peers, *tip, self.pacemaker.said().wish);
+        }
+        self.tail_prefetch.fetch(base, voter);
+        self.void_slots.poll(base, &self.peers.audience, voter, witness);
+        voter.poll(base, witness);
+        let in_reach = self.peers.alive(base.ctx.now).map(|(id, _)| id);
+        self.candidate.poll(base, seen, voter, in_reach, progress.closing)
+    }
+
+    /// Opens a slot, and hands it to the saving path.
+    fn open(&mut self, base: &mut Base, slot: Slot, parent: Header, opening: Opening) {
+        let (saving, mut scope) = self.saving(base);
+        saving.stop_leading(&mut scope);
+        let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
+        if self.saving.begin_slot(&base.ctx.saving, slot)
+            && let Standing::Voting(voter) = &mut self.standing
+            && let Some(proposer) = voter.open(&base.ctx, slot, parent, with_block(&base.ctx, slot, &parent, opening))
+        {
+            let (opened, since) = (
+                Opened { proposer, is_takeover, relayed_until: base.repair.relayed_until },
+                self.pacemaker.fresh_since(&base.ctx),
+            );
+            let witnesses = base.ctx.duty(slot).into_iter().flat_map(|duty| duty.witnesses);
+            let down = Vec::from_iter(witnesses.filter(|id| !self.peers.is_fit(*id, slot, since)));
+            let (saving, mut scope) = self.saving(base);
+            saving.lead(&mut scope, opened, &down);
+        }
     }
 
     /// Judges whether it is strong enough to lead.
     fn watch_itself(&mut self, Base { ctx, chain, .. }: &mut Base, ticked: bool) {
         if ticked || ctx.now >= self.self_check.probe.deadline() {
-            let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
-            let (age, base_trip) = (self.pacemaker.detector.age(ctx), self.outbox.send_window.base_trip());
+            let Progress { log_bytes_per_s, base_trip, .. } = self.saving.progress(&ctx.saving, chain);
+            let age = self.pacemaker.detector.age(ctx);
             let outlook = probe::Outlook { peers: &self.peers, running: chain.running(), age, base_trip };
             self.self_check.try_line(ctx, &outlook, log_bytes_per_s);
         }
         if ticked && self.pacemaker.is_before_choice(ctx, &self.peers) {
-            let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
+            let log_bytes_per_s = self.saving.progress(&ctx.saving, chain).log_bytes_per_s;
             self.self_check.judge(ctx, self.peers.usual_lateness(ctx.now), log_bytes_per_s);
         }
     }
@@ -460,17 +407,15 @@ impl Gateway {
             || chain.best().header.closing;
         let closing_due = is_ending && self.voter().is_some_and(|voter| voter.votes().sealed <= running);
         let unfinished = |slot: &Slot| *slot > running || !chain.best().header.closing;
-        self.slots
-            .leader()
-            .filter(|leader| !leader.lacks_witnesses(ctx, self.peers.lag_of_duty(ctx, leader.slot)))
-            .map(|leader| leader.slot)
+        self.saving
+            .leading_soundly(&ctx.saving, |slot| self.peers.lag_of_duty(ctx, slot))
             .filter(unfinished)
             .or(self.candidate.fetching_for(running, closing_due))
     }
 
     fn next_tick(&self, base: &Base) -> Moment {
         let calm_until = self.voter().and_then(|_| self.pacemaker.calm_until(base, &self.peers));
-        let witnessing = self.receipts.witness.receipts().contains_key(&base.chain.running());
+        let witnessing = self.saving.witness.receipts().contains_key(&base.chain.running());
         let calm_until =
             calm_until.map(|at| if witnessing { at.min(self.tail_prefetch.deadline(self.ticked_at)) } else { at });
         calm_until.unwrap_or(Moment::START).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)
@@ -478,9 +423,8 @@ impl Gateway {
 
     pub fn deadline(&self, base: &Base) -> Moment {
         self.next_tick(base)
-            .min(self.slots.deadline())
+            .min(self.saving.deadline())
             .min(self.heartbeat.deadline())
             .min(self.self_check.probe.deadline())
-            .min(self.outbox.deadline())
     }
 }

@@ -2,22 +2,17 @@
 //!
 //! A message about one slot passes the door to that slot's state, or is dropped.
 
-use std::sync::Arc;
-
-use tidewater_rules::{Certificate, GatewayId, PublicKey, Slot, VoteKind};
+use tidewater_rules::{GatewayId, PublicKey, Slot};
 use tidewater_safety::{Chain, Voter};
 
 use super::{Gateway, Standing};
-use crate::{Delivery, Message, Presence, context::Context, node::Base, saving::leader::intake::Batch};
+use crate::{Delivery, Message, Presence, context::Context, node::Base};
 
 impl Gateway {
     pub fn receive(&mut self, base: &mut Base, from: &PublicKey, message: Message) {
-        self.slots.follow(&base.ctx, base.chain.running());
         if let Some(from) = base.ctx.schedule.id_of(from).filter(|_| base.ctx.me.is_some()) {
             match message.slot() {
-                Some(slot) if self.is_live(&base.ctx, slot, &message) => {
-                    self.receive_in_slot(base, from, slot, message)
-                }
+                Some(slot) if self.is_live(base, slot, &message) => self.receive_in_slot(base, from, slot, message),
                 Some(_) => {}
                 None => self.receive_across_slots(base, from, message),
             }
@@ -26,8 +21,8 @@ impl Gateway {
     }
 
     /// The door: whether `slot` has a state. A coming slot gets one on an honest gateway's word, never on its leader's.
-    fn is_live(&mut self, ctx: &Context, slot: Slot, message: &Message) -> bool {
-        if self.slots.get(slot).is_some() {
+    fn is_live(&mut self, Base { ctx, chain, .. }: &Base, slot: Slot, message: &Message) -> bool {
+        if self.saving.has_slot(&ctx.saving, chain, slot) {
             return true;
         }
         let is_own_choice =
@@ -37,117 +32,32 @@ impl Gateway {
             matches!(message, Message::Propose { fragment, .. }
                 if fragment.opening().is_some() && ctx.witnesses(slot) && fragment.check_contents(&ctx.schedule).is_ok())
         };
-        (is_own_choice || self.peers.is_wanted(ctx, slot) || shows_arming()) && self.slots.begin(ctx, slot).is_some()
+        (is_own_choice || self.peers.is_wanted(ctx, slot) || shows_arming())
+            && self.saving.begin_slot(&ctx.saving, slot)
     }
 
     fn receive_in_slot(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
-        let Base { ctx, chain, .. } = base;
-        let armed = self.voter().map_or(Slot(0), Voter::bound);
-        let Some(state) = self.slots.get_mut(slot) else { return };
-        let from_leader = from == state.duty.leader;
-        let is_open = slot >= chain.running();
-        // The relay passes a witness by, so it needs its slot's last fragments even once the next slot runs.
-        let is_filling = slot >= chain.held().header.slot && ctx.witnesses(slot);
-        let is_sign_of_life = matches!(
-            message,
-            Message::Propose { .. } | Message::Compact(_) | Message::Certified { .. } | Message::Working { .. }
-        );
-        if is_sign_of_life && from_leader && slot == chain.running() {
+        if base.ctx.leader(slot) == Some(from) {
+            self.hear_leader(base, slot, &message);
+        }
+        if matches!(message, Message::Appeal { .. }) && slot == base.chain.running() {
+            self.follow_chain(base);
+        }
+        let (saving, mut scope) = self.saving(base);
+        self.stirred |= saving.receive(&mut scope, from, slot, message);
+    }
+
+    /// Takes a message from the leader of `slot` as a sign of life, if it is one.
+    fn hear_leader(&mut self, Base { ctx, chain, .. }: &Base, slot: Slot, message: &Message) {
+        let is_for_all = matches!(message, Message::Certified { .. } | Message::Working { .. });
+        if slot == chain.running() && (is_for_all || matches!(message, Message::Propose { .. } | Message::Compact(_))) {
             self.tail_prefetch.hear_leader(ctx);
         }
-        let mut certificate = None;
-        match message {
-            Message::Forward { stream, from: start, to, entries, relies_on, signed, copied, .. }
-                if is_open && ctx.leads(slot) =>
-            {
-                if start < to {
-                    state.intake.add(from, stream, (start, to), Batch { entries, relies_on, copied }, signed);
-                } else {
-                    for (start, to) in state.intake.gaps(from, stream, to) {
-                        ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
-                    }
-                }
-            }
-            Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
-                state.copies.add(from, start..to, entries);
-            }
-            Message::Compact(compact) if is_filling && from_leader => state.copies.expect(ctx, compact),
-            Message::Lacking { position, shares } if state.duty.involves(from) => {
-                if let Some(leader) = &mut state.leader {
-                    leader.compactor.lacking(ctx, &state.duty, from, position, &shares);
-                }
-            }
-            Message::Supply { position, shares, entries } if from_leader => {
-                state.copies.supply(position.sequence, &shares, &entries);
-            }
-            Message::Shard { list, shard, .. } if is_filling && from_leader => {
-                state.reassembly.coded(ctx, &state.duty, slot, list, shard)
-            }
-            Message::PeerShard { shard, .. } if is_filling => state.reassembly.passed(ctx, &state.duty, from, shard),
-            Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
-            Message::Query { stream, .. } => {
-                if let Some(leader) = &state.leader {
-                    let answer =
-                        Message::Taken { header: *leader.proposer.tip(), taken: state.intake.taken(from, stream) };
-                    ctx.send([from], Delivery::LatestOnly, answer);
-                }
-            }
-            Message::Taken { header, taken } if from_leader => self.outbox.taken(ctx, &header, taken),
-            Message::Behind { .. } if ctx.leads(slot) => state.proposal_window.hear_behind(ctx, &state.duty, from),
-            Message::Appeal { entries, .. } if slot == chain.running() => {
-                return self.hear_appeal(base, from, &entries);
-            }
-            Message::Placed { .. } if state.duty.involves(from) => {
-                self.outbox.placed(ctx, &message, from_leader);
-                if let Some(receipts) = message.placed_certificate() {
-                    chain.certify(ctx, receipts);
-                }
-            }
-            Message::Propose { fragment, origins } if from_leader => {
-                chain.insert(ctx, fragment.clone(), false);
-                let header = fragment.header();
-                certificate = state.receipts.header(header);
-                if header.closing {
-                    state.closing = Some(header.header);
-                    self.stirred = true;
-                }
-                if let Some(own) = origins.iter().find(|origin| Some(origin.gateway) == ctx.me) {
-                    self.outbox.taken(ctx, header, own.taken);
-                }
-                if ctx.witnesses(slot) {
-                    state.proposals.add(ctx, &state.duty, fragment.id(), &origins);
-                }
-                state.aggregator.propose(ctx, &state.duty, fragment, origins);
-            }
-            // A witness passes its slot's last fragments on to those of the next.
-            Message::Propose { fragment, .. } if state.duty.involves(from) => chain.insert(ctx, fragment, false),
-            // Anyone else could replay a signer's old votes to crowd out its new ones.
-            Message::Vote(vote) if vote.signer == from => {
-                if let Some(leader) = &mut state.leader {
-                    leader.routes.hear(ctx, &vote);
-                }
-                certificate = state.tally(vote.kind).vote(&vote);
-            }
-            Message::Working { .. } if from_leader => self.pacemaker.detector.hear(ctx, slot, armed),
-            Message::Certified { certificate: shown, vote } if from_leader => {
-                if Some(from) == ctx.me {
-                    self.heartbeat.shown(ctx);
-                }
-                self.pacemaker.detector.hear(ctx, slot, armed);
-                if vote {
-                    state.checkpoint_requests.add(shown.header.id());
-                    certificate = state.checkpoint_votes.header(&shown.header);
-                }
-            }
-            Message::Armed { .. } if from_leader => {
-                if let Some(leader) = self.slots.leader_mut() {
-                    leader.hand_over_to(slot, armed, ctx.now);
-                }
-            }
-            _ => {}
+        if ctx.leads(slot) && matches!(message, Message::Certified { .. }) {
+            self.heartbeat.shown(ctx);
         }
-        if let Some(certificate) = certificate {
-            self.formed(base, certificate);
+        if is_for_all {
+            self.pacemaker.detector.hear(ctx, slot, self.voter().map_or(Slot(0), Voter::bound));
         }
     }
 
@@ -201,20 +111,6 @@ impl Gateway {
             }
             _ => {}
         }
-    }
-
-    /// Acts on a certificate that this gateway has put together.
-    pub(super) fn formed(&mut self, Base { ctx, chain, .. }: &mut Base, certificate: Arc<Certificate>) {
-        match (certificate.kind, self.slots.get_mut(certificate.header.slot)) {
-            (VoteKind::Checkpoint, _) => {
-                let message = Message::Certified { certificate: certificate.clone(), vote: false };
-                ctx.send_keys(ctx.keys(self.peers.audience.iter().copied()), Delivery::Urgent, message);
-            }
-            (VoteKind::Receipt, Some(state)) => state.aggregator.certified(ctx, &state.duty, chain, &certificate),
-            (VoteKind::Receipt, None) => {}
-        }
-        self.stirred |= certificate.header.closing;
-        chain.certify(ctx, certificate);
     }
 
     fn tell_horizon(&self, ctx: &mut Context, chain: &Chain, to: GatewayId, nonce: u64) {

@@ -4,12 +4,8 @@ use tidewater_rules::{FragmentId, Slot};
 use tidewater_safety::Agreed;
 
 use super::{Gateway, Standing};
-use crate::{
-    Event,
-    context::Context,
-    node::{BEHIND, Base},
-    recovery::stall,
-};
+use crate::{Event, context::Context, node::Base, recovery::stall};
+use tidewater_saving::BEHIND;
 
 impl Gateway {
     pub fn read_board(&mut self, base: &mut Base) {
@@ -18,11 +14,11 @@ impl Gateway {
         // Its peers fetch from it what they need for an ordinary takeover.
         if board.ordered.is_some() || (board.is_open() && !self.hears_quorum) {
             let has_log = base.post_log();
-            let receipts = self.receipts.witness.posted_receipts(&mut base.ctx, &base.chain);
+            let receipts = self.saving.witness.posted_receipts(&mut base.ctx, &base.chain);
             let halt = if has_log { base.ctx.halt() } else { None };
             receipts.into_iter().chain(halt).for_each(|posts| base.ctx.when_synced(posts));
         } else if base.is_asked_for_evidence(&board) {
-            let receipts = self.receipts.witness.posted_receipts(&mut base.ctx, &base.chain);
+            let receipts = self.saving.witness.posted_receipts(&mut base.ctx, &base.chain);
             receipts.into_iter().for_each(|posts| base.ctx.when_synced(posts));
         }
         let Standing::Voting(voter) = &self.standing else { return };
@@ -34,13 +30,13 @@ impl Gateway {
         let Base { ctx, chain, .. } = base;
         // After a failed attempt its seal reports that one's opening too, and counts only if the board has it.
         if board.is_open() && ctx.me.is_some_and(|me| board.reporters.contains(&me)) {
-            self.receipts.witness.posted_receipts(ctx, chain).into_iter().for_each(|posts| ctx.when_synced(posts));
+            self.saving.witness.posted_receipts(ctx, chain).into_iter().for_each(|posts| ctx.when_synced(posts));
         }
         for slot in board.announced.filter(|slot| (running + 1..sealed).contains(slot)).into_iter().chain([sealed]) {
             let posted = ctx.me.and_then(|me| board.seal(me, slot));
             let now = (voter.votes().signed_off_below, chain.best().position());
             if posted.is_none_or(|posted| (posted.signed_off_below, posted.floor.position()) < now) {
-                let seal = voter.posted_seal(ctx, chain, &self.receipts.witness, slot);
+                let seal = voter.posted_seal(ctx, chain, &self.saving.witness, slot);
                 ctx.when_synced(seal);
             }
         }
@@ -48,7 +44,7 @@ impl Gateway {
 
     /// Takes back receipts that a start has cut off the journal, so that a sign-off hears of them.
     pub fn recall_receipts(&mut self, Base { ctx, chain, .. }: &mut Base, witnessed: Vec<FragmentId>) {
-        witnessed.into_iter().for_each(|id| self.receipts.witness.recall(ctx, chain, id));
+        witnessed.into_iter().for_each(|id| self.saving.witness.recall(ctx, chain, id));
     }
 
     /// Acts on the board as it was last read, and on the fragments that have come from it since.
@@ -57,7 +53,7 @@ impl Gateway {
         let Base { ctx, chain, .. } = base;
         let board = ctx.board.clone();
         ctx.note_orders();
-        ctx.weigh_holders(chain, &mut self.seen);
+        ctx.weigh_holders(chain, &mut self.saving.seen);
         if let Standing::Voting(voter) = &mut self.standing {
             voter.obey_orders(ctx);
             let passed = voter.votes().sealed.max(chain.running());

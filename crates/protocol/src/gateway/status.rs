@@ -6,12 +6,12 @@ use tidewater_safety::{Objection, Voter};
 use super::{Gateway, Standing};
 use crate::{
     Remedy, Status,
-    context::MS,
     handoff::{listing, peers::ALIVE_FOR},
-    node::{BEHIND, Base},
+    node::Base,
     recovery::{rejoin, stall},
-    saving::route::inlining,
 };
+use tidewater_saving::BEHIND;
+use tidewater_time::MS;
 
 impl Gateway {
     /// The last slot in which, as far as it has heard, any gateway can have signed.
@@ -95,11 +95,11 @@ impl Gateway {
         status.highest_wish = self.highest_wish(base);
         let record_from = self.voter().map(|voter| voter.votes().covers_from).filter(|_| !ctx.disk().is_stale());
         status.record_from = record_from.filter(|from| ctx.synced_record_from == Some(*from));
-        status.pending = self.outbox.clients.waiting() + self.successors.len();
+        status.pending = self.saving.pending();
         status.stand_in_ms = self.peers.stand_in_ms(ctx);
         status.gateways_alive = ctx.schedule.epoch(running).map_or(0, |epoch| self.voters_in(base, epoch));
         status.declining = self.peers.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
-        status.busiest = inlining::busiest(ctx, &self.peers);
+        status.busiest = tidewater_saving::busiest(&ctx.saving, &self.peers);
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
@@ -118,7 +118,7 @@ impl Gateway {
             duty.leader != me && others.filter(|id| self.peers.is_fit(*id, slot, since)).count() >= duty.rule.receipts
         };
         let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
-        let free = self.slots.leader().is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
+        let free = self.saving.leading().is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
         status.safe_to_stop = self.voter().is_none() || (known_to_all && free && status.pending == 0);
     }
 }

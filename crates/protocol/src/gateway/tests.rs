@@ -3,54 +3,36 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Basis, Board, Certificate, Fragment, Genesis, Header, Member, Opening, Refusal, Replica, Schedule,
-    SecretKey, SignOff, Signature, Transaction, VoteKind,
+    Basis, Board, Certificate, Fragment, Genesis, Header, Member, Opening, Refusal, Schedule, SignOff, Signature,
+    Transaction, VoteKind,
 };
-use tidewater_safety::{Agreed, Core, Witness};
+use tidewater_safety::{Agreed, Witness};
 
-mod abuses;
-mod appeals;
 mod attendance;
-mod clients;
 mod clocks;
-mod coded;
 mod contests;
-mod copies;
-mod dropping;
 mod epochs;
 mod fitness;
+#[path = "../../../saving/src/tests/fixtures.rs"]
+mod fixtures;
 mod horizons;
-mod inlining;
-mod links;
 mod moves;
 mod probes;
 mod proofs;
 mod seals;
 mod settled;
 mod slots;
-mod streams;
-mod successors;
 mod takeovers;
 mod turns;
-mod unfinal;
-mod windows;
 
+use self::fixtures::{key, schedule_of};
 use super::*;
-use crate::{
-    Client, CompactFragment, Now, Origin, Output, Presence, Share, Status, Submission,
-    message::Start,
-    node::BEHIND,
-    saving::{
-        ingress::pending::WINDOW_BYTES,
-        leader::intake::{Batch, Intake},
-    },
-};
+use crate::{CompactFragment, Message, Now, Origin, Output, Presence, Share, Status, Submission};
+use tidewater_messages::Start;
+use tidewater_saving::BEHIND;
+use tidewater_time::MS;
 
 const CLIENT: Client = Client::Trusted(0);
-
-fn key(id: GatewayId) -> SecretKey {
-    SecretKey::from_seed([id as u8; 32])
-}
 
 /// Every gateway wishes for `slot`.
 fn agreed(ctx: &Context, slot: Slot) -> Agreed {
@@ -72,11 +54,7 @@ impl Rig {
     }
 
     fn among(gateways: GatewayId) -> Rig {
-        let text = String::new;
-        let member =
-            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
-        let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
-        let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..gateways).map(member).collect()));
+        let schedule = schedule_of(gateways);
         let duty = *schedule.duty(Slot(1)).unwrap();
         let (me, chain) =
             (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), Moment::START));
@@ -96,42 +74,8 @@ impl Rig {
     fn into_voting(mut self) -> Rig {
         let voter = VoteSender::new(&mut self.base.ctx, self.me, Some(Votes::default()), Slot(0), Slot(0));
         (self.gateway.standing, self.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
-        self.gateway.slots.begin(&self.base.ctx, Slot(1));
+        self.gateway.saving.begin_slot(&self.base.ctx.saving, Slot(1));
         self
-    }
-
-    fn transactions(&self, count: u64, bytes: usize) -> Vec<Transaction> {
-        let sign = |nonce| Transaction::sign(self.base.ctx.schedule.chain(), &key(50), nonce, Slot(9), &vec![0; bytes]);
-        (0..count).map(|nonce| sign(nonce).unwrap()).collect()
-    }
-
-    /// The next fragment of slot 1, and receipts for it. A gateway takes its input as verified.
-    fn saved(&self, parent: &Header, entries: &[Transaction]) -> (Arc<Fragment>, Arc<Certificate>) {
-        let (chain, entries) = (self.base.ctx.schedule.chain(), entries.iter().collect());
-        let members = &self.base.ctx.schedule.genesis().gateways;
-        let votes = || {
-            members.iter().map(|member| ArmVote::sign(chain, &key(member.id), member.id, Slot(1), Slot(0))).collect()
-        };
-        let opening = (parent.slot == Slot(0)).then(|| (Slot(1), Opening::new(votes(), Basis::Closing(*parent))));
-        let fragment = Fragment::sign(chain, &key(self.leader), parent, opening, entries, false);
-        let signatures = vec![(0, Signature([0; 64]))];
-        let certificate = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
-        (Arc::new(fragment), Arc::new(certificate))
-    }
-
-    /// It becomes the leader of `slot`, and opens that on the end of its log.
-    fn lead(&mut self, slot: Slot) -> Leader {
-        let (ctx, parent) = (&mut self.base.ctx, self.base.chain.held().header.header);
-        let leader = ctx.leader(slot).unwrap();
-        ctx.core = Core::new(key(leader), ctx.schedule.clone(), ctx.now);
-        ctx.me = Some(leader);
-        let (voter, base) = self.voter();
-        Leader::open(base, voter, slot, parent, Opening::new(Vec::new(), Basis::Closing(parent)), 16 * MS).unwrap()
-    }
-
-    fn extend(&mut self, leader: &mut Leader, intake: &mut Intake, proposal_window: &mut ProposalWindow) {
-        let Standing::Voting(voter) = &self.gateway.standing else { panic!("it was voting") };
-        leader.extend(&mut self.base, voter, &mut self.gateway.seen, intake, proposal_window);
     }
 
     fn voter(&mut self) -> (&mut VoteSender, &mut Base) {
@@ -152,13 +96,18 @@ impl Rig {
         });
     }
 
-    fn hear(&mut self, from: GatewayId, message: Message) {
-        self.gateway.receive(&mut self.base, &key(from).public(), message);
+    fn submit(&mut self, transactions: &[Transaction]) {
+        let submission = |transaction: &Transaction| Submission {
+            ticket: 7,
+            client: CLIENT,
+            connection: 0,
+            transaction: transaction.clone(),
+        };
+        self.gateway.handle(&mut self.base, Input::Submit(transactions.iter().map(submission).collect()));
     }
 
-    fn sent(&mut self) -> impl Iterator<Item = Message> {
-        let message = |output| if let Output::Send { message, .. } = output { Some(message) } else { None };
-        self.base.ctx.outputs().drain(..).filter_map(message)
+    fn hear(&mut self, from: GatewayId, message: Message) {
+        self.gateway.receive(&mut self.base, &key(from).public(), message);
     }
 }
 
@@ -176,10 +125,7 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
         chain.certify(ctx, later_receipts);
         repair.poll(ctx, chain, |_| Vec::new());
         ctx.now += lag;
-        rig.gateway.admit(
-            &mut rig.base,
-            vec![Submission { ticket: 7, client: CLIENT, connection: 0, transaction: transactions[0].clone() }],
-        );
+        rig.submit(&transactions);
         let answer = rig.base.ctx.outputs().pop();
         let answered = matches!(
             answer,
@@ -187,56 +133,6 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
         );
         assert!(answered, "{answer:?} at a lag of {lag:?}");
     }
-}
-
-#[test]
-fn a_witness_reports_how_long_a_fragment_took_to_be_saved() {
-    let mut rig = Rig::voting();
-    let (first, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
-    let (second, later_receipts) = rig.saved(first.header(), &[]);
-    rig.base.chain.insert(&mut rig.base.ctx, first, false);
-    rig.base.chain.certify(&mut rig.base.ctx, receipts);
-    rig.hear(rig.leader, Message::Propose { fragment: second, origins: Vec::new() });
-    rig.gateway.poll(&mut rig.base);
-    rig.base.ctx.now += 30 * MS;
-    rig.base.chain.certify(&mut rig.base.ctx, later_receipts);
-    rig.gateway.poll(&mut rig.base);
-    let took = |output: &Output| match output {
-        Output::Event(Event::Stage { stage: "witness", took }) => Some(*took),
-        _ => None,
-    };
-    assert_eq!(Vec::from_iter(rig.base.ctx.outputs().iter().filter_map(took)), [30 * MS]);
-}
-
-#[test]
-fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
-    let mut rig = Rig::voting();
-    for transaction in rig.transactions(10, 100_000) {
-        rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
-    }
-    for _probe in 0..2 {
-        for _ in 0..2 {
-            rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
-            rig.base.ctx.now += 1_000 * MS;
-        }
-        rig.base.ctx.outputs().clear();
-        (0..100).for_each(|_| rig.hear(rig.leader, Message::Gap { slot: Slot(1), from: 0, to: u64::MAX }));
-        let size = |message| if let Message::Forward { entries, .. } = message { entries.bytes().len() } else { 0 };
-        let resent: usize = rig.sent().map(size).sum();
-        assert!((1_000_000..3 * WINDOW_BYTES).contains(&resent), "{resent} bytes");
-    }
-}
-
-#[test]
-fn a_aggregator_names_each_entry_once_whatever_the_origins_claim() {
-    let mut rig = Rig::voting();
-    let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(4, 0));
-    let origin = |(first, count)| Origin { gateway: rig.leader, first, count, taken: 0, aggregator: rig.me };
-    let origins = [(0, 2), (0, 4), (1, 1), (2, 2), (u32::MAX, u32::MAX)].map(origin).to_vec();
-    rig.hear(rig.leader, Message::Propose { fragment: fragment.clone(), origins });
-    rig.gateway.formed(&mut rig.base, receipts);
-    let named = rig.sent().flat_map(|message| if let Message::Placed { ids, .. } = message { ids } else { Vec::new() });
-    assert_eq!(named.collect::<Vec<_>>(), fragment.entries().ids());
 }
 
 /// Operators sign off the slot that the status names, and a sign-off cannot be taken back. With no record and so few answers,
@@ -308,69 +204,6 @@ fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
     panic!("the tail is still incomplete");
 }
 
-/// The witness takes its copies as checked, so nothing else may get into a fragment that way.
-#[test]
-fn an_compact_is_filled_only_from_copies_that_match_its_header() {
-    let mut rig = Rig::voting();
-    let (user, all) = ((0..8).find(|id| ![rig.me, rig.leader].contains(id)).unwrap(), rig.transactions(6, 0));
-    let (opening, _) = rig.saved(&rig.base.chain.held().header, &[]);
-    let (fragment, _) = rig.saved(opening.header(), &[0, 1, 3, 4].map(|n| all[n].clone()));
-    let share = |count, taken, copied, skipped| Share {
-        gateway: user,
-        aggregator: 0,
-        count,
-        taken,
-        copied,
-        checksum: [0; 2],
-        skipped,
-    };
-    let shares = vec![share(1, 0, 0, vec![]), share(2, 3, 3, vec![1]), share(1, 0, 0, vec![])];
-    let compact = Arc::new(CompactFragment::new(&fragment, shares));
-    assert_eq!(compact.rest, [&all[0], &all[4]].into_iter().collect());
-    let copy = |last: usize| {
-        let entries = [&all[1], &all[2], &all[last]].into_iter().collect();
-        Message::Forward {
-            slot: Slot(1),
-            stream: 0,
-            from: 0,
-            to: 3,
-            entries,
-            relies_on: Vec::new(),
-            signed: false,
-            copied: true,
-        }
-    };
-    let outcome = |rig: &mut Rig| {
-        let filled = rig.gateway.rebuild_fragments(&mut rig.base).into_iter().map(|(_, proposal)| proposal);
-        filled.collect::<Vec<_>>().into_iter().chain(rig.sent()).collect::<Vec<_>>()
-    };
-
-    rig.hear(rig.leader, Message::Compact(compact.clone()));
-    assert!(outcome(&mut rig).is_empty());
-    rig.base.ctx.now = rig.gateway.slots.deadline();
-    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
-    rig.hear(user, copy(3));
-    assert!(
-        matches!(&outcome(&mut rig)[..], [Message::Propose { fragment: got, .. }] if got.entries() == fragment.entries())
-    );
-
-    rig.hear(user, copy(5));
-    rig.hear(rig.leader, Message::Compact(compact));
-    assert!(outcome(&mut rig).is_empty());
-    rig.base.ctx.now = rig.gateway.slots.deadline();
-    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
-    let supply = |last: usize| {
-        let entries = [&all[1], &all[last]].into_iter().collect();
-        Message::Supply { position: fragment.id().position, shares: vec![1], entries }
-    };
-    rig.hear(rig.leader, supply(5));
-    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
-    rig.hear(rig.leader, supply(3));
-    assert!(
-        matches!(&outcome(&mut rig)[..], [Message::Propose { fragment: got, .. }] if got.entries() == fragment.entries())
-    );
-}
-
 /// Every turn of the protocol goes through the compact fragments that wait, so none may be large or stay for long.
 #[test]
 fn a_later_leader_cannot_leave_compacts_waiting_or_crowd_out_the_running_one() {
@@ -395,11 +228,11 @@ fn a_later_leader_cannot_leave_compacts_waiting_or_crowd_out_the_running_one() {
         rig.hear(leader, message);
     }
     rig.base.ctx.now += 1_000 * MS;
-    rig.gateway.rebuild_fragments(&mut rig.base);
+    rig.gateway.saving.rebuild_fragments(&mut rig.base.ctx.saving, &rig.base.chain);
     let about = |sent| if let Message::Lacking { position, .. } = sent { Some(position.slot) } else { None };
     let complaints: Vec<Slot> = rig.sent().filter_map(about).collect();
     assert_eq!(complaints, [Slot(1)]);
-    assert_eq!(rig.gateway.slots.deadline(), Moment::NEVER);
+    assert_eq!(rig.gateway.saving.deadline(), Moment::NEVER);
 }
 
 #[test]

@@ -58,9 +58,9 @@ impl SelfCheck {
         let stutters = self.lateness() > if declines { bound * 2 / 3 } else { bound };
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
         // A line that is spared from its first cut on may never run full again, so the transport never gets sure of it.
-        let limit = ctx.uplink.limit_bytes_per_s;
+        let limit = ctx.saving.uplink.limit_bytes_per_s;
         self.is_limit_confirmed = limit.is_some() && (self.is_limit_confirmed || self.probe.finds_line_thin());
-        let rate = ctx.uplink.bytes_per_s.or(limit.filter(|_| self.is_limit_confirmed));
+        let rate = ctx.saving.uplink.bytes_per_s.or(limit.filter(|_| self.is_limit_confirmed));
         let is_thin = rate.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
         let is_too_slow = is_thin || self.probe.finds_line_thin();
         let reason =

@@ -137,7 +137,7 @@ impl Detector {
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
         }
         self.inclusion.observe(ctx, chain.best().header.ledger_height);
-        self.crossing = ctx.uplink.crossing() + 3 * ctx.distance.excess();
+        self.crossing = ctx.saving.uplink.crossing() + 3 * ctx.saving.distance.excess();
         self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > DOUBT_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
         let alive_at = if chain.best().header.closing {
@@ -174,7 +174,7 @@ impl Detector {
     }
 
     fn stall_limit(&self, ctx: &Context) -> Span {
-        self.patience().max(2 * ctx.uplink.slack()) + GRACE + TAKEOVER_TRIPS * ctx.distance.excess()
+        self.patience().max(2 * ctx.saving.uplink.slack()) + GRACE + TAKEOVER_TRIPS * ctx.saving.distance.excess()
     }
 
     fn silent_at(&self) -> Moment {

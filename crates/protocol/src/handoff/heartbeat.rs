@@ -31,7 +31,7 @@ impl Heartbeat {
         if let Some(slot) = working
             && self.due_at <= Some(ctx.now)
         {
-            self.due_at = Some(ctx.now + if is_stalled { ctx.uplink.pace(AGAIN_EVERY) } else { AGAIN_EVERY });
+            self.due_at = Some(ctx.now + if is_stalled { ctx.saving.uplink.pace(AGAIN_EVERY) } else { AGAIN_EVERY });
             ctx.send(audience.iter().copied(), Delivery::LatestOnly, Message::Working { slot });
         }
     }

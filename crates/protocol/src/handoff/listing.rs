@@ -1,43 +1,15 @@
-//! When a leader or a witness turns to the ledger for want of a wide quorum.
+//! When a leader needs the ledger for want of a wide quorum.
 
-use tidewater_rules::{ArmVote, Errand, FragmentId, Narrow, Opening, Slot};
+use tidewater_rules::{FragmentId, Narrow, Opening, Slot};
 
 use super::peers::PeerTable;
-use crate::{
-    Moment, Output, Span,
-    context::{Context, Every},
-};
+use crate::{Span, context::Context};
 
 /// The votes of a wide quorum seldom come this long after those of a quorum. They still count if they do.
 pub(crate) const WIDE_WAIT: Span = Span::from_ms(50);
-const ASK_EVERY: Span = Span::from_ms(100);
 
 /// What the chain waits for meanwhile.
 pub(crate) const AWAITED: &str = "the ledger, or two thirds of the gateways";
-
-#[derive(Default)]
-pub(crate) struct Listing {
-    /// The slot that it needs the ledger for, and since when.
-    needed: Option<(Slot, Moment)>,
-    ask: Every,
-}
-
-impl Listing {
-    /// Has the ledger list the slot of these votes, once that has been needed for the time of `patience`.
-    pub fn need(&mut self, ctx: &mut Context, votes: &[ArmVote], patience: Span) {
-        let Some(slot) = votes.first().map(|vote| vote.slot) else { return };
-        if self.needed.is_none_or(|(needed, _)| needed < slot) {
-            *self = Listing { needed: Some((slot, ctx.now)), ask: Every::default() };
-        }
-        if self.needed.is_some_and(|(_, since)| ctx.since(since) >= patience) && self.ask.due(ctx.now, ASK_EVERY) {
-            ctx.outputs().push(Output::Errand(Errand::List(votes.to_vec())));
-        }
-    }
-
-    pub fn is_needed_for(&self, slot: Slot) -> bool {
-        self.needed.is_some_and(|(needed, _)| needed == slot)
-    }
-}
 
 /// Checks that enough witnesses can sign for a valid opening.
 pub(crate) fn check(ctx: &Context, opening: &Opening, slot: Slot, parent: FragmentId) -> Result<(), Narrow> {

@@ -4,10 +4,8 @@
 //! takeover, so once they have all had the time, silence means death.
 
 use super::peers::{ALIVE_FOR, PRESENCE_EVERY, PeerTable};
-use crate::{
-    Moment, Span,
-    context::{Context, MS},
-};
+use crate::{Moment, Span, context::Context};
+use tidewater_time::MS;
 
 use tidewater_rules::{Epoch, Slot};
 

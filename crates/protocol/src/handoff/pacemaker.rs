@@ -29,11 +29,9 @@ use super::{
     voter::VoteSender,
 };
 use crate::{
-    Delivery, Event, Message, Moment, Presence, Span, UnreadyReason,
-    context::{Context, Every, MS},
-    node::Base,
-    recovery::stall,
+    Delivery, Event, Message, Moment, Presence, Span, UnreadyReason, context::Context, node::Base, recovery::stall,
 };
+use tidewater_time::{Every, MS};
 
 /// The next slot is armed about this long before the running one ends.
 const ARMING_LEAD_MS: u64 = 450;
@@ -117,7 +115,7 @@ impl Pacemaker {
         self.announce(base, peers, voter, wishes, &health);
         voter.announced = voter.announced.max(self.said.wish);
         self.vote(base, peers, voter, wishes.wish);
-        base.ctx.uplink.is_in_doubt = self.detector.is_struggling();
+        base.ctx.saving.uplink.is_in_doubt = self.detector.is_struggling();
     }
 
     /// Tells the operator of its own turns that the log has just passed over or cut short.

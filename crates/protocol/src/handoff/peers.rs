@@ -8,11 +8,9 @@ use tidewater_rules::{
 use tidewater_safety::ranked;
 
 use super::clock::{Clock, Reading};
-use crate::{
-    Moment, Presence, Span,
-    context::{Context, MS},
-    message::Start,
-};
+use crate::{Moment, Presence, Span, context::Context};
+use tidewater_messages::Start;
+use tidewater_time::MS;
 
 /// The round of wishes before each handoff counts as one, so this makes two in a slot.
 pub(crate) const PRESENCE_EVERY: Span = Span::from_ms(1_050);
@@ -104,7 +102,7 @@ impl PeerTable {
         let as_of_now = |said_ms: u64| said_ms + waited_ms.min(own_ms.saturating_sub(said_ms));
         let [unix_ms, chain_ms] = [presence.unix_ms, presence.chain_ms].map(as_of_now);
         let (clocks, lag) =
-            (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS + 2 * ctx.distance.excess());
+            (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS + 2 * ctx.saving.distance.excess());
         let heard_at = ctx.now.saturating_sub(waited_ms * MS);
         self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, restarted: false });
         news
@@ -349,5 +347,23 @@ impl PeerTable {
 
     pub fn clock_ms(&self, ctx: &Context) -> u64 {
         self.clock.unix_ms(ctx)
+    }
+}
+
+impl tidewater_saving::Peers for PeerTable {
+    fn audience(&self) -> &[GatewayId] {
+        &self.audience
+    }
+
+    fn presences(&self, now: Moment) -> Vec<(GatewayId, &Presence)> {
+        self.alive(now).collect()
+    }
+
+    fn can_serve(&self, gateway: GatewayId, slot: Slot, now: Moment) -> bool {
+        self.is_fit(gateway, slot, now.saturating_sub(ALIVE_FOR))
+    }
+
+    fn is_weak(&self, gateway: GatewayId) -> bool {
+        self.declines(gateway)
     }
 }

@@ -99,7 +99,7 @@ impl Probe {
             return;
         }
         // A transport that has cut its rate holds the pings up itself, and serves some links first.
-        let is_paced = ctx.uplink.limit_bytes_per_s.is_some_and(|limit| limit < needed_bytes_per_s);
+        let is_paced = ctx.saving.uplink.limit_bytes_per_s.is_some_and(|limit| limit < needed_bytes_per_s);
         let has_failed = trial.was_held_up() || (is_paced && 2 * trial.prompt_echoes() <= trial.witnesses.len());
         self.failures = if has_failed { self.failures.saturating_add(1) } else { 0 };
         if (1..FAILURES_TO_BE_SURE).contains(&self.failures) {

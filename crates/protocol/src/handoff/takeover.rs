@@ -4,21 +4,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
     ArmVote, Basis, Bench, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES,
-    MAX_SEAL_BYTES, Narrow, Opening, Schedule, Seal, SignedSeal, Slot,
+    MAX_SEAL_BYTES, Narrow, Opening, STAMPED_RULES, Schedule, Seal, SignedSeal, Slot,
     walk::{Outcome, Unresolved, walk},
 };
 use tidewater_safety::{Seen, Validity, Voter};
 
 use super::{
     contest::{self, Loser},
-    listing::{self, Listing, WIDE_WAIT},
+    listing::{self, WIDE_WAIT},
 };
-use crate::{
-    Delivery, Event, Message, Moment, Remedy, Span,
-    context::{Context, Every, MS},
-    node::Base,
-    sync::repair::GAP_WAIT,
-};
+use crate::{Delivery, Event, Message, Moment, Remedy, Span, context::Context, node::Base};
+use tidewater_saving::{GAP_WAIT, Listing};
+use tidewater_time::{Every, MS};
 
 /// How long a reported chain may take to arrive before the seals that report it are set aside.
 const FETCH_WAIT: Span = Span::from_ms(120);
@@ -175,7 +172,7 @@ impl Candidate {
         let Err(narrow) = listing::check(ctx, opening, self.armed, parent) else { return true };
         (self.waiting_for, self.remedy) = match narrow {
             Narrow::Unlisted => {
-                self.listing.need(ctx, &opening.votes, WIDE_WAIT);
+                self.listing.need(&mut ctx.saving, &opening.votes, WIDE_WAIT);
                 (Some(listing::AWAITED.into()), Remedy::Ledger)
             }
             Narrow::Hides(slot) => (Some(Unresolved::Witnesses(slot).to_string()), Remedy::SignOff(slot)),
@@ -274,7 +271,7 @@ impl Candidate {
                     "it reports a sign-off that leaves out a holder, or that the ledger has not shown"
                 }
                 Validity::Valid if ctx.allows_openings(chain, &tip.hash).is_err() => {
-                    self.listing.need(ctx, &votes, Span::ZERO);
+                    self.listing.need(&mut ctx.saving, &votes, Span::ZERO);
                     "it reports an opening that neither two thirds of the gateways nor the ledger stand behind"
                 }
                 Validity::Valid => {
@@ -306,7 +303,7 @@ impl Candidate {
                         repair.want(ctx, missing, holders.chain(alive), Span::ZERO);
                     }
                     if ctx.since(*self.wanted.entry(tip.hash).or_insert(ctx.now))
-                        < FETCH_WAIT + 2 * ctx.distance.excess()
+                        < FETCH_WAIT + 2 * ctx.saving.distance.excess()
                     {
                         return None;
                     }
@@ -365,4 +362,14 @@ fn has_a_say(ctx: &Context, gateway: GatewayId, first: Slot, last: Slot) -> bool
 fn vouches_for(seal: &Seal, tip: &FragmentId) -> bool {
     let reported = seal.report(tip.position.slot).and_then(|report| report.at(tip.position.sequence));
     reported.is_some_and(|header| header.hash() == tip.hash)
+}
+
+/// Lets the opening raise the ledger height, which brings the ledger's new messages into the chain.
+pub(crate) fn with_block(ctx: &Context, slot: Slot, parent: &Header, mut opening: Opening) -> Opening {
+    let may_raise = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= STAMPED_RULES);
+    opening.block = ctx.block.clone().filter(|block| may_raise && block.value.height > parent.ledger_height);
+    if opening.block.is_some() && opening.size() > MAX_OPENING_BYTES {
+        opening.block = None;
+    }
+    opening
 }

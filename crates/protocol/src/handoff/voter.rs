@@ -1,42 +1,15 @@
 //! When a gateway's votes go to their leaders, and how often they are repeated. The [`Voter`] decides what they may say.
 
-use std::{
-    collections::VecDeque,
-    ops::{Deref, DerefMut},
-};
+use std::ops::{Deref, DerefMut};
 
-use tidewater_rules::{Bench, FragmentId, GatewayId, Slot, Votes};
-use tidewater_safety::{Agreed, Unsynced, Voter, Witness};
+use tidewater_rules::{Bench, GatewayId, Slot, Votes};
+use tidewater_safety::{Agreed, Voter, Witness};
 
-use crate::{
-    Delivery, Event, Moment, Span,
-    context::{Context, Every},
-    node::Base,
-};
+use crate::{Event, Span, context::Context, node::Base};
+use tidewater_time::Every;
 
 /// A takeover is usually over by then, and each repeat costs its leader a round of signature checks.
 const REPEAT_EVERY: Span = Span::from_ms(100);
-/// Checkpoint votes are spread over this time, so that all gateways do not sync and write to the leader at once.
-const CHECKPOINT_SPREAD: Span = Span::from_ms(300);
-/// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
-const EARLY_SEQUENCES: u32 = 8;
-
-/// The fragments of one slot on which its leader has asked for a checkpoint, newest first.
-#[derive(Default)]
-pub(crate) struct CheckpointRequests {
-    asked: VecDeque<FragmentId>,
-    vote_at: Option<Moment>,
-}
-
-impl CheckpointRequests {
-    pub fn add(&mut self, fragment: FragmentId) {
-        if !self.asked.contains(&fragment) {
-            self.asked.truncate(3);
-            self.asked.push_front(fragment);
-        }
-    }
-}
-
 pub(crate) struct VoteSender {
     voter: Voter,
     /// The chain has gone on under rules that it lacks, so nobody needs its seal again.
@@ -104,45 +77,23 @@ impl VoteSender {
             ctx.event(Event::Rejoined { from: voter.fit_from(), blank: true, stale: true });
         }
         if let Some(slot) = voter.last_armed().filter(|slot| *slot > running)
-            && self.repeat_arm.due(ctx.now, ctx.uplink.pace(REPEAT_EVERY))
+            && self.repeat_arm.due(ctx.now, ctx.saving.uplink.pace(REPEAT_EVERY))
             && let Some(vote) = voter.arm_vote(ctx)
         {
-            tell_leader(ctx, slot, vote);
+            ctx.saving.tell_leader(slot, vote);
         }
         voter.follow(chain);
         let sealed = voter.votes().sealed;
-        if sealed > running && !self.is_left_behind && self.repeat_seal.due(ctx.now, ctx.uplink.pace(REPEAT_EVERY)) {
+        if sealed > running
+            && !self.is_left_behind
+            && self.repeat_seal.due(ctx.now, ctx.saving.uplink.pace(REPEAT_EVERY))
+        {
             // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
             let lower = Some(self.agreed).filter(|agreed| (running + 1..sealed).contains(agreed));
             for slot in lower.into_iter().chain([sealed]) {
                 let seal = voter.seal_for(ctx, chain, witness, slot);
-                tell_leader(ctx, slot, seal);
+                ctx.saving.tell_leader(slot, seal);
             }
         }
     }
-
-    pub fn vote_checkpoint(&self, Base { ctx, chain, .. }: &mut Base, requests: &mut CheckpointRequests) {
-        let Some(place) = requests.asked.iter().position(|id| chain.is_saved_in_log(id)) else {
-            return;
-        };
-        let fragment = requests.asked[place];
-        let due = *requests
-            .vote_at
-            .get_or_insert_with(|| ctx.now + Span::from_micros(ctx.random() % CHECKPOINT_SPREAD.micros()));
-        if ctx.now < due && fragment.position.sequence >= EARLY_SEQUENCES {
-            return;
-        }
-        requests.vote_at = None;
-        requests.asked.truncate(place);
-        if let Some(vote) = self.voter.checkpoint_vote(ctx, chain, fragment) {
-            tell_leader(ctx, fragment.position.slot, vote);
-        }
-    }
-}
-
-/// Sends a vote to the leader of `slot`, once the journal is on disk. Under rules that it lacks, any member may be that.
-fn tell_leader(ctx: &mut Context, slot: Slot, vote: Unsynced) {
-    let members = || ctx.schedule.epoch(slot).iter().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
-    let to = ctx.leader(slot).map_or_else(members, |leader| vec![leader]);
-    ctx.send_when_synced(to, Delivery::Urgent, vote);
 }

@@ -4,10 +4,8 @@ use std::sync::Arc;
 
 use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Errand, Post};
 
-use crate::{
-    Output,
-    node::{BEHIND, Base},
-};
+use crate::{Output, node::Base};
+use tidewater_saving::BEHIND;
 
 impl Base {
     /// Says whether it has taken the board, since a replica can be behind another.

@@ -39,7 +39,10 @@ pub(crate) struct PeerAnswers {
 
 impl PeerAnswers {
     pub fn new(ctx: &mut Context) -> PeerAnswers {
-        PeerAnswers { nonce: MARK << RANDOM_BITS | ctx.random() >> (u64::BITS - RANDOM_BITS), highest: BTreeMap::new() }
+        PeerAnswers {
+            nonce: MARK << RANDOM_BITS | ctx.saving.random() >> (u64::BITS - RANDOM_BITS),
+            highest: BTreeMap::new(),
+        }
     }
 
     /// An unsure answer covers its sender's own votes like any other.

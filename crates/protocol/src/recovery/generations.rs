@@ -5,11 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_rules::{Epoch, GatewayId, Generation, Generations, Slot};
 
 use super::forgotten::next_generation;
-use crate::{
-    Delivery, Message, Span,
-    context::{Context, Every},
-    handoff::peers::PeerTable,
-};
+use crate::{Delivery, Message, Span, context::Context, handoff::peers::PeerTable};
+use tidewater_time::Every;
 
 /// How often a number is announced, and the least time between two writes that one peer can cause.
 const REPEAT_EVERY: Span = Span::from_ms(250);
@@ -40,7 +37,7 @@ impl Announcement {
         if let Some(number) = self.number.filter(|_| self.repeat.due(ctx.now, REPEAT_EVERY)) {
             let to = peers.audience.iter().copied().chain(ctx.me).filter(|id| !self.noted_by.contains(id)).collect();
             let generation = ctx.announce_generation(number);
-            ctx.send_when_synced(to, Delivery::Urgent, generation);
+            ctx.saving.send_when_synced(to, Delivery::Urgent, generation);
         }
     }
 

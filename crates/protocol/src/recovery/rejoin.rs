@@ -11,13 +11,14 @@ use tidewater_safety::{Chain, horizon, horizon_without_record};
 use super::{forgotten::unsure, generations::Announcement};
 use crate::{
     Delivery, Message, Moment, Span,
-    context::{Context, Every, MS},
+    context::Context,
     handoff::{
         liveness_round::blocking,
         peers::{ALIVE_FOR, PeerTable},
     },
-    message::Start,
 };
+use tidewater_messages::Start;
+use tidewater_time::{Every, MS};
 
 /// How long it waits for enough answers to outvote liars that overstate, and honest peers that wish to skip slots.
 const WAIT_FOR_MORE: Span = Span::from_ms(300);

@@ -10,8 +10,9 @@ use tidewater_safety::Voter;
 use crate::{
     context::Context,
     handoff::{listing, peers::PeerTable},
-    node::{BEHIND, Base},
+    node::Base,
 };
+use tidewater_saving::BEHIND;
 
 /// For each gateway that is up, the last slot up to `top` of which it has no record.
 fn last_forgotten(ctx: &Context, peers: &PeerTable, top: Slot) -> impl Iterator<Item = Slot> {

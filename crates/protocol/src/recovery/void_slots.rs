@@ -7,10 +7,11 @@ use tidewater_safety::{VoidSlotReport, Voter, Witness};
 
 use crate::{
     Delivery, Moment,
-    context::{Context, Every},
+    context::Context,
     handoff::peers::{ALIVE_FOR, PRESENCE_EVERY},
     node::Base,
 };
+use tidewater_time::Every;
 
 /// A stall is long once a gateway has sealed this many slots above the running one.
 const LONG_STALL_SLOTS: u64 = 64;
@@ -43,6 +44,6 @@ impl VoidSlotReports {
         self.heard.retain(|_, (at, _)| ctx.since(*at) <= ALIVE_FOR);
         let heard = self.heard.iter().map(|(id, (_, said))| (*id, *said)).collect();
         let void_slot_report = voter.testify(ctx, chain, witness, &heard);
-        ctx.send_when_synced(audience.to_vec(), Delivery::Gossip, void_slot_report);
+        ctx.saving.send_when_synced(audience.to_vec(), Delivery::Gossip, void_slot_report);
     }
 }

@@ -5,10 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_rules::{GatewayId, MAX_EARLY_SLOTS, PublicKey, SignedEpoch, Slot};
 use tidewater_safety::Chain;
 
-use crate::{
-    Delivery, Message, Output, Span,
-    context::{Context, Every},
-};
+use crate::{Delivery, Message, Output, Span, context::Context};
+use tidewater_time::Every;
 
 /// A node asks once its schedule ends within this many slots, which is well before a slot beyond it can start early.
 const SHORT_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;

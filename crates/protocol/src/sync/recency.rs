@@ -11,7 +11,8 @@ use std::collections::VecDeque;
 use tidewater_rules::{Genesis, Header, Position, PublicKey, SLOT_MS};
 
 use self::round_trips::RoundTrips;
-use crate::{Delivery, Message, Moment, Span, context::Context, node::BEHIND};
+use crate::{Delivery, Message, Moment, Span, context::Context};
+use tidewater_saving::BEHIND;
 
 /// An end that is this old is late. The chain's time can step by a slot.
 const LATE_MS: u64 = SLOT_MS + 1_000;

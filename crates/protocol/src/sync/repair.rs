@@ -15,8 +15,10 @@ use std::{
     sync::Arc,
 };
 
+use tidewater_messages::{SEGMENT_BYTES, segment_within};
 use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
 use tidewater_safety::Chain;
+use tidewater_saving::{GAP_WAIT, REORDER_WAIT};
 use tidewater_time::RateLimiter;
 
 use self::{
@@ -24,14 +26,10 @@ use self::{
     pages::Pages,
     sources::{Sources, is_excused, is_on_duty, spare_gateways},
 };
-use crate::{
-    Delivery, Message, Moment, Output, Span,
-    context::{Context, MS},
-    node::BEHIND,
-};
+use crate::{Delivery, Message, Moment, Output, Span, context::Context};
+use tidewater_saving::BEHIND;
+use tidewater_time::MS;
 
-/// An answer stops after the fragment that takes it past this size.
-pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 /// A gateway's answer to a follower stops at this size, so that it never holds the gateway's link for long.
 const SMALL_PAGE_BYTES: usize = 512 << 10;
 /// About the last 10 ms of the log at peak.
@@ -45,10 +43,6 @@ const RELAY_PAUSE: Span = Span::from_ms(400);
 /// After this much silence the same two ask around, in case the relay has passed them by. Slow disks
 /// at the witnesses silence the relay for all followers at once, and what they then fetch is already on its way.
 const SILENCES: [Span; 2] = [Span::from_ms(460), Span::from_ms(230)];
-/// How long a gap is given to close by itself: briefly when a handoff waits for it.
-pub(crate) const GAP_WAIT: Span = Span::from_ms(4);
-/// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
-pub(crate) const REORDER_WAIT: Span = Span::from_ms(60);
 const RETRY: Span = Span::from_ms(40);
 /// These waits allow for a round trip of this length, and grow with a longer one.
 const NEAR: Span = Span::from_ms(20);
@@ -75,31 +69,8 @@ const SLOWDOWNS: [u64; 2] = [15, 24];
 /// as little as a gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
 const TOO_BUSY: Span = Span::from_ms(300);
 
-/// The fragments with enough of their certificates to make each of them saved.
-pub(crate) fn segment<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fragment>>) -> Segment {
-    segment_within(chain, fragments, SEGMENT_BYTES)
-}
-
-fn segment_within<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fragment>>, page: usize) -> Segment {
-    let (mut segment, mut bytes) = (Segment::default(), 0);
-    for fragment in fragments {
-        segment.fragments.push(fragment.clone());
-        if let Some(certificate) = chain.link(&fragment.id().hash).and_then(|link| link.certificate.clone()) {
-            // A later certificate of the slot covers this one. Every 32nd stays, to keep clients' evidence short.
-            let same_slot = |last: &mut Arc<tidewater_rules::Certificate>| last.header.slot == certificate.header.slot;
-            segment.certificates.pop_if(|last| same_slot(last) && last.header.sequence % 32 != 31);
-            segment.certificates.push(certificate);
-        }
-        bytes += fragment.size();
-        if bytes >= page {
-            break;
-        }
-    }
-    segment
-}
-
 fn for_distance(ctx: &Context) -> Span {
-    2 * ctx.distance.round_trip.saturating_sub(NEAR)
+    2 * ctx.saving.distance.round_trip.saturating_sub(NEAR)
 }
 
 /// Whether the log ends a whole slot or more behind the clock.
@@ -237,7 +208,7 @@ impl Repair {
         let is_patient = ctx.me.is_some() && !has_duty && self.relayed_until <= held;
         let relayed_at =
             self.relayed_at.map_or(Moment::START, |at| at + if is_patient { RELAY_PAUSE } else { relay_wait });
-        let slack = ctx.uplink.slack() + for_distance(ctx);
+        let slack = ctx.saving.uplink.slack() + for_distance(ctx);
         // Each gap has its own age, so the waits for several do not add up.
         self.ahead.drain(..self.ahead.partition_point(|(end, _)| *end <= held));
         // Only a saved fragment shows that something is missing. A leader can sign others for any slot of its own.
@@ -283,7 +254,7 @@ impl Repair {
             }
             want.sources.retain(|peer| !self.gaps.is_busy(ctx.now, peer));
             want.next_at = ctx.now
-                + ctx.uplink.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
+                + ctx.saving.uplink.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
                 + slack / 2;
             want.tries += 1;
             let source = match ctx.me {
@@ -472,7 +443,7 @@ impl Repair {
                 None => segment_within(chain, chain.log_after(after).chain(stretch), page),
             };
             // Later fragments overtake one that goes by coded broadcast, and every witness would fetch it whole.
-            let (coded, until) = ctx.uplink.coded;
+            let (coded, until) = ctx.saving.uplink.coded;
             let is_coded = |fragment: &Arc<Fragment>| fragment.id().position == coded;
             if class == 1 && ctx.now < until && coded > chain.held().position() && answer.fragments.iter().any(is_coded)
             {

@@ -64,7 +64,12 @@ fn a_liar_cannot_prolong_the_wait_for_a_deciding_seal_with_old_receipts() {
         Report { ancestors: common.clone(), tip: *short.header() },
         Report { ancestors: [common, vec![fork.header().header]].concat(), tip: *long.header() },
     ];
-    let Rig { base, gateway: Gateway { candidate, seen, standing: Standing::Voting(voter), .. }, .. } = &mut rig else {
+    let Rig {
+        base,
+        gateway: Gateway { candidate, saving: Saving { seen, .. }, standing: Standing::Voting(voter), .. },
+        ..
+    } = &mut rig
+    else {
         panic!("it was voting")
     };
     for fragment in fragments.into_iter().chain([short, fork, long]) {
@@ -104,7 +109,12 @@ fn a_successor_whose_seals_disagree_waits_for_a_gateway_that_may_have_the_receip
         Report { ancestors: Vec::new(), tip: *short.header() },
         Report { ancestors: vec![fork.header().header], tip: *long.header() },
     ];
-    let Rig { base, gateway: Gateway { candidate, seen, standing: Standing::Voting(voter), .. }, .. } = &mut rig else {
+    let Rig {
+        base,
+        gateway: Gateway { candidate, saving: Saving { seen, .. }, standing: Standing::Voting(voter), .. },
+        ..
+    } = &mut rig
+    else {
         panic!("it was voting")
     };
     for fragment in [&short, &fork, &long] {

@@ -3,7 +3,7 @@
 use tidewater_rules::{Recovered, Segment};
 
 use super::*;
-use crate::{Checked, Machine, Node, UnreadyReason};
+use crate::{Machine, Node, UnreadyReason};
 
 #[test]
 fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stalled_disk() {
@@ -12,14 +12,18 @@ fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stall
     let config = Config { key: key(60), gateway: false, seed: 0, max_backlog_bytes: 0 };
     let mut node = Node::new(config, schedule.clone(), Recovered::empty(schedule.chain()), now);
     let mut tip = rig.base.chain.held().header.header;
-    let from = |id| move |segment| Input::Message(Checked { from: key(id).public(), message: Message::Log(segment) });
-    let sources: [&dyn Fn(Segment) -> Input; 3] = [&from(61), &Input::Settled, &from(60)];
+    // From a peer, from the ledger, and from the relay.
+    let sources = [Some(61), None, Some(60)];
     for (source, expected) in
         sources.into_iter().zip([Some(UnreadyReason::CatchingUp), Some(UnreadyReason::CatchingUp), None])
     {
         let (fragment, receipts) = rig.saved(&tip, &[]);
         tip = fragment.header().header;
-        node.handle(now, source(Segment { fragments: vec![fragment], certificates: vec![receipts] }));
+        let segment = Segment { fragments: vec![fragment], certificates: vec![receipts] };
+        match source {
+            Some(id) => node.receive(key(id).public(), Message::Log(segment)),
+            None => node.handle(now, Input::Settled(segment)),
+        }
         assert_eq!(node.status(now).hindrance, expected);
     }
     for (stalled, expected) in [(true, Some(UnreadyReason::DiskStuck)), (false, None)] {
@@ -31,7 +35,7 @@ fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stall
 #[test]
 fn a_gateway_that_refuses_everything_or_sits_out_a_sign_off_sends_users_elsewhere() {
     let mut rig = Rig::stopped();
-    (rig.gateway.hears_quorum, rig.gateway.max_backlog_bytes) = (true, 1);
+    (rig.gateway.hears_quorum, rig.gateway.saving.max_backlog_bytes) = (true, 1);
     for (input, expected) in [(Input::Backlog(0), None), (Input::Backlog(2), Some(UnreadyReason::BacklogFull))] {
         rig.gateway.handle(&mut rig.base, input);
         assert_eq!(rig.gateway.why_users_should_leave(&rig.base), expected);
@@ -114,4 +118,38 @@ fn a_gateway_that_has_forgotten_the_slashings_does_not_vote_until_it_is_told() {
     rig.base.ctx.schedule.set_slashed([rig.leader].into());
     hindrance_after_all_have_answered(&mut rig);
     assert!(rig.gateway.voter().is_some());
+}
+
+/// A power cut has taken the certificate of its last answers, so the takeover adopts them as an unsaved tail.
+#[test]
+fn a_restarted_gateway_is_neither_ready_nor_sure_of_a_refusal_until_it_has_all_that_it_may_have_answered() {
+    let mut rig = Rig::voting();
+    let (first, receipts) = rig.saved(&rig.base.chain.held().header, &[]);
+    rig.base.chain.insert(&mut rig.base.ctx, first, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    let voter = VoteSender::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), Slot(1), Slot(0));
+    rig.gateway.standing = Standing::Voting(Box::new(voter));
+    let (id, a) = (*rig.base.ctx.schedule.chain(), rig.transactions(1, 0).remove(0));
+    let b = Transaction::sign_after(&id, &key(50), 0, Slot(9), Some((&a).into()), b"").unwrap();
+    let (tail, _) = rig.saved(&rig.base.chain.held().header, &[a, b.clone()]);
+    let stance = |rig: &mut Rig| {
+        rig.submit(std::slice::from_ref(&b));
+        rig.base.ctx.now += 600 * MS;
+        rig.submit(&[]);
+        let refusal = |output| if let Output::Refused { refusal, .. } = output { Some(refusal) } else { None };
+        let refusals = Vec::from_iter(rig.base.ctx.outputs().drain(..).filter_map(refusal));
+        (rig.gateway.why_users_should_leave(&rig.base), refusals)
+    };
+    assert_eq!(stance(&mut rig), (Some(UnreadyReason::SitsOut), vec![Refusal::Unavailable]));
+
+    let (parent, Base { ctx, chain, .. }) = (tail.header().header, &mut rig.base);
+    let opening = Some((Slot(2), Opening::new(Vec::new(), Basis::Closing(parent))));
+    let next = Arc::new(Fragment::sign(&id, &key(0), &parent, opening, Default::default(), false));
+    let certificate = |kind| Arc::new(Certificate { kind, header: *next.header(), signatures: Vec::new() });
+    [tail, next.clone()].into_iter().for_each(|fragment| chain.insert(ctx, fragment, false));
+    chain.certify(ctx, certificate(VoteKind::Receipt));
+    assert_eq!(stance(&mut rig), (Some(UnreadyReason::CatchingUp), vec![Refusal::Unavailable]));
+
+    rig.base.chain.certify(&mut rig.base.ctx, certificate(VoteKind::Checkpoint));
+    assert_eq!(stance(&mut rig), (None, Vec::new()));
 }

@@ -39,19 +39,19 @@ impl Rig {
                 tip = fragment.header().header;
                 chain.insert(ctx, Arc::new(fragment), true);
             }
-            let witness = &mut self.gateway.receipts.witness;
+            let witness = &mut self.gateway.saving.witness;
             *witness = Witness::new(witness.receipts().values().copied().chain([tip.id()]).collect());
         }
     }
 
     fn next_seal(&mut self) -> Arc<SignedSeal> {
-        let Rig { base, gateway: Gateway { standing: Standing::Voting(voter), receipts, .. }, .. } = self else {
+        let Rig { base, gateway: Gateway { standing: Standing::Voting(voter), saving, .. }, .. } = self else {
             panic!("it was voting")
         };
         base.ctx.now += 100 * MS;
-        voter.poll(base, &receipts.witness);
+        voter.poll(base, &saving.witness);
         base.ctx.synced(u64::MAX);
-        let to_itself: Vec<Message> = base.ctx.loopback.drain(..).collect();
+        let to_itself: Vec<Message> = base.ctx.saving.loopback.drain(..).collect();
         let seal = |sent| if let Message::Seal(seal) = sent { Some(seal) } else { None };
         self.sent().chain(to_itself).find_map(seal).unwrap()
     }
@@ -64,7 +64,7 @@ impl Rig {
         let receipt = |tip: &FragmentId| {
             Statement::Vote(Vote { kind: VoteKind::Receipt, fragment: *tip, signer: self.me, signature })
         };
-        let receipts = self.gateway.receipts.witness.receipts().values().map(receipt);
+        let receipts = self.gateway.saving.witness.receipts().values().map(receipt);
         Slot(1).until(seal.slot).map(arm).chain(receipts).any(|statement| statement.convicts(seal))
     }
 }
@@ -84,7 +84,7 @@ fn lying_leaders_in_a_row_cannot_make_a_seal_too_large_or_change_its_takeover() 
         |signer| Seal { armed: Slot(1).until(Slot(13)).collect(), ..Seal::blank(Slot(13), signer, floor.clone()) };
     let others: Vec<Seal> = (0..8).filter(|id| *id != rig.me).take(5).map(other).collect();
     let outcome = walk(schedule, Slot(13), &floor.header, &Vec::from_iter(others.iter().chain([&seal.seal])));
-    assert_eq!(outcome.unwrap().parent, *rig.gateway.receipts.witness.receipts().values().next_back().unwrap());
+    assert_eq!(outcome.unwrap().parent, *rig.gateway.saving.witness.receipts().values().next_back().unwrap());
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
 fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id() {
     let mut rig = Rig::having_armed(8, Slot(3));
     let transactions = rig.transactions(1, 0);
-    rig.gateway.seen.finalize(&[rig.saved(&rig.base.chain.held().header, &transactions).0]);
+    rig.gateway.saving.seen.finalize(&[rig.saved(&rig.base.chain.held().header, &transactions).0]);
     rig.witness_in_vain([Slot(2)].into_iter());
     let before = rig.next_seal();
 
@@ -195,7 +195,7 @@ fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id(
     rig.gateway.rejoin(&mut rig.base);
 
     assert_eq!(rig.next_seal().seal, Seal { signer: 8, restarted_below: Slot(4), ..before.seal.clone() });
-    assert_eq!(rig.gateway.seen.index_of(&transactions[0].id(), Slot(9)), Some(0));
+    assert_eq!(rig.gateway.saving.seen.index_of(&transactions[0].id(), Slot(9)), Some(0));
 }
 
 /// Its seal covers nothing below its reports, so the walk must stop there. No quorum may call such a slot unarmed.
@@ -237,11 +237,11 @@ fn an_opening_has_no_vote_or_seal_of_a_gateway_whose_set_is_still_to_come() {
         rig.hear(id, Message::Seal(Arc::new(Seal::blank(slot, id, floor.clone()).sign(&chain, &key(id)))));
     }
     for _turn in 0..2 {
-        rig.base.ctx.loopback.clear();
+        rig.base.ctx.saving.loopback.clear();
         rig.gateway.poll(&mut rig.base);
     }
     let opened = |sent| if let Message::Propose { fragment, .. } = sent { Some(fragment) } else { None };
-    let fragment = std::mem::take(&mut rig.base.ctx.loopback).into_iter().find_map(opened).unwrap();
+    let fragment = std::mem::take(&mut rig.base.ctx.saving.loopback).into_iter().find_map(opened).unwrap();
     let (opening, mut batch) = (fragment.opening().unwrap(), tidewater_rules::Batch::default());
     assert_eq!(opening.collect(fragment.header(), &witness_schedule, &mut batch), Ok(()));
     assert_eq!((opening.votes.len(), opening.seals().count()), (8, 8));

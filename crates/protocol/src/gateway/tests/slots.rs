@@ -1,6 +1,6 @@
 //! No user and no single gateway can spoil a slot that is not its own.
 
-use tidewater_rules::{SignedHeader, Verify, Vote};
+use tidewater_rules::{SignedHeader, Vote};
 
 use super::*;
 
@@ -17,6 +17,10 @@ impl Rig {
         self.hear(signer, Message::Vote(vote));
     }
 
+    fn has_slot(&mut self, slot: Slot) -> bool {
+        self.gateway.saving.has_slot(&self.base.ctx.saving, &self.base.chain, slot)
+    }
+
     /// Slot 1 runs, with one saved fragment.
     fn running() -> (Rig, Arc<Fragment>) {
         let mut rig = Rig::voting();
@@ -31,7 +35,7 @@ impl Rig {
 #[test]
 fn floods_from_the_leaders_of_the_next_slot_and_a_far_one_cost_no_answer_and_no_closing() {
     let (mut rig, first) = Rig::running();
-    rig.gateway.slots.begin(&rig.base.ctx, Slot(2));
+    rig.gateway.saving.begin_slot(&rig.base.ctx.saving, Slot(2));
     let (fragment, _) = rig.saved(first.header(), &rig.transactions(1, 0));
     let origins = vec![Origin { gateway: rig.leader, first: 0, count: 1, taken: 1, aggregator: rig.me }];
     rig.hear(rig.leader, Message::Propose { fragment: fragment.clone(), origins: origins.clone() });
@@ -44,7 +48,10 @@ fn floods_from_the_leaders_of_the_next_slot_and_a_far_one_cost_no_answer_and_no_
         rig.vote(witness, VoteKind::Receipt, fragment.header());
     }
     assert!(rig.sent().any(|sent| matches!(sent, Message::Placed { header, .. } if header == *fragment.header())));
-    assert!(rig.gateway.slots.get(Slot(100)).is_none() && rig.gateway.slots.get(Slot(1)).unwrap().closing.is_none());
+    assert!(
+        !rig.has_slot(Slot(100))
+            && rig.gateway.saving.progress(&rig.base.ctx.saving, &rig.base.chain).closing.is_none()
+    );
 }
 
 #[test]
@@ -63,15 +70,18 @@ fn a_checkpoint_forms_however_many_headers_and_receipts_come_between_its_votes()
 }
 
 #[test]
-fn a_coming_slot_gets_a_round_only_on_the_word_of_more_gateways_than_can_lie() {
+fn a_coming_slot_gets_a_state_only_on_the_word_of_more_gateways_than_can_lie() {
     let (mut rig, _) = Rig::running();
     for (peer, is_live) in [(0, false), (1, false), (2, true)] {
         rig.hear(peer, Message::Presence(Presence { wish: Slot(9), ..Presence::default() }));
         rig.hear(rig.base.ctx.leader(Slot(9)).unwrap(), Message::Working { slot: Slot(9) });
-        assert_eq!(rig.gateway.slots.get(Slot(9)).is_some(), is_live);
+        assert_eq!(rig.has_slot(Slot(9)), is_live);
     }
-    Slot(10).until(Slot(30)).for_each(|slot| _ = rig.gateway.slots.begin(&rig.base.ctx, slot));
-    assert_eq!(Vec::from_iter(rig.gateway.slots.iter_mut().map(|(slot, _)| slot)), [1, 26, 27, 28, 29].map(Slot));
+    Slot(10).until(Slot(30)).for_each(|slot| _ = rig.gateway.saving.begin_slot(&rig.base.ctx.saving, slot));
+    assert_eq!(
+        Vec::from_iter(Slot(0).until(Slot(100)).filter(|slot| rig.has_slot(*slot))),
+        [1, 26, 27, 28, 29].map(Slot)
+    );
 }
 
 #[test]
@@ -86,45 +96,4 @@ fn a_flood_of_loose_fragments_evicts_only_its_own_slots() {
         .collect();
     flood.iter().for_each(|fragment| rig.base.chain.insert(&mut rig.base.ctx, fragment.clone(), false));
     assert!(rig.base.chain.link(&tail.id().hash).is_some() && rig.base.chain.link(&flood[0].id().hash).is_none());
-}
-
-#[test]
-fn no_batch_that_a_leader_cannot_take_counts_as_ready() {
-    let rig = Rig::voting();
-    let batch = |count| rig.transactions(count, 100_000).iter().collect();
-    let forward = |entries| Message::Forward {
-        slot: Slot(1),
-        stream: 0,
-        from: 0,
-        to: 1,
-        entries,
-        relies_on: Vec::new(),
-        signed: false,
-        copied: false,
-    };
-    assert_eq!([2, 3].map(|count| forward(batch(count)).verify(&rig.base.ctx.schedule).is_ok()), [true, false]);
-
-    let (mut intake, small) = (Intake::default(), rig.transactions(1, 0));
-    intake.add(0, 0, (5, 6), Batch { entries: batch(2), relies_on: Vec::new(), copied: false }, false);
-    intake.add(0, 0, (0, 1), Batch { entries: small.iter().collect(), relies_on: Vec::new(), copied: false }, false);
-    assert!((1..1_000).contains(&intake.ready_bytes()));
-}
-
-#[test]
-fn only_a_transaction_that_the_running_slot_can_order_counts_against_its_leader() {
-    let (mut rig, _) = Rig::running();
-    let chain = *rig.base.ctx.schedule.chain();
-    let mut starved_after = |expiry: Option<Slot>, running| {
-        let (ctx, outbox) = (&mut rig.base.ctx, &mut rig.gateway.outbox);
-        outbox.follow_slot(running);
-        expiry.iter().for_each(|expiry| {
-            outbox.push(ctx, CLIENT, None, Transaction::sign(&chain, &key(50), 0, *expiry, b"").unwrap())
-        });
-        ctx.now += 300 * MS;
-        outbox.starved_for(ctx) / MS
-    };
-    assert_eq!(
-        [starved_after(Some(Slot(4)), Slot(5)), starved_after(Some(Slot(5)), Slot(5)), starved_after(None, Slot(6))],
-        [0, 300, 0]
-    );
 }

@@ -109,7 +109,7 @@ fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded(
 
 #[test]
 fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
-    let mut schedule = Rig::among(9).base.ctx.core.schedule;
+    let mut schedule = schedule_of(9);
     let first = schedule.epoch(Slot(0)).unwrap().clone();
     let (first_slot, members) = (first.end_slot, first.members[1..].to_vec());
     schedule.insert(Epoch { number: 1, first_slot, end_slot: first_slot + 1, members, ..first });
@@ -150,7 +150,7 @@ fn a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows() {
 #[test]
 fn without_the_ledger_a_gateway_refuses_past_its_backlog_limit_and_the_end_of_the_schedule() {
     let mut rig = Rig::voting();
-    rig.gateway.max_backlog_bytes = 1_000;
+    rig.gateway.saving.max_backlog_bytes = 1_000;
     for (backlog, refusal) in [(1_000, None), (1_001, Some(Refusal::BacklogFull)), (0, None)] {
         rig.gateway.handle(&mut rig.base, Input::Backlog(backlog));
         assert_eq!(rig.gateway.closed(&rig.base), refusal);
@@ -318,15 +318,6 @@ fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log()
 }
 
 #[test]
-fn a_witness_that_is_known_to_be_down_never_collects() {
-    let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
-    let mut routes = crate::saving::aggregate::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
-    assert_eq!(routes.aggregator(&ctx, me), me);
-    routes.pass_over(|id| id == me);
-    assert!((0..8).all(|gateway| routes.aggregator(&ctx, gateway) != me));
-}
-
-#[test]
 fn a_slot_can_be_armed_only_if_its_own_set_has_a_quorum_for_it() {
     let mut rig = Rig::among(12);
     let first = rig.base.ctx.schedule.epoch(Slot(0)).unwrap().clone();
@@ -372,7 +363,7 @@ fn a_gateway_that_has_sealed_for_a_later_slot_seals_for_the_others_choice_too() 
     }
     voter.poll(&mut rig.base, &Default::default());
     rig.base.ctx.synced(u64::MAX);
-    let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
+    let to_itself: Vec<Message> = rig.base.ctx.saving.loopback.drain(..).collect();
     let slot_of = |sent| if let Message::Seal(seal) = sent { Some(seal.slot) } else { None };
     let mut sealed: Vec<Slot> = rig.sent().chain(to_itself).filter_map(slot_of).collect();
     sealed.sort_unstable();
@@ -592,7 +583,7 @@ fn a_witness_gives_notice_of_its_tail_before_a_quorum_has_ordered_anything() {
         let mut rig = Rig::rejoining();
         let (tail, _) = rig.saved(&rig.base.chain.held().header, &[]);
         rig.base.chain.insert(&mut rig.base.ctx, tail.clone(), true);
-        rig.gateway.receipts.witness = tidewater_safety::Witness::new(vec![tail.id()]);
+        rig.gateway.saving.witness = tidewater_safety::Witness::new(vec![tail.id()]);
         rig.base.ctx.now += 2_000 * MS;
         rig.read(board.clone());
         rig.base.ctx.synced(u64::MAX);

@@ -146,19 +146,10 @@ fn no_load_makes_an_ample_line_thin() {
     let ctx = &mut Rig::starting().base.ctx;
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
         let mut self_check = SelfCheck::default();
-        ctx.uplink.bytes_per_s = Some(line_mbit_s * 125_000);
+        ctx.saving.uplink.bytes_per_s = Some(line_mbit_s * 125_000);
         self_check.judge(ctx, Span::ZERO, log_mbit_s * 125_000);
         assert_eq!(self_check.reason().is_some(), declines, "{log_mbit_s} Mbit/s on a line of {line_mbit_s}");
     }
-}
-
-#[test]
-fn a_weak_witness_collects_only_for_its_own_users() {
-    let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
-    let mut routes = crate::saving::aggregate::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
-    routes.weak = (0..8).collect();
-    let leader = ctx.leader(Slot(1)).unwrap();
-    assert_eq!([me, 99].map(|gateway| routes.aggregator(&ctx, gateway)), [me, leader]);
 }
 
 #[test]
@@ -171,77 +162,6 @@ fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
         rig.gateway.poll(&mut rig.base);
     }
     assert_eq!(rig.sent().filter(|sent| matches!(sent, Message::Presence(_))).count(), 1);
-}
-
-/// Whether a gateway that has just been answered gets the next heartbeat, while so many further transactions of 32 KiB are unsaved.
-fn is_shown_the_heartbeat(unsaved: u64) -> bool {
-    let mut rig = Rig::voting();
-    let (answered, transactions) = (rig.me, rig.transactions(1 + unsaved, 32 << 10));
-    let mut leader = rig.lead(Slot(1));
-    let (mut intake, mut proposal_window) = (Intake::default(), ProposalWindow::new(0));
-    let batch = |part: &[Transaction]| Batch { entries: part.iter().collect(), relies_on: Vec::new(), copied: true };
-
-    intake.add(answered, 0, (0, 1), batch(&transactions[..1]), false);
-    rig.extend(&mut leader, &mut intake, &mut proposal_window);
-    let Some(Message::Propose { fragment, .. }) = rig.base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
-    let signatures = vec![(0, Signature([0; 64]))];
-    let receipts = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
-    rig.base.chain.certify(&mut rig.base.ctx, Arc::new(receipts));
-    for (transactions, offset) in transactions[1..].chunks(2).zip(1..) {
-        intake.add(answered, 0, (offset, offset + 1), batch(transactions), false);
-        rig.extend(&mut leader, &mut intake, &mut proposal_window);
-    }
-
-    let base = &mut rig.base;
-    base.ctx.outputs().clear();
-    leader.show(&mut base.ctx, &base.chain, &[answered], false);
-    rig.sent().any(|message| matches!(message, Message::Certified { .. }))
-}
-
-#[test]
-fn a_leader_with_much_unsaved_spares_nobody_its_heartbeat() {
-    assert_eq!([2, 10].map(is_shown_the_heartbeat), [false, true]);
-}
-
-#[test]
-fn a_coming_leader_gets_little_of_a_backlog_until_its_slot_runs() {
-    let mut rig = Rig::voting();
-    for transaction in rig.transactions(200, 1_000) {
-        rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
-    }
-    let [coming, running] = [(None, Some(Slot(1))), (Some(Slot(1)), None)].map(|(running, next)| {
-        rig.base.ctx.now += 10 * MS;
-        rig.gateway.outbox.forward(&mut rig.base.ctx, running, next, false);
-        let to_leader = |output| match output {
-            Output::Send { delivery: crate::Delivery::Urgent, message: Message::Forward { entries, .. }, .. } => {
-                entries.len()
-            }
-            _ => 0,
-        };
-        rig.base.ctx.outputs().drain(..).map(to_leader).sum::<usize>()
-    });
-    assert!((30..100).contains(&coming) && coming + running == 200, "{coming}, then {running}");
-}
-
-#[test]
-fn on_lines_in_doubt_a_new_leader_gets_a_backlog_only_as_it_takes_it() {
-    let mut rig = Rig::voting();
-    rig.base.ctx.uplink.is_in_doubt = true;
-    for transaction in rig.transactions(200, 1_000) {
-        rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
-    }
-    let (fragment, _) = rig.saved(&rig.base.chain.held().header, &[]);
-    let mut taken = 0;
-    let rounds = [(); 3].map(|()| {
-        rig.base.ctx.now += 10 * MS;
-        rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
-        let count = |message| if let Message::Forward { entries, .. } = message { entries.len() } else { 0 };
-        let sent = rig.sent().map(count).sum::<usize>();
-        taken += sent as u64;
-        rig.gateway.outbox.taken(&rig.base.ctx, fragment.header(), taken);
-        sent
-    });
-    assert_eq!(rounds, [2, 6, 18]);
 }
 
 #[test]
@@ -283,22 +203,6 @@ fn neither_a_chain_s_first_attempt_nor_a_dead_successor_puts_the_lines_in_doubt(
             }
         }
         assert_eq!(detector.is_struggling(), is_in_doubt, "after {attempts}");
-    }
-}
-
-#[test]
-fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it_has_waited() {
-    let mut rig = Rig::voting();
-    rig.base.ctx.uplink.is_in_doubt = true;
-    let mut leader = rig.lead(Slot(1));
-    rig.extend(&mut leader, &mut Intake::default(), &mut ProposalWindow::new(0));
-    let (duty, base) = (rig.base.ctx.duty(Slot(1)).unwrap(), &mut rig.base);
-    let receipts = tidewater_safety::Tally::new(VoteKind::Receipt, duty.rule.receipts);
-    for _ in 0..60 {
-        base.ctx.outputs().clear();
-        base.ctx.now += 5_000 * MS;
-        leader.resend(&mut base.ctx, &receipts);
-        assert!(!base.ctx.outputs().is_empty(), "nothing is repeated at {:?}", base.ctx.now);
     }
 }
 

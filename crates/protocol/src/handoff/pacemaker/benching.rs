@@ -10,9 +10,10 @@ use tidewater_rules::{Bench, GatewayId, MAX_GATEWAYS, MAX_LIARS, Slot};
 
 use crate::{
     Delivery, Message, Moment, Span,
-    context::{Context, Every},
+    context::Context,
     handoff::peers::{ALIVE_FOR, PeerTable},
 };
+use tidewater_time::Every;
 
 /// Most takeovers are over by then, and cost no more messages.
 const TELL_AFTER: Span = Span::from_ms(500);

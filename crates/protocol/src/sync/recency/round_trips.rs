@@ -6,10 +6,8 @@ use std::collections::VecDeque;
 use tidewater_rules::{Position, Slot};
 
 use super::LATE_MS;
-use crate::{
-    Delivery, Message, Moment, Span,
-    context::{Context, Every},
-};
+use crate::{Delivery, Message, Moment, Span, context::Context};
+use tidewater_time::Every;
 
 const ASK_EVERY: Span = Span::from_ms(500);
 /// After so many questions with no prompt answer, the next gateway is asked.

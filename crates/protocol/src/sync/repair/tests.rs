@@ -4,6 +4,8 @@ use tidewater_rules::{
     Basis, Certificate, Genesis, Member, Opening, Replica, Schedule, SecretKey, Signature, Slot, Transaction, VoteKind,
 };
 
+use tidewater_messages::segment;
+
 use super::*;
 use crate::{Now, Span};
 
@@ -472,7 +474,7 @@ fn a_follower_serves_what_it_holds_above_a_gap_if_that_adjoins_the_askers_log() 
 #[test]
 fn a_distant_node_gives_the_relay_and_an_answer_longer() {
     let mut follower = Follower::holding(1);
-    (follower.repair.started, follower.ctx.distance.round_trip) = (true, 220 * MS);
+    (follower.repair.started, follower.ctx.saving.distance.round_trip) = (true, 220 * MS);
     follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held().clone());
     assert_eq!(first_requests(&mut follower, |_, _| {}), [550, 830]);
 }
@@ -491,7 +493,7 @@ fn an_unsaved_fragment_that_the_relay_brings_shows_no_gap() {
 fn a_distant_witness_gives_an_overtaken_fragment_longer_but_not_one_that_a_handoff_needs() {
     let waits = [REORDER_WAIT, GAP_WAIT].map(|wait| {
         let Follower { mut ctx, mut repair, .. } = Follower::new(1);
-        ctx.distance.round_trip = 220 * MS;
+        ctx.saving.distance.round_trip = 220 * MS;
         repair.want(&ctx, Hash::ZERO, [0], wait);
         repair.deadline().ms()
     });

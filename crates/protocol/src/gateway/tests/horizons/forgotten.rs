@@ -26,7 +26,7 @@ impl Rig {
     /// Its disk catches up, and it hears itself. Gives what it has sent to others.
     fn flush(&mut self) -> Vec<(Vec<PublicKey>, Message)> {
         self.base.ctx.synced(u64::MAX);
-        while let Some(message) = self.base.ctx.loopback.pop_front() {
+        while let Some(message) = self.base.ctx.saving.loopback.pop_front() {
             self.hear(self.me, message);
         }
         let mut sent = Vec::new();

@@ -1,8 +1,0 @@
-//! The user's gateway: which transactions it takes, in which order, and how they reach a leader.
-
-pub mod allowance;
-pub mod fair_queue;
-pub mod order;
-pub mod overdue;
-pub mod pending;
-pub mod refused;

@@ -1,0 +1,220 @@
+//! Which submissions a gateway takes.
+
+mod holding;
+
+use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
+
+use super::fair_queue::{Service, Usage, Windows};
+use crate::{BEHIND, Client, Context, Placed, Saving, Scope, Submission, View};
+use tidewater_messages::Output;
+use tidewater_safety::Chain;
+use tidewater_time::Span;
+
+/// With no new saved fragment for this long, the log stands still.
+const STALLED: Span = Span::from_ms(80);
+/// The last of this many parts of the backlog's limit is kept for small senders.
+const BACKLOG_PARTS: u64 = 8;
+/// Those that an earlier process has answered.
+const FORMER_CLIENTS: Client = Client::Trusted(u64::MAX);
+
+/// What is the same for all submissions of one moment.
+struct Conditions {
+    closed: Option<Refusal>,
+    service: Service,
+    now_slot: Slot,
+    rules: u32,
+}
+
+enum Verdict {
+    Take,
+    Found(u64),
+    Refuse(Refusal),
+}
+
+/// No later slot has lower ones.
+fn running_rules(scope: &Scope) -> u32 {
+    scope.ctx.schedule.rules(scope.chain.running()).unwrap_or(0)
+}
+
+impl Saving {
+    /// Takes each client's submissions in order, or answers them.
+    pub fn admit(&mut self, scope: &mut Scope, submissions: Vec<Submission>) {
+        self.release_held(scope);
+        let (conditions, nothing) = (self.conditions(scope), Usage::default());
+        for submission in submissions {
+            let Submission { ticket, client, ref transaction, .. } = submission;
+            if self.outbox.holds(&transaction.id()) {
+                self.outbox.join_or_push(scope.ctx, submission);
+                continue;
+            }
+            match self.judge(scope, &conditions, client, transaction, &nothing) {
+                Verdict::Take => self.take(scope, submission),
+                Verdict::Found(index) => self.answer_found(scope, submission, index),
+                Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
+            }
+        }
+    }
+
+    /// Gives a held submission back, unless its transaction is in flight already or the log decides it.
+    fn answer_if_decided(&mut self, scope: &mut Scope, submission: Submission) -> Option<Submission> {
+        if self.outbox.holds(&submission.transaction.id()) {
+            self.outbox.join_or_push(scope.ctx, submission);
+            return None;
+        }
+        let ticket = submission.ticket;
+        match self.judge_by_log(scope.chain, &submission.transaction) {
+            Verdict::Take => return Some(submission),
+            Verdict::Found(index) => self.answer_found(scope, submission, index),
+            Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
+        }
+        None
+    }
+
+    /// Its sender gets this gateway's promise, so the gateway must have it ordered again if that loses.
+    fn answer_found(
+        &mut self,
+        scope: &mut Scope,
+        Submission { ticket, client, transaction, .. }: Submission,
+        index: u64,
+    ) {
+        if let Some(holder) = scope.chain.unfinal_holder(index) {
+            self.outbox.keep_saved(scope.ctx, client, transaction, holder, index);
+        }
+        scope.ctx.outputs().push(Output::Found { ticket, index });
+    }
+
+    /// Takes back what an earlier process has promised, to have it ordered again if it loses.
+    pub fn resume(&mut self, scope: &mut Scope, promised: Vec<Placed>) {
+        for Placed { transaction, fragment, index } in promised {
+            if transaction.fields().last_slot() >= scope.chain.root().position.slot {
+                self.outbox.keep_saved(scope.ctx, FORMER_CLIENTS, transaction, fragment, index);
+            }
+        }
+        self.outbox.recover_each(scope.ctx, scope.chain, &self.seen);
+    }
+
+    /// Takes up another gateway's appeal, for those of its transactions that the running leader is bound to order.
+    pub(crate) fn hear_appeal(&mut self, scope: &mut Scope, from: GatewayId, entries: &Entries) {
+        if self.closed(scope.ctx, scope.chain, scope.view).is_some()
+            || !self.outbox.heeds(scope.ctx, from, entries.bytes().len())
+        {
+            return;
+        }
+        for transaction in entries.transactions() {
+            let fields = transaction.fields();
+            let is_owed = fields.is_valid_in(scope.chain.running())
+                && fields.is_known_to(running_rules(scope))
+                && matches!(self.judge_by_log(scope.chain, &transaction), Verdict::Take)
+                && fields.after().is_none_or(|after| self.outbox.leads_up_to(after, scope.chain, &self.seen));
+            if is_owed && !self.outbox.adopt(scope.ctx, from, transaction) {
+                return;
+            }
+        }
+    }
+
+    /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
+    pub fn screen(&mut self, scope: &Scope, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        let (conditions, mut ahead, mut refused) = (self.conditions(scope), Usage::default(), Vec::new());
+        for (place, transaction) in transactions.iter().enumerate() {
+            if self.outbox.holds(&transaction.id()) {
+                continue;
+            }
+            match self.judge(scope, &conditions, client, transaction, &ahead) {
+                Verdict::Take => ahead.add(transaction),
+                Verdict::Refuse(refusal) if refusal.retry_after_ms().is_some() => refused.push((place, refusal)),
+                Verdict::Found(_) | Verdict::Refuse(_) => {}
+            }
+        }
+        refused
+    }
+
+    /// Whether it is in flight or the log decides it, so that submitting it adds nothing to the log.
+    pub fn knows(&self, chain: &Chain, transaction: &Transaction) -> bool {
+        self.outbox.holds(&transaction.id()) || !matches!(self.judge_by_log(chain, transaction), Verdict::Take)
+    }
+
+    /// Why no new transaction is taken now.
+    pub fn closed(&self, ctx: &Context, chain: &Chain, view: View) -> Option<Refusal> {
+        // Its transactions get nowhere while the log grows: the others cannot hear it.
+        let unheard = self.outbox.starved_for(ctx) > 3 * BEHIND && ctx.since(chain.progress_at) < BEHIND;
+        if !view.is_serving || !view.is_current || unheard {
+            Some(Refusal::Unavailable)
+        } else if ctx.schedule.genesis().slot_at(view.clock_ms) >= ctx.schedule.end_slot() {
+            Some(Refusal::ScheduleEnded)
+        } else {
+            (self.backlog_bytes > self.max_backlog_bytes).then_some(Refusal::BacklogFull)
+        }
+    }
+
+    fn conditions(&self, scope: &Scope) -> Conditions {
+        let Scope { ctx, chain, .. } = scope;
+        let send_window = &self.outbox.send_window;
+        let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
+        Conditions {
+            closed: self.closed(scope.ctx, scope.chain, scope.view),
+            rules: running_rules(scope),
+            service: Service {
+                windows: Windows::new(send_window.uncongested_bytes(), send_window.base_trip()),
+                trip: send_window.base_trip(),
+                stalled_at,
+            },
+            now_slot: ctx.schedule.genesis().slot_at(scope.view.clock_ms + 500).max(chain.running()),
+        }
+    }
+
+    /// What the log and the gateway's own answers say of a transaction that is not in flight. A saved promise stays
+    /// evidence however far the gateway lags.
+    fn judge_by_log(&self, chain: &Chain, transaction: &Transaction) -> Verdict {
+        let (id, expiry) = (transaction.id(), transaction.fields().expiry());
+        let logged = self.seen.index_of(&id, expiry).filter(|index| *index < chain.saved_len());
+        match logged.or_else(|| self.outbox.placed_at(&id)) {
+            Some(index) => Verdict::Found(index),
+            // One that expired above the checkpoint may be in a fragment that has not arrived, so it waits.
+            None if transaction.fields().last_slot() < chain.root().position.slot => Verdict::Refuse(Refusal::Expired),
+            None => Verdict::Take,
+        }
+    }
+
+    /// For a transaction that is not in flight, if `ahead` joins its client's queue before it.
+    fn judge(
+        &mut self,
+        scope: &Scope,
+        conditions: &Conditions,
+        client: Client,
+        transaction: &Transaction,
+        ahead: &Usage,
+    ) -> Verdict {
+        let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
+        let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
+        self.refused.age(scope.ctx.now);
+        let is_repeat = self.refused.contains(&transaction.id());
+        let (send_window, mut service) = (&self.outbox.send_window, conditions.service);
+        // A queue that has overflowed is served at its present pace, and shares that with others' retries once the flood is over.
+        if clients.has_overflowed(client) {
+            service.trip = 2 * send_window.trip();
+        }
+        let refusal = match (self.judge_by_log(scope.chain, transaction), conditions.closed) {
+            (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
+            (_, Some(closed)) => closed,
+            _ if !transaction.fields().is_known_to(conditions.rules) => Refusal::UnknownVersion,
+            _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
+            _ if expiry > scope.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
+            _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
+            _ if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, service) => Refusal::Overloaded,
+            _ if is_repeat && !clients.has_spare_send_window(client, ahead, send_window.prompt_bytes()) => {
+                Refusal::Overloaded
+            }
+            _ => return Verdict::Take,
+        };
+        if refusal == Refusal::Overloaded {
+            self.outbox.clients.note_overflow(client);
+            self.refused.insert(scope.ctx.now, &transaction.id());
+        }
+        Verdict::Refuse(unless_in_doubt(scope, refusal))
+    }
+}
+
+/// It gives no other reason for what it may have answered as saved. Until it has been ready, the API says "unknown" for this one.
+fn unless_in_doubt(scope: &Scope, refusal: Refusal) -> Refusal {
+    if scope.view.may_lack_own_answers { Refusal::Unavailable } else { refusal }
+}

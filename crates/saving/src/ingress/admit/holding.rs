@@ -1,0 +1,133 @@
+//! The way of an admitted submission to the outbox.
+//!
+//! It may wait [for its predecessor](crate::ingress::order), and then [for send window](crate::ingress::fair_queue). It never
+//! moves back, so its connection's order holds, and nothing is refused here that a leader may have.
+
+use tidewater_rules::{Predecessor, Refusal};
+
+use super::STALLED;
+use crate::{Client, Saving, Scope, Submission};
+use tidewater_messages::Output;
+use tidewater_time::Span;
+
+/// How long a new successor waits for its predecessor. A client leaves a gateway after a second, and should learn why by then.
+const PREDECESSOR_WAIT: Span = Span::from_ms(500);
+
+/// Where a predecessor is, seen from the end of one client's queue.
+#[derive(PartialEq)]
+enum Whereabouts {
+    Ahead,
+    /// It waits in this gateway, but not in that queue.
+    Beside,
+    Absent,
+}
+
+impl Saving {
+    /// Takes an admitted submission.
+    pub(super) fn take(&mut self, scope: &mut Scope, submission: Submission) {
+        let after = submission.transaction.fields().after();
+        let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, submission.client, after));
+        if predecessor == Whereabouts::Ahead && !self.successors.has_line_for(&submission) {
+            self.submit(scope, submission);
+        } else if self.successors.has_room_for(&submission) {
+            self.successors.add(scope.ctx.now, submission);
+        } else {
+            let refusal = if predecessor == Whereabouts::Absent { self.why_absent(scope) } else { Refusal::Overloaded };
+            self.refuse_held(scope, submission, refusal);
+        }
+        self.release_successors(scope);
+    }
+
+    /// Lets held submissions go as far as the send window covers them. One may have been saved or have expired meanwhile.
+    pub(crate) fn release_held(&mut self, scope: &mut Scope) {
+        if scope.ctx.since(scope.chain.progress_at) >= STALLED {
+            self.stalled_at = scope.ctx.now;
+        }
+        let has_come = |after| self.outbox.leads_up_to(after, scope.chain, &self.seen);
+        self.successors.review(scope.ctx.now, scope.chain.saved_len(), has_come);
+        self.refuse_overdue(scope);
+        self.release_successors(scope);
+        while let Some(submission) = self.outbox.release_held(scope.ctx) {
+            if let Some(submission) = self.answer_if_decided(scope, submission) {
+                self.enqueue(scope, submission);
+                self.release_successors(scope);
+            }
+        }
+    }
+
+    /// Holds a submission in its client's queue until the send window covers it.
+    pub(crate) fn submit(&mut self, scope: &mut Scope, submission: Submission) {
+        self.successors.wake_own(&submission);
+        if let Some(covered) = self.outbox.hold_unless_covered(scope.ctx, submission) {
+            self.enqueue(scope, covered);
+        }
+    }
+
+    /// Forwards a submission that the send window covers, unless its predecessor has dropped out meanwhile.
+    fn enqueue(&mut self, scope: &mut Scope, submission: Submission) {
+        let after = submission.transaction.fields().after();
+        if after.is_some_and(|after| !self.outbox.leads_up_to(after, scope.chain, &self.seen)) {
+            return self.refuse_held(scope, submission, self.why_absent(scope));
+        }
+        self.successors.wake(&submission.transaction);
+        self.outbox.push(scope.ctx, submission.client, Some(submission.ticket), submission.transaction);
+    }
+
+    fn whereabouts(&mut self, scope: &Scope, client: Client, after: Predecessor) -> Whereabouts {
+        if self.outbox.leads_up_to(after, scope.chain, &self.seen) || self.outbox.clients.holds_for(client, after) {
+            Whereabouts::Ahead
+        } else if self.outbox.clients.holds(after) || self.successors.holds(after) {
+            Whereabouts::Beside
+        } else {
+            Whereabouts::Absent
+        }
+    }
+
+    /// A gateway that is behind cannot tell whether the log has a predecessor.
+    fn why_absent(&self, scope: &Scope) -> Refusal {
+        let can_tell = scope.view.is_current && scope.chain.held().header.slot == scope.chain.running();
+        if can_tell { Refusal::PredecessorMissing } else { Refusal::Unavailable }
+    }
+
+    /// Lets those that have been woken go on, sleep again or be refused, and those that this wakes in turn.
+    fn release_successors(&mut self, scope: &mut Scope) {
+        while let Some((number, waiting)) = self.successors.first_woken() {
+            let has_time = scope.ctx.since(waiting.came_at) < PREDECESSOR_WAIT;
+            let (client, after) = (waiting.submission.client, waiting.submission.transaction.fields().after());
+            let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, client, after));
+            let may_come = predecessor == Whereabouts::Absent && has_time;
+            if let Some(after) = after.filter(|_| may_come || predecessor == Whereabouts::Beside) {
+                self.successors.put_to_sleep(number, after);
+                continue;
+            }
+            let submission = self.successors.take(number);
+            let Some(submission) = self.answer_if_decided(scope, submission) else { continue };
+            if predecessor == Whereabouts::Ahead {
+                self.submit(scope, submission);
+            } else {
+                self.successors.wake(&submission.transaction);
+                self.refuse_held(scope, submission, self.why_absent(scope));
+            }
+        }
+    }
+
+    /// Refuses what has been held since before a turn that can no longer save it.
+    fn refuse_overdue(&mut self, scope: &mut Scope) {
+        let trip = self.outbox.send_window.trip();
+        let Some(began_at) = self.turn.follow(scope.chain.running(), scope.chain.progress_at, trip) else { return };
+        let held = self.outbox.clients.take_held_before(began_at);
+        for submission in held.into_iter().chain(self.successors.take_before(began_at)) {
+            if let Some(submission) = self.answer_if_decided(scope, submission) {
+                self.refuse_held(scope, submission, Refusal::Overloaded);
+            }
+        }
+    }
+
+    fn refuse_held(&mut self, scope: &mut Scope, submission: Submission, refusal: Refusal) {
+        if refusal == Refusal::Overloaded {
+            self.refused.insert(scope.ctx.now, &submission.transaction.id());
+        }
+        let refusal = super::unless_in_doubt(scope, refusal);
+        scope.ctx.outputs().push(Output::Refused { ticket: submission.ticket, refusal });
+    }
+}

@@ -1,0 +1,10 @@
+//! The user's gateway: which transactions it takes, in which order, and how they reach a leader.
+
+mod admit;
+pub mod allowance;
+pub mod fair_queue;
+pub mod order;
+pub mod overdue;
+pub mod pending;
+pub mod refused;
+pub mod submission;
