@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
-    Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
+    Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, NetEstimate, Node, Now, Output, Span, Status,
 };
 use tidewater_rules::{Certificate, Errand, Generations, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot};
 use tidewater_runtime::{Priority, Work};
@@ -86,8 +86,23 @@ pub struct Driver {
     coder: Coder,
     fetching: Fetching,
     backlog_at: u64,
+    net: NetEstimate,
     /// When the links next have something to send.
     flush_at: u64,
+}
+
+fn estimate_network(shared: &Shared) -> NetEstimate {
+    let (network, links) = (shared.network(), shared.links());
+    let UsualLoss { datagrams, run, .. } = network.usual_loss();
+    NetEstimate {
+        bytes_per_s: network.line_bytes_per_s(),
+        limit_bytes_per_s: network.limit_bytes_per_s(),
+        round_trip: links.usual_round_trip().map(Span::from_micros),
+        present_round_trip: links.present_round_trip().map(Span::from_micros),
+        shortest_tick: Span::from_micros(links.shortest_tick()),
+        loss: Loss { datagrams, run },
+        unrelayed_bytes: 0,
+    }
 }
 
 impl Driver {
@@ -121,6 +136,7 @@ impl Driver {
             opened: None,
             publisher,
             backlog_at: 0,
+            net: NetEstimate::default(),
             flush_at: u64::MAX,
         })
     }
@@ -306,27 +322,12 @@ impl Turns for Driver {
                 self.machine.handle(started, Input::Kept(kept));
             }
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
-            self.machine.handle(
-                started,
-                Input::Uplink {
-                    bytes_per_s: self.shared.network().line_bytes_per_s(),
-                    limit_bytes_per_s: self.shared.network().limit_bytes_per_s(),
-                },
-            );
             self.machine.handle(started, Input::Stalled(Span::from_micros(self.shared.protocol.take_stalled())));
-            let UsualLoss { datagrams, run, .. } = self.shared.network().usual_loss();
-            self.machine.handle(started, Input::Loss(Loss { datagrams, run }));
-            let tick = Span::from_micros(self.shared.links().shortest_tick());
-            self.machine.handle(started, Input::ShortestTick(tick));
-            if let Some(round_trip) = self.shared.links().usual_round_trip() {
-                self.machine.handle(started, Input::Distance(Span::from_micros(round_trip)));
-            }
-            if let Some(round_trip) = self.shared.links().present_round_trip() {
-                self.machine.handle(started, Input::PresentRoundTrip(Span::from_micros(round_trip)));
-            }
+            self.net = estimate_network(&self.shared);
         }
         if self.shared.gateway {
-            self.machine.handle(started, Input::Unrelayed(self.shared.unrelayed_bytes.load(Relaxed)));
+            let unrelayed_bytes = self.shared.unrelayed_bytes.load(Relaxed);
+            self.machine.handle(started, Input::Net(NetEstimate { unrelayed_bytes, ..self.net }));
         } else {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));
         }

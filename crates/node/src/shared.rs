@@ -51,7 +51,7 @@ pub struct Shared {
     pub unread_bytes: AtomicUsize,
     /// See [`Input::Assembling`].
     pub assembling_since: Mutex<Option<Moment>>,
-    /// See [`Input::Unrelayed`].
+    /// See [`tidewater_protocol::NetEstimate`].
     pub unrelayed_bytes: AtomicUsize,
     pub failures: mpsc::Sender<Error>,
 }

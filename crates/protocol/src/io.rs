@@ -8,7 +8,7 @@ use tidewater_rules::{
     Segment, SignedBlock, Slot, Transaction,
 };
 
-use crate::{Checked, Client, Loss, Moment, Output, Placed, Span, Submission};
+use crate::{Checked, Client, Moment, NetEstimate, Output, Placed, Span, Submission};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -57,24 +57,10 @@ pub enum Input {
     ReadDelay(Span),
     /// When the relay saw the first shard of the oldest bundle that it still expects to complete.
     Assembling(Option<Moment>),
-    Uplink {
-        /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
-        bytes_per_s: Option<u64>,
-        /// The rate to which windows are fitted: the stated one, or a measured one that loosens with age.
-        limit_bytes_per_s: Option<u64>,
-    },
-    /// How many bytes of the relay's parcels for gateways wait for room on this node's line.
-    Unrelayed(usize),
-    /// The least round trip on a typical link to another gateway.
-    Distance(Span),
-    /// The same for just the last moments, with any queue that has lasted through them.
-    PresentRoundTrip(Span),
-    /// The line bears no more than one send to each peer in this time.
-    ShortestTick(Span),
+    /// A gateway is given this in each turn.
+    Net(NetEstimate),
     /// For how long the machine has kept the sleeping loop from waking, since the last such input.
     Stalled(Span),
-    /// What the links to other gateways lose.
-    Loss(Loss),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
     Peers(Vec<PublicKey>),
     /// The node is about to stop: take no new duty and no new transaction. See [`Status::safe_to_stop`].

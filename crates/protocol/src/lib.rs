@@ -23,6 +23,6 @@ pub use tidewater_messages::{
     ShardList, Share, Ticket, check, checksum,
 };
 pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, VoidSlotReport};
-pub use tidewater_saving::{Client, Loss, Placed, Submission, code_for_witnesses};
+pub use tidewater_saving::{Client, Loss, NetEstimate, Placed, Submission, code_for_witnesses};
 pub use tidewater_time::{Moment, Span};
 pub use unready::UnreadyReason;

@@ -5,6 +5,8 @@
 
 use tidewater_time::Span;
 
+use crate::Loss;
+
 const BATCH_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
 /// Sound gateways save within three and a half round trips, or this.
@@ -20,27 +22,9 @@ pub(crate) const FEW_GATEWAYS: usize = 16;
 /// In a larger one than this, they are most of what those on duty get, even with no loss.
 const MANY_GATEWAYS: usize = 48;
 
-/// What a typical link between gateways loses.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Loss {
-    /// The share of datagrams, and the mean number that are lost in a row: of sends, where those are lost whole.
-    pub datagrams: f32,
-    pub run: f32,
-}
-
-impl Loss {
-    pub(crate) fn is_heavy(&self) -> bool {
-        self.datagrams >= 0.05
-    }
-
-    pub(crate) fn is_heavy_in_runs(&self) -> bool {
-        self.is_heavy() && self.run >= 2.0
-    }
-}
-
 #[derive(Clone, Copy)]
 pub struct Distance {
-    /// See the inputs of a node.
+    /// See [`crate::NetEstimate`].
     pub round_trip: Span,
     pub present_round_trip: Span,
     pub shortest_tick: Span,

@@ -17,6 +17,7 @@ mod aggregate;
 mod checkpoint;
 mod context;
 mod distance;
+mod estimate;
 mod ingress;
 mod interface;
 mod leader;
@@ -38,7 +39,8 @@ use tidewater_time::{MS, Moment, MovingAverage};
 
 pub use self::{
     context::{Context, Deferred},
-    distance::{Distance, Loss},
+    distance::Distance,
+    estimate::{Loss, NetEstimate},
     ingress::submission::{Client, Placed, Submission},
     interface::{BEHIND, GAP_WAIT, Opened, Peers, Progress, REORDER_WAIT, Scope, View, Want},
     listing::Listing,

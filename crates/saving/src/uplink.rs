@@ -35,10 +35,9 @@ const CALMER: u64 = 4;
 
 #[derive(Default)]
 pub struct Uplink {
-    /// See [`crate::Input::Uplink`].
+    /// See [`crate::NetEstimate`].
     pub bytes_per_s: Option<u64>,
     pub limit_bytes_per_s: Option<u64>,
-    /// See [`crate::Input::Unrelayed`].
     pub unrelayed_bytes: usize,
     /// The rate of the log, which every line has carried.
     pub log_bytes_per_s: u64,

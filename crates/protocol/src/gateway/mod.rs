@@ -207,18 +207,7 @@ impl Gateway {
             (Input::WantSigned(wanted), _) => self.saving.want_signed(wanted),
             (Input::Block(block), _) => base.ctx.block = Some(block),
             (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,
-            (Input::Uplink { bytes_per_s, limit_bytes_per_s }, _) => {
-                (base.ctx.saving.uplink.bytes_per_s, base.ctx.saving.uplink.limit_bytes_per_s) =
-                    (bytes_per_s, limit_bytes_per_s);
-            }
-            (Input::Unrelayed(bytes), _) => base.ctx.saving.uplink.unrelayed_bytes = bytes,
-            (Input::Loss(loss), _) => {
-                base.ctx.saving.loss = loss;
-                base.ctx.saving.distance.follow_loss(loss, self.peers.audience.len());
-            }
-            (Input::Distance(round_trip), _) => base.ctx.saving.distance.round_trip = round_trip,
-            (Input::PresentRoundTrip(round_trip), _) => base.ctx.saving.distance.present_round_trip = round_trip,
-            (Input::ShortestTick(tick), _) => base.ctx.saving.distance.shortest_tick = tick,
+            (Input::Net(net), _) => base.ctx.saving.follow_network(net, self.peers.audience.len()),
             // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
             (Input::Stalled(_), _) if self.saving.leading().is_some() => {}
             (Input::Stalled(stalled), _) => self.self_check.woken(base.ctx.now, stalled),
