@@ -12,7 +12,7 @@ A design review by reading, which a model did, found this, and a glossary's wort
 | --- | --- | --- |
 | `30b17893` | A script moves 70 files into `saving`, `handoff`, `recovery` and `sync`, and renames by tokens | With the next |
 | `acd859cf` | `messages` and `saving` become crates, with `View`, `Progress` and `Signer` | Seven reports and 40 traces are the same, byte for byte |
-| `3dce16f6` | One `NetEstimate` replaces six inputs | NETPROOF |
+| `3dce16f6` | One `NetEstimate` replaces six inputs | The same again |
 
 The reports are `simulate`'s with seed 4711, for smaller forms of `failover`, `narrow-lines`, `censors`, `liars`, `lan`, `lossy` and `hog`. `narrow-lines` ran at 80 Mbit/s, which overloads it and reaches the coded broadcast.
 The traces are `sim --trace` for ten seeds of each mix from 2,500,000,001. Both were compared with the programs of `dc61f31f`. All 309 unit tests of `protocol` remain, 131 of them now in `saving`.
@@ -40,4 +40,4 @@ The traces are `sim --trace` for ten seeds of each mix from 2,500,000,001. Both 
 
 - The first guess was that `&Voter` is harmless because arming and sealing take `&mut`. Signing a seal does not.
 - Renaming by tokens hit three other meanings: `Deal` in the founding of a cluster, `line` for a connection's queue, and an `AnswerQueue` that existed already. The compiler found each. The answers that wait for their record are `HeldAnswers`.
-- The code did not shrink: the three crates have LINES lines against 18,322. The interface and a second test rig make the difference.
+- The code did not shrink: the three crates have 19,062 lines against 18,342, tests included. The interface and a second test rig make the difference.
