@@ -168,6 +168,12 @@ impl Rig {
         self.follow_chain();
     }
 
+    /// What it has sent to anyone, since the draw can make it a slot's leader itself.
+    fn sent_to_all(&mut self) -> Vec<Message> {
+        let to_itself = std::mem::take(&mut self.base.ctx.saving.loopback);
+        self.sent().chain(to_itself).collect()
+    }
+
     /// It becomes the leader of `slot`, and opens that on the end of its log.
     fn lead(&mut self, slot: Slot) -> Leader {
         let (ctx, parent) = (&mut self.base.ctx, self.base.chain.held().header.header);

@@ -7,8 +7,7 @@ fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
     gateway.base.ctx.now += 20 * MS;
     gateway.saving.outbox.forward(&mut gateway.base.ctx.saving, None, Some(Slot(2)), false);
     let intake = &mut leader.saving.slots.begin(&leader.base.ctx.saving, Slot(2)).unwrap().intake;
-    let to_itself: Vec<Message> = gateway.base.ctx.saving.loopback.drain(..).collect();
-    for message in gateway.sent().chain(to_itself) {
+    for message in gateway.sent_to_all() {
         if let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message {
             intake.add(0, stream, (from, to), Batch { entries, relies_on, copied }, false);
         }

@@ -86,7 +86,7 @@ fn forwarded(rig: &mut Rig) -> Vec<Transaction> {
     rig.base.ctx.now += 20 * MS;
     rig.saving.outbox.forward(&mut rig.base.ctx.saving, Some(slot), None, false);
     let mut all: Vec<Transaction> = Vec::new();
-    for message in rig.sent() {
+    for message in rig.sent_to_all() {
         if let Message::Forward { entries, .. } = message {
             let new = entries.transactions().filter(|transaction| !all.contains(transaction));
             all.extend(Vec::from_iter(new));

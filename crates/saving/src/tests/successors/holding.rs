@@ -183,7 +183,7 @@ fn what_moves_in_the_queue_for_an_orphan_goes_in_a_new_stream() {
         rig.base.ctx.now += 20 * MS;
         rig.saving.outbox.forward(&mut rig.base.ctx.saving, Some(Slot(2)), None, false);
         let stream_of = |message| if let Message::Forward { stream, .. } = message { Some(stream) } else { None };
-        rig.sent().into_iter().find_map(stream_of).unwrap()
+        rig.sent_to_all().into_iter().find_map(stream_of).unwrap()
     };
     submit(&mut rig, &[&a, &b, &c, &x, &y]);
     let first = stream_to_the_next_leader(&mut rig);
