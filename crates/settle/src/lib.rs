@@ -339,6 +339,11 @@ impl Settler {
         self.0.adoption.lock().clone()
     }
 
+    /// See [`Client::requests`].
+    pub fn requests(&self) -> u64 {
+        self.0.client.requests()
+    }
+
     pub fn clock_offsets(&self) -> ClockOffsets {
         self.0.times.now().offsets((self.0.config.clock)())
     }
