@@ -20,7 +20,8 @@ export interface Block {
 /** An engine whose blocks the test makes, so that it can age and undo them at will. Calls to `url` need no secret. */
 export class Engine {
   url = "";
-  private time = 0;
+  /** Of the last block that was added. */
+  time = 0;
   private readonly proxy = createServer((incoming, outgoing) => {
     const headers = { "content-type": "application/json", authorization: `Bearer ${this.token()}` };
     const passed = request(this.program.url, { method: "POST", headers }, (answer) => answer.pipe(outgoing));

@@ -4,7 +4,17 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Devnet, until } from "@tidewater/testing";
-import { createPublicClient, type Hex, http, keccak256, serializeTransaction, toHex, zeroHash } from "viem";
+import {
+  concat,
+  createPublicClient,
+  type Hex,
+  http,
+  keccak256,
+  pad,
+  serializeTransaction,
+  toHex,
+  zeroHash,
+} from "viem";
 
 import { Copy } from "./copy.js";
 import { Engine } from "./engine.js";
@@ -84,6 +94,39 @@ test("a contract can be a call's sender, and reads its block's own gas limit", a
   const gas = await call<Hex>(engine.url, "eth_estimateGas", trial);
   assert.deepEqual(await call(engine.url, "eth_createAccessList", trial), { accessList: [], gasUsed: gas });
   await assert.rejects(call(engine.url, "eth_call", { ...trial, gas: toHex(Number(gas) - 1) }), /out of gas/i);
+});
+
+test("calls for the next block run in that block's context", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  // As a Uniswap pair does, it stores the time in its first call of each block.
+  const data = "0x6b425f5414600a57425f555b005f52600c6014f3";
+  await engine.add(await payment(SENDER, CONTRACT, 0, { to: null, data, gas: 100_000n }));
+  await engine.add(await payment(SENDER, CONTRACT, 1, { gas: 100_000n }));
+  const [trial, tags] = [{ from: SENDER.address, to: CONTRACT }, [[], ["latest"], ["pending"]]];
+  const estimates = await Promise.all(tags.map((tag) => call<Hex>(engine.url, "eth_estimateGas", trial, ...tag)));
+  const listed = await call<{ gasUsed: Hex }>(engine.url, "eth_createAccessList", trial, "latest");
+  // It gives its block's number, time and base fee, and its parent's hash.
+  const context = {
+    ...trial,
+    to: null,
+    data: "0x435f524260205248604052600143034060605260805ff3",
+    gasPrice: toHex(2e9),
+  };
+  const seen = (tag: string) => call<Hex>(engine.url, "eth_call", context, tag);
+  const [latest, pending] = [await seen("latest"), await seen("pending")];
+
+  const raw = await payment(SENDER, CONTRACT, 2, { gas: BigInt(Math.min(...estimates.map(Number))) });
+  engine.time++;
+  const { number } = await engine.add(raw);
+  const receipt = await call<{ status: Hex; gasUsed: Hex }>(engine.url, "eth_getTransactionReceipt", keccak256(raw));
+  assert.equal(receipt.status, "0x1");
+  assert(Math.abs(Number(listed.gasUsed) - Number(receipt.gasUsed)) < 2_500);
+  const contextOf = async (height: number) => {
+    const block = await call<Record<string, Hex>>(engine.url, "eth_getBlockByNumber", toHex(height), false);
+    return concat(["number", "timestamp", "baseFeePerGas", "parentHash"].map((field) => pad(block[field] ?? "0x")));
+  };
+  assert.deepEqual([latest, pending], [await contextOf(Number(number) - 1), await contextOf(Number(number))]);
 });
 
 test("a transaction of each type reads back as it was signed", async (t) => {

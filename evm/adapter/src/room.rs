@@ -159,7 +159,7 @@ impl Room {
             };
             // Unlike an estimate, this also tells what a call uses that reverts.
             if permit.strong_count() > 0
-                && let Ok(Trial { gas_used }) = engine.call("eth_createAccessList", (call(), "latest")).await
+                && let Ok(Trial { gas_used }) = engine.call("eth_createAccessList", (call(), "pending")).await
                 && let Some(permit) = permit.upgrade()
             {
                 drop(permit.lock().split(spare(gas_used.to())));

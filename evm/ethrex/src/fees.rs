@@ -5,9 +5,12 @@ use ethrex_common::types::{BlockHeader, ELASTICITY_MULTIPLIER, MIN_GAS_TIP, calc
 /// A tip buys no place here. Ethrex advises what others have paid, so one high tip would be copied for good.
 pub const TIP: u64 = MIN_GAS_TIP;
 
-/// Enough for a trial at `head`, and for the block after it.
-pub fn gas_price(head: &BlockHeader) -> u64 {
+pub fn next_base_fee(head: &BlockHeader) -> u64 {
     let fee = head.base_fee_per_gas.unwrap_or(0);
-    let next = calculate_base_fee_per_gas(head.gas_limit, head.gas_limit, head.gas_used, fee, ELASTICITY_MULTIPLIER);
-    fee.max(next.unwrap_or(0)).saturating_add(TIP)
+    calculate_base_fee_per_gas(head.gas_limit, head.gas_limit, head.gas_used, fee, ELASTICITY_MULTIPLIER).unwrap_or(fee)
+}
+
+/// Enough for a call at `head`, and for the block after it.
+pub fn gas_price(head: &BlockHeader) -> u64 {
+    head.base_fee_per_gas.unwrap_or(0).max(next_base_fee(head)).saturating_add(TIP)
 }

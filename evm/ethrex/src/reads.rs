@@ -10,7 +10,10 @@ use ethrex_rpc::{
 use ethrex_storage::Store;
 use serde_json::{Value, json};
 
-use crate::{correct, fees, trial::Trial};
+use crate::{
+    correct, fees,
+    trial::{Trial, next_block},
+};
 
 /// Ethrex has the state of its head, and of so many blocks before it.
 const STATE_BLOCKS: u64 = 128;
@@ -56,9 +59,16 @@ async fn of_state(mut call: RpcRequest, place: usize, context: &RpcApiContext) -
     if let Some(params) = call.params.as_mut().filter(|params| params.len() == place) {
         params.push(Value::Null);
     }
-    let block = pin(param(&mut call, place)?, store).await?;
+    // Gas is asked for only to send a transaction, which can run no sooner than in the next block. Wallets name the head
+    // in all three ways for that.
+    let (is_for_gas, name) = (call.method != "eth_call", param(&mut call, place)?);
+    let is_for_next = *name == "pending" || (is_for_gas && (name.is_null() || *name == "latest"));
+    let block = pin(name, store).await?;
+    let seen = || if is_for_next { next_block(&block) } else { block.clone() };
     let trial = |call: &RpcRequest| match call.params.as_deref() {
-        Some([asked, _]) => Ok(Trial { call: serde_json::from_value(asked.clone())?, block: &block, context }),
+        Some([asked, _]) => {
+            Ok(Trial { call: serde_json::from_value(asked.clone())?, after: &block, block: seen(), context })
+        }
         _ => Err(RpcErr::BadParams("expected a call and a block; overrides are not supported".into())),
     };
     let answer = match call.method.as_str() {

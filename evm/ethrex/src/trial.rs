@@ -28,17 +28,32 @@ use ethrex_rpc::{RpcApiContext, RpcErr};
 use ethrex_vm::{EvmError, ExecutionResult};
 use serde_json::{Value, json};
 
-use crate::reads::quantity;
+use crate::{fees::next_base_fee, reads::quantity};
 
 /// The most that a call gets, unless a block has more. Geth's is the same.
 const MAX_CALL_GAS: u64 = 50_000_000;
 const TRANSFER_GAS: u64 = 21_000;
 /// An estimate is too high by at most one part in so many.
 const ESTIMATE_PARTS: u64 = 64;
+/// A block is one of Tidewater's slots.
+const BLOCK_SECONDS: u64 = 2;
+
+/// The block after `head`, as far as it can be foreseen. It comes later if a slot has no leader.
+pub fn next_block(head: &BlockHeader) -> BlockHeader {
+    BlockHeader {
+        number: head.number + 1,
+        timestamp: head.timestamp + BLOCK_SECONDS,
+        base_fee_per_gas: Some(next_base_fee(head)),
+        ..head.clone()
+    }
+}
 
 pub struct Trial<'a> {
     pub call: GenericTransaction,
-    pub block: &'a BlockHeader,
+    /// The call sees the state after this block.
+    pub after: &'a BlockHeader,
+    /// It sees the number, the time and the fees of this one.
+    pub block: BlockHeader,
     pub context: &'a RpcApiContext,
 }
 
@@ -79,7 +94,7 @@ impl Trial<'_> {
     /// What a transaction may have, and its sender can pay for at its fee cap.
     async fn most_gas(&self) -> Result<u64, RpcErr> {
         let GenericTransaction { from, value, gas, gas_price, max_fee_per_gas, .. } = self.call;
-        let account = self.context.storage.get_account_state(self.block.number, from).await?.unwrap_or_default();
+        let account = self.context.storage.get_account_state(self.after.number, from).await?.unwrap_or_default();
         let price = gas_price.max(U256::from(max_fee_per_gas.unwrap_or(0)));
         let most = gas.unwrap_or(u64::MAX).min(self.block.gas_limit).min(POST_OSAKA_GAS_LIMIT_CAP);
         let paid = account.balance.saturating_sub(value).checked_div(price).and_then(|gas| u64::try_from(gas).ok());
@@ -97,7 +112,7 @@ impl Trial<'_> {
 
     /// Also gives the storage that it has touched.
     fn run(&self, gas: u64) -> Result<(ExecutionResult, Vec<AccessListEntry>), EvmError> {
-        let state = StoreVmDatabase::new(self.context.storage.clone(), self.block.clone())?;
+        let state = StoreVmDatabase::new(self.context.storage.clone(), self.after.clone())?;
         let (mut evm, transaction) = (self.context.blockchain.new_evm(state)?, self.transaction()?);
         let tracer = LevmCallTracer::disabled();
         let mut vm = VM::new(self.environment(gas)?, &mut evm.db, &transaction, tracer, VMType::L1, &NativeCrypto)?;
