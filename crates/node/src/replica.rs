@@ -17,9 +17,10 @@ use tidewater_rules::{Genesis, Hash, PublicKey, SecretKey, Slot};
 use crate::{
     Config, Environment, Role,
     address_book::AddressBook,
-    clock_watch, data_folder,
+    data_folder,
     metrics::Sheet,
     process::{Signals, Stop, bind_api},
+    warnings,
 };
 
 const HANDOVER_TIME: Duration = Duration::from_secs(8);
@@ -120,7 +121,7 @@ pub async fn run(
     ));
     tokio::spawn(give_readiness(service.clone(), client, key));
     let watched = service.clone();
-    tokio::spawn(clock_watch::watch(move || watched.replica.clock_offsets()));
+    tokio::spawn(warnings::of_clock(move || watched.replica.clock_offsets()));
     tracing::info!(peers = %listen, api = %config.api.listen, "listening");
     let stop = async {
         if signals.next().await == Stop::AfterHandover {

@@ -25,12 +25,13 @@ use crate::{
     backend::{NodeBackend, ask_inbox, watch_ledger},
     checkup::{calling, hearing},
     claiming::Claiming,
-    clock_watch, data_folder,
+    data_folder,
     incarnation::Incarnations,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
     promises::Promises,
     registration::OwnRegistration,
+    warnings,
 };
 
 /// How long the ledger is tried on a client's behalf.
@@ -160,7 +161,9 @@ fn start(
             .start()?;
     }
     let timekeeper = settler.clone();
-    tokio::spawn(clock_watch::watch(move || timekeeper.clock_offsets()));
+    tokio::spawn(warnings::of_clock(move || timekeeper.clock_offsets()));
+    let watched = core.shared.clone();
+    tokio::spawn(warnings::of_loss(move || watched.network().usual_loss()));
     let registration = OwnRegistration::default();
     if gateway {
         tokio::spawn(registration.clone().follow(

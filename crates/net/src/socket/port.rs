@@ -26,23 +26,29 @@ impl Port {
     /// A second socket on this port, which gets the datagrams that begin with `first_byte`. The first was bound alone, so a
     /// port that is in use is still refused.
     pub fn split_off(&self, first_byte: u8) -> io::Result<Port> {
-        SockRef::from(&self.socket).set_reuse_port(true)?;
-        let second = Port::open(self.local_addr()?, true)?;
         let instruction = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
-        let mut choice = [
+        self.split_by(&mut [
             instruction(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, 0),
             instruction(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, 1, first_byte.into()),
             instruction(libc::BPF_RET | libc::BPF_K, 0, 1),
             instruction(libc::BPF_RET | libc::BPF_K, 0, 0),
-        ];
+        ])
+    }
+
+    /// `choice` gives the number of the socket for each datagram. If the kernel refuses it, as sandboxes and emulators can, each
+    /// peer's datagrams all go to one of the two. That is slower under load, but both readers take either kind.
+    fn split_by(&self, choice: &mut [libc::sock_filter]) -> io::Result<Port> {
+        SockRef::from(&self.socket).set_reuse_port(true)?;
+        let second = Port::open(self.local_addr()?, true)?;
         let program = libc::sock_fprog { len: choice.len() as u16, filter: choice.as_mut_ptr() };
         let (socket, option) = (second.socket.as_raw_fd(), libc::SO_ATTACH_REUSEPORT_CBPF);
         let (value, bytes) = ((&raw const program).cast(), size_of_val(&program) as libc::socklen_t);
         // SAFETY: the kernel only reads `program` and `choice`, which outlive the call.
-        match unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, option, value, bytes) } {
-            0 => Ok(second),
-            _ => Err(io::Error::last_os_error()),
+        if unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, option, value, bytes) } != 0 {
+            let error = io::Error::last_os_error();
+            tracing::warn!(%error, "the kernel refuses SO_ATTACH_REUSEPORT_CBPF, so urgent datagrams may wait behind others");
         }
+        Ok(second)
     }
 
     fn open(address: SocketAddr, is_second: bool) -> io::Result<Port> {
@@ -108,5 +114,21 @@ impl Port {
 impl AsFd for Port {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::event::{PollFd, PollFlags, poll};
+
+    use super::*;
+
+    #[test]
+    fn a_port_still_receives_if_the_kernel_refuses_to_sort_its_datagrams() {
+        let [sender, first] = [(); 2].map(|()| Port::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        // No kernel takes an empty program.
+        let second = first.split_by(&mut []).unwrap();
+        sender.send(None, first.local_addr().unwrap(), b"call", 4).unwrap();
+        assert_eq!(poll(&mut [&first, &second].map(|port| PollFd::new(port, PollFlags::IN)), None), Ok(1));
     }
 }
