@@ -228,4 +228,9 @@ test("reads through an adapter that is not at the log's end", async (t) => {
     process.kill(follower.pid, "SIGKILL");
     await checkUnready();
   });
+
+  await t.test("both programs handle SIGTERM, as the first process of a container must", async () => {
+    await Promise.all([copy.adapter.stop("SIGTERM"), copy.engine.stop("SIGTERM")]);
+    assert.deepEqual([copy.adapter.exitCode, copy.engine.exitCode], [0, 0]);
+  });
 });

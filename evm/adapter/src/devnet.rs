@@ -15,12 +15,12 @@ use tidewater_client::keys;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::{Child, Command},
-    signal::unix::{SignalKind, signal},
+    signal::unix::SignalKind,
 };
 
 use crate::{
     genesis::{self, ACCOUNTS, CHAIN_ID, ETHER_EACH, MNEMONIC},
-    service::{Listen, Sources, serve},
+    service::{Listen, Sources, any_signal, serve},
 };
 
 #[derive(clap::Args)]
@@ -51,12 +51,11 @@ struct Node {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let mut signals = kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
+    let asked_to_end = any_signal([SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()])?;
     let mut children = Children::default();
     let ended = tokio::select! {
         biased;
-        _ = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))) => Ok(()),
+        () = asked_to_end => Ok(()),
         failed = start(&args, &mut children) => failed,
     };
     children.stop().await;

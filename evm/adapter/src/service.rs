@@ -6,9 +6,14 @@ use alloy_primitives::U64;
 use alloy_rpc_types_engine::JwtSecret;
 use anyhow::{Context, Result};
 use axum::serve::ListenerExt;
+use futures_util::future::select_all;
 use reqwest::Url;
 use tidewater_client::{Client, keys, read_genesis};
-use tokio::{net::TcpListener, time::sleep};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    time::sleep,
+};
 use tracing::warn;
 
 use crate::{
@@ -64,9 +69,19 @@ impl Listen {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let asked_to_end = any_signal([SignalKind::interrupt(), SignalKind::terminate()])?;
     let listener = args.listen.bind().await?;
     println!("http://{}", listener.local_addr()?);
-    serve(args.sources, listener, || {}).await
+    tokio::select! {
+        failed = serve(args.sources, listener, || {}) => failed,
+        () = asked_to_end => Ok(()),
+    }
+}
+
+/// A container's first process gets only the signals that it handles. These are handled from this call on.
+pub(crate) fn any_signal(kinds: impl IntoIterator<Item = SignalKind>) -> Result<impl Future<Output = ()>> {
+    let mut signals = kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
+    Ok(async move { _ = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await })
 }
 
 /// Runs until it fails.

@@ -19,7 +19,10 @@ use std::{fs, io::IsTerminal, net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
 use tracing_subscriber::EnvFilter;
 
 /// Run the ethrex execution client for tidewater-evm. Prints its URL. It is safe to kill.
@@ -46,6 +49,15 @@ async fn main() -> Result<()> {
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(std::io::stderr().is_terminal());
     // Reporting a failed write of the log would panic, as on a full disk.
     log.with_writer(std::io::stderr).log_internal_errors(false).init();
+
+    // A container's first process gets only the signals that it handles.
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let mut signal = signal(kind)?;
+        tokio::spawn(async move {
+            signal.recv().await;
+            recovery::exit(0)
+        });
+    }
 
     let read_genesis = || anyhow::Ok(serde_json::from_slice(&fs::read(&genesis)?)?);
     let genesis = read_genesis().with_context(|| format!("{} is no Ethereum genesis file", genesis.display()))?;

@@ -28,8 +28,13 @@ pub fn written(result: Result<Value, RpcErr>, store: &Store) -> Result<Value, Rp
             stderr(),
             "Error: cannot write to the engine's folder; mend the disk, and start it again: {error}"
         );
-        // SAFETY: it only ends the process. `exit` would tear RocksDB's statics down under its running threads.
-        unsafe { libc::_exit(1) }
+        exit(1)
     }
     result
+}
+
+/// Ends the process as a kill would. The usual `exit` would tear RocksDB's statics down under its running threads.
+pub fn exit(status: i32) -> ! {
+    // SAFETY: it only ends the process.
+    unsafe { libc::_exit(status) }
 }
