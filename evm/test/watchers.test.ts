@@ -6,12 +6,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { until } from "@tidewater/testing";
 import { JsonRpcProvider, type Log, type LogParams } from "ethers";
-import { createPublicClient, getContractAddress, type Hex, http, keccak256 } from "viem";
+import { createPublicClient, getContractAddress, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from "viem";
 import { watchEvent } from "viem/actions";
 
 import { Engine } from "./engine.js";
 import { PATIENCE_MS } from "./programs.js";
-import { call, creation, funded, range } from "./wallet.js";
+import { call, creation, funded, payment, range } from "./wallet.js";
 
 const raws = await Promise.all([creation(funded(0), 0), creation(funded(0), 1), creation(funded(0), 2)]);
 const hashes: string[] = raws.map((raw) => keccak256(raw));
@@ -112,4 +112,32 @@ test("a filter outlasts its engine's restarts", async (t) => {
   await call(engine.url, "eth_uninstallFilter", id);
   await engine.restart();
   await assert.rejects(poll(), /filter not found/);
+});
+
+test("many logs come in parts", async (t) => {
+  const engine = await Engine.start();
+  t.after(() => engine.stop());
+  // The first logs 6,000 times, and the second logs a million bytes.
+  const [many, large] = ["0x6117705b5f5fa0600190038060035700", "0x620f42405fa0"] as const;
+  const blocks = [[many], [many], [many, many], Array<Hex>(6).fill(large), Array<Hex>(6).fill(large)];
+  let nonce = 0;
+  for (const codes of blocks) {
+    const sign = (data: Hex) => payment(funded(0), zeroAddress, nonce++, { to: null, data, gas: 16_000_000n });
+    await engine.add(...(await Promise.all(codes.map(sign))));
+  }
+  const count = async (first: number, last: number, topics: Hex[] = []) =>
+    (await call<unknown[]>(engine.url, "eth_getLogs", { fromBlock: toHex(first), toBlock: toHex(last), topics }))
+      .length;
+
+  await t.test("a query that finds too much is told which range to try, and one block is always served", async () => {
+    await assert.rejects(count(0, 5), { code: -32005, message: /more than 10000 results.* range \[0x0, 0x1\]/ });
+    await assert.rejects(count(4, 5), { code: -32005, message: /range \[0x4, 0x4\]/ });
+    assert.deepEqual([await count(0, 1), await count(3, 3), await count(0, 5, [zeroHash])], [6_000, 12_000, 0]);
+  });
+
+  await t.test("a filter leaves the rest to its next polls", async () => {
+    const [filter, counts] = [await call(engine.url, "eth_newFilter", { fromBlock: "0x0" }), [] as number[]];
+    while (counts.at(-1) !== 0) counts.push((await call<unknown[]>(engine.url, "eth_getFilterChanges", filter)).length);
+    assert.deepEqual(counts, [6_000, 6_000, 12_000, 6, 6, 0]);
+  });
 });

@@ -14,18 +14,18 @@ use std::{
 
 use ethrex_common::{H256, U256};
 use ethrex_rpc::{
-    RpcApiContext, RpcErr, map_http_requests,
+    RpcApiContext, RpcErr,
     types::block_identifier::{BlockIdentifier, BlockTag},
     utils::RpcRequest,
 };
 use ethrex_storage::Store;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use self::folder::Folder;
 use crate::{
-    reads::quantity,
+    logs::{self, Criteria},
     view::{View, lost_block},
 };
 
@@ -50,8 +50,7 @@ struct Installed {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Filter {
-    /// The addresses and topics.
-    criteria: Map<String, Value>,
+    criteria: Criteria,
     first: u64,
     /// A block's number or tag.
     last: Value,
@@ -77,7 +76,7 @@ impl Filters {
     }
 
     pub async fn install(&self, call: &RpcRequest, view: &View, context: &RpcApiContext) -> Result<Value, RpcErr> {
-        let [criteria]: [Map<String, Value>; 1] = serde_json::from_value(json!(call.params))?;
+        let [criteria]: [Criteria; 1] = serde_json::from_value(json!(call.params))?;
         let filter = view.read(|| Filter::new(criteria.clone(), context)).await?;
         let (installed, mut all) = (Installed::new(filter.clone()), self.all.lock().await);
         all.extract_if(|_, each| each.polled.elapsed() >= IDLE_TIME).for_each(|(id, _)| self.folder.remove(id));
@@ -133,7 +132,7 @@ fn id(call: &RpcRequest) -> Result<U256, RpcErr> {
 
 impl Filter {
     /// From `latest` it gives what changes from now on, at any height. From another block it gives that block's logs too.
-    async fn new(mut criteria: Map<String, Value>, context: &RpcApiContext) -> Result<Filter, RpcErr> {
+    async fn new(mut criteria: Criteria, context: &RpcApiContext) -> Result<Filter, RpcErr> {
         let mut bound = |field| criteria.remove(field).filter(|name| !name.is_null()).unwrap_or(json!("latest"));
         let (from, last, store) = (BlockIdentifier::parse(bound("fromBlock"), 0)?, bound("toBlock"), &context.storage);
         let (first, seen) = match from {
@@ -143,17 +142,18 @@ impl Filter {
         let seen = store.get_block_header(seen.min(reached(&last, store).await?))?.ok_or_else(lost_block)?;
         let filter = Filter { criteria, first, last, seen: (seen.number, seen.hash()), is_restored: false };
         // This has ethrex check the criteria.
-        filter.logs(json!({ "fromBlock": "0x0", "toBlock": "0x0" }), context).await?;
+        logs::page(&filter.criteria, 0..=0, context).await?;
         Ok(filter)
     }
 
-    /// What was undone, newest first, and then what is new, with the block that this leads to.
+    /// What was undone, newest first, and then a page of what is new, with the block that this leads to.
     async fn changes(&self, context: &RpcApiContext) -> Result<(Vec<Value>, (u64, H256)), RpcErr> {
         let (store, mut changes) = (&context.storage, Vec::new());
         let mut seen = store.get_block_header_by_hash(self.seen.1)?.ok_or_else(lost_block)?;
         while !store.is_canonical_sync(seen.hash())? {
             if seen.number >= self.first {
-                for mut log in self.logs(json!({ "blockHash": seen.hash() }), context).await?.into_iter().rev() {
+                let undone = logs::of_block(&self.criteria, json!({ "blockHash": seen.hash() }), context).await?;
+                for mut log in undone.into_iter().rev() {
                     log["removed"] = json!(true);
                     changes.push(log);
                 }
@@ -162,16 +162,11 @@ impl Filter {
         }
         let (from, to) = (self.first.max(seen.number + 1), reached(&self.last, store).await?);
         if from <= to {
-            changes.extend(self.logs(json!({ "fromBlock": quantity(from), "toBlock": quantity(to) }), context).await?);
-            seen = store.get_block_header(to)?.ok_or_else(lost_block)?;
+            let (new, last) = logs::page(&self.criteria, from..=to, context).await?;
+            changes.extend(new);
+            seen = store.get_block_header(last)?.ok_or_else(lost_block)?;
         }
         Ok((changes, (seen.number, seen.hash())))
-    }
-
-    async fn logs(&self, mut blocks: Value, context: &RpcApiContext) -> Result<Vec<Value>, RpcErr> {
-        self.criteria.iter().for_each(|(field, value)| blocks[field] = value.clone());
-        let call = RpcRequest::new("eth_getLogs", Some(vec![blocks]));
-        Ok(serde_json::from_value(map_http_requests(&call, context.clone()).await?)?)
     }
 }
 

@@ -6,6 +6,7 @@ mod context;
 mod correct;
 mod fees;
 mod filters;
+mod logs;
 mod notes;
 mod reads;
 mod receipts;

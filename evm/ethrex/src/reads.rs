@@ -34,15 +34,6 @@ pub async fn read(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value
         | "eth_getTransactionByBlockHashAndIndex"
         | "eth_getTransactionByBlockNumberAndIndex" => of_block(call, context).await,
         "eth_getTransactionByHash" => correct::transactions(map_http_requests(&call, context.clone()).await?, store),
-        "eth_getLogs" => {
-            let filter = param(&mut call, 0)?;
-            if filter.is_object() && filter.get("blockHash").is_none() {
-                pin_range(filter, store).await?;
-            } else {
-                find(&json!({ "blockHash": filter["blockHash"] }), store).await?.ok_or_else(unknown_block)?;
-            }
-            map_http_requests(&call, context.clone()).await
-        }
         "eth_maxPriorityFeePerGas" => Ok(quantity(fees::TIP)),
         "eth_gasPrice" => Ok(quantity(fees::gas_price(&pin(&mut Value::Null, store).await?))),
         "eth_feeHistory" => {
@@ -109,29 +100,20 @@ async fn account(address: Value, block: u64, store: &Store) -> Result<Value, Rpc
 }
 
 /// `None` for a block that is unknown, or that a rewind has undone.
-async fn find(name: &Value, store: &Store) -> Result<Option<BlockHeader>, RpcErr> {
+pub async fn find(name: &Value, store: &Store) -> Result<Option<BlockHeader>, RpcErr> {
     let name = BlockIdentifierOrHash::parse(name.clone(), 0)?;
     let found = name.resolve_block_header(store).await?;
     Ok(found.filter(|block| !matches!(name, BlockIdentifierOrHash::Hash(hash) if hash != block.hash())))
 }
 
 /// Replaces a block's name by its number. No name means `latest`.
-async fn pin(name: &mut Value, store: &Store) -> Result<BlockHeader, RpcErr> {
+pub async fn pin(name: &mut Value, store: &Store) -> Result<BlockHeader, RpcErr> {
     if name.is_null() {
         *name = json!("latest");
     }
     let block = find(name, store).await?.ok_or_else(unknown_block)?;
     *name = quantity(block.number);
     Ok(block)
-}
-
-async fn pin_range(filter: &mut Value, store: &Store) -> Result<(), RpcErr> {
-    let is_one_block = filter["fromBlock"] == filter["toBlock"];
-    pin(&mut filter["fromBlock"], store).await?;
-    if is_one_block {
-        filter["toBlock"] = filter["fromBlock"].clone();
-    }
-    pin(&mut filter["toBlock"], store).await.map(drop)
 }
 
 pub fn param(call: &mut RpcRequest, place: usize) -> Result<&mut Value, RpcErr> {
@@ -144,6 +126,6 @@ pub fn quantity(number: u64) -> Value {
 }
 
 /// In geth's words, which libraries know.
-fn unknown_block() -> RpcErr {
+pub fn unknown_block() -> RpcErr {
     RpcErr::BadParams("header not found".into())
 }

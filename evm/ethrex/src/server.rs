@@ -20,7 +20,7 @@ use tokio::{runtime::Handle, task::spawn_blocking};
 use crate::{
     build::build_block,
     filters::Filters,
-    notes,
+    logs, notes,
     reads::read,
     receipts::Receipts,
     recovery::{new_payload, written},
@@ -85,6 +85,7 @@ async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &
         "tw_noteEarlier" => written(notes::note_earlier(&call, store).await, store),
         "tw_skippedBy" => notes::skipped_by(&call, store),
         "tw_offeredTo" => view.read(|| notes::offered_to(&call, store)).await,
+        "eth_getLogs" => return rpc_response(call.id.clone(), view.read(|| logs::get(&call, context)).await),
         "eth_newFilter" => filters.install(&call, view, context).await,
         "eth_getFilterChanges" => filters.poll(&call, view, context).await,
         "eth_uninstallFilter" => filters.uninstall(&call).await,
