@@ -39,7 +39,7 @@ const LIMIT: Lengths = Lengths { head: 64 << 20, body: 1 << 30 };
 pub enum Message {
     /// [`Pulse`]. Both have the sender's [`Word`](crate::raft::contact::Word) as body.
     Ping,
-    /// Its [`Standing`](crate::raft::rejoin::Standing).
+    /// Its [`Standing`](crate::raft::rejoin::Standing), with [`Peers::process`] as body.
     Stand,
     /// Raft's.
     Append(AppendEntriesRequest<Types>),
@@ -93,6 +93,8 @@ impl fmt::Display for Refusal {
 impl std::error::Error for Refusal {}
 
 pub struct Peers {
+    /// A random number, by which the others notice a restart.
+    pub process: u64,
     hello: Vec<u8>,
     me: usize,
     ways: Vec<Way>,
@@ -112,7 +114,7 @@ impl Peers {
             Way { dial, dialer: Dialer::default(), idle: Mutex::default() }
         };
         let hello = encode(&Hello { is_peer: true, ..Hello::new(base.chain(), Some(key.public())) });
-        Peers { hello, me, ways: base.genesis().ledger.iter().map(way).collect() }
+        Peers { process: rand::random(), hello, me, ways: base.genesis().ledger.iter().map(way).collect() }
     }
 
     /// Calls a replica elsewhere than the genesis says.
@@ -243,7 +245,7 @@ async fn answer(shared: &Shared, peer: PublicKey, message: Message, body: Bytes)
             shared.contacts.lock().note_probe_by(from, shared.fresh_until(from));
             reply(())
         }
-        Message::Stand => reply(shared.standing()),
+        Message::Stand => Ok((reply(shared.standing())?.0, encode(&shared.peers.process).into())),
         Message::Waive(id) if peer == shared.key.public() => reply(shared.waivers.ask(id).await?),
         Message::Waive(_) => Err(invalid("only a replica's own key can end its wait")),
         Message::Fence => reply(shared.fence().await?),

@@ -5,6 +5,8 @@ pub mod image;
 pub mod journal;
 pub mod machine;
 pub mod making;
+#[cfg(test)]
+mod model;
 pub mod network;
 pub mod patience;
 pub mod quorum;

@@ -26,39 +26,44 @@ const POLL: Duration = Duration::from_millis(100);
 /// How long a replica that is told to stop waits for each other's word.
 const WORD_TIME: Duration = Duration::from_secs(1);
 
-type Membership = openraft::Membership<u64, EmptyNode>;
+pub(super) type Membership = openraft::Membership<u64, EmptyNode>;
 type Places = BTreeSet<u64>;
 
 /// Whom a quorum needs beyond a majority. Raft has that as a joint membership: a set for each that is being released, then
 /// the set of all, then one for each that is bound.
 #[derive(Clone, Debug, Default, PartialEq)]
-struct Needed {
+pub(super) struct Needed {
     released: Places,
     bound: Places,
 }
 
 impl Needed {
-    fn by(membership: &Membership) -> Needed {
+    pub fn by(membership: &Membership) -> Needed {
         let sets = membership.get_joint_config();
         let Some(all) = sets.iter().position(|set| set.len() > 1) else { return Needed::default() };
         let places = |sets: &[Places]| sets.iter().flatten().copied().collect();
         Needed { released: places(&sets[..all]), bound: places(&sets[all + 1..]) }
     }
 
-    fn membership(&self, replicas: u64) -> Membership {
+    pub fn membership(&self, replicas: u64) -> Membership {
         let each = |places: &Places| Vec::from_iter(places.iter().map(|place| Places::from([*place])));
         let sets = [each(&self.released), vec![(0..replicas).collect()], each(&self.bound)];
         Membership::new_with_defaults(sets.concat(), 0..replicas)
     }
 
     /// The next step to a quorum that binds `wanted`, once this one is committed.
-    fn towards(&self, wanted: &Places) -> Option<Needed> {
+    pub fn towards(&self, wanted: &Places) -> Option<Needed> {
         Some(Needed { released: &self.bound - wanted, bound: wanted.clone() }).filter(|next| next != self)
     }
 }
 
 fn binds(membership: &Membership, replica: usize) -> bool {
     Needed::by(membership).bound.contains(&(replica as u64))
+}
+
+/// Whether the `committed` membership binds a replica, and every later one in its log too.
+pub(super) fn stays_bound(replica: usize, committed: (Option<LogId>, &Membership), log: &Image) -> bool {
+    binds(committed.1, replica) && log.memberships().all(|(id, later)| id <= committed.0 || binds(later, replica))
 }
 
 pub async fn run(shared: Arc<Shared>) {
@@ -121,12 +126,10 @@ pub fn voted_out(raft: &Raft) -> Vec<u32> {
 }
 
 impl Shared {
-    /// Whether a committed membership binds this replica, and every later one in `image` too. Only one that has rejoined can
-    /// know that.
+    /// Only a replica that has rejoined can know that.
     pub fn is_in_every_quorum(&self, raft: &Raft, image: &Image) -> bool {
         let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
-        let stays_bound = |(id, membership)| id <= *committed.log_id() || binds(membership, self.me);
-        binds(committed.membership(), self.me) && image.memberships().all(stays_bound)
+        stays_bound(self.me, (*committed.log_id(), committed.membership()), image)
     }
 
     /// Those that are bound, if that is committed and none is being released.

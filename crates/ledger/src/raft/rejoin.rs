@@ -8,7 +8,7 @@
 //! has forgotten. Or it may still be counting what this replica told it earlier, and complete that majority after the others
 //! have answered. So it waits for one of four things, however long that takes:
 //!
-//! - Everyone has answered.
+//! - Everyone has answered twice, with no restart in between. One round could ask each just when it had forgotten.
 //! - The others have committed an entry without it, which their leader made after this start. That log holds all that it can
 //!   have helped to commit. And the entry's majority refuses every candidate that can have a forgotten vote, whose log is older.
 //! - A replica that runs, and [is in every quorum](super::quorum), has answered, and so has the one that it has voted for.
@@ -16,10 +16,10 @@
 //!
 //! What a disk says never ends the wait, since all that answer may have been restored from snapshots together.
 
-use std::{io, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures_util::StreamExt;
+use futures_util::future::join_all;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tidewater_rules::Member;
@@ -96,6 +96,25 @@ fn is_vouched_for(me: usize, standings: &[(usize, Standing)]) -> bool {
     standings.iter().any(|(_, it)| it.is_in_every_quorum && leader_has_answered(it, me, standings))
 }
 
+/// The answers to one call to every other replica.
+#[derive(Default)]
+pub(super) struct Round {
+    pub standings: Standings,
+    /// The random number of each replica's process. Those of release 0.5.0 give none.
+    pub processes: BTreeMap<usize, Option<u64>>,
+}
+
+impl Round {
+    pub fn is_full(&self, replicas: usize) -> bool {
+        self.processes.len() + 1 == replicas
+    }
+
+    /// Whether it covers all that `me` may have forgotten. `earlier` had ended before it began.
+    pub fn is_enough(&self, earlier: &Round, me: usize, replicas: usize) -> bool {
+        self.is_full(replicas) && self.processes == earlier.processes || is_vouched_for(me, &self.standings)
+    }
+}
+
 /// See [`Highest`].
 fn height_and_gateways(image: &Image) -> (u64, Option<Vec<Member>>) {
     let published = |entry: &Entry| match &entry.payload {
@@ -128,11 +147,11 @@ impl Shared {
 
     /// Gives the highest vote, with the highest log if that is not its own.
     pub async fn rejoin(&self) -> Image {
-        let (mut requests, start) = (self.waivers.open(), rand::random());
+        let mut requests = self.waivers.open();
         loop {
             let standings = tokio::select! {
                 standings = self.ask_standings() => standings,
-                Some(request) = requests.recv() => match self.consider(request, start).await {
+                Some(request) = requests.recv() => match self.consider(request).await {
                     Some(image) => return image,
                     None => continue,
                 },
@@ -202,13 +221,29 @@ impl Shared {
 
     /// Standings that are enough without a new entry. Otherwise it says whose is missing, and gives the rest.
     pub(super) async fn survey(&self) -> Result<Standings, Standings> {
-        let standings: Standings = self.peers.ask_all(&Message::Stand).collect().await;
-        let silent = self.silent_names(&standings);
-        if silent.is_empty() || is_vouched_for(self.me, &standings) {
-            return Ok(standings);
-        }
-        self.wait_to_rejoin(format!("{WAITS_FOR_SILENT}: {}", silent.join(", ")));
+        let (replicas, mut earlier) = (self.base.genesis().ledger.len(), Round::default());
+        let standings = loop {
+            let round = self.ask_round().await;
+            if round.is_enough(&earlier, self.me, replicas) {
+                return Ok(round.standings);
+            }
+            if !round.is_full(replicas) {
+                break round.standings;
+            }
+            earlier = round;
+        };
+        self.wait_to_rejoin(format!("{WAITS_FOR_SILENT}: {}", self.silent_names(&standings).join(", ")));
         Err(standings)
+    }
+
+    async fn ask_round(&self) -> Round {
+        let ask = async |replica| Some((replica, self.peers.call(replica, &Message::Stand, &[]).await.ok()?));
+        let mut round = Round::default();
+        for (replica, (standing, body)) in join_all(self.peers.others().map(ask)).await.into_iter().flatten() {
+            round.standings.push((replica, standing));
+            round.processes.insert(replica, u64::try_from_slice(&body).ok());
+        }
+        round
     }
 
     pub(super) fn silent_names(&self, standings: &Standings) -> Vec<String> {

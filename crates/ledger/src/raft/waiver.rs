@@ -33,7 +33,7 @@ pub struct Wait {
 
 /// Has the replica with this key, which listens at `address`, describe its wait. With that wait's id, it also ends it.
 ///
-/// **That can fork the ledger** if the replica's folder is older than the one that it last ran on.
+/// **That can fork the ledger** if the replica's folder is older than the one with which it last took part.
 pub async fn waive(genesis: Genesis, key: SecretKey, address: SocketAddr, id: Option<String>) -> io::Result<Wait> {
     let (me, _) = identify(&genesis, key.public())?;
     let mut peers = Peers::new(Schedule::new(genesis), key, me, None, Default::default());
@@ -69,9 +69,9 @@ impl Waivers {
 }
 
 impl Shared {
-    /// Gives what to go on from, if the request ends the wait. `start` is this process's random number.
-    pub(super) async fn consider(&self, Request { id, answer }: Request, start: u64) -> Option<Image> {
-        let (outcome, image) = match self.describe_wait(start).await {
+    /// Gives what to go on from, if the request ends the wait.
+    pub(super) async fn consider(&self, Request { id, answer }: Request) -> Option<Image> {
+        let (outcome, image) = match self.describe_wait().await {
             Ok((wait, _)) if id.is_none() => (Ok(wait), None),
             Ok((wait, image)) if id.as_ref() == Some(&wait.id) => {
                 tracing::warn!(silent = ?wait.silent, wait.height, "going on by the operator's word");
@@ -85,7 +85,7 @@ impl Shared {
     }
 
     /// Fails where an operator's word would be wrong, or of no use.
-    async fn describe_wait(&self, start: u64) -> Result<(Wait, Image), String> {
+    async fn describe_wait(&self) -> Result<(Wait, Image), String> {
         let Err(standings) = self.survey().await else { return Err(NOT_WAITING.into()) };
         let genesis = self.base.genesis();
         if self.standing().reach.is_none() || self.journal.had_read_error() {
@@ -100,7 +100,7 @@ impl Shared {
         }
         let silent = self.silent_names(&standings);
         let Highest { image, height, gateways } = self.take_highest(standings).await?;
-        let id = Hash::tagged("wait", &(start, &silent)).to_string()[..8].into();
+        let id = Hash::tagged("wait", &(self.peers.process, &silent)).to_string()[..8].into();
         let gateways = gateways.as_ref().unwrap_or(&genesis.gateways).iter().map(|it| it.api.clone()).collect();
         Ok((Wait { id, silent, height, gateways }, image))
     }
