@@ -10,6 +10,7 @@ mod machine;
 mod owner;
 mod process;
 mod reach;
+mod rejoining;
 mod settling;
 
 use std::path::{Path, PathBuf};
@@ -93,7 +94,8 @@ async fn examine(patient: &Patient) -> Vec<Finding> {
         chain::view(patient, &process, &ledger),
     );
     let chain = chain::examine(patient, &ledger, view.as_ref());
-    let others = [files, machine::buffers(), outbound, chain].into_iter().chain(ledger.findings(patient, &process));
+    let others = [files, machine::buffers(), outbound, chain].into_iter().chain(rejoining::examine(patient, &ledger));
+    let others = others.chain(ledger.findings(patient, &process));
     let others = others.chain(settling::examine(patient, &process, &ledger, view.as_ref().map(|view| &view.status)));
     others.chain(life).chain(disk).chain(inbound).collect()
 }

@@ -11,6 +11,7 @@ mod join;
 mod membership;
 mod moving;
 mod owner;
+mod rejoin;
 mod rules;
 mod sign_off;
 
@@ -69,6 +70,10 @@ pub enum Command {
     /// Once a quorum of operators have done so, the chain goes on without those witnesses. Saved transactions that
     /// only they held are lost. It shows who is missing and, at a terminal, asks first.
     SignOff(sign_off::Args),
+    /// Let a starting ledger replica go on without others that are gone. On an old folder, that can fork the ledger.
+    ///
+    /// It checks what it can, says what is at risk, and changes nothing until it is run with --confirm.
+    Rejoin(rejoin::Args),
 }
 
 #[derive(clap::Args)]
@@ -115,6 +120,7 @@ impl Command {
             Command::Rules(command) => block_on(rules::run(command)),
             Command::Enqueue(args) => block_on(enqueue::run(args)),
             Command::Transfer(args) => block_on(membership::transfer(args)),
+            Command::Rejoin(args) => block_on(rejoin::run(args)),
             Command::SignOff(args) => block_on(sign_off::run(args)),
         }
     }

@@ -1,10 +1,14 @@
-use std::{cell::Cell, fs, time::Duration};
+use std::{cell::Cell, fs, process::Command, time::Duration};
 
-use rustix::process::Signal;
+use rustix::{
+    fs::{CWD, RenameFlags, renameat_with},
+    process::Signal,
+};
 use serde_json::{Value, json};
 use tidewater_client::Rpc;
+use tidewater_node::Role;
 
-use crate::harness::*;
+use crate::{doctor::Report, harness::*};
 
 #[tokio::test]
 async fn a_rolling_restart_under_load_loses_nothing() {
@@ -76,4 +80,58 @@ async fn every_node_is_killed_at_once() {
     ready(&bench.node("gateway-0").api).await;
     promises.push(save(&gateways(&bench.cluster), "after").await);
     assert_settles(&bench.client("gateway-5"), &promises).await;
+}
+
+#[tokio::test]
+async fn two_replicas_that_restart_beside_a_dead_one_go_on_by_command_but_not_from_old_folders() {
+    let mut bench = Bench::start(8, 0).await;
+    let (dir, left) = (bench.folder.path().to_owned(), ["ledger-1", "ledger-2"]);
+    let (client, rejoin) = (gateways(&bench.cluster), |name| format!("rejoin --config nodes/{name}/config.toml"));
+    let mut promises = vec![save(&client, "before").await];
+    assert_settles(&client, &promises).await;
+    fails(&dir, &rejoin("ledger-1"), "waits for no other replica");
+    let folders = left.map(|name| bench.node(name).data_dir.clone());
+    for (name, folder) in left.iter().zip(&folders) {
+        bench.stop(name, Signal::KILL).await;
+        assert!(
+            Command::new("cp").arg("-a").args([folder, &folder.with_extension("other")]).status().unwrap().success()
+        );
+    }
+    left.iter().for_each(|name| bench.restart(name));
+    promises.push(save(&client, "after the copies").await);
+    assert_settles(&client, &promises).await;
+    let height = client.block(None).await.unwrap().map(|block| block.value.height);
+    for gateway in bench.cluster.with_role(Role::Gateway) {
+        eventually("it has the block", async || (ready(&gateway.api).await.ledger_height >= height).then_some(()))
+            .await;
+    }
+
+    bench.stop("ledger-0", Signal::KILL).await;
+    for is_old in [true, false] {
+        for (name, folder) in left.iter().zip(&folders) {
+            bench.stop(name, Signal::KILL).await;
+            renameat_with(CWD, folder, CWD, folder.with_extension("other"), RenameFlags::EXCHANGE).unwrap();
+        }
+        left.iter().for_each(|name| bench.restart(name));
+        for name in left {
+            let why =
+                async || get(&bench.node(name).api, "/readyz").await.filter(|why| why.contains("answered: ledger-0\n"));
+            eventually("it waits for the dead one", why).await;
+        }
+        if is_old {
+            fails(&dir, &rejoin("ledger-1"), "would fork");
+        }
+    }
+    assert!(Report::of(&bench.node("ledger-1").config).says("ledger", "`tidewater rejoin --config"));
+    fails(&dir, &format!("{} --confirm 0", rejoin("ledger-1")), "another wait");
+    for name in left {
+        // The first may vouch for the second.
+        let text = String::from_utf8(outcome(&dir, &rejoin(name)).stdout).unwrap();
+        if let Some((_, id)) = text.split_once("--confirm ") {
+            assert!(text.contains("FORK"));
+            outcome(&dir, &format!("{} --confirm {id}", rejoin(name)));
+        }
+    }
+    promises.push(save(&client, "after the command").await);
+    assert_settles(&client, &promises).await;
 }
