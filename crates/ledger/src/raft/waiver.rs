@@ -3,7 +3,11 @@
 //! The word comes over the replica's port, from a caller that has proved the replica's own key. It names one [`Wait`] of one
 //! process and is never stored, so no copy of a disk and no script can carry it to another.
 
-use std::{io, net::SocketAddr, sync::OnceLock};
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    sync::OnceLock,
+};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::link::invalid;
@@ -34,9 +38,13 @@ pub struct Wait {
 /// Has the replica with this key, which listens at `address`, describe its wait. With that wait's id, it also ends it.
 ///
 /// **That can fork the ledger** if the replica's folder is older than the one with which it last took part.
-pub async fn waive(genesis: Genesis, key: SecretKey, address: SocketAddr, id: Option<String>) -> io::Result<Wait> {
+pub async fn waive(genesis: Genesis, key: SecretKey, mut address: SocketAddr, id: Option<String>) -> io::Result<Wait> {
     let (me, _) = identify(&genesis, key.public())?;
     let mut peers = Peers::new(Schedule::new(genesis), key, me, None, Default::default());
+    // `[::]` takes IPv4 too.
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
     peers.set_address(me, address);
     Ok(peers.call(me, &Message::Waive(id), &[]).await?.0)
 }
