@@ -26,6 +26,26 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(2);
 /// It goes on beside the next until this time, only to measure the line. Otherwise no wait would learn of a longer round trip.
 const MEASURING_TIME: Duration = Duration::from_millis(3_500);
+/// While a port refuses, a handshake waits for this share of the time that it has done so, up to a limit.
+const PAUSE_SHARE: u32 = 8;
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// What is kept of the handshakes that a replica's machine has refused since one last got through. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Refusals(Arc<Mutex<Refused>>);
+
+#[derive(Default)]
+struct Refused {
+    since: Option<Instant>,
+    /// The local ports that they came from, but for those that are in use again. A NAT keeps each for minutes.
+    ports: Vec<u16>,
+}
+
+impl Refusals {
+    fn pause(&self) -> Option<Duration> {
+        self.0.lock().since.map(|since| LONGEST_PAUSE.min(since.elapsed() / PAUSE_SHARE))
+    }
+}
 
 /// Whom to call, and as who.
 #[derive(Clone)]
@@ -40,12 +60,13 @@ pub struct Dial {
     /// How many bytes may wait here to be read.
     pub window: u32,
     pub line: Line,
+    pub refusals: Refusals,
 }
 
 impl Dial {
     pub fn new(replica: &Replica, names: Names, gate: Option<Arc<dyn Gate>>) -> Dial {
-        let line = Line::default();
-        Dial { replica: replica.clone(), names, key: None, gate, source: None, window: WIDE_WINDOW, line }
+        let (line, refusals) = Default::default();
+        Dial { replica: replica.clone(), names, key: None, gate, source: None, window: WIDE_WINDOW, line, refusals }
     }
 
     /// A link on a connection of its own.
@@ -73,7 +94,11 @@ impl Dial {
             })
         };
         let first = self.line.timeout(patience, select_ok(addresses.into_iter().zip(0..).map(attempt))).await;
-        Ok(first.map_err(|_| self.overdue())??.0)
+        let outcome = first.map_err(|_| self.overdue()).flatten();
+        let since = &mut self.refusals.0.lock().since;
+        let is_refused = outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
+        *since = is_refused.then(|| since.unwrap_or_else(Instant::now));
+        Ok(outcome?.0)
     }
 
     fn overdue(&self) -> io::Error {
@@ -86,9 +111,12 @@ impl Dial {
     }
 
     /// Each connection has a port of its own, so that it meets no stale state in a firewall, and hears of a refusal.
+    /// A refusal shows that the path works, so the next handshake takes that port again.
     async fn connect_to(&self, address: SocketAddr) -> io::Result<Connection> {
         let any = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        let socket = Socket::bind((self.source.unwrap_or(any), 0).into(), Some(address), self.line.clone())?;
+        let bind = |port| Socket::bind((self.source.unwrap_or(any), port).into(), Some(address), self.line.clone());
+        let refused_port = self.refusals.0.lock().ports.pop();
+        let socket = refused_port.and_then(|port| bind(port).ok()).map_or_else(|| bind(0), Ok)?;
         let plain: Arc<dyn AsyncUdpSocket> = socket.clone();
         let wrapped = self.gate.iter().fold(plain, |socket, gate| gate.wrap(self.replica.key, socket));
         let ordered = Reordering::new(wrapped, 1);
@@ -103,6 +131,8 @@ impl Dial {
             quic = connecting => quic?,
             refusal = socket.refusal() => {
                 self.line.note_answer(started.elapsed());
+                socket.close();
+                self.refusals.0.lock().ports.push(socket.local_addr()?.port());
                 return Err(refusal);
             }
         };
@@ -122,7 +152,7 @@ type Attempt = Shared<BoxFuture<'static, Result<Connection, Arc<io::Error>>>>;
 
 /// Keeps one connection to a replica, and replaces it when it has failed.
 #[derive(Default)]
-pub struct Dialer(Mutex<Option<Attempt>>);
+pub struct Dialer(Mutex<Option<Attempt>>, Refusals);
 
 impl Dialer {
     /// The bytes of large frames that its present connection has carried.
@@ -139,7 +169,8 @@ impl Dialer {
         let attempt = {
             let mut current = self.0.lock();
             let live = current.as_ref().filter(is_live).cloned();
-            current.insert(live.unwrap_or_else(|| begin(dial.clone(), patience.max(HANDSHAKE_TIME)))).clone()
+            let next = || begin(Dial { refusals: self.1.clone(), ..dial.clone() }, patience.max(HANDSHAKE_TIME));
+            current.insert(live.unwrap_or_else(next)).clone()
         };
         let connection = dial.line.timeout(patience, attempt).await.map_err(|_| dial.overdue())?;
         dial.open(&connection.map_err(|error| io::Error::new(error.kind(), error))?, patience).await
@@ -148,7 +179,58 @@ impl Dialer {
 
 fn begin(dial: Dial, patience: Duration) -> Attempt {
     let measuring = dial.clone();
-    let handshake = tokio::spawn(async move { measuring.connect(patience.max(MEASURING_TIME)).await });
+    let handshake = tokio::spawn(async move {
+        if let Some(pause) = measuring.refusals.pause() {
+            sleep(pause).await;
+        }
+        measuring.connect(patience.max(MEASURING_TIME)).await
+    });
     let task = tokio::spawn(async move { dial.line.timeout(patience, handshake).await.map_err(|_| dial.overdue())?? });
     async { task.await.map_err(io::Error::other).flatten().map_err(Arc::new) }.boxed().shared()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, pin::Pin};
+
+    use tidewater_rules::PublicKey;
+
+    use super::*;
+    use crate::{Direction, quic::Listener};
+
+    /// The local port of each handshake.
+    #[derive(Default)]
+    struct Ports(Mutex<Vec<u16>>);
+
+    impl Gate for Ports {
+        fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+            Box::pin(async {})
+        }
+
+        fn wrap(&self, _: PublicKey, socket: Arc<dyn AsyncUdpSocket>) -> Arc<dyn AsyncUdpSocket> {
+            self.0.lock().push(socket.local_addr().unwrap().port());
+            socket
+        }
+    }
+
+    #[tokio::test]
+    async fn a_closed_port_is_called_at_a_slow_pace_from_one_port_until_it_opens() {
+        let (key, ports, wait) = (SecretKey::from_seed([1; 32]), Arc::<Ports>::default(), Duration::from_secs(60));
+        // Below the ports that the kernel hands out, on an address of its own.
+        let address = SocketAddr::from(([127, rand::random_range(1..250), rand::random(), 1], 20_000));
+        let replica = Replica { name: "one".into(), key: key.public(), address: address.to_string() };
+        let (dial, dialer) = (Dial::new(&replica, Names::default(), Some(ports.clone())), Dialer::default());
+        let began = Instant::now();
+        for _ in 0..2 {
+            assert_eq!(dialer.link(&dial, wait).await.err().unwrap().kind(), io::ErrorKind::ConnectionRefused);
+            dialer.1.0.lock().since.replace(began - PAUSE_SHARE * LONGEST_PAUSE).unwrap();
+        }
+        assert!(began.elapsed() >= LONGEST_PAUSE);
+        let listener = Listener::bind(address, &key).unwrap();
+        let accept = async { listener.accept().await.unwrap().connect().await };
+        tokio::try_join!(dialer.link(&dial, wait), accept).unwrap();
+        assert_eq!(dialer.1.pause(), None);
+        let ports = ports.0.lock();
+        assert_eq!((ports.len(), BTreeSet::from_iter(&*ports).len()), (3, 1));
+    }
 }

@@ -21,7 +21,7 @@ use std::{
 };
 
 use bytes::Bytes;
-pub use dial::{Dial, Dialer};
+pub use dial::{Dial, Dialer, Refusals};
 pub use line::Line;
 pub use listen::{Incoming, Listener};
 pub use quinn::AsyncUdpSocket;

@@ -14,6 +14,7 @@ use quinn::{
     AsyncUdpSocket, UdpPoller,
     udp::{RecvMeta, Transmit, UdpSocketState},
 };
+use socket2::{Domain, Type};
 use tokio::{io::Interest, net::UdpSocket};
 use tokio_util::sync::CancellationToken;
 
@@ -35,7 +36,13 @@ pub struct Socket {
 
 impl Socket {
     pub fn bind(local: SocketAddr, remote: Option<SocketAddr>, line: Line) -> io::Result<Arc<Socket>> {
-        let socket = std::net::UdpSocket::bind(local)?;
+        let socket = socket2::Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
+        // `[::]` takes IPv4 too, whatever `net.ipv6.bindv6only` says.
+        if local.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.bind(&local.into())?;
+        let socket = std::net::UdpSocket::from(socket);
         remote.map_or(Ok(()), |remote| socket.connect(remote))?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
