@@ -82,6 +82,10 @@ impl Deref for Peer {
 /// Listens with a backlog for thousands of clients that connect at once. Must be called within a Tokio runtime.
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // `[::]` takes IPv4 too, whatever `net.ipv6.bindv6only` says.
+    if address.is_ipv6() {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(16_384)
