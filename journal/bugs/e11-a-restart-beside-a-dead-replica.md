@@ -65,7 +65,7 @@ At most a minority's disks are old, so one of those is current, and it was in ev
 
 ## Restarting together
 
-`f3a2cbda` builds that rule. The note is the file `bound`. It holds its own inode, birth time and reserve, as a gateway's mark does, so two restored backups still wait, and the test that demands that is unchanged.
+`f3a2cbda` built that rule, and it was [taken out again](snapshots-fork-the-ledger.md) after 0.5.0. The note is the file `bound`. It holds its own inode, birth time and reserve, as a gateway's mark does, so two restored backups still wait, and the test that demands that is unchanged.
 That evidence only adds waits: safety for a minority of old disks rests on the count alone.
 
 **Cost.** Volume snapshots of all of a bare majority, restored while the rest are silent, can fork the ledger where it used to wait. That is a rollback of a majority.

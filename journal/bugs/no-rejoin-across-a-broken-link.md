@@ -8,6 +8,6 @@
 
 **Fix.** It asks whenever the leader has answered. That can cost an empty entry which is never committed.
 
-**What is left,** by argument: one of three that cannot reach the leader still waits for that link.
+One that cannot reach the leader itself [asks through another](../when-a-replica-may-go-on.md#shorter-and-fewer-waits).
 
 **Test.** `two_followers_that_cannot_reach_each_other_rejoin_through_their_leader`. The case is `replica-never-rejoins-across-one-broken-link`.
