@@ -27,6 +27,13 @@ impl Listing {
         }
     }
 
+    /// Has the list read, and nothing added to it.
+    pub fn read(&mut self, ctx: &mut Context) {
+        if self.ask.due(ctx.now, ASK_EVERY) {
+            ctx.outputs().push(Output::Errand(Errand::List(Vec::new())));
+        }
+    }
+
     pub fn is_needed_for(&self, slot: Slot) -> bool {
         self.needed.is_some_and(|(needed, _)| needed == slot)
     }

@@ -49,7 +49,9 @@ impl Settler {
             return self.0.notes_file.put(notes);
         }
         if let Errand::List(votes) = errand {
-            *self.0.unlisted.lock() = votes;
+            if !votes.is_empty() {
+                *self.0.unlisted.lock() = votes;
+            }
             return self.0.listing_wanted.notify_one();
         }
         let mut errands = self.0.errands.lock();

@@ -8,25 +8,31 @@ use crate::{Tasks, Update};
 
 impl Tasks<'_> {
     pub async fn list_slots(&self) {
+        let mut list = ArmedSlots::default();
         loop {
             self.shared.listing_wanted.notified().await;
-            if let Err(error) = self.list_slot().await {
+            if let Err(error) = self.list_slot(&mut list).await {
                 tracing::debug!(%error, "cannot have the ledger list a slot");
             }
         }
     }
 
-    async fn list_slot(&self) -> Result<(), Error> {
+    /// `list` is the last one that it has read.
+    async fn list_slot(&self, list: &mut ArmedSlots) -> Result<(), Error> {
+        let (votes, schedule) = (std::mem::take(&mut *self.shared.unlisted.lock()), self.shared.schedule());
+        let me = schedule.id_of(&self.shared.config.key.public());
+        let leads = |(slot, _)| schedule.duty(slot).is_ok_and(|duty| Some(duty.leader) == me);
         // A witness usually finds that its leader has been there.
-        let list = self.read_list().await?;
-        let votes = self.shared.unlisted.lock().clone();
-        if list.lacks(&votes, &self.shared.schedule()).is_none() {
-            return Ok(());
+        if !list.lacks(&votes, &schedule).is_some_and(leads) {
+            *list = self.read_list().await?;
         }
-        match self.shared.client.submit(&Request::Stall(StallRequest::Post(Post::Armed(votes)))).await {
-            Ok(_) | Err(Error::Rejected(_)) => self.read_list().await.map(drop),
-            Err(error) => Err(error),
+        if list.lacks(&votes, &schedule).is_some() {
+            match self.shared.client.submit(&Request::Stall(StallRequest::Post(Post::Armed(votes)))).await {
+                Ok(_) | Err(Error::Rejected(_)) => *list = self.read_list().await?,
+                Err(error) => return Err(error),
+            }
         }
+        Ok(())
     }
 
     async fn read_list(&self) -> Result<ArmedSlots, Error> {

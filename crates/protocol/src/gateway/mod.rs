@@ -214,7 +214,10 @@ impl Gateway {
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::Kept(generations), _) => self.register.written(&mut base.ctx, generations),
             (Input::Witnessed(ids), _) => self.recall_receipts(base, ids),
-            (Input::Listed(list), _) => self.stirred |= base.ctx.read_armed_slots(&list),
+            (Input::Listed(list), _) => {
+                self.pacemaker.ledger_wait.hear_answer();
+                self.stirred |= base.ctx.read_armed_slots(&list);
+            }
             (Input::Posted(fragments), _) => {
                 fragments.into_iter().for_each(|fragment| base.chain.insert(&mut base.ctx, fragment, false));
                 self.obey_board(base);

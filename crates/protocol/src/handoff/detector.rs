@@ -252,6 +252,11 @@ impl Detector {
         self.attempt.map(|attempt| attempt.slot)
     }
 
+    /// The same, once its leader has said that it is working. It does so only with a quorum's votes in hand.
+    pub fn attempted_in_earnest(&self) -> Option<Slot> {
+        self.attempted().filter(|slot| self.successor.slot >= *slot)
+    }
+
     /// The last slot whose takeover has had its time. The word of those on duty in the present attempt comes `lag` late.
     pub fn passed(&mut self, ctx: &Context, lag: Span, signed_off: bool) -> Slot {
         if let Some(Attempt { slot, since }) = self.attempt {

@@ -142,8 +142,7 @@ impl Succession<'_> {
     /// Whether a takeover by `target` would need seals from gateways that are bound to a later slot.
     fn is_overshot(&self, target: Slot) -> bool {
         let (Base { ctx, chain, .. }, votes) = (self.base, self.voter.votes());
-        // The first slot that a takeover needs a quorum to speak for.
-        let unresolved = (chain.running() + u64::from(chain.best().header.closing)).max(votes.signed_off_below);
+        let unresolved = stall::first_unresolved(chain, self.voter);
         let mut armed = votes.armed.iter().copied().chain([chain.running()]).filter(|armed| *armed >= unresolved);
         armed.any(|slot| self.peers.is_overshot(ctx, slot, true, target))
             || self.peers.is_overshot(ctx, unresolved, false, target)

@@ -8,8 +8,9 @@
 //! | --- | --- |
 //! | `detector` | whether the running slot has failed |
 //! | `liveness_round` | who is up |
+//! | `listing` | whether a takeover is still waiting for the ledger |
 //! | `ahead` | how far wrong clocks have put the chain ahead |
-//! | `succession` | which slot to wish for |
+//! | `next_slot` | which slot to wish for |
 //! | `benching` | which witnesses to do without |
 //! | this file | that wish to the others, and when to vote |
 
@@ -23,6 +24,7 @@ use super::{
     ahead::{self, HeadStart},
     detector::{Detector, Health},
     lagging,
+    listing::LedgerWait,
     liveness_round::{LivenessRound, STAGGER_MS},
     next_slot::{Succession, Wishes},
     peers::{ALIVE_FOR, PRESENCE_EVERY, PeerTable},
@@ -46,6 +48,7 @@ const REPORTED_SLOTS: u64 = 64;
 pub(crate) struct Pacemaker {
     pub detector: Detector,
     pub benching: Benching,
+    pub ledger_wait: LedgerWait,
     liveness_round: LivenessRound,
     head_start: HeadStart,
     running: Slot,
@@ -105,6 +108,7 @@ impl Pacemaker {
         self.declined |= peers.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best().header.closing;
         self.detect(base, peers, voter, &health);
+        self.allow_for_ledger(base, peers, voter);
         let own = self.choose(base, peers, voter).unwrap_or_default();
         let wishes = lagging::wishes(base, peers).filter(|_| self.failed).unwrap_or(own);
         voter.is_left_behind = lagging::is_left_behind(base, peers);
@@ -149,6 +153,16 @@ impl Pacemaker {
         // A seal cannot be taken back, so news of an old fragment does not count as progress after one.
         self.is_dead = death.is_some() || voter.votes().sealed > self.running;
         self.failed = failure.is_some() || self.is_dead;
+    }
+
+    /// A takeover that waits for the ledger has not failed, and the next one would only wait too. A leader that dies meanwhile is
+    /// passed over like any that misses the liveness round.
+    fn allow_for_ledger(&mut self, Base { ctx, chain, .. }: &mut Base, peers: &PeerTable, voter: &Voter) {
+        if let Some(slot) = self.detector.attempted_in_earnest()
+            && self.ledger_wait.poll(ctx, peers, stall::first_unresolved(chain, voter), slot)
+        {
+            self.detector.hold_attempt(ctx);
+        }
     }
 
     fn choose(&mut self, base: &Base, peers: &PeerTable, voter: &Voter) -> Option<Wishes> {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_rules::{Slot, Votes, walk::Unresolved};
-use tidewater_safety::Voter;
+use tidewater_safety::{Chain, Voter};
 
 use crate::{
     context::Context,
@@ -17,6 +17,11 @@ use tidewater_saving::BEHIND;
 /// For each gateway that is up, the last slot up to `top` of which it has no record.
 fn last_forgotten(ctx: &Context, peers: &PeerTable, top: Slot) -> impl Iterator<Item = Slot> {
     peers.alive(ctx.now).map(move |(_, presence)| presence.covers_from.saturating_sub(1).min(top))
+}
+
+/// The first slot that a takeover needs a quorum to speak for.
+pub(crate) fn first_unresolved(chain: &Chain, voter: &Voter) -> Slot {
+    (chain.running() + u64::from(chain.best().header.closing)).max(voter.votes().signed_off_below)
 }
 
 /// Whether a gateway that is up holds the last saved fragment.
@@ -75,7 +80,7 @@ pub(crate) fn unresolved(
     is_hopeful: bool,
 ) -> Option<Unresolved> {
     let running = chain.running();
-    let lowest = (running + u64::from(chain.best().header.closing)).max(voter.votes().signed_off_below);
+    let lowest = first_unresolved(chain, voter);
     // With no record of its own, it must take the next slot for armed too.
     let forgotten = running.until(voter.votes().covers_from).take(2);
     let own: BTreeSet<Slot> = voter.votes().armed.iter().copied().chain(forgotten).chain([running]).collect();
