@@ -1,172 +1,54 @@
-//! The immutable files in a replica's data folder. Each is one checksummed frame, the same on every replica.
+//! The immutable files of a replica. Each is one checksummed frame, the same on every replica.
+//!
+//! A file is either [`loose`] or in a [`pack`], and is found in both places. It only ever moves from the first to the second, so
+//! whoever looks in that order cannot miss it.
+
+mod key;
+mod loose;
+mod pace;
+mod pack;
+mod packs;
+mod record;
+#[cfg(test)]
+mod tests;
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::BTreeSet,
     io,
-    mem::{Discriminant, discriminant},
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tidewater_ledger_client::Head;
-use tidewater_rules::{Block, Hash, Position, QueuedMessage, Slot};
-use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode};
+use tidewater_rules::{Position, Slot};
+use tidewater_store::Disk;
 
-use crate::frame;
-
-/// The most that a replica has in the disk's queue, and so what another program's sync can wait behind.
-const CHUNK_BYTES: usize = 256 << 10;
-/// A folder holds the files of this many blocks or epochs.
-const NUMBERS_PER_FOLDER: u64 = 4096;
-/// A folder holds the pieces that start in this many slots.
-const SLOTS_PER_FOLDER: u64 = 32;
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub struct PieceId {
-    pub first: Position,
-    /// Of its signed headers and certificates, which commit to the rest.
-    pub digest: Hash,
-}
-
-/// A piece of a batch: one file, and one page for readers.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Piece {
-    pub id: PieceId,
-    pub last: Position,
-    pub end_index: u64,
-    pub fragments: u32,
-}
-
-/// A signed block and where its data is.
-#[derive(Clone, Debug)]
-pub struct Record {
-    pub head: Head,
-    pub pieces: Vec<Piece>,
-    /// Those that the block adds to its queue. They are encoded only if it has one, since older files lack them.
-    pub messages: Vec<QueuedMessage>,
-}
-
-impl BorshSerialize for Record {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(&self.head, &self.pieces), writer)?;
-        self.block().queue.map_or(Ok(()), |_| BorshSerialize::serialize(&self.messages, writer))
-    }
-}
-
-impl BorshDeserialize for Record {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Record> {
-        let (head, pieces): (Head, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let messages = head.block.value.queue.map_or(Ok(Vec::new()), |_| Vec::deserialize_reader(reader))?;
-        Ok(Record { head, pieces, messages })
-    }
-}
-
-impl Record {
-    pub fn block(&self) -> &Block {
-        &self.head.block.value
-    }
-
-    /// Its own, and those of the epochs above `epoch` that were published by then.
-    pub fn files(&self, epoch: u64) -> Vec<Key> {
-        let height = self.block().height;
-        let mut keys = vec![Key::Block(height)];
-        keys.extend((epoch + 1..=self.head.epoch).map(Key::Epoch));
-        keys.extend((!self.pieces.is_empty()).then_some(Key::Leaves(height)));
-        keys.extend(self.pieces.iter().map(|piece| Key::Piece(piece.id)));
-        keys
-    }
-}
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub enum Key {
-    /// A [`Record`], by height.
-    Block(u64),
-    /// The hashes of a block's fragments.
-    Leaves(u64),
-    /// A signed epoch, by number.
-    Epoch(u64),
-    /// A segment.
-    Piece(PieceId),
-    /// The [`Mark`](crate::history::Mark) up to which this disk does not have to hold files.
-    Floor,
-    /// In an archive, the mark of what the replica at this place has found whole there.
-    Mark(usize),
-    /// What the archives are known to lack.
-    Lacking,
-    /// The floor, while it is above the archives' marks. [`Key::Floor`] then stays where new disks can start.
-    Pruned,
-}
-
-fn piece_folder(folder: u64) -> String {
-    format!("pieces/{}/{folder}", folder / NUMBERS_PER_FOLDER)
-}
-
-impl Key {
-    /// Its path in a data folder, and in an archive.
-    pub fn name(self) -> String {
-        let numbered = |kind: &str, n: u64| format!("{kind}/{}/{n}", n / NUMBERS_PER_FOLDER);
-        match self {
-            Key::Block(height) => numbered("blocks", height),
-            Key::Leaves(height) => numbered("leaves", height),
-            Key::Epoch(number) => numbered("epochs", number),
-            Key::Piece(PieceId { first: Position { slot, sequence }, digest }) => {
-                format!("{}/{slot}-{sequence}-{digest}", piece_folder(slot.0 / SLOTS_PER_FOLDER))
-            }
-            Key::Floor => "floor".into(),
-            Key::Mark(replica) => format!("marks/{replica}"),
-            Key::Lacking => "lacking".into(),
-            Key::Pruned => "pruned".into(),
-        }
-    }
-}
-
-/// The end of a run of blocks from the first.
-#[derive(Clone, Copy, Default)]
-pub struct Extent {
-    pub height: u64,
-    pub epoch: u64,
-    pub tip: Position,
-}
-
-impl Extent {
-    pub fn of(record: &Record) -> Extent {
-        Extent { height: record.block().height, epoch: record.head.epoch, tip: record.block().tip.position }
-    }
-
-    pub fn has(&self, key: Key) -> bool {
-        match key {
-            Key::Block(height) | Key::Leaves(height) => height <= self.height,
-            Key::Epoch(number) => number <= self.epoch,
-            Key::Piece(piece) => piece.first <= self.tip,
-            Key::Floor | Key::Mark(_) | Key::Lacking | Key::Pruned => false,
-        }
-    }
-}
-
-type Lock = Arc<Mutex<()>>;
+pub use self::{
+    key::{Extent, Key, Piece, PieceId, Record},
+    pack::{Stamp, is_same_file},
+    packs::PackId,
+};
+use self::{
+    loose::Loose,
+    pace::Pace,
+    pack::Pack,
+    packs::{Kind, Packs},
+};
 
 #[derive(Clone)]
 pub struct Files {
-    disk: Arc<dyn Disk>,
     dir: Arc<Path>,
-    temporaries: Arc<AtomicU64>,
-    /// Held while one chunk is written.
-    writing: Lock,
-    /// Held while a folder is made for this kind of file, which takes syncs.
-    making: Arc<Mutex<HashMap<Discriminant<Key>, Lock>>>,
+    loose: Arc<Loose>,
+    packs: Arc<Packs>,
+    pace: Arc<Pace>,
+    is_packing: Arc<AtomicBool>,
     /// See [`Files::doubts`]. Each is a file on the disk, which bounds them.
-    doubtful: Arc<Mutex<BTreeSet<PathBuf>>>,
+    doubtful: Arc<Mutex<BTreeSet<Key>>>,
     /// Keeps the folder locked until the last write has ended.
     _claim: Arc<dyn Send + Sync>,
 }
@@ -181,28 +63,37 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     }
 }
 
+fn piece(key: Key) -> Option<PieceId> {
+    if let Key::Piece(id) = key { Some(id) } else { None }
+}
+
 impl Files {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>) -> io::Result<Files> {
-        let temporary = dir.join("tmp");
-        disk.create_dir(&temporary)?;
-        disk.list(&temporary)?.iter().try_for_each(|name| disk.remove(&temporary.join(name)))?;
-        let (temporaries, writing, making, doubtful) = Default::default();
-        Ok(Files { disk, dir: dir.into(), temporaries, writing, making, doubtful, _claim: claim })
+        let dir = Arc::<Path>::from(dir);
+        let (loose, packs) = (Loose::open(disk.clone(), dir.clone())?.into(), Packs::new(disk, dir.clone()).into());
+        let (pace, is_packing, doubtful) = Default::default();
+        Ok(Files { dir, loose, packs, pace, is_packing, doubtful, _claim: claim })
     }
 
-    fn path(&self, key: Key) -> PathBuf {
-        self.dir.join(key.name())
+    /// From now on, history is written to packs. Releases up to 0.5.0 cannot read those.
+    pub fn begin_packing(&self) {
+        self.is_packing.store(true, SeqCst);
+    }
+
+    fn pack(&self, key: Key) -> Option<Arc<Pack>> {
+        PackId::of(key).map(|id| self.packs.get(id))
     }
 
     /// `None` if the file is missing, damaged or unreadable.
     pub fn read(&self, key: Key) -> Option<Bytes> {
-        let path = self.path(key);
-        let bytes = match self.disk.read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-            bytes => Bytes::from(bytes.unwrap_or_default()),
+        let found = match self.loose.read(key) {
+            Some(Some(payload)) => Some(payload),
+            loose => self.pack(key).and_then(|pack| pack.read(key)).or(loose)?,
         };
-        let payload = frame::payload(&bytes).inspect_err(|_| _ = self.doubtful.lock().insert(path));
-        payload.ok().map(|payload| bytes.slice(payload))
+        if found.is_none() {
+            self.doubtful.lock().insert(key);
+        }
+        found
     }
 
     pub fn decode<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
@@ -211,21 +102,27 @@ impl Files {
 
     /// Whether the file has failed to be read or to become durable, and has not been written since.
     pub fn doubts(&self, key: Key) -> bool {
-        self.doubtful.lock().contains(&self.path(key))
+        self.doubtful.lock().contains(&key)
     }
 
-    /// Whether the file is there in its whole length, and in no doubt. Only its header is read.
+    /// Whether the file is there in its whole length, and in no doubt. Only its start is read.
     pub fn holds(&self, key: Key) -> bool {
-        let is_complete = || {
-            let (file, mut header) = (self.disk.open(&self.path(key), Mode::Read).ok()?, [0; frame::HEADER_BYTES]);
-            file.read_exact_at(0, &mut header).ok()?;
-            Some(frame::claimed_end(&header)? as u64 <= file.size().ok()?)
-        };
-        is_complete() == Some(true) && !self.doubts(key)
+        (self.loose.holds(key) || self.pack(key).is_some_and(|pack| pack.holds(key))) && !self.doubts(key)
     }
 
     pub fn size(&self, key: Key) -> io::Result<u64> {
-        self.disk.open(&self.path(key), Mode::Read)?.size()
+        let packed = || self.pack(key)?.find(key).map(|(_, place)| place.end - place.start);
+        self.loose.size(key).or_else(|error| packed().ok_or(error))
+    }
+
+    /// What shows later that the file's pack still has it. `None` if it is in none.
+    pub fn stamp(&self, key: Key) -> Option<(PackId, Stamp)> {
+        let (identity, place) = self.pack(key)?.find(key)?;
+        Some((PackId::of(key)?, (identity, place.end)))
+    }
+
+    pub fn still_has(&self, pack: PackId, stamp: Stamp) -> bool {
+        self.packs.still_has(pack, stamp)
     }
 
     /// What the file system has left.
@@ -233,36 +130,35 @@ impl Files {
         rustix::fs::statvfs(&*self.dir).ok().map(|room| room.f_bavail.saturating_mul(room.f_frsize))
     }
 
-    /// Atomic and durable. It bypasses the page cache, so that no pile of dirty pages delays others' syncs.
+    /// Atomic and durable.
     pub fn write(&self, key: Key, payload: &[u8]) -> io::Result<()> {
-        let mut blocks = Blocks::default();
-        blocks.resize((frame::HEADER_BYTES + payload.len()).next_multiple_of(BLOCK_BYTES));
-        blocks[..frame::HEADER_BYTES].copy_from_slice(&frame::header(payload));
-        blocks[frame::HEADER_BYTES..][..payload.len()].copy_from_slice(payload);
-        let (path, temporary) =
-            (self.path(key), self.dir.join(format!("tmp/{}", self.temporaries.fetch_add(1, Relaxed))));
-        let folder = path.parent().expect("every path is inside the data folder");
-        let write = || {
-            {
-                // A folder that another write has just made must be durable before this one relies on it.
-                let making = self.making.lock().entry(discriminant(&key)).or_default().clone();
-                let _turn = making.lock();
-                self.disk.create_dir(folder)?;
-                self.disk.create_dir(&self.dir.join("tmp"))?;
+        match PackId::of(key).filter(|_| self.is_packing.load(SeqCst)) {
+            Some(id) => {
+                self.loose.make_folder(Some(id.0), id.0.folder())?;
+                self.packs.get(id).append(key, payload, &self.pace)?;
+                // One that stays is read only while it is sound.
+                self.loose.remove(key).ok();
             }
-            let file = self.disk.open(&temporary, Mode::WriteDirect)?;
-            for (chunk, offset) in blocks.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
-                let _turn = self.writing.lock();
-                file.write_at(offset, chunk)?;
+            None => {
+                self.loose.write(key, payload, &self.pace)?;
+                // The file stays after a failure, since it may have replaced a copy that was acknowledged.
+                self.loose.sync_folder(key).inspect_err(|_| _ = self.doubtful.lock().insert(key))?;
             }
-            file.sync()?;
-            self.disk.rename(&temporary, &path)?;
-            // The file stays after a failure, since it may have replaced a copy that was acknowledged.
-            self.disk.sync_dir(folder).inspect_err(|_| _ = self.doubtful.lock().insert(path.clone()))?;
-            self.doubtful.lock().remove(&path);
-            Ok(())
-        };
-        write().inspect_err(|_| drop(self.disk.remove(&temporary)))
+        }
+        self.doubtful.lock().remove(&key);
+        Ok(())
+    }
+
+    /// Moves a loose file into its pack, and deletes it once it has come back from there. One that is damaged stays.
+    pub fn repack(&self, key: Key) -> io::Result<()> {
+        let (Some(id), Some(Some(payload))) = (PackId::of(key), self.loose.read(key)) else { return Ok(()) };
+        let pack = self.packs.get(id);
+        // One that is there may be from just before a crash, or of another ledger.
+        if pack.read(key).flatten().is_some() { pack.sync() } else { pack.append(key, &payload, &self.pace) }?;
+        if pack.read(key).flatten().is_none_or(|packed| packed != payload) {
+            return Err(io::Error::other(format!("{} does not come back from its pack unchanged", key.name())));
+        }
+        self.loose.remove(key)
     }
 
     pub async fn load(&self, key: Key) -> Option<Bytes> {
@@ -275,88 +171,76 @@ impl Files {
         blocking(move || files.write(key, &payload)).await
     }
 
-    fn numbers(&self, folder: &str) -> BTreeSet<u64> {
-        let names = self.disk.list(&self.dir.join(folder)).unwrap_or_default();
-        names.iter().filter_map(|name| name.parse().ok()).collect()
-    }
-
     /// The highest block that has a file, readable or not.
     pub fn highest_block(&self) -> u64 {
-        let mut folders = self.numbers("blocks").into_iter().rev();
-        folders.find_map(|folder| self.numbers(&format!("blocks/{folder}")).pop_last()).unwrap_or(0)
-    }
-
-    fn piece_folders(&self, first: Slot, last: Slot) -> impl Iterator<Item = (PathBuf, Vec<PieceId>)> {
-        let id = |name: &String| {
-            let mut parts = name.split('-');
-            let first = Position { slot: parts.next()?.parse().ok()?, sequence: parts.next()?.parse().ok()? };
-            Some(PieceId { first, digest: parts.next()?.parse().ok()? })
-        };
-        (first.0 / SLOTS_PER_FOLDER..=last.0 / SLOTS_PER_FOLDER).map(move |number| {
-            let folder = self.dir.join(piece_folder(number));
-            let ids = self.disk.list(&folder).unwrap_or_default().iter().filter_map(id).collect();
-            (folder, ids)
-        })
+        let loose = self.loose.highest_block();
+        match loose.max(self.packs.list(Kind::Blocks).rev().find_map(|id| self.packs.get(id).keys().pop())) {
+            Some(Key::Block(height)) => height,
+            _ => 0,
+        }
     }
 
     /// The pieces that begin after `tip`, up to about slot `end`.
     pub fn synced_pieces(&self, tip: Position, end: Slot) -> impl Iterator<Item = PieceId> {
-        self.piece_folders(tip.slot, end).flat_map(move |(folder, mut ids)| {
-            ids.retain(|id| id.first > tip && self.holds(Key::Piece(*id)));
-            // A process may have died between a file's rename and this sync.
-            if ids.is_empty() || self.disk.sync_dir(&folder).is_ok() { ids } else { Vec::new() }
-        })
+        let is_wanted = move |key: &Key| piece(*key).is_some_and(|id| id.first > tip) && self.holds(*key);
+        // A process may have died just before a sync.
+        let loose = self.loose.pieces(tip.slot, end).flat_map(move |mut keys| {
+            keys.retain(is_wanted);
+            if keys.first().is_some_and(|key| self.loose.sync_folder(*key).is_ok()) { keys } else { BTreeSet::new() }
+        });
+        let packed = PackId::of_slots(tip.slot, end).map(|id| self.packs.get(id)).flat_map(move |pack| {
+            let keys = Vec::from_iter(pack.keys().into_iter().filter(is_wanted));
+            if keys.is_empty() || pack.sync().is_ok() { keys } else { Vec::new() }
+        });
+        loose.chain(packed).filter_map(piece)
     }
 
     /// Removes the unposted pieces that begin between the tip before a block and the block's own.
     pub fn sweep(&self, before: Position, record: &Record) -> io::Result<()> {
         let tip = record.block().tip.position;
         let kept: BTreeSet<_> = record.pieces.iter().map(|piece| piece.id).collect();
-        for id in self.piece_folders(before.slot, tip.slot).flat_map(|(_, ids)| ids) {
-            if before < id.first && id.first <= tip && !kept.contains(&id) {
-                self.remove(Key::Piece(id))?;
-            }
-        }
-        Ok(())
+        let packed = PackId::of_slots(before.slot, tip.slot).flat_map(|id| self.packs.get(id).keys());
+        let ids = self.loose.pieces(before.slot, tip.slot).flatten().chain(packed).filter_map(piece);
+        let mut unposted = ids.filter(|id| before < id.first && id.first <= tip && !kept.contains(id));
+        unposted.try_for_each(|id| self.remove(Key::Piece(id)))
     }
 
     pub fn remove(&self, key: Key) -> io::Result<()> {
-        let path = self.path(key);
-        self.disk.remove(&path).inspect(|()| _ = self.doubtful.lock().remove(&path))
-    }
-
-    /// The files of `extent` that are here, in their keys' order.
-    pub fn list(&self, extent: Extent) -> impl Iterator<Item = Key> {
-        let numbered = move |kind: &'static str, key: fn(u64) -> Key, last: u64| {
-            let folders = self.numbers(kind).into_iter().filter(move |folder| *folder <= last / NUMBERS_PER_FOLDER);
-            folders.flat_map(move |folder| self.numbers(&format!("{kind}/{folder}"))).map(key)
+        let is_absent =
+            |outcome: &io::Result<()>| matches!(outcome, Err(error) if error.kind() == io::ErrorKind::NotFound);
+        let (loose, packed) = (self.loose.remove(key), self.pack(key).map(|pack| pack.remove(key)));
+        let outcome = match packed.filter(|packed| !is_absent(packed)) {
+            Some(packed) if is_absent(&loose) || loose.is_ok() => packed,
+            _ => loose,
         };
-        let pieces = self.piece_folder_numbers(extent.tip.slot).flat_map(|number| {
-            let slot = Slot(number * SLOTS_PER_FOLDER);
-            BTreeSet::from_iter(self.piece_folders(slot, slot).flat_map(|(_, ids)| ids).map(Key::Piece))
-        });
-        numbered("blocks", Key::Block, extent.height)
-            .chain(numbered("leaves", Key::Leaves, extent.height))
-            .chain(numbered("epochs", Key::Epoch, extent.epoch))
-            .chain(pieces)
-            .filter(move |key| extent.has(*key))
+        outcome.inspect(|()| _ = self.doubtful.lock().remove(&key))
     }
 
-    /// Of the folders that are here, up to the one for `last`.
-    fn piece_folder_numbers(&self, last: Slot) -> impl Iterator<Item = u64> {
-        let numbers = self.numbers("pieces").into_iter().flat_map(|outer| self.numbers(&format!("pieces/{outer}")));
-        numbers.take_while(move |number| *number <= last.0 / SLOTS_PER_FOLDER)
+    fn packs_of(&self, extent: Extent) -> impl Iterator<Item = PackId> {
+        Kind::ALL.into_iter().flat_map(|kind| self.packs.list(kind)).filter(move |id| extent.has(id.first_key()))
     }
 
-    /// Removes the empty folders that only files of `extent` can be in.
+    /// The first `limit` files of `extent` that are here, in their keys' order.
+    pub fn list(&self, extent: Extent, after: Option<Key>, limit: usize) -> Vec<Key> {
+        let is_wanted = |key: &Key| Some(*key) > after && extent.has(*key);
+        let mut keys = BTreeSet::from_iter(self.loose.list(extent).filter(is_wanted).take(limit));
+        let packs = self.packs_of(extent).filter(|id| Some(*id) >= after.and_then(PackId::of));
+        keys.extend(packs.flat_map(|id| self.packs.get(id).keys()).filter(is_wanted).take(limit));
+        keys.into_iter().take(limit).collect()
+    }
+
+    /// All history that is in no pack, in its keys' order.
+    pub fn list_loose(&self) -> impl Iterator<Item = Key> {
+        self.loose.list(Extent::ALL)
+    }
+
+    /// Removes the empty folders that only loose files of `extent` can be in.
     pub fn remove_empty_folders(&self, extent: Extent) {
-        let remove = |folder: String| _ = std::fs::remove_dir(self.dir.join(folder));
-        let pieces = extent.tip.slot.0 / SLOTS_PER_FOLDER;
-        self.piece_folder_numbers(extent.tip.slot).filter(|number| *number < pieces).map(piece_folder).for_each(remove);
-        for (kind, last) in
-            [("pieces", pieces), ("blocks", extent.height), ("leaves", extent.height), ("epochs", extent.epoch)]
-        {
-            self.numbers(kind).range(..last / NUMBERS_PER_FOLDER).for_each(|number| remove(format!("{kind}/{number}")));
-        }
+        self.loose.remove_empty_folders(extent);
+    }
+
+    /// A pack goes with its last file, unless that meets an append or a crash.
+    pub fn remove_empty_packs(&self, extent: Extent) {
+        self.packs_of(extent).for_each(|id| _ = self.packs.get(id).remove_if_empty());
     }
 }

@@ -1,4 +1,4 @@
-//! What a replica knows of its own files. Nothing of it is stored: each start counts the files anew.
+//! What a replica knows of its own files. A start counts anew all that are not in the note of [`counted`](super::counted).
 
 use std::collections::BTreeSet;
 
@@ -67,6 +67,13 @@ impl Census {
         self.floor = floor;
         self.incomplete.retain(|height| *height > floor.height);
         self.stuck_at.take_if(|height| *height <= floor.height);
+    }
+
+    /// Begins after the blocks that an earlier run has counted.
+    pub fn resume(&mut self, counted: Extent) {
+        if counted.height > self.examined.height {
+            self.examined = counted;
+        }
     }
 
     pub fn note_incomplete(&mut self, height: u64) {

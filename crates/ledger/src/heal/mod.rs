@@ -1,6 +1,7 @@
 //! Keeping the files whole: whatever file is missing or damaged is fetched from another replica.
 
 mod census;
+mod counted;
 mod miss;
 
 use std::{
@@ -23,8 +24,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::census::Census;
 pub use self::miss::{Absence, Miss};
+use self::{census::Census, counted::Counted};
 use crate::{
     files::{Extent, Files, Key, Record, blocking},
     history::{Stores, archived, may_skip, skip_archived},
@@ -243,8 +244,14 @@ pub async fn fill_pending(shared: Arc<Shared>) {
     }
 }
 
-/// Goes through the blocks from the floor, then follows the head, and makes sure that each has all its files.
+/// Goes through the blocks from the floor, or from the last that was [counted], then follows the head, and makes sure that each has all its files.
 pub async fn fill(shared: Arc<Shared>) {
+    let (files, floor) = (shared.files.clone(), shared.history.floor().extent());
+    // A note that fails once must not be believed later, when its packs have been filled again in part.
+    let read = move || Counted::read(&files, floor).or_else(|| files.remove(Key::Counted).ok().and(None));
+    let counted = blocking(read).await.unwrap_or_default();
+    shared.healing.census.lock().resume(counted.extent);
+    shared.spawn(counted::keep(shared.clone(), counted));
     let (mut head, mut warned, mut next_skip) = (shared.views.head.subscribe(), false, Instant::now());
     loop {
         head.mark_unchanged();

@@ -17,6 +17,7 @@ mod object;
 mod prune;
 mod read;
 mod release;
+mod repack;
 mod scrub;
 #[cfg(test)]
 mod simulation;
@@ -96,6 +97,9 @@ impl History {
         for key in FLOORS.into_iter().filter(|key| settings.archives.is_empty() && files.holds(*key)) {
             files.remove(key)?;
         }
+        if base.newest_terms().rules >= repack::PACKED_RULES {
+            files.begin_packing();
+        }
         let setup = Setup {
             chain: base.chain().hash,
             me,
@@ -166,6 +170,7 @@ impl History {
 }
 
 pub fn start(shared: &Arc<Shared>) {
+    shared.spawn(repack::run(shared.clone()));
     for archive in 0..shared.history.archives.len() {
         shared.spawn(copy::run(shared.clone(), archive));
         shared.spawn(scrub::run(shared.clone(), archive, rand::random()));

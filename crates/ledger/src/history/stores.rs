@@ -113,7 +113,7 @@ impl Stores for Shared {
 
     async fn list(&self, extent: Extent, after: Option<Key>, limit: usize) -> Vec<Key> {
         let files = self.files.clone();
-        blocking(move || files.list(extent).filter(|key| Some(*key) > after).take(limit).collect()).await
+        blocking(move || files.list(extent, after, limit)).await
     }
 
     async fn remove(&self, key: Key) -> io::Result<()> {
@@ -123,7 +123,11 @@ impl Stores for Shared {
 
     async fn remove_empty_folders(&self, extent: Extent) {
         let files = self.files.clone();
-        blocking(move || files.remove_empty_folders(extent)).await;
+        blocking(move || {
+            files.remove_empty_folders(extent);
+            files.remove_empty_packs(extent);
+        })
+        .await;
     }
 
     async fn get(&self, archive: usize, key: Key) -> io::Result<Option<Bytes>> {

@@ -4,6 +4,7 @@
 #![allow(dead_code)]
 
 mod chain;
+mod stored;
 
 use std::{
     future::Future,
@@ -18,6 +19,8 @@ use std::{
 };
 
 pub use chain::*;
+#[allow(unused_imports)]
+pub use stored::*;
 use tempfile::TempDir;
 use tidewater_faultdisk::FaultDisk;
 use tidewater_ledger::{Config, Replica, Settings, Status};

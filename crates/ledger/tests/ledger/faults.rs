@@ -96,14 +96,12 @@ async fn damaged_files_are_replaced_without_being_asked_for() {
     let [leader, ..] = cluster.by_rank().await[..] else { unreachable!() };
     mended(&cluster, leader).await;
     cluster.stop(leader).await;
-    let piece = fs::read_dir(cluster.data(leader).join("pieces/0/0")).unwrap().next().unwrap().unwrap().path();
-    let whole = fs::read(&piece).unwrap();
+    let pieces = stored(&cluster.data(leader), "pieces");
+    pieces[0].flip();
     corrupt(&cluster.data(leader), 1).unwrap();
-    let mut flipped = whole.clone();
-    flipped[100] ^= 1;
-    fs::write(&piece, flipped).unwrap();
+    assert!(!are_intact(&cluster.data(leader), &pieces));
     cluster.start(leader).await;
-    until(|| fs::read(&piece).unwrap() == whole).await;
+    until(|| are_intact(&cluster.data(leader), &pieces)).await;
     mended(&cluster, leader).await;
     cluster.settle().await;
     cluster.check().await;
@@ -295,15 +293,15 @@ struct Stalling {
 
 impl Disk for Stalling {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        if to.iter().any(|part| part == "blocks") && self.armed.swap(false, Relaxed) {
-            while !self.released.load(Relaxed) {
-                std::thread::sleep(Duration::from_millis(10));
-            }
-        }
         self.disk.rename(from, to)
     }
 
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
+        if mode.writes() && path.iter().any(|part| part == "blocks") && self.armed.swap(false, Relaxed) {
+            while !self.released.load(Relaxed) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
         self.disk.open(path, mode)
     }
 
@@ -353,7 +351,7 @@ async fn a_write_that_outlasts_a_restart_of_raft_applies_nothing_twice() {
     let height = more_blocks(10).await;
     until(|| [leader, stalled].iter().all(|&n| cluster.status(n).whole_height >= height)).await;
     for height in 1..=height {
-        let file = |n| fs::read(cluster.data(n).join(format!("blocks/0/{height}"))).unwrap();
+        let file = |n| stored_block(&cluster.data(n), height).frame;
         assert!(file(stalled) == file(leader), "block {height} differs");
     }
 }

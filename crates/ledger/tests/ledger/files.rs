@@ -2,21 +2,25 @@
 
 use std::{
     fs, io,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
-use tidewater_faultdisk::{CountingDisk, data_files};
+use tidewater_faultdisk::CountingDisk;
 use tidewater_ledger::Replica;
+use tidewater_rules::LATEST_RULES;
 
 use crate::common::*;
 
+/// The last version of the rules under which files are loose.
+const LOOSE_RULES: u32 = 6;
+
 /// The scrub stops at its first file, as it seems to in a large archive.
-async fn with_batches(replicas: u32) -> Cluster {
-    let mut cluster = Cluster::plan(replicas, 1, |_| {});
+async fn with_batches(replicas: u32, rules: u32) -> Cluster {
+    let mut cluster = Cluster::plan(replicas, 1, |genesis| genesis.version = rules);
     cluster.nodes.iter_mut().for_each(|node| node.config.settings.scrub_bytes_per_s = 1);
     let mut cluster = cluster.started().await;
     for _ in 0..3 {
@@ -24,80 +28,112 @@ async fn with_batches(replicas: u32) -> Cluster {
     }
     let height = (0..replicas as usize).map(|n| cluster.status(n).height).max().unwrap();
     until(|| (0..replicas as usize).all(|n| cluster.status(n).whole_height > height + 2)).await;
+    let is_packed = pieces(&cluster, 0)[0].path.extension().is_some();
+    assert_eq!(is_packed, rules > LOOSE_RULES);
     cluster
 }
 
-fn pieces(cluster: &Cluster, n: usize) -> Vec<(PathBuf, Vec<u8>)> {
-    let files = data_files(&cluster.data(n).join("pieces")).unwrap();
-    assert!(files.len() >= 3);
-    files.into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+async fn loose_and_packed(replicas: u32, test: impl AsyncFn(Cluster)) {
+    let run = async |rules| test(with_batches(replicas, rules).await).await;
+    tokio::join!(run(LOOSE_RULES), run(LATEST_RULES));
 }
 
-fn are_intact(files: &[(PathBuf, Vec<u8>)]) -> bool {
-    files.iter().all(|(path, bytes)| fs::read(path).is_ok_and(|found| found == *bytes))
+fn pieces(cluster: &Cluster, n: usize) -> Vec<Stored> {
+    let files = stored(&cluster.data(n), "pieces");
+    assert!(files.len() >= 3);
+    files
+}
+
+fn truncate(file: &Stored) {
+    fs::File::options().write(true).open(&file.path).unwrap().set_len(100).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_replica_can_lose_or_truncate_its_pieces_in_turn() {
-    let mut cluster = with_batches(3).await;
+    loose_and_packed(3, async |mut cluster| {
+        for n in 0..3 {
+            cluster.stop(n).await;
+            let held = pieces(&cluster, n);
+            match n {
+                0 => fs::remove_dir_all(cluster.data(n).join("pieces")).unwrap(),
+                1 => held.iter().for_each(truncate),
+                _ => held[1].remove(),
+            }
+            cluster.start(n).await;
+            until(|| cluster.status(n).ready).await;
+            assert!(are_intact(&cluster.data(n), &held), "replica {n}");
+        }
+        cluster.check().await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_note_of_what_was_counted_covers_no_pack_that_is_lost_cut_or_replaced() {
+    let mut cluster = with_batches(3, LATEST_RULES).await;
+    until(|| (0..3).all(|n| cluster.data(n).join("counted").exists())).await;
     for n in 0..3 {
         cluster.stop(n).await;
         let held = pieces(&cluster, n);
+        let (pack, copy) = (&held[0].path, cluster.data(n).join("copy"));
         match n {
-            0 => fs::remove_dir_all(cluster.data(n).join("pieces")).unwrap(),
-            1 => held.iter().for_each(|(path, bytes)| fs::write(path, &bytes[..100]).unwrap()),
-            _ => fs::remove_file(&held[1].0).unwrap(),
+            0 => fs::remove_file(pack).unwrap(),
+            1 => truncate(&held[0]),
+            _ => fs::write(&copy, vec![0; 1 << 20]).and_then(|()| fs::rename(&copy, pack)).unwrap(),
         }
         cluster.start(n).await;
         until(|| cluster.status(n).ready).await;
-        assert!(are_intact(&held), "replica {n}");
+        assert!(are_intact(&cluster.data(n), &held), "replica {n}");
     }
     cluster.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pieces_that_vanish_under_a_running_replica_come_back_unasked() {
-    let cluster = with_batches(3).await;
-    let held = pieces(&cluster, 0);
-    fs::remove_dir_all(cluster.data(0).join("pieces")).unwrap();
-    until(|| are_intact(&held)).await;
-    cluster.all_ready().await;
+    loose_and_packed(3, async |cluster| {
+        let held = pieces(&cluster, 0);
+        fs::remove_dir_all(cluster.data(0).join("pieces")).unwrap();
+        until(|| are_intact(&cluster.data(0), &held)).await;
+        cluster.all_ready().await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_finds_a_piece_damaged_is_unready_until_it_is_back_and_still_seals() {
-    let mut cluster = with_batches(1).await;
-    let held = pieces(&cluster, 0);
-    for (path, bytes) in &held {
-        fs::write(path, [&bytes[..100], &[!bytes[100]], &bytes[101..]].concat()).unwrap();
-    }
-    assert!(cluster.client.clone().with_timeout(Default::default()).promise(0).await.is_err());
-    cluster.settle().await;
-    for status in [cluster.status(0), cluster.client.status(0).await.unwrap()] {
-        assert!(status.waiting_for.unwrap().contains("files") && status.whole_height < status.height);
-    }
-    held.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-    cluster.all_ready().await;
-    cluster.check().await;
+    loose_and_packed(1, async |mut cluster| {
+        let held = pieces(&cluster, 0);
+        held.iter().for_each(Stored::flip);
+        assert!(cluster.client.clone().with_timeout(Default::default()).promise(0).await.is_err());
+        cluster.settle().await;
+        for status in [cluster.status(0), cluster.client.status(0).await.unwrap()] {
+            assert!(status.waiting_for.unwrap().contains("files") && status.whole_height < status.height);
+        }
+        held.iter().for_each(Stored::flip);
+        cluster.all_ready().await;
+        cluster.check().await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_piece_that_nobody_has_keeps_no_other_from_being_fetched() {
-    let mut cluster = with_batches(3).await;
-    let mut held = pieces(&cluster, 0);
-    held.sort();
-    let lost = held.remove(0).0.strip_prefix(cluster.data(0)).unwrap().to_owned();
-    for n in 0..3 {
-        cluster.stop(n).await;
-        fs::remove_file(cluster.data(n).join(&lost)).unwrap();
-    }
-    fs::remove_dir_all(cluster.data(0)).unwrap();
-    for n in 0..3 {
-        cluster.start(n).await;
-    }
-    until(|| are_intact(&held)).await;
-    cluster.settle().await;
-    assert!((0..3).all(|n| !cluster.status(n).ready));
+    loose_and_packed(3, async |mut cluster| {
+        let mut held = pieces(&cluster, 0);
+        let lost = held.remove(0).name;
+        for n in 0..3 {
+            cluster.stop(n).await;
+            pieces(&cluster, n).iter().find(|piece| piece.name == lost).unwrap().remove();
+        }
+        fs::remove_dir_all(cluster.data(0)).unwrap();
+        for n in 0..3 {
+            cluster.start(n).await;
+        }
+        until(|| are_intact(&cluster.data(0), &held)).await;
+        cluster.settle().await;
+        assert!((0..3).all(|n| !cluster.status(n).ready));
+    })
+    .await;
 }
 
 /// While `failing`, a piece gets its name, and its folder cannot be synced. Raft's writes work.
@@ -120,8 +156,11 @@ impl Unsynced {
 }
 
 /// With blocks minutes apart the batch stays pending.
-async fn an_unsynced_piece_does_not_count(block_ms: u64) {
-    let (mut cluster, disk) = (Cluster::plan(3, 1, |genesis| genesis.block_ms = block_ms), Arc::<Unsynced>::default());
+async fn an_unsynced_piece_does_not_count(block_ms: u64, rules: u32) {
+    let (mut cluster, disk) = (
+        Cluster::plan(3, 1, |genesis| (genesis.block_ms, genesis.version) = (block_ms, rules)),
+        Arc::<Unsynced>::default(),
+    );
     let folders = disk.clone();
     let hooked = Arc::new(CountingDisk::before_dir_sync(move |dir| folders.sync_dir(dir)));
     cluster.nodes[0].replica = Some(Replica::start(cluster.nodes[0].config.clone(), hooked).await.unwrap());
@@ -138,5 +177,7 @@ async fn an_unsynced_piece_does_not_count(block_ms: u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_cannot_keep_new_pieces_is_unready_until_it_has_written_them_again() {
-    tokio::join!(an_unsynced_piece_does_not_count(100), an_unsynced_piece_does_not_count(200_000));
+    for rules in [LOOSE_RULES, LATEST_RULES] {
+        tokio::join!(an_unsynced_piece_does_not_count(100, rules), an_unsynced_piece_does_not_count(200_000, rules));
+    }
 }

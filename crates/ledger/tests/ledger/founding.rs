@@ -58,13 +58,13 @@ async fn a_folder_with_a_block_of_a_second_ledger_stops_its_replica() {
     let mut cluster = Cluster::running(1).await;
     cluster.stop(0).await;
     let path = cluster.data(0).join("blocks/0/1");
-    let foreign = fs::read(&path).unwrap();
+    let foreign = stored_block(&cluster.data(0), 1).frame;
     fs::remove_dir_all(cluster.data(0)).unwrap();
     init(&cluster, 0).unwrap();
     cluster.start(0).await;
     until(|| cluster.status(0).height >= 20).await;
     cluster.stop(0).await;
-    fs::write(&path, foreign).unwrap();
+    fs::create_dir_all(path.with_file_name("")).and_then(|()| fs::write(&path, foreign)).unwrap();
     cluster.start(0).await;
     let mismatch = within(cluster.nodes[0].replica.as_ref().unwrap().mismatch()).await;
     assert_eq!(

@@ -12,7 +12,6 @@ use std::{
 
 use borsh::BorshDeserialize;
 use futures_util::future::join_all;
-use tidewater_faultdisk::data_files;
 use tidewater_inbox::Query;
 use tidewater_ledger::Location;
 use tidewater_ledger_client::{
@@ -29,10 +28,9 @@ fn folder(path: &Path) -> Location {
     Location { folder: Some(path.into()), redundant: true, ..Location::default() }
 }
 
+/// Of an archive or a replica. A pack comes once for each that it has.
 fn pieces(dir: &Path) -> Vec<PathBuf> {
-    let mut files = data_files(&dir.join("pieces")).unwrap_or_default();
-    files.sort();
-    files
+    stored(dir, "pieces").into_iter().map(|piece| piece.path).collect()
 }
 
 async fn with_archives(replicas: u32, archives: &[Location], keep_bytes: u64) -> Cluster {

@@ -133,7 +133,7 @@ async fn bad_batches_are_refused_and_leave_nothing_behind() {
     cluster.check().await;
     let height = cluster.status(0).height;
     until(|| cluster.status(0).whole_height >= height).await;
-    assert_eq!(std::fs::read_dir(cluster.data(0).join("pieces/0/0")).unwrap().count(), 3);
+    assert_eq!(stored(&cluster.data(0), "pieces").len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -41,9 +41,8 @@ impl Cluster {
 
     /// How many replicas have a piece that begins with this fragment of slot 1.
     fn holders(&self, sequence: u32) -> usize {
-        let files = |n| std::fs::read_dir(self.data(n).join("pieces/0/0")).into_iter().flatten().flatten();
-        let holds =
-            |n: &usize| files(*n).any(|file| file.file_name().to_string_lossy().starts_with(&format!("1-{sequence}-")));
+        let start = format!("pieces/0/0/1-{sequence}-");
+        let holds = |n: &usize| stored(&self.data(*n), "pieces").iter().any(|piece| piece.name.starts_with(&start));
         (0..self.nodes.len()).filter(holds).count()
     }
 

@@ -35,7 +35,8 @@ async fn a_replica_that_skips_ahead_gives_the_archive_its_last_copies() {
     let mut cluster = Cluster::stopped_before_pruning(&archives).await;
     let (data, objects) = (cluster.data(0), cluster.objects(dir.path()));
     fs::remove_dir_all(objects.join("pieces")).unwrap();
-    fs::remove_file(data.join("blocks/0/1")).and_then(|()| fs::write(data.join("floor"), "TWLG")).unwrap();
+    stored_block(&data, 1).remove();
+    fs::write(data.join("floor"), "TWLG").unwrap();
     cluster.nodes[0].config.settings.scrub_bytes_per_s = 1;
     cluster.start(0).await;
     until(|| pieces(&data).is_empty()).await;

@@ -1,0 +1,217 @@
+//! One large file of the file system, which holds many of a replica's files as [records](super::record).
+//!
+//! Records are only appended, and a record's head is written once the rest is synced. So a crash leaves each one whole or
+//! invisible, and touches no block of another. The index is only in memory: a scan of the heads makes it.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tidewater_store::{BLOCK_BYTES, Blocks, Disk, DiskFile, Identity, Mode};
+
+use super::{Key, pace::Pace, record};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// The most that a scan reads at once.
+const SCAN_BYTES: usize = 256 << 10;
+
+/// What shows at little cost that a pack has not been removed, replaced or cut short.
+pub type Stamp = (Identity, u64);
+
+/// Whatever room it takes.
+pub fn is_same_file(one: Identity, other: Identity) -> bool {
+    one.survives_in(&other) || other.survives_in(&one)
+}
+
+#[derive(Default)]
+struct Index {
+    places: BTreeMap<Key, Range<u64>>,
+    /// Of the file that was scanned, and the size that it has at least.
+    stamp: Option<Stamp>,
+    /// Where the next record goes.
+    end: u64,
+    /// The scan could not read a block, which may be the head of a last copy.
+    is_incomplete: bool,
+    /// The folder has been synced since the scan.
+    is_named: bool,
+}
+
+pub struct Pack {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    index: Mutex<Index>,
+    /// Appends share it, and the removal of the whole pack takes it.
+    appending: RwLock<()>,
+    /// A sync that fails may take others' unsynced writes along.
+    failed_syncs: AtomicU64,
+}
+
+/// The records in a pack, the end of the last, and whether any block was unreadable.
+fn scan(file: &dyn DiskFile, size: u64) -> (BTreeMap<Key, Range<u64>>, u64, bool) {
+    let (mut places, mut offset, mut is_incomplete) = (BTreeMap::new(), 0, false);
+    let (mut window, mut wanted) = (Blocks::default(), BLOCK_BYTES);
+    while offset < size {
+        window.resize(wanted);
+        let (start, read) = (offset, file.read_at(offset, &mut window));
+        let Ok(read) = read else {
+            if std::mem::replace(&mut wanted, BLOCK_BYTES) == BLOCK_BYTES {
+                (offset, is_incomplete) = (offset + BLOCK, true);
+            }
+            continue;
+        };
+        while offset < start + read.max(1) as u64 {
+            let head = record::head(&window[(offset - start) as usize..read], offset);
+            offset = head.as_ref().map_or(offset + BLOCK, |(_, place)| place.end);
+            places.extend(head.filter(|(_, place)| place.end <= size));
+        }
+        // Among large records, it reads only their heads.
+        let is_dense = offset - start < (read + SCAN_BYTES / 8) as u64;
+        wanted = if is_dense { SCAN_BYTES.min(2 * wanted) } else { BLOCK_BYTES };
+    }
+    (places, offset, is_incomplete)
+}
+
+impl Pack {
+    pub fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Pack {
+        Pack { disk, path, index: Mutex::default(), appending: RwLock::default(), failed_syncs: 0.into() }
+    }
+
+    /// Others can remove or replace a pack while the replica runs, so each use opens it anew, and scans it again if it has changed.
+    fn open(&self, mode: Mode) -> io::Result<(Arc<dyn DiskFile>, MutexGuard<'_, Index>)> {
+        let file = self.disk.open(&self.path, mode)?;
+        let mut index = self.index.lock();
+        let (identity, size) = (file.identity()?, file.size()?);
+        if !index
+            .stamp
+            .is_some_and(|(known, least)| is_same_file(known, identity) && (least..=index.end).contains(&size))
+        {
+            let (places, end, is_incomplete) = scan(&*file, size);
+            // An append that is under way keeps its room.
+            let end = end.max(index.end);
+            *index = Index { places, stamp: Some((identity, size)), end, is_incomplete, is_named: false };
+        }
+        Ok((file, index))
+    }
+
+    pub fn keys(&self) -> Vec<Key> {
+        self.open(Mode::ReadDirect).map_or(Vec::new(), |(_, index)| index.places.keys().copied().collect())
+    }
+
+    /// Where a file lies, by the index alone.
+    pub fn find(&self, key: Key) -> Option<(Identity, Range<u64>)> {
+        let (_, index) = self.open(Mode::ReadDirect).ok()?;
+        Some((index.stamp?.0, index.places.get(&key)?.clone()))
+    }
+
+    /// Up to `most` bytes of a record, if it begins with its head.
+    fn read_place(&self, key: Key, place: &Range<u64>, most: u64) -> Option<Vec<u8>> {
+        let mut blocks = vec![0; most.min(place.end - place.start) as usize];
+        self.disk.open(&self.path, Mode::Read).ok()?.read_exact_at(place.start, &mut blocks).ok()?;
+        (record::head(&blocks, place.start)? == (key, place.clone())).then_some(blocks)
+    }
+
+    pub fn holds(&self, key: Key) -> bool {
+        self.find(key).is_some_and(|(_, place)| self.read_place(key, &place, BLOCK).is_some())
+    }
+
+    /// `None` if it has no such file, and `Some(None)` if that is damaged or unreadable.
+    pub fn read(&self, key: Key) -> Option<Option<Bytes>> {
+        let mut place = self.find(key)?.1;
+        loop {
+            let payload = self.read_place(key, &place, u64::MAX).and_then(record::payload);
+            // It may have been removed or replaced just now.
+            if payload.is_some() || std::mem::replace(&mut place, self.find(key)?.1) == place {
+                return Some(payload);
+            }
+        }
+    }
+
+    fn sync_file(&self, file: &dyn DiskFile, failures_before: u64) -> io::Result<()> {
+        file.sync().inspect_err(|_| _ = self.failed_syncs.fetch_add(1, SeqCst))?;
+        let is_sure = self.failed_syncs.load(SeqCst) == failures_before;
+        is_sure.then_some(()).ok_or_else(|| io::Error::other(format!("a sync of {} has failed", self.path.display())))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.disk.sync_dir(self.path.parent().expect("every pack is inside the data folder"))
+    }
+
+    /// Makes durable what a scan has found, since a process may have died before it had synced that.
+    pub fn sync(&self) -> io::Result<()> {
+        self.sync_file(&*self.disk.open(&self.path, Mode::Read)?, self.failed_syncs.load(SeqCst))?;
+        self.sync_folder()
+    }
+
+    /// Atomic and durable. Any number can run at once. After a failure the record may turn up in a later scan, and is then whole.
+    pub fn append(&self, key: Key, payload: &[u8], pace: &Pace) -> io::Result<()> {
+        let (mut blocks, _appending) = (record::lay_out(key, payload), self.appending.read());
+        let (file, mut index) = self.open(Mode::WriteDirect)?;
+        let (place, is_named) = (index.end..index.end + blocks.len() as u64, index.is_named);
+        let (failures, identity) = (self.failed_syncs.load(SeqCst), index.stamp.map(|stamp| stamp.0));
+        index.end = place.end;
+        drop(index);
+        record::place(&mut blocks, place.start);
+        let (head, body) = blocks.split_at(BLOCK_BYTES);
+        let write = |offset, part: &[u8]| match part {
+            [] => Ok(()),
+            part => pace.write(&*file, offset, part).and_then(|()| self.sync_file(&*file, failures)),
+        };
+        let written = (if is_named { Ok(()) } else { self.sync_folder() })
+            .and_then(|()| write(place.start + BLOCK, body))
+            .inspect_err(|_| file.discard(place.clone()))
+            .and_then(|()| write(place.start, head));
+        let mut index = self.index.lock();
+        // A full disk is tried again and again, and each gap would make every scan longer.
+        if written.is_err() && index.end == place.end && file.size().is_ok_and(|size| size <= place.start) {
+            index.end = place.start;
+        }
+        written?;
+        let Some((_, least)) = index.stamp.as_mut().filter(|stamp| Some(stamp.0) == identity) else {
+            // A new scan has been made meanwhile, perhaps of another file. The next one tells whether the record is there.
+            index.stamp = None;
+            drop(index);
+            return self.find(key).map(drop).ok_or(io::ErrorKind::NotFound.into());
+        };
+        *least = place.end.max(*least);
+        index.is_named = true;
+        // Of two copies a scan takes the later, so that one stays.
+        let other = index.places.remove(&key).filter(|other| *other != place);
+        let mut copies = Vec::from_iter(other.into_iter().chain([place]));
+        copies.sort_by_key(|copy| copy.start);
+        index.places.extend(copies.pop().map(|later| (key, later)));
+        drop(index);
+        copies.into_iter().for_each(|earlier| file.discard(earlier));
+        Ok(())
+    }
+
+    /// Frees a file's room, which takes none. After a crash the file may be back.
+    pub fn remove(&self, key: Key) -> io::Result<()> {
+        self.find(key).ok_or(io::ErrorKind::NotFound)?;
+        let (file, mut index) = self.open(Mode::WriteDirect)?;
+        let place = index.places.remove(&key).ok_or(io::ErrorKind::NotFound)?;
+        // The head goes first, so that no crash leaves it without the rest. The lock keeps a scan from finding it again.
+        file.discard(place.start..place.start + BLOCK);
+        drop(index);
+        file.discard(place);
+        self.remove_if_empty()
+    }
+
+    pub fn remove_if_empty(&self) -> io::Result<()> {
+        let Some(_alone) = self.appending.try_write() else { return Ok(()) };
+        let (_, mut index) = self.open(Mode::ReadDirect)?;
+        if index.places.is_empty() && !index.is_incomplete {
+            self.disk.remove(&self.path)?;
+            *index = Index::default();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! The note that spares a start from counting old files again.
+//!
+//! It says how far all files were found in packs, and names those packs with their lengths. A start believes it only if each is
+//! still the same file, and no shorter. So a lost, cut or copied pack has everything counted, and damage inside one is left to
+//! the patrol and the scrub.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_rules::encode;
+
+use super::list_files;
+use crate::{
+    files::{Extent, Files, Key, PackId, Record, Stamp, blocking, is_same_file},
+    replica::Shared,
+};
+
+/// The note is written after this many blocks, so a start counts about as many.
+const EVERY_BLOCKS: u64 = 64;
+/// The most that it advances at once, so that a replica can stop.
+const ROUND_BLOCKS: u64 = 4_096;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Counted {
+    /// It says nothing of the files up to this block.
+    floor: u64,
+    pub extent: Extent,
+    packs: BTreeMap<PackId, Stamp>,
+}
+
+impl Counted {
+    /// What the disk has, if that still holds.
+    pub fn read(files: &Files, floor: Extent) -> Option<Counted> {
+        let mut counted = files.decode::<Counted>(Key::Counted).filter(|counted| counted.floor <= floor.height)?;
+        counted.raise_floor(floor);
+        counted.packs.iter().all(|(pack, stamp)| files.still_has(*pack, *stamp)).then_some(counted)
+    }
+
+    fn raise_floor(&mut self, floor: Extent) {
+        self.floor = floor.height;
+        self.packs.retain(|PackId(kind, number), _| !floor.has(PackId(*kind, number + 1).first_key()));
+        if self.extent.height <= floor.height {
+            (self.extent, self.packs) = (floor, BTreeMap::new());
+        }
+    }
+
+    /// Takes in the blocks up to `height`, as far as their files are in packs.
+    fn advance(&mut self, files: &Files, floor: Extent, height: u64) -> Option<()> {
+        for height in self.extent.height + 1..=height {
+            for key in list_files(files, floor, height).ok()? {
+                let (pack, (identity, end)) = files.stamp(key)?;
+                let (known, size) = self.packs.entry(pack).or_insert((identity, end));
+                *size = end.max(*size);
+                // The pack has been made anew, so what was noted of it is void.
+                if !is_same_file(*known, identity) {
+                    *self = Counted::default();
+                    return None;
+                }
+            }
+            self.extent = Extent::of(&files.decode::<Record>(Key::Block(height))?);
+        }
+        Some(())
+    }
+}
+
+/// Keeps the note just behind the census.
+pub async fn keep(shared: Arc<Shared>, mut counted: Counted) {
+    let (mut heads, mut saved) = (shared.views.head.subscribe(), counted.extent.height);
+    while heads.changed().await.is_ok() {
+        let (files, whole, floor) = (shared.files.clone(), shared.healing.whole(), shared.history.floor().extent());
+        let keep_up = move || {
+            if whole < counted.extent.height {
+                counted = Counted::default();
+            }
+            counted.raise_floor(floor);
+            counted.advance(&files, floor, whole.min(counted.extent.height + ROUND_BLOCKS));
+            let height = counted.extent.height;
+            // A full disk takes no new note, but lets go of one that is wrong.
+            if height < saved && (files.remove(Key::Counted).is_ok() || !files.holds(Key::Counted)) {
+                saved = 0;
+            }
+            let is_due = height >= saved + EVERY_BLOCKS && !counted.packs.is_empty();
+            if is_due && files.write(Key::Counted, &encode(&counted)).is_ok() {
+                saved = height;
+            }
+            (counted, saved)
+        };
+        (counted, saved) = blocking(keep_up).await;
+    }
+}
