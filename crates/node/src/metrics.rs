@@ -203,6 +203,7 @@ pub fn scrape(shared: &Shared, log: &Log, settler: &Settler, registration: Optio
     add_progress(&mut sheet, shared, log);
     sheet.surroundings(&shared.names, settler.clock_offsets());
     add_link(&mut sheet, settler.status());
+    sheet.counter("ledger_calls", "Attempts to call a replica of the ledger", settler.requests());
     if shared.gateway {
         sheet.registration(registration);
     }
@@ -308,4 +309,5 @@ fn add_relay(sheet: &mut Sheet, stats: tidewater_relay::Stats) {
     sheet.gauge("relay_parents", "Nodes that feed this one", stats.parents as u64);
     sheet.gauge("relay_children", "Nodes that this one feeds", stats.children as u64);
     sheet.gauge("relay_depth", "Followers between a gateway and this node", stats.depth as u64);
+    sheet.gauge("relay_home_depth", "Hops from a gateway in the stripe that it relays", stats.home_depth as u64);
 }
