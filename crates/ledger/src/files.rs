@@ -10,7 +10,7 @@ mod pack;
 mod packs;
 mod record;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::{
     collections::BTreeSet,
@@ -26,7 +26,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_rules::{Position, Slot};
-use tidewater_store::Disk;
+use tidewater_store::{Disk, Room};
 
 pub use self::{
     key::{Extent, Key, Piece, PieceId, Record},
@@ -125,9 +125,8 @@ impl Files {
         self.packs.still_has(pack, stamp)
     }
 
-    /// What the file system has left.
-    pub fn free_bytes(&self) -> Option<u64> {
-        rustix::fs::statvfs(&*self.dir).ok().map(|room| room.f_bavail.saturating_mul(room.f_frsize))
+    pub fn room(&self) -> Option<Room> {
+        Room::of(&self.dir).ok()
     }
 
     /// Atomic and durable.

@@ -22,7 +22,7 @@ use tidewater_ledger_client::{
 };
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, Hash, PublicKey, Schedule, SecretKey, Slot, encode};
-use tidewater_store::{Disk, claim_folder};
+use tidewater_store::{Disk, Room, claim_folder};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{sleep, sleep_until, timeout},
@@ -262,8 +262,8 @@ impl Replica {
         self.shared.stuck.load(Relaxed) || self.shared.stalled.load(Relaxed) || self.shared.journal.hangs()
     }
 
-    pub fn free_bytes(&self) -> Option<u64> {
-        self.shared.files.free_bytes()
+    pub fn room(&self) -> Option<Room> {
+        self.shared.files.room()
     }
 
     pub fn clock_offsets(&self) -> ClockOffsets {

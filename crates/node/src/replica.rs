@@ -176,8 +176,11 @@ impl Monitor for Service {
         sheet.gauge("ledger_posted_entries", "Length of the log that the next block will settle", status.posted);
         sheet.gauge("settled_entries", "Length of the settled log", status.settled);
         sheet.counter("ledger_healed_files", "Files fetched from other replicas", status.healed);
-        if let Some(bytes) = self.replica.free_bytes() {
-            sheet.gauge("ledger_disk_free_bytes", "Room on the data folder's file system", bytes);
+        if let Some(room) = self.replica.room() {
+            sheet.gauge("ledger_disk_free_bytes", "Room on the data folder's file system", room.free_bytes);
+            if let Some(inodes) = room.free_inodes {
+                sheet.gauge("ledger_disk_free_inodes", "How many more files that file system takes", inodes);
+            }
         }
         add_history(&mut sheet, status.history.as_ref(), status.height);
         sheet.programs(Role::Ledger, &self.replica.slot().1, self.adoption.lock().as_ref());

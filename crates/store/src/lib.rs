@@ -24,6 +24,7 @@ mod presence;
 mod recover;
 mod repair;
 mod retention;
+mod room;
 mod runs;
 mod salvage;
 mod stretch;
@@ -51,6 +52,7 @@ pub use crate::{
     inspect::Contents,
     log::{Log, Share},
     moving::TenureFile,
+    room::Room,
     runs::runs_note_of,
     salvage::{Salvage, Salvaged},
     stretch::{Ends, Stretch},

@@ -61,14 +61,26 @@ def need(test, seconds, why):
     until(test, seconds) or give_up(why)
 
 
+def packed(pack):
+    """The names of the files in a pack: see docs/reference/data-folders.md."""
+    try:
+        with open(pack, "rb") as file:
+            heads = [block for block in iter(lambda: file.read(4096), b"") if block.startswith(b"TWPK")]
+    except FileNotFoundError:
+        return []
+    return [head[17 : 17 + head[16]].decode() for head in heads]
+
+
 def files(root, kinds=("blocks", "leaves", "epochs", "pieces")):
-    """The ledger's files beneath an archive or a data folder, by their names."""
+    """The ledger's files beneath an archive or a data folder, by their names. One that is in a pack has that path."""
     found = {}
     for path, _, names in os.walk(root):
         parts = Path(path).parts
         at = next((i for i, part in enumerate(parts) if part in kinds), None)
         if at is not None:
-            found.update({"/".join([*parts[at:], name]): Path(path, name) for name in names if "#" not in name})
+            for file in (Path(path, name) for name in names if "#" not in name):
+                held = packed(file) if file.suffix == ".pack" else ["/".join([*parts[at:], file.name])]
+                found.update(dict.fromkeys(held, file))
     return found
 
 

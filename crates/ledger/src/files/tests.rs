@@ -1,4 +1,4 @@
-use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, process::Command, thread};
+use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, process::Command, thread};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::{TempDir, tempdir};
@@ -40,7 +40,7 @@ fn all(files: &Files) -> Vec<Key> {
 }
 
 /// Eight pieces in one pack, with their places.
-fn one_pack() -> (TempDir, std::path::PathBuf, Vec<(Key, std::ops::Range<u64>)>) {
+fn one_pack() -> (TempDir, PathBuf, Vec<(Key, std::ops::Range<u64>)>) {
     let dir = tempdir().unwrap();
     let (files, path) = (packing(dir.path(), Arc::new(OsDisk)), dir.path().join("pieces/0.pack"));
     let write = |key| {
@@ -175,17 +175,25 @@ fn a_pack_stays_while_it_may_hide_a_file() {
     assert!(has(&open(dir.path(), Arc::new(OsDisk)), places[0].0));
 }
 
+fn releases() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../tidewater/tests/releases")
+}
+
+/// The data folder of a release's first replica.
+pub fn unpack_replica(release: impl AsRef<Path>) -> (TempDir, PathBuf) {
+    let (dir, mut tar) = (tempdir().unwrap(), Command::new("tar"));
+    tar.current_dir(&dir).arg("-xmJf").arg(releases().join(release)).args(["--wildcards", "*nodes/ledger-0/*"]);
+    assert!(tar.status().unwrap().success());
+    let data = dir.path().join("nodes/ledger-0/data");
+    (dir, data)
+}
+
 #[test]
 fn the_files_of_every_release_move_into_a_few_packs_unchanged() {
-    let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("../tidewater/tests/releases");
-    for release in data_files(&releases).unwrap() {
-        let dir = tempdir().unwrap();
-        let mut tar = Command::new("tar");
-        tar.current_dir(&dir).arg("-xmJf").arg(&release).args(["--wildcards", "*nodes/ledger-0/*"]);
-        assert!(tar.status().unwrap().success());
-        let data = dir.path().join("nodes/ledger-0/data");
+    for release in data_files(&releases()).unwrap() {
+        let (_dir, data) = unpack_replica(&release);
         let history = || Kind::ALL.iter().flat_map(|kind| data_files(&data.join(kind.folder())).unwrap_or_default());
-        let read = |path: std::path::PathBuf| {
+        let read = |path: PathBuf| {
             let (key, bytes) =
                 (Key::parse(path.strip_prefix(&data).unwrap().to_str().unwrap()), fs::read(&path).unwrap());
             (key.unwrap(), bytes[crate::frame::payload(&bytes).unwrap()].to_vec())

@@ -88,3 +88,42 @@ pub async fn keep(shared: Arc<Shared>, mut counted: Counted) {
         (counted, saved) = blocking(keep_up).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tidewater_store::OsDisk;
+
+    use super::*;
+    use crate::files::tests::unpack_replica;
+
+    #[test]
+    fn the_note_holds_while_its_packs_only_grow_and_the_floor_only_rises() {
+        let (_dir, data) = unpack_replica("ledger-orders.tar.xz");
+        let (files, start) = (Files::open(Arc::new(OsDisk), &data, Arc::new(())).unwrap(), Extent::default());
+        let floor = Extent::of(&files.decode(Key::Block(10)).unwrap());
+        let note = |floor| {
+            let mut counted = Counted::default();
+            counted.raise_floor(floor);
+            counted.advance(&files, floor, 40);
+            files.write(Key::Counted, &encode(&counted)).unwrap();
+        };
+        let height = |floor| Counted::read(&files, floor).map(|counted| counted.extent.height);
+        note(start);
+        assert_eq!(height(start), Some(0), "nothing shows that a loose file is still there");
+        files.begin_packing();
+        files.list_loose().for_each(|key| files.repack(key).unwrap());
+        note(start);
+        files.write(Key::Block(1_000), b"more").unwrap();
+        assert_eq!([start, floor].map(height), [Some(40); 2]);
+        note(floor);
+        assert_eq!([start, floor].map(height), [None, Some(40)]);
+        let (pack, copy) = (data.join("blocks/0.pack"), data.join("copy"));
+        fs::copy(&pack, &copy).unwrap();
+        fs::File::options().write(true).open(&pack).unwrap().set_len(39 * 4_096).unwrap();
+        assert_eq!(height(floor), None);
+        fs::rename(&copy, &pack).unwrap();
+        assert_eq!(height(floor), None);
+    }
+}

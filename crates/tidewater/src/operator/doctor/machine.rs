@@ -8,7 +8,7 @@ use std::{
 };
 
 use tidewater_net::KERNEL_BUFFER_BYTES;
-use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode, OsDisk};
+use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode, OsDisk, Room};
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{Check, Finding, Patient};
@@ -21,20 +21,36 @@ const SLOW_SYNC: Duration = Duration::from_millis(20);
 const HUNG: Duration = Duration::from_secs(20);
 /// The peak load fills this in under a minute.
 const LEAST_FREE_BYTES: u64 = 512 << 20;
+/// A replica whose files are still loose takes these in two hours.
+const LEAST_FREE_INODES: u64 = 10_000;
 
 pub async fn disk(patient: &Patient) -> Vec<Finding> {
     let (dir, (report, outcome)) = (patient.config.data_dir.clone(), oneshot::channel());
     // A thread that hangs on the disk must not keep the command from ending.
-    thread::spawn(move || report.send(try_disk(&dir)));
+    thread::spawn(move || {
+        // Where the folder is or would be made.
+        let dir = dir.ancestors().find(|dir| dir.exists()).unwrap_or(&dir);
+        report.send((Room::of(dir).ok(), time_sync(dir)))
+    });
+    judge_disk(timeout(HUNG, outcome).await.ok().and_then(Result::ok), patient.is_gateway())
+}
+
+/// `found` has the room and the time of a sync, unless the disk hangs. A lack of inodes makes writes fail for lack of space.
+fn judge_disk(found: Option<(Option<Room>, io::Result<Duration>)>, is_gateway: bool) -> Vec<Finding> {
     let make_room = "Free some space, but delete nothing in the data folder.";
-    let (found, step) = match timeout(HUNG, outcome).await {
-        Ok(Ok(Ok((free_bytes, sync)))) => {
+    let (found, step) = match found {
+        Some((Some(Room { free_inodes: Some(free), .. }), _)) if free < LEAST_FREE_INODES => {
+            let step = "Delete other programs' files, or move the data folder to a file system with more inodes.";
+            (format!("only {free} inodes are free"), step)
+        }
+        Some((room, Ok(sync))) => {
+            let free_bytes = room.map_or(0, |room| room.free_bytes);
             let room = format!("{:.1} GiB free", free_bytes as f64 / f64::from(1 << 30));
             let room =
                 if free_bytes < LEAST_FREE_BYTES { Check::Disk.wrong(room, make_room) } else { Check::Disk.ok(room) };
-            return vec![room, judge_sync(sync, patient.is_gateway())];
+            return vec![room, judge_sync(sync, is_gateway)];
         }
-        Ok(Ok(Err(error))) => (
+        Some((_, Err(error))) => (
             format!("it takes no synced write: {error}"),
             match error.kind() {
                 io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => make_room,
@@ -43,14 +59,15 @@ pub async fn disk(patient: &Patient) -> Vec<Finding> {
                 _ => "Check data_dir, its mount and the kernel's log. Keep the folder, even if it is damaged.",
             },
         ),
-        _ => (format!("a few syncs took over {} s", HUNG.as_secs()), "Check the kernel's log for a disk that hangs."),
+        None => {
+            (format!("a few syncs took over {} s", HUNG.as_secs()), "Check the kernel's log for a disk that hangs.")
+        }
     };
     vec![Check::Disk.wrong(found, step)]
 }
 
-/// The free bytes and the median time of a synced write, where the folder is or would be made.
-fn try_disk(dir: &Path) -> io::Result<(u64, Duration)> {
-    let dir = dir.ancestors().find(|dir| dir.exists()).unwrap_or(dir);
+/// The median time of a synced write.
+fn time_sync(dir: &Path) -> io::Result<Duration> {
     let (name, mut block) = (tempfile::NamedTempFile::with_prefix_in("doctor-", dir)?, Blocks::default());
     let file = OsDisk.open(name.path(), Mode::WriteDirect)?;
     name.close()?;
@@ -60,15 +77,13 @@ fn try_disk(dir: &Path) -> io::Result<(u64, Duration)> {
         file.write_at(0, &block).and_then(|()| file.sync()).map(|()| began.elapsed())
     };
     let began = Instant::now();
-    let median = loop {
+    loop {
         let mut times = (0..SYNCS).map(write).collect::<io::Result<Vec<_>>>()?;
         times.sort();
         if times[SYNCS / 2] <= SLOW_SYNC || began.elapsed() > SLOW_SPELL {
-            break times[SYNCS / 2];
+            return Ok(times[SYNCS / 2]);
         }
-    };
-    let room = rustix::fs::statvfs(dir)?;
-    Ok((room.f_bavail.saturating_mul(room.f_frsize), median))
+    }
 }
 
 fn judge_sync(sync: Duration, is_gateway: bool) -> Finding {
@@ -103,6 +118,17 @@ fn judge_buffers(most_bytes: Option<usize>) -> Finding {
 #[cfg(test)]
 mod tests {
     use super::{super::Verdict, *};
+
+    #[test]
+    fn a_lack_of_inodes_is_named_before_and_after_writes_fail() {
+        let judge =
+            |free_inodes, sync| judge_disk(Some((Some(Room { free_bytes: 1 << 40, free_inodes }), sync)), false);
+        for sync in [Ok(Duration::ZERO), Err(io::ErrorKind::StorageFull.into())] {
+            let finding = judge(Some(34), sync).remove(0);
+            assert!(finding.verdict == Verdict::Wrong && finding.found.contains("inodes"));
+        }
+        assert_eq!([None, Some(1 << 20)].map(|free| judge(free, Ok(Duration::ZERO))[0].verdict), [Verdict::Ok; 2]);
+    }
 
     #[test]
     fn linuxs_default_buffers_and_a_gateways_slow_disk_are_faults() {
