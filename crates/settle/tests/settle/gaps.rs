@@ -142,7 +142,9 @@ async fn a_node_on_a_full_disk_skips_past_fragments_that_have_settled_and_waits_
         writer.sync(1);
         until(|| log.is_stalled()).await;
         let hasty = Settings { max_catch_up_slots: 50, ..Settings::default() };
-        let (sender, mut updates) = mpsc::channel(1);
+        // Only this one gets room again. A journal that works would be given the settled log, which nothing here takes in.
+        let (disk, (sender, mut updates)) = (tidewater_faultdisk::FaultDisk::new(), mpsc::channel(1));
+        disk.set_full(true);
         let running = tokio::spawn(settler_on(cluster.client.clone(), n, &dir, hasty, disk.clone()).run(log, sender));
         let mut skip = async || while !matches!(updates.recv().await, Some(Update::StartFrom(_)) | None) {};
         if !has_settled {

@@ -1,0 +1,71 @@
+# A replica's history in packs
+
+## The problem
+
+A model that tried faults from public reports found two. A quiet chain with the defaults made 100,800 files a day on each replica, of
+10 KiB each. At ext4's one inode for 16 KiB, a disk of 100 GiB would run out after 65 days, on all replicas together. And a start read
+from every file before it was ready, at 0.55 ms each on a cold disk: a minute for each day of the chain's age.
+
+A profile added a third. Where replicas share a disk with gateways, 81% of the slowest saves fell in the 200 ms in which the replicas took their uploads.
+
+## Options
+
+Only the chosen one was built. The others were argued, from what their designs are known to be.
+
+| Option | Why not |
+| --- | --- |
+| RocksDB or fjall, with large values kept apart | A write goes to a log and then to its file, and room comes back by copying, which a full disk cannot do. They do their own I/O, so no fault test's disk would reach them. |
+| redb or LMDB | One tree in one file: a bad sector in an inner page hides all beneath it. Today damage costs one file, which another replica replaces. |
+| Keep writing loose files, and pack them later | The smallest change, but each byte is written twice. |
+| One log cut by size, with an index | The fewest files. But the index is more state that can be wrong after a crash, and it either grows in memory or is a store of its own. |
+| **A pack for each range of keys** | Chosen. The key says which pack to open, and a scan of that pack is its index. |
+
+The files never change and are named by rising numbers, so most of what a database does is not needed.
+
+## The design
+
+| Question | Answer | Why |
+| --- | --- | --- |
+| How is a write atomic? | The body is written and synced, and then the head, which has a checksum of its own | With one sync, a torn body could hide behind a whole head, and the replica would vouch for it. Two syncs are what a loose file took. A file under 4 KiB takes one. |
+| How does a scan get past damage? | Each block that is no head begins with a zero | Users choose a piece's bytes, and could put a head there. A salt would do too, but would have to be stored somewhere. |
+| How is one file deleted? | A hole is punched, and the pack goes with its last file | It needs no room, and pruning still deletes just what it has read back. Without holes, room comes back a pack at a time. |
+| What if someone removes or cuts a pack meanwhile? | Each use opens it by its name, and scans again if it is another file or has another length | Old fault tests do that to a running replica. |
+| What may a start skip? | The blocks in the note `counted`, if each pack that it names is still the same file and no shorter | An earlier release [trusted a bare height](bugs/01-ready-without-its-batches.md), and was ready with an empty folder. |
+| When do packs begin? | Once rules 7 are published | Until then a replica may go back to 0.5.0. |
+| How do old files move? | One by one: append, read back, delete. Readers look for a loose file first. | There is no state to recover, and the replica is ready meanwhile. |
+
+Archives keep one object for each file, so those of every release read as before. A folder that is an archive still takes 100,000 inodes a day.
+
+## Figures
+
+| | 0.5.0 | Packs |
+| --- | --: | --: |
+| New files a day, quiet or busy, worked out from the ranges | 100,800 or more | under 110 |
+| Files read before it is ready, at 300 and 1,200 blocks | all: 361 and 1,441 | 5 and 5 |
+
+The second row is from the case `replica-reads-every-old-file-before-it-is-ready`. A start still opens each pack once, without reading it:
+36,000 for each year of age. That was not timed.
+
+## Pace
+
+Bulk writes pause for up to 3 ms after each 256 KiB. The pause shrinks as bytes wait, and is gone at 16 MiB, so it caps no rate. A fixed pause with a
+sync for each chunk had taken the p99 of `lan` from 9.2, 9.7 and 10.3 ms to 6.4, 8.0 and 8.2, and capped uploads at 87 MB/s. The sync is left out here, since
+it would cost a disk with slow syncs eight of them for a piece.
+
+This variant's gain on whole nodes is not measured. A model of it was: three writers with a burst of 6 MiB each second, beside a probe that syncs 4 KiB
+each millisecond. The variants took turns, twelve seconds each, on a disk that builds were using too.
+
+| Writers | Probe's p90 (ms) | p99 | p99.9 |
+| --- | --: | --: | --: |
+| None | 2.9 | 26 | 89 |
+| No pause | 2.7 | 8.9 | 58 |
+| Pause (kept) | 2.4 | 7.0 | 12 |
+| Pause and sync | 2.1 | 6.6 | 9.9 |
+
+The first row shows that the others' noise was larger than these differences.
+
+## What is left
+
+- Damage inside an old pack is found by a reader, the patrol or the scrub, and no longer by a start.
+- A head that could not be read in a scan stays unseen until the pack is scanned again, as after a restart. The file is fetched from elsewhere, and that pack is never deleted whole.
+- A chain that has not adopted rules 7 still makes loose files. `doctor`, a metric and an alert watch the inodes.
