@@ -3,6 +3,7 @@
 # On fewer cores the steps run one after another, since those that use real time would starve each other.
 : "${CI_LEAST_CORES:=16}"
 declare -A running
+failed=()
 logs=target/ci-logs
 mkdir -p $logs
 
@@ -23,13 +24,20 @@ start() {
 }
 
 finish() {
-  local step status=0
+  local step
   for step; do
     [[ -v running[$step] ]] || continue
-    wait "${running[$step]}" || status=$?
+    wait "${running[$step]}" || { failed+=("$step"); echo "== $step failed" >> "$logs/$step"; }
     unset "running[$step]"
     cat "$logs/$step"
-    ((status == 0)) || { echo "== $step failed" >&2; exit $status; }
+  done
+}
+
+# Ends the run if one of these steps has failed, or with no arguments any. Other failures wait, so that one run shows all.
+stop_if_failed() {
+  local step
+  for step in "${failed[@]}"; do
+    [[ $# != 0 && " $* " != *" $step "* ]] || { echo "== these failed: ${failed[*]}" >&2; exit 1; }
   done
 }
 
