@@ -1,6 +1,8 @@
 //! `simulate` as its users run it. Virtual time makes every figure exact, so these tests hold figures to ceilings.
+//!
+//! Any change of timing draws each run anew. To see whether a test passes only by its draw, set `SEED_OFFSET` to a few numbers.
 
-use std::{fs, process::Command, sync::LazyLock};
+use std::{env, fs, process::Command, sync::LazyLock};
 
 use rayon::prelude::*;
 use serde_json::{Value, json};
@@ -16,12 +18,14 @@ const FOUR_CITIES: &str = "
 
 /// The text of `report.json`, from a run without violations on so many real threads.
 fn report_text(settings: &[&str], threads: usize) -> String {
+    let seed = settings.iter().rev().find_map(|setting| setting.strip_prefix("seed=")).unwrap_or("1");
+    let seed = seed.parse::<u64>().unwrap() + env::var("SEED_OFFSET").map_or(0, |offset| offset.parse().unwrap());
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("s.toml"), FOUR_CITIES).unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"))
         .current_dir(dir.path())
         .env("RAYON_NUM_THREADS", threads.to_string())
-        .args(["simulate", "s.toml", "--out", "out"])
+        .args(["simulate", "s.toml", "--out", "out", "--seed", &seed.to_string()])
         .args(settings.iter().flat_map(|setting| ["--set", setting]))
         .output()
         .unwrap();
@@ -33,6 +37,20 @@ fn report(settings: &[&str]) -> Value {
     let report: Value = serde_json::from_str(&report_text(settings, 2)).unwrap();
     assert_eq!((&report["saved"], &report["settled"]), (&report["offered"], &report["offered"]));
     report
+}
+
+/// The reports of 48 seeds. With every one, all is saved and settled, and no promise is broken.
+fn reports(settings: &[&str]) -> Vec<Value> {
+    (1..=48).into_par_iter().map(|seed| report(&[settings, &[&format!("seed={seed}")]].concat())).collect()
+}
+
+/// At most a fifth, for limits that a known fault breaks in about one run of ten: see journal/tests-over-seeds.md.
+/// `miss` gives the figures of a run that is beyond them.
+fn assert_few_miss(reports: &[Value], what: &str, miss: impl Fn(&Value) -> Option<String>) {
+    let describe = |report: &Value| Some(format!("seed {}: {}", report["scenario"]["seed"], miss(report)?));
+    let misses: Vec<String> = reports.iter().filter_map(describe).collect();
+    println!("{} of {} seeds miss: {misses:#?}", misses.len(), reports.len());
+    assert!(misses.len() <= reports.len() / 5, "{what}");
 }
 
 /// The ceilings are about a tenth above the figures. Lower them when the figures fall.
@@ -140,37 +158,47 @@ fn a_leader_that_began_to_stutter_too_late_to_decline_closes_early() {
 #[test]
 fn a_leader_on_a_thin_line_is_passed_over_and_its_own_users_are_served() {
     let throttle = "fault=[{ at_s = 0, target = 'successors', action = 'throttle', for_s = 6 }]";
-    let report = report(&[throttle, "traffic.gateway_zipf=0", "duration_s=6"]);
-    assert_eq!(skipped_leaders(&report), [&report["faults"][0]["nodes"][0]]);
-    // Its users' waits count here, in the slot that it would have led and in the one in which it would have posted.
-    let mut seconds = report["timeline"].as_array().unwrap()[2..].iter();
-    assert!(seconds.all(|second| second["p99"].as_f64().is_some_and(|ms| ms < 50.0)), "{}", report["timeline"]);
-    assert_eq!(report["takeovers"], 0);
+    let reports = reports(&[throttle, "traffic.gateway_zipf=0", "duration_s=6"]);
+    assert_few_miss(&reports, "it leads, or its users wait", |report| {
+        let (skipped, takeovers) = (skipped_leaders(report), &report["takeovers"]);
+        // Its users' waits count here, in the slot that it would have led and in the one in which it would have posted.
+        let p99s =
+            Vec::from_iter(report["timeline"].as_array().unwrap()[2..].iter().map(|second| second["p99"].as_f64()));
+        let is_served = p99s.iter().all(|p99| p99.is_some_and(|ms| ms < 50.0));
+        let is_right = skipped == [&report["faults"][0]["nodes"][0]] && is_served && takeovers == 0;
+        (!is_right).then(|| format!("skipped {skipped:?}, {takeovers} takeovers, p99s {p99s:?}"))
+    });
 }
 
-/// The longest gap, the slow spell, the takeovers and the datagrams dropped.
-static FLOOD: LazyLock<[f64; 4]> = LazyLock::new(|| {
+static FLOODS: LazyLock<Vec<Value>> = LazyLock::new(|| {
     let flood = "traffic.rate=[[0, 2000], [0.5, 100000], [2.5, 2000]]";
-    let report = report(&["network.line_mbit_s=250", flood, "duration_s=7", "cluster.followers=0"]);
-    ["longest_gap_ms", "slow_spell_s", "takeovers", "line_drops"].map(|name| report[name].as_f64().unwrap())
+    reports(&["network.line_mbit_s=250", flood, "duration_s=7", "cluster.followers=0"])
 });
+
+fn assert_few_floods_exceed(what: &str, ceilings: &[(&str, f64)]) {
+    assert_few_miss(&FLOODS, what, |report| {
+        let (name, _) = ceilings.iter().find(|(name, most)| report[name].as_f64().unwrap() > *most)?;
+        Some(format!("{name} is {}", report[name]))
+    });
+}
 
 #[test]
 fn a_flood_deposes_nobody_and_its_backlog_clears_at_the_pace_of_the_lines() {
-    assert!(FLOOD[0] <= 400.0 && FLOOD[1] <= 6.0 && FLOOD[2] == 0.0, "{:?}", *FLOOD);
+    let ceilings = [("longest_gap_ms", 400.0), ("slow_spell_s", 6.0), ("takeovers", 0.0)];
+    assert_few_floods_exceed("floods last, or depose a leader", &ceilings);
 }
 
-/// It passes on most draws, and not on all: see journal/bugs/flood-pauses-saving.md.
+/// Some seeds miss: see journal/bugs/flood-pauses-saving.md.
 #[test]
 fn a_flood_never_stops_saving() {
-    assert!(FLOOD[0] <= 300.0, "saving has paused for {} ms", FLOOD[0]);
+    assert_few_floods_exceed("saving has paused", &[("longest_gap_ms", 300.0)]);
 }
 
-/// Expected to fail, as it does on most draws. The limit is the most that release 0.3.0 dropped: see journal/finding-a-full-line.md.
+/// Expected to fail. The limit is the most that release 0.3.0 dropped: see journal/finding-a-full-line.md.
 #[test]
 #[should_panic(expected = "the lines have dropped")]
 fn a_flood_overruns_the_lines_only_briefly() {
-    assert!(FLOOD[3] <= 12_000.0, "the lines have dropped {} datagrams", FLOOD[3]);
+    assert_few_floods_exceed("the lines have dropped too much", &[("line_drops", 12_000.0)]);
 }
 
 /// Expected to fail.
