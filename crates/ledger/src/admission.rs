@@ -1,5 +1,7 @@
 //! What the callers of the port may hold and have done. All of it is shared out by address.
 
+mod pace;
+
 use std::{
     io,
     pin::Pin,
@@ -15,10 +17,11 @@ use tidewater_ledger_client::{Direction, Gate, link::Link, wire::Response};
 use tidewater_rules::PublicKey;
 use tidewater_shares::{Occupant, Room, Seat, Source, Turn, Turns};
 use tokio::{
-    sync::{Mutex, Semaphore},
-    time::{Instant, sleep, sleep_until, timeout},
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
 };
 
+use self::pace::Pace;
 use crate::{
     answer::{Failure, QUEUE_TIMEOUT},
     members::Members,
@@ -51,11 +54,10 @@ pub struct Limits {
     pub reads: Turns,
     /// The same for followers' pages, which also wait for their pace.
     pub follower_pages: Turns,
+    pub pace: Pace,
     /// For all that needs an archive, so that one which hangs holds up nothing else.
     pub archived: Turns,
     pub unfinished: Unfinished<Result<(Response, Bytes), Failure>>,
-    /// When the next follower's page may go.
-    next_follower_page: Mutex<Instant>,
     pub postings: Turns,
     /// Small answers, for which the leader may have to confirm its majority.
     pub lookups: Turns,
@@ -104,9 +106,9 @@ impl Limits {
             large_answers: Room::patient(192 << 20, STALL_TIME),
             reads: Turns::new(32, 16),
             follower_pages: Turns::new(16, 8),
+            pace: Pace::new(),
             archived: Turns::new(24, 12),
             unfinished: Unfinished::default(),
-            next_follower_page: Mutex::new(Instant::now()),
             postings: Turns::new(32, 16),
             lookups: Turns::new(512, 256),
             proofs: Turns::new(16, 4),
@@ -159,14 +161,6 @@ impl Limits {
             sleep(Duration::from_millis(20)).await;
         }
     }
-
-    /// Waits until a follower's page that takes `time` may go. One whose follower hangs up first takes none.
-    pub async fn pace(&self, time: Duration) {
-        let mut next = self.next_follower_page.lock().await;
-        let start = Instant::now().max(*next);
-        sleep_until(*next).await;
-        *next = start + time;
-    }
 }
 
 /// Sees all bytes of a link, so that a slow transfer is told from a stalled one.
@@ -195,21 +189,5 @@ impl Gate for Progress {
             self.occupant.touch();
         }
         self.inner.as_ref().map_or_else(|| Box::pin(async {}) as Wait, |gate| gate.carry(peer, direction, bytes))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_page_that_is_never_sent_holds_up_no_other() {
-        let (limits, hour) = (Limits::new(1), Duration::from_secs(3_600));
-        limits.pace(hour).await;
-        let next = *limits.next_follower_page.lock().await;
-        assert!(limits.pace(hour).now_or_never().is_none());
-        assert_eq!(*limits.next_follower_page.lock().await, next);
     }
 }

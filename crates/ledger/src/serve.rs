@@ -228,8 +228,8 @@ impl Shared {
         let (response, body) =
             if is_archived { self.answer_from_archives(request).await? } else { self.answer(request).await? };
         if is_paced && !body.is_empty() {
-            let time = Duration::from_secs_f64(body.len() as f64 / self.settings.follower_read_bytes_per_s as f64);
-            self.limits.pace(time).await;
+            let round_trips = || self.peers.others().map(|replica| self.peers.usual_trip(replica)).collect();
+            self.limits.pace.admit(body.len(), self.settings.follower_read_bytes_per_s, round_trips).await;
         }
         let head = encode(&response);
         let seat = self.limits.hold_answer(source, occupant, head.len() + body.len()).await?;
