@@ -62,7 +62,7 @@ impl Peer {
         let is_recent = read.from > ends.borrow().settled;
         let stored = self.read_store(move |log| {
             peer.quota.expect_room(page_room(&peer.quota, is_recent))?;
-            match log.stretch(read.from, max_bytes, read.level) {
+            match peer.pages.stretch(log, read.from, max_bytes, read.level) {
                 Err(ReadError::NotHeld) => Ok(None),
                 stretch => finish(&peer, levels(log, &read), stretch.ok()).map(Some),
             }

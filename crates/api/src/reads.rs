@@ -1,5 +1,7 @@
 //! Reading the log: from the node's own store, or from the ledger below the node's window.
 
+mod shared;
+
 use std::{sync::Arc, time::Duration};
 
 use tidewater_client::wire::{At, Cause, Lengths, Page, PageFragment, Read, RpcError};
@@ -7,9 +9,9 @@ use tidewater_ledger_client::{Cursor, PIECE_BYTES};
 use tidewater_rules::{Fragment, Header, Level, Promise, encode};
 use tidewater_store::{Log, ReadError};
 
+pub(crate) use self::shared::{SharedPage, SharedPages};
 use crate::{
     Ledger,
-    jsonrpc::to_json,
     listener::Peer,
     quota::{HEAVY_CALL_BYTES, Leased, Quota},
     server::Server,
@@ -69,9 +71,9 @@ impl Peer {
         let lengths = self.await_lengths(At { index, level, timeout_ms }).await?;
         // Paid ahead, so that a burst of calls cannot all pass before the first is charged.
         self.quota.admit_read(HEAVY_CALL_BYTES)?;
-        let write = move |page: Option<Page>| match format {
-            Format::Json => to_json(&page),
-            Format::Borsh => encode(&page),
+        let write = move |shared: Option<&SharedPage>| match format {
+            Format::Json => shared.map_or(&b"null"[..], SharedPage::json).to_vec(),
+            Format::Borsh => encode(&shared.map(|shared| &shared.page)),
         };
         let page = self.page(index, level, linked, format.page_bytes(), move |page| write(Some(page))).await?;
         match page {
@@ -145,16 +147,18 @@ fn page_backed_at(log: &Log, index: u64, level: Level, max_bytes: usize) -> Resu
 }
 
 /// Puts the empty fragments that are not final in front of a page that starts at `index`.
-fn link(log: &Log, index: u64, mut page: Page) -> Result<Page, ReadError> {
+fn link(log: &Log, index: u64, shared: Arc<SharedPage>) -> Result<Arc<SharedPage>, ReadError> {
+    let page = &shared.page;
     let first = page.fragments[0].fragment;
     if page.level() < Level::Final && first.first_index == index {
         let empty = log.empty_before(index, MAX_LINKS)?;
         if empty.last().is_some_and(|last| first.follows(last)) {
             let parts = empty.into_iter().map(|fragment| PageFragment { fragment, transactions: Default::default() });
-            page.fragments.splice(..0, parts);
+            let fragments = parts.chain(page.fragments.iter().cloned()).collect();
+            return Ok(SharedPage::new(Page { fragments, backing: page.backing.clone() }));
         }
     }
-    Ok(page)
+    Ok(shared)
 }
 
 impl Server {
@@ -196,19 +200,21 @@ impl Peer {
         level: Level,
         linked: bool,
         max_bytes: usize,
-        write: impl Fn(Page) -> Vec<u8> + Copy + Send + 'static,
+        write: impl Fn(&SharedPage) -> Vec<u8> + Copy + Send + 'static,
     ) -> Result<Option<(Leased, Vec<Header>)>, RpcError> {
         if index >= self.lengths().at(level) {
             return Ok(None);
         }
-        let finish = move |peer: &Peer, page: Page| {
-            let headers = page.fragments.iter().map(|part| part.fragment.header).collect();
-            peer.charge_page(write(page)).map(|leased| Some((leased, headers)))
+        let finish = move |peer: &Peer, shared: Arc<SharedPage>| {
+            let headers = shared.page.fragments.iter().map(|part| part.fragment.header).collect();
+            peer.charge_page(write(&shared)).map(|leased| Some((leased, headers)))
         };
         let is_recent = index >= self.lengths().settled;
         let peer = self.clone();
         let stored = self.read_store(move |log| match peer.quota.expect_room(page_room(&peer.quota, is_recent)) {
-            Ok(()) => stored_page(log, index, level, max_bytes)
+            Ok(()) => peer
+                .pages
+                .page(log, index, level, max_bytes)
                 .and_then(|page| if linked { link(log, index, page) } else { Ok(page) })
                 .map(|page| finish(&peer, page)),
             Err(error) => Ok(Err(error)),
@@ -219,7 +225,7 @@ impl Peer {
                 return Ok(None);
             };
             let peer = self.clone();
-            self.blocking_in_turn(move |_| finish(&peer, page)).await
+            self.blocking_in_turn(move |_| finish(&peer, SharedPage::new(page))).await
         };
         match stored.await {
             Ok(page) => page,

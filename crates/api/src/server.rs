@@ -23,6 +23,7 @@ use crate::{
     messages::KeptMessages,
     metrics::Metrics,
     quota::{Quotas, Tier},
+    reads::SharedPages,
 };
 
 /// Reads that may be on the disk or at the ledger at once. Each can hold a few MiB. Those on the disk also get no more
@@ -43,6 +44,7 @@ pub(crate) struct Server {
     pub quotas: Quotas,
     pub connections: Connections,
     pub messages: Arc<KeptMessages>,
+    pub pages: SharedPages,
     /// As the ledger last gave them. Thousands of claims can come within one block.
     pub penalties: Mutex<Option<Arc<LedgerState>>>,
     pub metrics: Metrics,
@@ -85,6 +87,7 @@ impl Server {
             connections: Connections::new(stall),
             quotas: Quotas::new(limits),
             messages,
+            pages: SharedPages::default(),
             penalties: Mutex::default(),
             metrics: Metrics::default(),
             ledger_readers: Semaphore::new(READERS),

@@ -298,3 +298,51 @@ async fn what_memory_holds_is_served_while_reads_of_old_entries_hang_on_the_disk
     assert_eq!(served, Some((true, true)));
     assert!(old.await.iter().all(Result::is_ok));
 }
+
+#[tokio::test]
+async fn readers_that_resume_at_different_places_after_a_restart_need_no_disk_for_what_another_has_read() {
+    let (world, disk, folder) = (World::new(), FaultDisk::new(), tempfile::tempdir().unwrap());
+    let owner = Owner { chain: world.chain, key: gateway_key(0).public() };
+    let open = || Store::open(folder.path(), &owner, Options::default(), disk.clone()).unwrap();
+    let writer = open().0;
+    for _ in 0..12 {
+        let (fragment, receipts) = world.save(&world.transactions(2, 60_000));
+        writer.append(Record::Fragment(fragment));
+        writer.append(Record::Certificate(receipts));
+    }
+    drop(writer);
+    let (_writer, log, _) = open();
+    let node = Node::with(&world, log, Limits::default());
+    let client = client(&[&node]);
+    let subscribe = async |from| {
+        let mut subscription = client.subscribe(from, Level::Saved);
+        catch_up(&mut subscription, from, &mut Vec::new(), &world).await
+    };
+    subscribe(0).await;
+    disk.set_hung(true);
+    let served = timeout(Duration::from_secs(20), join_all((0..24).map(subscribe))).await;
+    disk.set_hung(false);
+    assert!(served.is_ok(), "some have waited for the disk");
+}
+
+#[tokio::test]
+async fn subscriptions_take_turns_where_the_room_holds_few_pages() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { buffer_bytes: 4 << 20, ..Limits::default() });
+    let pages = 12;
+    (0..pages).for_each(|_| drop(world.save(&world.transactions(4, 120_000))));
+    let mut sockets = join_all((0..8).map(|_| Socket::open(&node))).await;
+    for socket in &mut sockets {
+        socket.send(&call("tw_subscribe", json!({ "index": 0 }))).await;
+    }
+    let order = std::cell::RefCell::new(Vec::new());
+    let read = async |(number, socket): (usize, &mut Socket)| {
+        while order.borrow().iter().filter(|served| **served == number).count() < pages {
+            let is_page = socket.next().await["params"]["result"]["page"].is_object();
+            order.borrow_mut().extend(is_page.then_some(number));
+        }
+    };
+    join_all(sockets.iter_mut().enumerate().map(read)).await;
+    let order = order.into_inner();
+    assert!((0..8).all(|number| order[..order.len() / 2].contains(&number)), "{order:?}");
+}
