@@ -70,8 +70,6 @@ pub(crate) struct Quota {
     shared_reads: Arc<SharedReads>,
     /// Its places in the queue for the reading threads. With one each, clients take turns.
     reading: Places,
-    /// Its subscriptions that catch up pass through here in order. One that has found no room stays until it has some.
-    pub room_queue: Semaphore,
     pub ledger_calls: Semaphore,
     /// Most reports need no ledger, so they do not queue behind the calls that do.
     pub reports: Semaphore,

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tidewater_client::wire::{At, Cause, Notice, Notification, RpcError, Subscribe};
+use tidewater_client::wire::{At, Cause, Notice, Notification, Subscribe};
 use tidewater_protocol::UnreadyReason;
 use tidewater_rules::{Hash, Header, Level};
 use tokio::{
@@ -65,39 +65,13 @@ fn encode_page(subscription: u64, page: &SharedPage) -> Vec<u8> {
     [NOTIFICATION, head.as_bytes(), page.json(), b"}}}"].concat()
 }
 
-/// The next page, once there is room for it. Those who are served would ask again sooner than those who were refused, so a
-/// client's subscriptions queue behind one that waits for room. One that `is_live` needs little, and passes them.
-async fn page_in_turn(
-    peer: &Peer,
-    number: u64,
-    Subscribe { index, level, linked }: Subscribe,
-    is_live: bool,
-) -> Result<Option<(Leased, Vec<Header>)>, RpcError> {
-    if !is_live {
-        drop(peer.quota.room_queue.acquire().await);
-    }
-    let mut place = None;
-    loop {
-        let max_bytes = peer.quota.page_bytes(Format::Json.page_bytes());
-        match peer.page(index, level, linked, max_bytes, move |page| encode_page(number, page)).await {
-            Err(error) if error.cause() == Cause::RateLimited => {}
-            outcome => return outcome,
-        }
-        match place {
-            None if !is_live => place = Some(peer.quota.room_queue.acquire().await),
-            _ => sleep(5 * RETRY).await,
-        }
-    }
-}
-
 /// Runs until the connection or the ledger fails.
 pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::Sender<(u64, Leased)>) {
-    let (Subscribe { index: start, level, .. }, log) = (asked, peer.backend.log());
+    let (Subscribe { index: start, level, linked }, log) = (asked, peer.backend.log());
     let small = |notice| Leased { bytes: encode(number, notice), lease: Lease::new(&peer.quota) };
     let (mut next, mut lengths) = (start, log.watch());
     let (mut rewinds, mut caught_up) = (lengths.borrow().rewinds, false);
     let (watcher, mut unfinal) = (peer.quota.watch(WEIGHT), Unfinal::default());
-    let mut is_live = start >= lengths.borrow().at(level);
     // Waiting for room before the read leaves a slow reader with one page in hand, not two.
     while let Ok(slot) = out.reserve().await {
         // A subscriber that has caught up gets larger pages rather than more.
@@ -147,8 +121,8 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
         if let Some(delay) = peer.quota.reads.delay() {
             sleep(delay).await;
         }
-        let page = page_in_turn(&peer, number, Subscribe { index: next, ..asked }, is_live).await;
-        match page {
+        let write = move |page: &SharedPage| encode_page(number, page);
+        match peer.page(next, level, linked, peer.quota.page_bytes(Format::Json.page_bytes()), write).await {
             // The page may be of either history.
             Ok(_) if log.lengths().rewinds != rewinds => {}
             Ok(None) => sleep(RETRY).await,
@@ -157,8 +131,8 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
                 unfinal.extend(&headers, now.finalized);
                 slot.send((number, notice));
                 caught_up = next >= now.at(level);
-                is_live = caught_up;
             }
+            Err(error) if error.cause() == Cause::RateLimited => sleep(5 * RETRY).await,
             Err(error) => return slot.send((number, small(Notice::Error(error)))),
         }
     }

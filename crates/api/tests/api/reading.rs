@@ -1,8 +1,8 @@
 //! Ranges and subscriptions.
 
-use std::time::Duration;
+use std::{panic::AssertUnwindSafe, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use tidewater_api::Limits;
@@ -320,18 +320,20 @@ async fn readers_that_resume_at_different_places_after_a_restart_need_no_disk_fo
     };
     subscribe(0).await;
     disk.set_hung(true);
-    let served = timeout(Duration::from_secs(20), join_all((0..24).map(subscribe))).await;
+    // A panic must not leave the disk hanging, or the runtime would never end.
+    let served =
+        timeout(Duration::from_secs(20), AssertUnwindSafe(join_all((0..24).map(subscribe))).catch_unwind()).await;
     disk.set_hung(false);
-    assert!(served.is_ok(), "some have waited for the disk");
+    assert!(matches!(served, Ok(Ok(_))), "some have waited for the disk");
 }
 
 #[tokio::test]
-async fn subscriptions_take_turns_where_the_room_holds_few_pages() {
+async fn subscriptions_that_catch_up_take_turns() {
     let world = World::new();
     let node = Node::with(&world, world.log.clone(), Limits { buffer_bytes: 4 << 20, ..Limits::default() });
-    let pages = 12;
+    let (subscribers, pages) = (32, 8);
     (0..pages).for_each(|_| drop(world.save(&world.transactions(4, 120_000))));
-    let mut sockets = join_all((0..8).map(|_| Socket::open(&node))).await;
+    let mut sockets = join_all((0..subscribers).map(|_| Socket::open(&node))).await;
     for socket in &mut sockets {
         socket.send(&call("tw_subscribe", json!({ "index": 0 }))).await;
     }
@@ -344,5 +346,5 @@ async fn subscriptions_take_turns_where_the_room_holds_few_pages() {
     };
     join_all(sockets.iter_mut().enumerate().map(read)).await;
     let order = order.into_inner();
-    assert!((0..8).all(|number| order[..order.len() / 2].contains(&number)), "{order:?}");
+    assert!((0..subscribers).all(|number| order[..order.len() / 2].contains(&number)), "{order:?}");
 }
