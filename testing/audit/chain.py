@@ -54,19 +54,47 @@ def _verifies(key: str, message: bytes, signature: str) -> bool:
     return True
 
 
-def zone_caps(version: int, rule: Rule, sizes: Counter[str]) -> list[dict[str, int]]:
-    """What each pass of the draw allows each zone. `sizes` has the zones in their drawn order."""
+def seat_caps(rule: Rule, sizes: Counter[str | None], to_share: bool) -> dict[str | None, int]:
+    """The most seats of each zone or provider. `sizes` has them in their drawn order."""
     seats, total = rule.witnesses, sizes.total()
-    if version < 4:
-        return [dict.fromkeys(sizes, cap) for cap in range(2, seats + 1)]
-    caps = {
-        z: seats - rule.receipts if total - n >= quorum(total) else seats for z, n in sizes.items()
-    }
+    caps = dict.fromkeys(sizes, seats)
+    for name, n in sizes.items():
+        if name is not None and total - n >= quorum(total):
+            caps[name] = min(seats - rule.receipts, -(-seats * n // total) if to_share else seats)
     offers = {z: n * (total + seats) for z, n in sizes.items()}
     while sum(min(offers[z], 2 * total * caps[z]) for z in sizes) < 2 * total * seats:
         held = [z for z in sizes if caps[z] < seats and offers[z] > 2 * total * caps[z]]
         caps[min(held[1:], key=caps.__getitem__)] += 1
-    return [{z: min(caps[z], seats * n // total) for z, n in sizes.items()}, caps]
+    return caps
+
+
+def seat(version: int, rule: Rule, order: list[Json], leader: int) -> list[int]:
+    """The witnesses among the members in their drawn `order`."""
+    seats = rule.witnesses
+    zone: dict[int, str | None] = {member["id"]: member["zone"] for member in order}
+    provider: dict[int, str | None] = dict.fromkeys(zone)
+    for member in order if version >= 7 else []:
+        name, at, host = member["zone"].partition("@")
+        zone[member["id"]], provider[member["id"]] = name.partition("/")[0], host if at else None
+    sizes = Counter(zone.values())
+    caps = seat_caps(rule, sizes, to_share=version >= 7)
+    provider_caps = seat_caps(rule, Counter(provider.values()), to_share=False)
+    due = {z: min(caps[z], seats * n // len(order)) for z, n in sizes.items()}
+    passes = [(due, 0), (caps, 0), (caps, 1), (caps, seats)]
+    if version < 4:
+        passes = [(dict.fromkeys(sizes, cap), 0) for cap in range(2, seats + 1)]
+    witnesses: list[int] = []
+    for allowed, beyond in passes:
+        for id in zone:
+            if (
+                len(witnesses) < seats
+                and id not in [leader, *witnesses]
+                and sum(zone[w] == zone[id] for w in witnesses) < allowed[zone[id]]
+                and sum(provider[w] == provider[id] for w in witnesses)
+                < provider_caps[provider[id]] + beyond
+            ):
+                witnesses.append(id)
+    return witnesses
 
 
 def quorum(gateways: int) -> int:
@@ -192,18 +220,7 @@ class Chain:
         leader = leaders[turn % size]
         near = {leaders[(turn + d) % size] for d in range(-spacing, spacing + 1)}
         order = sorted(drawn("witnesses", turn), key=lambda id: id in near)
-        witnesses: list[int] = []
-        for caps in zone_caps(version, rule, Counter(members[id]["zone"] for id in order)):
-            for id in order:
-                zone = members[id]["zone"]
-                alike = sum(members[w]["zone"] == zone for w in witnesses)
-                if (
-                    len(witnesses) < seats
-                    and id != leader
-                    and id not in witnesses
-                    and alike < caps[zone]
-                ):
-                    witnesses.append(id)
+        witnesses = seat(version, rule, [members[id] for id in order], leader)
         return Duty(leader, witnesses, members, rule)
 
     def header(self, signed: Json) -> Header:

@@ -36,7 +36,8 @@ SIG = fixed(64)
 PATH = array(HASH)
 SIGNATURES = array(row(U32, SIG))
 MEMBER = struct(id=U32, name=STRING, key=KEY, zone=STRING, address=STRING, api=STRING)
-GENESIS = struct(
+GENESIS = marked(
+    "owners", array(row(U32, KEY)),
     version=U32, name=STRING, time_ms=U64, block_ms=U64, epoch_slots=U64, lookahead_slots=U64,
     grace_ms=U64, claim_blocks=U64, stake=U64,
     ledger=array(struct(name=STRING, key=KEY, address=STRING)),

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import struct
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 from typing import Any, TypeVar
@@ -167,6 +168,24 @@ def is_signed(key: str, message: bytes, signature: str) -> bool:
     return True
 
 
+def place(m: Json, version: int) -> tuple[str, str | None]:
+    """A member's zone and provider."""
+    zone, at, provider = m["zone"].partition("@")
+    return (zone.partition("/")[0], provider if at else None) if version >= 7 else (m["zone"], None)
+
+
+def seat_caps(sizes: Counter[str | None], wanted: int, receipts: int, to_share: bool) -> dict[str | None, int]:
+    size = sizes.total()
+    caps = {g: wanted if g is None or size - n < (size + 5) // 2 else wanted - receipts for g, n in sizes.items()}
+    if to_share:
+        caps = {g: cap if cap == wanted else min(cap, -(-wanted * sizes[g] // size)) for g, cap in caps.items()}
+    offers = {g: n * (size + wanted) for g, n in sizes.items()}
+    while sum(min(offers[g], 2 * size * caps[g]) for g in sizes) < 2 * size * wanted:
+        held = [g for g in sizes if caps[g] < wanted and offers[g] > 2 * size * caps[g]][1:]
+        caps[min(held, key=caps.__getitem__)] += 1
+    return caps
+
+
 class Chain:
     """A genesis and the epochs that have followed it."""
 
@@ -176,6 +195,8 @@ class Chain:
         body = u32(g["version"]) + text(g["name"]) + u64(*(g.get(name, 0) for name in numbers))
         body += vec(lambda r: text(r["name"]) + unhex(r["key"]) + text(r["address"]), g["ledger"])
         body += vec(member, g["gateways"]) + vec(lambda b: unhex(b[0]) + u64(b[1]), g["balances"])
+        if "owners" in g:
+            body = MARK + body + vec(lambda o: u32(o[0]) + unhex(o[1]), g["owners"])
         self.id = tagged("genesis", body)
         end_slot = g["lookahead_slots"] + g["epoch_slots"]
         self.epochs: list[Json] = [
@@ -239,20 +260,21 @@ class Chain:
         leader = leaders[turn % size]
         near = [leaders[(turn + size + d) % size] for d in range(-spacing, spacing + 1)]
         order = sorted(drawn("witnesses", turn), key=lambda m: m in near)
-        zones = list(dict.fromkeys(m["zone"] for m in order))
-        passes = [dict.fromkeys(zones, cap) for cap in range(2, wanted + 1)]
+        places = {m["id"]: place(m, self.version(slot)) for m in order}
+        zones, providers = (Counter(names) for names in zip(*places.values(), strict=True))
+        caps = seat_caps(zones, wanted, receipts, self.version(slot) >= 7)
+        provider_caps = seat_caps(providers, wanted, receipts, False)
+        passes = [(dict.fromkeys(zones, cap), 0) for cap in range(2, wanted + 1)]
         if self.version(slot) >= 4:
-            sizes = {z: sum(m["zone"] == z for m in members) for z in zones}
-            caps = {z: wanted - receipts if size - sizes[z] >= (size + 5) // 2 else wanted for z in zones}
-            offers = {z: sizes[z] * (size + wanted) for z in zones}
-            while sum(min(offers[z], 2 * size * caps[z]) for z in zones) < 2 * size * wanted:
-                held = [z for z in zones if caps[z] < wanted and offers[z] > 2 * size * caps[z]][1:]
-                caps[min(held, key=caps.__getitem__)] += 1
-            passes = [{z: min(caps[z], wanted * sizes[z] // size) for z in zones}, caps]
+            due = {z: min(caps[z], wanted * zones[z] // size) for z in zones}
+            passes = [(due, 0), (caps, 0), (caps, 1), (caps, wanted)]
         witnesses: list[Json] = []
-        for allowed in passes:
+        for allowed, more in passes:
             for m in order:
-                has_room = sum(w["zone"] == m["zone"] for w in witnesses) < allowed[m["zone"]]
+                zone, provider = places[m["id"]]
+                seated = [places[w["id"]] for w in witnesses]
+                has_room = sum(z == zone for z, _ in seated) < allowed[zone]
+                has_room &= sum(p == provider for _, p in seated) < provider_caps[provider] + more
                 if len(witnesses) < wanted and m != leader and m not in witnesses and has_room:
                     witnesses.append(m)
         return leader, witnesses

@@ -6,6 +6,8 @@ import type { Epoch, Genesis, Member } from "./formats.js";
 export const SLOT_MS = 2000;
 /** The highest version of the rules that this library knows. */
 export const LATEST_RULES = 7;
+/** The first version in which a gateway can name its provider, and small zones keep to their share. */
+const PROVIDER_RULES = 7;
 /** How many witnesses a slot has, and how many of their receipts save a fragment. */
 const RULES = { small: { seats: 7, receipts: 5 }, large: { seats: 10, receipts: 7 } };
 const Ticket = struct({ seed: bytes32, turn: u32, id: u32 });
@@ -56,35 +58,72 @@ function drawn({ seed, members }: Epoch, tag: string, turn: number): Member[] {
     .map(({ member }) => member);
 }
 
-/** The most witnesses that a zone may have after one pass through the drawn order. */
-type Pass = (zone: string) => number;
+type Rule = (typeof RULES)[keyof typeof RULES];
 
-function evenPasses(seats: number): Pass[] {
-  return Array.from({ length: seats - 1 }, (_, step) => () => step + 2);
+/** A zone or a provider: gateways that may fail together. */
+interface Domain {
+  members: Member[];
+  cap: number;
 }
 
-/** Gives each zone its share of the seats, and then the rest up to its cap. */
-function weightedPasses(order: Member[], quorum: number, seats: number, spare: number): Pass[] {
+/** Divides the members by name, and caps each part at the seats that a slot can spare, and at the `most` for its size. */
+function capped(
+  epoch: Epoch,
+  order: Member[],
+  { seats, receipts }: Rule,
+  nameOf: (member: Member) => string | undefined,
+  most: (size: number) => number,
+): Domain[] {
   const total = order.length;
-  const zones = [...new Set(order.map(({ zone }) => zone))].map((name) => {
-    const size = order.filter(({ zone }) => zone === name).length;
-    return { name, size, offer: size * (total + seats), cap: total - size >= quorum ? spare : seats };
+  const domains = [...new Set(order.map(nameOf))].map((name) => {
+    const members = order.filter((member) => nameOf(member) === name);
+    const isCapped = name !== undefined && total - members.length >= quorum(epoch);
+    const cap = isCapped ? Math.min(seats - receipts, most(members.length)) : seats;
+    return { members, cap, offer: members.length * (total + seats) };
   });
-  const heldBack = () => zones.filter(({ offer, cap }) => cap < seats && offer > 2 * total * cap);
-  const supply = () => zones.reduce((sum, { offer, cap }) => sum + Math.min(offer, 2 * total * cap), 0);
+  const heldBack = () => domains.filter(({ offer, cap }) => cap < seats && offer > 2 * total * cap);
+  const supply = () => domains.reduce((sum, { offer, cap }) => sum + Math.min(offer, 2 * total * cap), 0);
   while (supply() < 2 * total * seats) {
     const [, ...others] = heldBack();
-    others.reduce((lowest, zone) => (zone.cap < lowest.cap ? zone : lowest)).cap++;
+    others.reduce((lowest, domain) => (domain.cap < lowest.cap ? domain : lowest)).cap++;
   }
-  const due = new Map(zones.map(({ name, size, cap }) => [name, Math.min(cap, Math.floor((seats * size) / total))]));
-  const caps = new Map(zones.map(({ name, cap }) => [name, cap]));
-  return [due, caps].map((limits) => (zone) => limits.get(zone) ?? 0);
+  return domains;
+}
+
+/** Seats witnesses in the drawn `order`, in passes that each allow a zone or a provider more of them. */
+function seat(version: number, epoch: Epoch, rule: Rule, order: Member[], leader: Member): Member[] {
+  const [{ seats }, hasProviders] = [rule, version >= PROVIDER_RULES];
+  const share = (size: number) => (seats * size) / order.length;
+  const zoneOf = ({ zone }: Member) => (hasProviders ? zone.split(/[@/]/)[0] : zone);
+  const providerOf = ({ zone }: Member) => (hasProviders ? /@(.*)/s.exec(zone)?.[1] : undefined);
+  const zones = capped(epoch, order, rule, zoneOf, (size) => (hasProviders ? Math.ceil(share(size)) : seats));
+  const providers = capped(epoch, order, rule, providerOf, () => seats);
+
+  const witnesses: Member[] = [];
+  const seated = ({ members }: Domain) => witnesses.filter((witness) => members.includes(witness)).length;
+  const hasRoom = (member: Member, domains: Domain[], allows: (domain: Domain) => number) =>
+    domains.some((domain) => domain.members.includes(member) && seated(domain) < allows(domain));
+  const pass = (zoneAllows: (zone: Domain) => number, beyondProvidersCap: number) => {
+    for (const member of order) {
+      if (witnesses.length === seats || member === leader || witnesses.includes(member)) continue;
+      if (hasRoom(member, zones, zoneAllows) && hasRoom(member, providers, ({ cap }) => cap + beyondProvidersCap)) {
+        witnesses.push(member);
+      }
+    }
+  };
+  if (version < 4) {
+    for (let cap = 2; cap <= seats; cap++) pass(() => cap, 0);
+  } else {
+    pass(({ members, cap }) => Math.min(cap, Math.floor(share(members.length))), 0);
+    for (const beyond of [0, 1, seats]) pass(({ cap }) => cap, beyond);
+  }
+  return witnesses;
 }
 
 export function drawDuty(genesis: Genesis, epoch: Epoch, slot: number): Duty {
   const [version, size] = [rulesOf(genesis, epoch, slot), epoch.members.length];
-  const { seats, receipts } = version >= 3 && size > RULES.large.seats ? RULES.large : RULES.small;
-  const [rounds, spacing] = version === 1 ? [1, 0] : [16, Math.min(4, Math.floor((size - seats - 1) / 4))];
+  const rule = version >= 3 && size > RULES.large.seats ? RULES.large : RULES.small;
+  const [rounds, spacing] = version === 1 ? [1, 0] : [16, Math.min(4, Math.floor((size - rule.seats - 1) / 4))];
   const turn = (slot - epoch.first_slot) % (rounds * size);
   const leaders = drawn(epoch, "leaders", 0);
   const leader = leaders[turn % size];
@@ -93,15 +132,5 @@ export function drawDuty(genesis: Genesis, epoch: Epoch, slot: number): Duty {
   const candidates = drawn(epoch, "witnesses", turn).sort(
     (a, b) => Number(near.includes(a)) - Number(near.includes(b)),
   );
-  const witnesses: Member[] = [];
-  const passes = version < 4 ? evenPasses(seats) : weightedPasses(candidates, quorum(epoch), seats, seats - receipts);
-  for (const cap of passes) {
-    for (const member of candidates) {
-      const free = witnesses.length < seats && member !== leader && !witnesses.includes(member);
-      if (free && witnesses.filter(({ zone }) => zone === member.zone).length < cap(member.zone)) {
-        witnesses.push(member);
-      }
-    }
-  }
-  return { leader, witnesses, receipts };
+  return { leader, witnesses: seat(version, epoch, rule, candidates, leader), receipts: rule.receipts };
 }

@@ -124,7 +124,7 @@ test("the draw gives the same duties", () => {
   }
 });
 
-test("a genesis of version 2, 3 or 4 gives the same duties", () => {
+test("a genesis of each version gives the same duties", () => {
   const duties = list(struct({ slot: u64, leader: u64, witnesses: list(u64) }));
   for (const set of cases("draw", "sets", { genesis: json, duties })) {
     const verifier = new Verifier(JSON.stringify(set.genesis));

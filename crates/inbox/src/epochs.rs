@@ -10,6 +10,7 @@ use crate::{
     Standing,
     adoption::Adoption,
     doubt::Progress,
+    providers,
     registry::{LOCKED_WINDOWS, Registry},
     sets, zones,
 };
@@ -112,7 +113,7 @@ pub(crate) fn extend(
             // The ledger has stalled. The takeover that crosses the gap needs a quorum of its set, so that set stays.
             (now, ids_of(last))
         } else {
-            let ids = sealer.next_set(rules, registry, last, log_moves);
+            let ids = sealer.next_set(rules, &providers::unchanged(rules, registry, last), last, log_moves);
             (first_slot + sealer.epoch_slots(schedule, now, settled), ids)
         };
         let mut members = Vec::new();
@@ -122,7 +123,7 @@ pub(crate) fn extend(
             gateway.end_slot = end_slot;
             members.push(gateway.member.clone());
         }
-        let members = sealer.as_published(rules, members);
+        let members = providers::as_tried(rules, registry, last, sealer.as_published(rules, members));
         // No gateway supplies any of this, and the set was fixed before the entropy was drawn.
         let seed = Hash::tagged("seed", &(last.seed, entropy));
         let mut epoch =

@@ -22,6 +22,7 @@ mod payer;
 mod payment;
 mod penalties;
 mod places;
+mod providers;
 mod query;
 mod queue;
 mod refund;

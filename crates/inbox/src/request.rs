@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{
-    ChainId, Hash, Invalid, LATEST_RULES, MAX_MESSAGE_BYTES, Offence, PublicKey, Purpose, Schedule, SecretKey,
-    Signature, Terms, Verify,
-    naming::{check_address, check_api, check_label},
+    ChainId, Hash, Invalid, LATEST_RULES, MAX_MESSAGE_BYTES, Offence, PROVIDER_RULES, PublicKey, Purpose, Schedule,
+    SecretKey, Signature, Terms, Verify,
+    naming::{check_address, check_api, check_label, check_zone, zone_and_provider},
 };
 
 use crate::{
@@ -64,6 +64,8 @@ pub enum Action {
     NameOwner(Option<PublicKey>),
     /// The operator's vote for the rules and settings of coming epochs. It replaces its last one.
     Vote(Vote),
+    /// Says who hosts the gateway, for the draws of coming epochs.
+    NameProvider(Option<String>),
 }
 
 impl Action {
@@ -75,10 +77,11 @@ impl Action {
             Action::Register { name, zone, address, api, .. }
             | Action::RegisterOwned { name, zone, address, api, .. } => {
                 check_label("name", name).map_err(Rejection::Invalid)?;
-                check_label("zone", zone).map_err(Rejection::Invalid)?;
+                check_zone(zone).map_err(Rejection::Invalid)?;
                 check_addresses(address, api)
             }
             Action::ChangeAddress { address, api } => check_addresses(address, api),
+            Action::NameProvider(Some(provider)) => check_label("provider", provider).map_err(Rejection::Invalid),
             Action::Transfer { to, amount } => {
                 valid(*amount > 0, "the amount is zero")?;
                 check_key("receiving", to)
@@ -90,7 +93,22 @@ impl Action {
                 terms.rules <= LATEST_RULES,
                 &format!("the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"),
             ),
-            Action::Leave | Action::Rejoin | Action::Withdraw | Action::NameOwner(_) => Ok(()),
+            Action::Leave | Action::Rejoin | Action::Withdraw | Action::NameOwner(_) | Action::NameProvider(None) => {
+                Ok(())
+            }
+        }
+    }
+
+    fn first_rules(&self) -> u32 {
+        match self {
+            Action::Vote(_) => VOTE_RULES,
+            Action::NameProvider(_) => PROVIDER_RULES,
+            Action::Register { zone, .. } | Action::RegisterOwned { zone, .. }
+                if zone_and_provider(zone).1.is_some() =>
+            {
+                PROVIDER_RULES
+            }
+            _ => 1,
         }
     }
 }
@@ -196,10 +214,8 @@ impl Request {
     /// The version of the rules that has brought this kind of request. Replicas that lack it could not read the entry.
     fn first_rules(&self) -> u32 {
         match self {
-            Request::Order(SignedOrder { order, .. }) | Request::NamedOrder { order: NamedOrder { order, .. }, .. }
-                if matches!(order.action, Action::Vote(_)) =>
-            {
-                VOTE_RULES
+            Request::Order(SignedOrder { order, .. }) | Request::NamedOrder { order: NamedOrder { order, .. }, .. } => {
+                order.action.first_rules()
             }
             Request::OwnerOrder { order, .. } if matches!(order.action, OwnerAction::Vote(_)) => VOTE_RULES,
             Request::Consent { .. } => CONSENT_RULES,

@@ -7,12 +7,15 @@ use std::collections::BTreeSet;
 use tidewater_rules::{GatewayId, MAX_GATEWAYS, MIN_GATEWAYS, Member, Slot, quorum};
 
 use crate::{
-    Gateway, Standing, adoption::Lagging, doubt::Doubt, registry::Registry, replacement::RETIRING_RULES, trial::Trial,
+    Gateway, Standing,
+    adoption::Lagging,
+    doubt::Doubt,
+    registry::Registry,
+    replacement::RETIRING_RULES,
+    trial::{RUNNABLE_SHARE, Trial},
     zones,
 };
 
-/// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
-const RUNNABLE_SHARE: usize = 3;
 /// The first version of the rules that tries the dropping of dead members too, and counts only those that have signed since an order.
 const DATED_TRIAL_RULES: u32 = 6;
 

@@ -4,6 +4,8 @@ use tidewater_rules::{Draw, Duty, Epoch, GatewayId, Hash, Member, Slot, WitnessR
 
 /// A trial has at least this many slots, and gives every member the same number of turns.
 const TRIAL_SLOTS: usize = 128;
+/// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
+pub(crate) const RUNNABLE_SHARE: usize = 3;
 
 pub(crate) struct Trial(Vec<Duty>);
 

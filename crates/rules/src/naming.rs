@@ -4,7 +4,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::Genesis;
+use crate::{Genesis, PROVIDER_RULES};
 
 const MAX_LABEL_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 255;
@@ -20,12 +20,27 @@ fn refuse(text: &str, why: &str) -> Result<(), String> {
     Err(format!("`{text:.80}` {why}"))
 }
 
-/// `kind` is "name" or "zone".
+/// `kind` is "name", "zone" or "provider".
 pub fn check_label(kind: &str, text: &str) -> Result<(), String> {
     if is_plain(text) && text.len() <= MAX_LABEL_BYTES {
         return Ok(());
     }
     refuse(text, &format!("will not do: a {kind} is 1 to 64 letters, digits, dots, dashes and underscores"))
+}
+
+/// The parts of `ZONE` or `ZONE@PROVIDER`.
+pub fn zone_and_provider(text: &str) -> (&str, Option<&str>) {
+    text.split_once('@').map_or((text, None), |(zone, provider)| (zone, Some(provider)))
+}
+
+pub(crate) fn zone_at(zone: &str, provider: Option<&str>) -> String {
+    provider.map_or(zone.into(), |provider| format!("{zone}@{provider}"))
+}
+
+/// Takes `ZONE` or `ZONE@PROVIDER`.
+pub fn check_zone(text: &str) -> Result<(), String> {
+    let (zone, provider) = zone_and_provider(text);
+    check_label("zone", zone).and(provider.map_or(Ok(()), |provider| check_label("provider", provider)))
 }
 
 pub fn check_host(text: &str) -> Result<(), String> {
@@ -72,7 +87,10 @@ pub(crate) fn check_founders(genesis: &Genesis) -> Result<(), String> {
     replicas
         .chain(genesis.gateways.iter().map(|gateway| &gateway.name))
         .try_for_each(|name| check_label("name", name))?;
-    genesis.gateways.iter().try_for_each(|gateway| check_label("zone", &gateway.zone).and(check_api(&gateway.api)))
+    if genesis.version < PROVIDER_RULES && genesis.gateways.iter().any(|gateway| gateway.provider().is_some()) {
+        return Err(format!("a gateway can name its provider from version {PROVIDER_RULES} of the rules on"));
+    }
+    genesis.gateways.iter().try_for_each(|gateway| check_zone(&gateway.zone).and(check_api(&gateway.api)))
 }
 
 /// A chain's start, in Unix milliseconds.

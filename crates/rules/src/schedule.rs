@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChainId, Duty, FIRST_NAMED_RULES, Genesis, Hash, Header, Invalid, LATEST_RULES, MAX_GATEWAYS, MIN_GATEWAYS,
-    PublicKey, Slot, Terms, WitnessRule, Witnesses, error::require, seats,
+    PublicKey, Slot, Terms, WitnessRule, error::require, naming, seats,
 };
 
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
@@ -28,6 +28,7 @@ pub struct Member {
     pub id: GatewayId,
     pub name: String,
     pub key: PublicKey,
+    /// `ZONE`, or `ZONE@PROVIDER`. The provider has no field, so that a program of any version can verify every epoch.
     pub zone: String,
     /// `host:port` of its UDP socket.
     pub address: String,
@@ -41,9 +42,19 @@ impl Member {
         Member { zone: format!("{}/{part}", self.zone), ..self.clone() }
     }
 
-    /// The zone that it registered in, whichever part of that it is published under.
+    /// The zone that it registered in, without its provider, and whichever part of that it is published under.
     pub fn whole_zone(&self) -> &str {
-        self.zone.split_once('/').map_or(&self.zone, |(whole, _)| whole)
+        let (zone, _) = naming::zone_and_provider(&self.zone);
+        zone.split_once('/').map_or(zone, |(whole, _)| whole)
+    }
+
+    /// The company that hosts it, if it has named one.
+    pub fn provider(&self) -> Option<&str> {
+        naming::zone_and_provider(&self.zone).1
+    }
+
+    pub fn with_provider(&self, provider: Option<&str>) -> Member {
+        Member { zone: naming::zone_at(naming::zone_and_provider(&self.zone).0, provider), ..self.clone() }
     }
 }
 
@@ -147,7 +158,6 @@ impl Draw {
         self.duties[turn].get_or_init(|| self.draw(turn))
     }
 
-    /// Takes witnesses in drawn order, in passes that each let a zone have more of them.
     fn draw(&self, turn: usize) -> Duty {
         let (members, leaders) = (&self.epoch.members, self.leaders.get_or_init(|| self.epoch.drawn("leaders", 0)));
         let leader_of = |turn: usize| leaders[turn % leaders.len()];
@@ -157,19 +167,8 @@ impl Draw {
         let mut drawn = self.epoch.drawn("witnesses", turn);
         drawn.sort_by_cached_key(is_near);
         let order: Vec<&Member> = drawn.iter().map(|place| &members[*place]).collect();
-        let (leader, mut chosen) = (members[leader_of(turn)].id, Vec::<&Member>::new());
-        let passes = seats::passes(self.version, self.rule, &order);
-        for (caps, member) in passes.iter().flat_map(|caps| order.iter().map(move |member| (caps, *member))) {
-            if chosen.len() == self.rule.witnesses {
-                break;
-            }
-            let free = member.id != leader && chosen.iter().all(|other| other.id != member.id);
-            if free && chosen.iter().filter(|other| other.zone == member.zone).count() < caps[&*member.zone] {
-                chosen.push(member);
-            }
-        }
-        let mut witnesses = Witnesses::default();
-        chosen.iter().for_each(|member| witnesses.push(member.id));
+        let leader = members[leader_of(turn)].id;
+        let witnesses = seats::fill(self.version, self.rule, &order, leader);
         Duty { leader, witnesses, rule: self.rule }
     }
 }

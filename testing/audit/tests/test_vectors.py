@@ -54,7 +54,7 @@ def test_schedule(chain: Chain) -> None:
         assert chain.duty(case["slot"])[:2] == (case["leader"], case["witnesses"])
 
 
-def test_the_draw_of_versions_2_to_4() -> None:
+def test_the_draw_of_each_version() -> None:
     for drawn in vectors("draw")["sets"]:
         chain = Chain(drawn["genesis"])
         for case in drawn["duties"]:

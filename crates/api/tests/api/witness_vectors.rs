@@ -26,11 +26,20 @@ fn genesis_of(version: u32, size: u32) -> Genesis {
     Genesis { version, grace_ms, gateways: members(size), ..genesis() }
 }
 
-/// A genesis of version 4 whose zones have these sizes.
-fn in_zones(sizes: &[usize]) -> Genesis {
-    let mut genesis = genesis_of(4, sizes.iter().sum::<usize>() as u32);
+/// A genesis whose zones have these sizes.
+fn in_zones(version: u32, sizes: &[usize]) -> Genesis {
+    let mut genesis = genesis_of(version, sizes.iter().sum::<usize>() as u32);
     let zones = sizes.iter().enumerate().flat_map(|(zone, size)| vec![format!("zone-{zone}"); *size]);
     genesis.gateways.iter_mut().zip(zones).for_each(|(member, zone)| member.zone = zone);
+    genesis
+}
+
+/// The same under version 7. Each letter is a gateway's provider, and a dot stands for none.
+fn with_providers(sizes: &[usize], providers: &str) -> Genesis {
+    let mut genesis = in_zones(PROVIDER_RULES, sizes);
+    for (member, letter) in genesis.gateways.iter_mut().zip(providers.chars()).filter(|(_, letter)| *letter != '.') {
+        *member = member.with_provider(Some(&letter.to_string()));
+    }
     genesis
 }
 
@@ -53,7 +62,20 @@ fn draw() {
         &[12, 12, 2, 2],
         &[9, 9, 9, 1],
     ];
-    let chains = sets.map(|(version, size)| genesis_of(version, size)).into_iter().chain(zones.map(in_zones));
+    let chains =
+        sets.map(|(version, size)| genesis_of(version, size)).into_iter().chain(zones.map(|sizes| in_zones(4, sizes)));
+    let later = (5..=LATEST_RULES).map(|version| in_zones(version, &[8, 5, 4, 3, 2, 2]));
+    let hosted = [
+        with_providers(&[2, 2, 2, 2], "aaaaaaaa"),
+        with_providers(&[3, 2, 2, 2, 1], "a..a.b.b.c"),
+        with_providers(&[6, 6, 6, 6], "aabc..aabc..aab...abbc.."),
+        with_providers(&[5, 5, 5, 5, 4], "abcabcabcabcabcabcabcabc"),
+        // The zones' caps leave the provider one seat more than its own, and then two.
+        with_providers(&[5, 5, 7, 7], "aaaaaaaaaa"),
+        with_providers(&[1, 1, 1, 1, 1, 1, 1, 1, 3, 3, 4, 4, 4, 4], "aaaaaaaaaaaaa"),
+        with_providers(&[13, 5, 5, 3, 2], ""),
+    ];
+    let chains = chains.chain(later).chain(hosted);
     pin("draw.json", json!({ "sets": chains.map(case).collect::<Vec<_>>() }));
 }
 
@@ -221,5 +243,30 @@ fn versions() {
             valid,
         );
     }
-    pin("versions.json", json!({ "chains": [chain.into_json()] }));
+    pin("versions.json", json!({ "chains": [chain.into_json(), adopting_each_version().into_json()] }));
+}
+
+/// Its genesis has version 5, and each later epoch the next.
+fn adopting_each_version() -> Chain {
+    let chain = Chain::with_rules(genesis_of(5, 16), (6..=LATEST_RULES).map(|version| (16, Some(version))));
+    let last_slots = Vec::from_iter(chain.schedule.epochs().map(|epoch| epoch.end_slot - 1));
+    last_slots.into_iter().fold(chain, |chain, slot| chain.expect(slot, 10, 7))
+}
+
+/// A verifier refuses a version that its specification lacks, and new chains start on the newest.
+#[test]
+fn the_formats_page_and_the_vectors_have_the_newest_version() {
+    let (page, newest) = (include_str!("../../../../docs/reference/formats.md"), LATEST_RULES);
+    for words in [format!("1 to {newest}, and {newest} on new chains"), format!("\n| {newest} | ")] {
+        assert!(page.contains(&words), "docs/reference/formats.md lacks `{words}`");
+    }
+    let ranges = page.lines().filter_map(|row| row.strip_prefix("| ")?.split_once(" | ")?.0.split_once(" to "));
+    let ends = Vec::from_iter(ranges.filter_map(|(_, last)| last.parse::<u32>().ok()));
+    assert!(!ends.is_empty() && ends.iter().all(|last| *last == newest), "its tables end at the versions {ends:?}");
+    assert!(include_str!("../../../../vectors/draw.json").contains(&format!("\"version\":{newest}}}")));
+    assert!(include_str!("../../../../vectors/versions.json").contains(&format!("\"rules\":{newest},")));
+    assert!(
+        include_str!("../../../../clients/typescript/src/schedule.ts").contains(&format!("LATEST_RULES = {newest};"))
+    );
+    assert!(include_str!("../../../../testing/audit/formats.py").contains(&format!("LATEST_RULES = {newest}\n")));
 }

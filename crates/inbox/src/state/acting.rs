@@ -82,10 +82,15 @@ impl State {
                 let member = &mut self.registry.operated_by(&key)?.member;
                 (member.address, member.api) = (address, api);
                 let id = member.id;
-                // The thief of a replaced key must not hide what has been ordered about the stake.
+                // The thief of a replaced key must not hide what has been ordered about the stake. Release 0.4.0 noted that
+                // order too, but no block and no verdict depends on the note.
                 if self.registry.staker(id) == id {
                     self.registry.owners.note(id, OrderKind::ChangeAddress, height);
                 }
+            }
+            Action::NameProvider(provider) => {
+                let member = &mut self.registry.operated_by(&key)?.member;
+                *member = member.with_provider(provider.as_deref());
             }
             Action::Rejoin => match self.registry.operated_by(&key)? {
                 // A node does this by itself, and it undoes nobody's order.

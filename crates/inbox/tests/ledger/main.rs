@@ -14,6 +14,7 @@ mod membership;
 mod orders;
 mod owners;
 mod proofs;
+mod providers;
 mod queries;
 mod queue;
 mod retiring;

@@ -1,0 +1,66 @@
+//! Which zones and providers a set of gateways could not bear to lose at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Draw, Duty, Epoch, GatewayId, Genesis, Member, Slot};
+
+/// The set is judged by a draw of this many slots, in which the largest leads twice.
+const SLOTS: u64 = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FailureDomain {
+    Provider(String),
+    Zone(String),
+}
+
+/// What the sudden loss of a domain's gateways does to the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    NoQuorum,
+    /// No slot is left with its leader and enough witnesses.
+    NoSlotRuns,
+    /// In this share of the slots, rounded up, a takeover would lack the seals of enough witnesses.
+    Waits {
+        percent: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Exposure {
+    pub domain: FailureDomain,
+    pub gateways: usize,
+    pub damage: Damage,
+}
+
+impl Exposure {
+    /// The domains of `epoch`'s set whose loss could cost more than a takeover.
+    pub fn of(genesis: &Genesis, epoch: &Epoch) -> Vec<Exposure> {
+        let draw = Draw::new(genesis, Epoch { first_slot: Slot(0), end_slot: Slot(SLOTS), ..epoch.clone() });
+        let duties = Vec::from_iter((0..SLOTS).map(|slot| *draw.duty(Slot(slot))));
+        let mut domains = BTreeMap::<_, BTreeSet<_>>::new();
+        for member in &epoch.members {
+            domains_of(member).for_each(|domain| _ = domains.entry(domain).or_default().insert(member.id));
+        }
+        let judge = |(domain, lost): (FailureDomain, BTreeSet<GatewayId>)| {
+            Some(Exposure { domain, gateways: lost.len(), damage: damage(epoch, &duties, &lost)? })
+        };
+        domains.into_iter().filter_map(judge).collect()
+    }
+}
+
+fn domains_of(member: &Member) -> impl Iterator<Item = FailureDomain> {
+    let provider = member.provider().map(|name| FailureDomain::Provider(name.into()));
+    provider.into_iter().chain([FailureDomain::Zone(member.whole_zone().into())])
+}
+
+fn damage(epoch: &Epoch, duties: &[Duty], lost: &BTreeSet<GatewayId>) -> Option<Damage> {
+    let left = |duty: &Duty| duty.witnesses.iter().filter(|id| !lost.contains(id)).count();
+    let waits = duties.iter().filter(|duty| left(duty) < duty.rule.seals).count();
+    if epoch.members.len() - lost.len() < epoch.quorum() {
+        Some(Damage::NoQuorum)
+    } else if duties.iter().all(|duty| lost.contains(&duty.leader) || left(duty) < duty.rule.receipts) {
+        Some(Damage::NoSlotRuns)
+    } else {
+        (waits > 0).then_some(Damage::Waits { percent: (100 * waits).div_ceil(duties.len()) })
+    }
+}
