@@ -85,15 +85,18 @@ def seat(version: int, rule: Rule, order: list[Json], leader: int) -> list[int]:
         passes = [(dict.fromkeys(sizes, cap), 0) for cap in range(2, seats + 1)]
     witnesses: list[int] = []
     for allowed, beyond in passes:
-        for id in zone:
-            if (
-                len(witnesses) < seats
-                and id not in [leader, *witnesses]
-                and sum(zone[w] == zone[id] for w in witnesses) < allowed[zone[id]]
-                and sum(provider[w] == provider[id] for w in witnesses)
-                < provider_caps[provider[id]] + beyond
-            ):
+        end = len(order)
+        for place, id in enumerate(zone):
+            if place >= end or len(witnesses) == seats:
+                break
+            alike = sum(zone[w] == zone[id] for w in witnesses)
+            if id in [leader, *witnesses] or alike >= allowed[zone[id]]:
+                continue
+            alike = sum(provider[w] == provider[id] for w in witnesses)
+            if alike < provider_caps[provider[id]] + beyond:
                 witnesses.append(id)
+            else:
+                end = (len(order) + seats) // 2
     return witnesses
 
 

@@ -270,13 +270,16 @@ class Chain:
             passes = [(due, 0), (caps, 0), (caps, 1), (caps, wanted)]
         witnesses: list[Json] = []
         for allowed, more in passes:
-            for m in order:
+            end = size
+            for at, m in enumerate(order):
                 zone, provider = places[m["id"]]
                 seated = [places[w["id"]] for w in witnesses]
-                has_room = sum(z == zone for z, _ in seated) < allowed[zone]
-                has_room &= sum(p == provider for _, p in seated) < provider_caps[provider] + more
-                if len(witnesses) < wanted and m != leader and m not in witnesses and has_room:
-                    witnesses.append(m)
+                is_free = at < end and len(witnesses) < wanted and m != leader and m not in witnesses
+                if is_free and sum(z == zone for z, _ in seated) < allowed[zone]:
+                    if sum(p == provider for _, p in seated) < provider_caps[provider] + more:
+                        witnesses.append(m)
+                    else:
+                        end = (size + wanted) // 2
         return leader, witnesses
 
     def check_header(self, signed: Json) -> None:

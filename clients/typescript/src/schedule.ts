@@ -104,11 +104,12 @@ function seat(version: number, epoch: Epoch, rule: Rule, order: Member[], leader
   const hasRoom = (member: Member, domains: Domain[], allows: (domain: Domain) => number) =>
     domains.some((domain) => domain.members.includes(member) && seated(domain) < allows(domain));
   const pass = (zoneAllows: (zone: Domain) => number, beyondProvidersCap: number) => {
-    for (const member of order) {
-      if (witnesses.length === seats || member === leader || witnesses.includes(member)) continue;
-      if (hasRoom(member, zones, zoneAllows) && hasRoom(member, providers, ({ cap }) => cap + beyondProvidersCap)) {
-        witnesses.push(member);
-      }
+    let end = order.length;
+    for (const [place, member] of order.entries()) {
+      if (place >= end || witnesses.length === seats) break;
+      if (member === leader || witnesses.includes(member) || !hasRoom(member, zones, zoneAllows)) continue;
+      if (hasRoom(member, providers, ({ cap }) => cap + beyondProvidersCap)) witnesses.push(member);
+      else end = Math.floor((order.length + seats) / 2);
     }
   };
   if (version < 4) {

@@ -25,10 +25,17 @@ pub(crate) fn fill(version: u32, rule: WitnessRule, order: &[&Member], leader: G
 
     let mut witnesses = Witnesses::default();
     let mut pass = |zone_allows: &dyn Fn(&Domain) -> usize, beyond_providers_cap: usize| {
+        let mut end = members;
         for (place, member) in order.iter().enumerate() {
             let (zone, provider) = (zones.of_member(place), providers.of_member(place));
-            let has_room = zone.seated < zone_allows(zone) && provider.seated < provider.cap + beyond_providers_cap;
-            if has_room && witnesses.len() < seats && member.id != leader && !witnesses.contains(&member.id) {
+            if place >= end || witnesses.len() == seats {
+                break;
+            } else if member.id == leader || witnesses.contains(&member.id) || zone.seated >= zone_allows(zone) {
+                continue;
+            } else if provider.seated >= provider.cap + beyond_providers_cap {
+                // Otherwise the one gateway that fits both caps would sit in every slot, which would suit a liar.
+                end = (members + seats) / 2;
+            } else {
                 witnesses.push(member.id);
                 zone.seated += 1;
                 provider.seated += 1;

@@ -70,7 +70,7 @@ fn draw() {
         with_providers(&[3, 2, 2, 2, 1], "a..a.b.b.c"),
         with_providers(&[6, 6, 6, 6], "aabc..aabc..aab...abbc.."),
         with_providers(&[5, 5, 5, 5, 4], "abcabcabcabcabcabcabcabc"),
-        // The zones' caps leave the provider one seat more than its own, and then two.
+        // The zones' caps leave these providers more seats than their own.
         with_providers(&[5, 5, 7, 7], "aaaaaaaaaa"),
         with_providers(&[1, 1, 1, 1, 1, 1, 1, 1, 3, 3, 4, 4, 4, 4], "aaaaaaaaaaaaa"),
         with_providers(&[13, 5, 5, 3, 2], ""),

@@ -50,18 +50,16 @@ fn a_provider_is_a_plain_name_that_only_a_gateway_gives() {
     assert_eq!(name(&mut world, TREASURY, Some("a")), Err(Rejection::NotRegistered));
 }
 
-/// Six live gateways of 16 would share three seats, and the dead would get the others.
+/// Fourteen live gateways of 32 would share three seats, and the dead would get too many of the others.
 #[test]
 fn providers_that_would_give_too_many_seats_to_the_dead_wait() {
-    let mut world = founded(PROVIDER_RULES, &[16]);
-    world.run(TWO_EPOCHS);
-    world.down.extend(12..16);
-    world.run(2);
-    (0..6).for_each(|id| name(&mut world, id, Some("a")).unwrap());
-    while world.schedule().epochs().next_back().unwrap().members.len() == 16 {
-        assert!(share_that_runs(&world) > 0.3);
-        world.run(1);
-    }
-    world.run(2 * TWO_EPOCHS);
+    let mut world = founded(PROVIDER_RULES, &[32]);
+    world.down.extend(22..32);
+    (0..14).for_each(|id| name(&mut world, id, Some("a")).unwrap());
+    world.run(TWO_EPOCHS / 2);
+    assert_eq!(world.schedule().epochs().count(), 2);
+    assert!(share_that_runs(&world) > 0.33, "{}", share_that_runs(&world));
+    assert_eq!(published_zone(&world, 0), "z0");
+    world.run(4 * TWO_EPOCHS);
     assert_eq!(published_zone(&world, 0), "z0@a", "they take effect once the dead are dropped");
 }
