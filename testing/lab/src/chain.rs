@@ -20,6 +20,8 @@ pub struct Sighting {
     pub slot: Option<Slot>,
     pub convicted: BTreeSet<GatewayId>,
     pub ledger_leader: Option<usize>,
+    /// The followers that head the relay's trees, if they were asked.
+    pub top_followers: BTreeSet<String>,
 }
 
 /// Verified blocks, each with the Unix microseconds at which it arrived.
@@ -62,6 +64,7 @@ impl Chain {
             slot: statuses.iter().map(|status| status.slot).max(),
             convicted: statuses.iter().flat_map(|status| &status.offences).map(|known| known.offender).collect(),
             ledger_leader: leader.map(|(n, status)| status.leader.map_or(n, |leader| leader as usize)),
+            top_followers: BTreeSet::new(),
         }
     }
 }
