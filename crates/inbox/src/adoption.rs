@@ -172,7 +172,7 @@ impl Lagging {
     }
 }
 
-fn newest(schedule: &Schedule) -> &Epoch {
+pub(crate) fn newest(schedule: &Schedule) -> &Epoch {
     schedule.epochs().next_back().expect("a schedule keeps its newest epoch")
 }
 

@@ -9,9 +9,9 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::{GatewayId, Genesis, SLOT_MS, Schedule, Slot};
+use tidewater_rules::{Epoch, GatewayId, Genesis, SLOT_MS, Schedule, Slot};
 
-use crate::{BatchSummary, Gateway, Standing, adoption::Lagging};
+use crate::{BatchSummary, Gateway, Standing, adoption::Lagging, providers};
 
 /// A leader posts after its slot, so the inbox of a running chain is this near to the clock.
 pub(crate) const USUAL_LAG_SLOTS: u64 = 3;
@@ -34,7 +34,7 @@ pub(crate) struct Doubt {
 pub(crate) struct Dates {
     /// Each gateway has signed something about this slot or a later one.
     signed: BTreeMap<GatewayId, Slot>,
-    /// The slot of the first block that found a gateway wanting to enter or to leave.
+    /// The slot of the first block that found a gateway wanting to enter, to leave or to change its provider.
     asked: BTreeMap<GatewayId, (Standing, Slot)>,
 }
 
@@ -76,12 +76,12 @@ impl Doubt {
         genesis: &Genesis,
         gateways: &Gateways,
         lagging: &Lagging,
-        end_slot: Slot,
+        newest: &Epoch,
         block: &Progress,
     ) -> bool {
         let (dates, now) = (self.dates.get_or_insert_default(), block.now.max(*block.slots.end()));
         dates.signed.retain(|id, _| gateways.contains_key(id));
-        dates.note_wishes(gateways, lagging, end_slot, now);
+        dates.note_wishes(gateways, lagging, newest, newest.rules(genesis), now);
         let allowed = if block.has_batch { Progress::usual_slots(genesis) } else { USUAL_LAG_SLOTS };
         let has_waited = block.now.since(self.moved_at.unwrap_or(Slot(0))) > allowed;
         if has_waited || block.has_gap(genesis) {
@@ -98,7 +98,7 @@ impl Doubt {
         self.gateways.contains(&id)
     }
 
-    /// When this gateway asked to enter or to leave, if it did.
+    /// When this gateway asked to enter, to leave or to change its provider, if it did.
     pub fn asked_at(&self, id: GatewayId) -> Option<Slot> {
         self.dates.as_ref()?.asked.get(&id).map(|(_, slot)| *slot)
     }
@@ -115,14 +115,16 @@ impl Doubt {
 }
 
 impl Dates {
-    /// The newest set ends at `end_slot`.
-    fn note_wishes(&mut self, gateways: &Gateways, lagging: &Lagging, end_slot: Slot, now: Slot) {
+    fn note_wishes(&mut self, gateways: &Gateways, lagging: &Lagging, newest: &Epoch, rules: u32, now: Slot) {
         let wish = |gateway: &Gateway| {
             let (id, standing) = (gateway.member.id, lagging.treats_as(gateway));
-            let change = if gateway.end_slot == end_slot { Standing::Leaving } else { Standing::Active };
+            let change = if gateway.end_slot == newest.end_slot { Standing::Leaving } else { Standing::Active };
+            let names_provider =
+                standing == Standing::Active && providers::before_change(rules, newest, &gateway.member).is_some();
             let earlier = self.asked.get(&id).filter(|(asked, _)| *asked == standing);
             // The clock may have been ahead, and set right since.
-            (standing == change).then(|| (id, (standing, earlier.map_or(now, |(_, slot)| now.min(*slot)))))
+            (standing == change || names_provider)
+                .then(|| (id, (standing, earlier.map_or(now, |(_, slot)| now.min(*slot)))))
         };
         self.asked = gateways.values().filter_map(wish).collect();
     }

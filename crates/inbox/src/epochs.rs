@@ -8,7 +8,7 @@ use tidewater_rules::{
 
 use crate::{
     Standing,
-    adoption::Adoption,
+    adoption::{Adoption, newest},
     doubt::Progress,
     providers,
     registry::{LOCKED_WINDOWS, Registry},
@@ -42,7 +42,7 @@ impl Sealer {
     fn note_block(self, schedule: &Schedule, registry: &mut Registry, block: &Progress) -> bool {
         let (genesis, Registry { doubt, gateways, lagging, .. }) = (schedule.genesis(), registry);
         match self {
-            Sealer::Current => doubt.note_block(genesis, gateways, lagging, schedule.end_slot(), block),
+            Sealer::Current => doubt.note_block(genesis, gateways, lagging, newest(schedule), block),
             Sealer::FirstRelease | Sealer::WithoutTrialDraw => true,
         }
     }
@@ -105,7 +105,7 @@ pub(crate) fn extend(
     while schedule.end_slot() <= reached + schedule.newest_terms().lookahead_slots.min(longest)
         || is_dead_end(schedule, registry, now)
     {
-        let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");
+        let last = newest(schedule);
         let (number, first_slot) = (last.number + 1, last.end_slot);
         let terms = adoption.next_terms(schedule, registry, settled);
         let rules = terms.rules;

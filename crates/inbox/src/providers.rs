@@ -3,9 +3,9 @@
 //! It moves seats between gateways, and could give so many to dead ones that no slot runs. Nothing would settle, so the dead
 //! would never be dropped. So it waits for a trial draw, as a newcomer does.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
-use tidewater_rules::{Epoch, Member, PROVIDER_RULES};
+use tidewater_rules::{Epoch, Member, PROVIDER_RULES, Slot};
 
 use crate::{
     registry::Registry,
@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// `member` with the provider that it has in the `last` epoch, if it has named another since.
-fn before_change(rules: u32, last: &Epoch, member: &Member) -> Option<Member> {
+pub(crate) fn before_change(rules: u32, last: &Epoch, member: &Member) -> Option<Member> {
     let published = last.member(member.id)?.provider();
     (rules >= PROVIDER_RULES && published != member.provider()).then(|| member.with_provider(published))
 }
@@ -27,14 +27,22 @@ pub(crate) fn unchanged<'a>(rules: u32, registry: &'a Registry, last: &Epoch) ->
     unchanged
 }
 
-/// The `members` of the epoch after `last`. They keep the providers that they have there, unless the live ones can do with the new.
+/// The `members` of the epoch after `last`. A change of provider is among them only if the gateways that have signed since it
+/// was asked for can run enough slots with it.
 pub(crate) fn as_tried(rules: u32, registry: &Registry, last: &Epoch, members: Vec<Member>) -> Vec<Member> {
-    let before =
-        Vec::from_iter(members.iter().map(|now| before_change(rules, last, now).unwrap_or_else(|| now.clone())));
-    let runs_often = || {
-        let is_up = |id| registry.gateways[&id].is_live() && !registry.doubt.covers(id);
-        let trial = Trial::of(rules, members.clone());
+    let Registry { gateways, doubt, .. } = registry;
+    let changed = members.iter().filter(|member| before_change(rules, last, member).is_some());
+    let dates = BTreeSet::from_iter(changed.filter_map(|member| doubt.asked_at(member.id)));
+    let with_changes_through = |date: Option<Slot>| {
+        let waits = |member: &Member| doubt.asked_at(member.id).is_none_or(|asked| Some(asked) > date);
+        let published = |now: &Member| before_change(rules, last, now).filter(|_| waits(now)).unwrap_or(now.clone());
+        Vec::from_iter(members.iter().map(published))
+    };
+    let runs_often = |date: &Slot| {
+        let trial = Trial::of(rules, with_changes_through(Some(*date)));
+        let is_up = |id| gateways[&id].is_live() && doubt.has_signed_after(id, *date);
         RUNNABLE_SHARE * trial.runs(is_up) >= trial.slots()
     };
-    if before == members || runs_often() { members } else { before }
+    // Failing all of them it tries the oldest, or a gateway that kept changing its mind would hold up the rest.
+    with_changes_through([dates.last(), dates.first()].into_iter().flatten().copied().find(runs_often))
 }

@@ -58,7 +58,7 @@ fn providers_that_would_give_too_many_seats_to_the_dead_wait() {
     (0..14).for_each(|id| name(&mut world, id, Some("a")).unwrap());
     world.run(TWO_EPOCHS / 2);
     assert_eq!(world.schedule().epochs().count(), 2);
-    assert!(share_that_runs(&world) > 0.33, "{}", share_that_runs(&world));
+    assert!(share_that_runs(&world) > 0.33);
     assert_eq!(published_zone(&world, 0), "z0");
     world.run(4 * TWO_EPOCHS);
     assert_eq!(published_zone(&world, 0), "z0@a", "they take effect once the dead are dropped");
