@@ -261,7 +261,8 @@ class Chain:
         near = [leaders[(turn + size + d) % size] for d in range(-spacing, spacing + 1)]
         order = sorted(drawn("witnesses", turn), key=lambda m: m in near)
         places = {m["id"]: place(m, self.version(slot)) for m in order}
-        zones, providers = (Counter(names) for names in zip(*places.values(), strict=True))
+        zones: Counter[str | None] = Counter(zone for zone, _ in places.values())
+        providers = Counter(provider for _, provider in places.values())
         caps = seat_caps(zones, wanted, receipts, self.version(slot) >= 7)
         provider_caps = seat_caps(providers, wanted, receipts, False)
         passes = [(dict.fromkeys(zones, cap), 0) for cap in range(2, wanted + 1)]

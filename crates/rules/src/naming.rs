@@ -76,9 +76,16 @@ pub fn check_api(text: &str) -> Result<(), String> {
     if host.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.') { check_host(host) } else { Ok(()) }
 }
 
-/// `zone` as it is first spelt among `known`. The draw would take `East` and `east` for zones that fail apart.
-pub fn zone_among<'a>(known: impl IntoIterator<Item = &'a str>, zone: &'a str) -> &'a str {
-    known.into_iter().find(|known| known.eq_ignore_ascii_case(zone)).unwrap_or(zone)
+/// `zone` and its provider as each is first spelt among `known`. The draw would take `East` and `east` for zones that fail apart.
+pub fn zone_among<'a>(known: impl IntoIterator<Item = &'a str>, zone: &'a str) -> String {
+    let (zones, providers): (Vec<_>, Vec<_>) = known.into_iter().map(zone_and_provider).unzip();
+    let (zone, provider) = zone_and_provider(zone);
+    zone_at(spelt_among(zones, zone), provider.map(|provider| spelt_among(providers.into_iter().flatten(), provider)))
+}
+
+/// `label` as it is first spelt among `known`, in whatever case.
+pub fn spelt_among<'a>(known: impl IntoIterator<Item = &'a str>, label: &'a str) -> &'a str {
+    known.into_iter().find(|known| known.eq_ignore_ascii_case(label)).unwrap_or(label)
 }
 
 /// Holds the names, zones and URLs of a genesis to the forms that the ledger takes from a later gateway.
@@ -128,6 +135,12 @@ mod tests {
             assert!(read(&edited).is_err_and(|why| why.contains("will not do")), "{stray:?}");
             assert_eq!(read(&Genesis { version: 4, ..edited }), Ok(()));
         }
+    }
+
+    #[test]
+    fn a_zone_and_its_provider_are_each_spelt_as_before() {
+        let spelt = ["EAST@one", "west@two", "east"].map(|typed| zone_among(["East", "West@One"], typed));
+        assert_eq!(spelt, ["East@One", "West@two", "East"]);
     }
 
     #[test]

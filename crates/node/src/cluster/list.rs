@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use clap::ValueEnum;
-use tidewater_rules::naming::{check_host, check_label, zone_among};
+use tidewater_rules::naming::{check_host, check_zone, zone_among};
 
 use crate::Role;
 
@@ -15,7 +15,7 @@ pub struct Host {
     pub roles: Vec<Role>,
 }
 
-/// Reads one host a line: `HOST [ZONE [ROLE[*COUNT]]...]`. `#` starts a comment, and a header row is skipped.
+/// Reads one host a line: `HOST [ZONE[@PROVIDER] [ROLE[*COUNT]]...]`. `#` starts a comment, and a header row is skipped.
 pub fn read(list: &str) -> Result<Vec<Host>> {
     let list = list.replace("\r\n", "\n");
     let mut rows: Vec<_> =
@@ -39,7 +39,7 @@ pub fn read(list: &str) -> Result<Vec<Host>> {
     for (words, line) in rows {
         let mut host = parse_host(&words).with_context(|| format!("line {line}"))?;
         let zones = hosts.iter().filter_map(|earlier| earlier.zone.as_deref());
-        host.zone = host.zone.as_deref().map(|zone| zone_among(zones, zone).into());
+        host.zone = host.zone.as_deref().map(|zone| zone_among(zones, zone));
         hosts.push(host);
     }
     Ok(hosts)
@@ -72,7 +72,7 @@ fn parse_host(words: &[&str]) -> Result<Host> {
     if let Some(zone) = zone {
         ensure!(parse_roles(zone).is_err(), "`{zone}` is a role, but the zone comes first");
         ensure!(zone.parse::<std::net::IpAddr>().is_err(), "`{zone}` is in the place of a zone; give each host a line");
-        check_label("zone", zone).map_err(Error::msg)?;
+        check_zone(zone).map_err(Error::msg)?;
     }
     let roles = words.iter().skip(2).map(|word| parse_roles(word)).collect::<Result<Vec<_>>>()?.concat();
     Ok(Host { name: name.to_ascii_lowercase(), zone: zone.map(Into::into), roles })
@@ -104,6 +104,7 @@ mod tests {
         ] {
             assert_eq!(summary(list), ["10.0.0.7 East", "gw.example East"], "{list}");
         }
+        assert_eq!(summary("a1 east@One\na2 west@one"), ["a1 east@One", "a2 west@One"]);
         assert_eq!(summary("server east gateway"), ["server east"]);
         assert_eq!(summary("alpha\nbeta\ngamma").len(), 3);
     }

@@ -8,7 +8,7 @@ use tidewater_client::{keys, unix_ms};
 use tidewater_node::{Config, Role, read_json, write_json};
 use tidewater_rules::{
     GatewayId, Genesis, Member, PublicKey, Replica,
-    naming::{check_address, check_api, check_label, check_time, zone_among},
+    naming::{check_address, check_api, check_label, check_time, check_zone, zone_among},
 };
 
 use super::{
@@ -44,8 +44,8 @@ pub struct DescribeArgs {
     /// Where other nodes reach it.
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
-    /// A gateway's failure domain.
-    #[arg(long)]
+    /// Where a gateway is and who hosts it, such as `oslo@acme`.
+    #[arg(long, value_name = "ZONE[@PROVIDER]")]
     zone: Option<String>,
     /// Where clients reach a gateway.
     #[arg(long, value_name = "URL")]
@@ -93,8 +93,8 @@ impl Descriptor {
             Role::Ledger => genesis.ledger.push(Replica { name, key, address }),
             Role::Gateway => {
                 let (zone, api) = zone.zip(api).context("a gateway needs --zone and --api")?;
-                check_label("zone", &zone).and(check_api(&api)).map_err(Error::msg)?;
-                let zone = zone_among(genesis.gateways.iter().map(|gateway| &*gateway.zone), &zone).into();
+                check_zone(&zone).and(check_api(&api)).map_err(Error::msg)?;
+                let zone = zone_among(genesis.gateways.iter().map(|gateway| &*gateway.zone), &zone);
                 let id = genesis.gateways.len() as GatewayId;
                 let owner = owner.context("it says nothing of an owner; run `describe` again, with --owner")?;
                 if owner != NO_OWNER {

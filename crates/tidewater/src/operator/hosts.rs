@@ -33,7 +33,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct NewArgs {
-    /// One host a line: HOST [ZONE [ROLE[*COUNT]]...], such as `10.0.0.7 east gateway follower*2`.
+    /// One host a line: HOST [ZONE[@PROVIDER] [ROLE[*COUNT]]...], such as `10.0.0.7 east@acme gateway follower*2`.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// Where to write.

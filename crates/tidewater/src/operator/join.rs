@@ -13,8 +13,8 @@ use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query, Rejection, Reque
 use tidewater_ledger_client::{Client, Error as LedgerError};
 use tidewater_node::FirstBoot;
 use tidewater_rules::{
-    LATEST_RULES, PublicKey, SecretKey,
-    naming::{check_label, zone_among},
+    LATEST_RULES, PROVIDER_RULES, PublicKey, SecretKey,
+    naming::{check_label, check_zone, zone_among, zone_and_provider},
 };
 
 use self::folder::{API_PORT, Folder};
@@ -40,8 +40,8 @@ pub struct Args {
     /// The gateway's name, which no other may have.
     #[arg(long)]
     name: String,
-    /// Its failure domain.
-    #[arg(long)]
+    /// Where it is and who hosts it, such as `oslo@acme`.
+    #[arg(long, value_name = "ZONE[@PROVIDER]")]
     zone: String,
     /// Where other nodes reach it.
     #[arg(long, value_name = "HOST:PORT")]
@@ -69,7 +69,7 @@ impl Args {
     }
 
     fn check(&self) -> Result<()> {
-        check_label("name", &self.name).and(check_label("zone", &self.zone)).map_err(Error::msg)?;
+        check_label("name", &self.name).and(check_zone(&self.zone)).map_err(Error::msg)?;
         Addresses { address: self.address.clone(), api: self.api() }.check()?;
         self.owner.required().map(drop)
     }
@@ -82,6 +82,10 @@ pub async fn run(args: Args) -> Result<()> {
     let ledger = Client::new(genesis);
     let terms = ledger.adoption().await.context("cannot use the ledger that the genesis file names")?.terms;
     ensure!(terms.rules <= LATEST_RULES, "the chain has version {} of the rules; upgrade this program", terms.rules);
+    ensure!(
+        terms.rules >= PROVIDER_RULES || zone_and_provider(&args.zone).1.is_none(),
+        "the chain takes providers from version {PROVIDER_RULES} of the rules on; give the zone alone for now"
+    );
     let folder = Folder::open(&args.dir, ledger.genesis())?;
     join(&args, &folder, &ledger, terms.stake, payer.as_ref()).await.map_err(|error| match error.downcast_ref() {
         Some(LedgerError::Unavailable(_)) => {
@@ -117,7 +121,7 @@ async fn join(args: &Args, folder: &Folder, ledger: &Client, least: u64, payer: 
     }
     let zone = zone_among(ledger.genesis().gateways.iter().chain(members).map(|member| &*member.zone), &args.zone);
     let action =
-        registration(name, zone, &Addresses { address: args.address.clone(), api }, stake, args.owner.required()?);
+        registration(name, &zone, &Addresses { address: args.address.clone(), api }, stake, args.owner.required()?);
     register(ledger, key, action, stake, payer).await?;
     let entry = moving::await_entry(ledger, key.public(), |_| true).await?;
     let entry =
@@ -145,8 +149,12 @@ async fn check_entry(args: &Args, ledger: &Client, Gateway { member, standing, .
     ensure!(*standing != Standing::Slashed, "this folder's key has been slashed; join with a new folder");
     ensure!(*standing != Standing::Leaving, "this folder's key is leaving the set; the order `rejoin` undoes that");
     ensure!(
-        *name == args.name && zone.eq_ignore_ascii_case(&args.zone),
+        *name == args.name && member.whole_zone().eq_ignore_ascii_case(zone_and_provider(&args.zone).0),
         "this folder's key is registered with --name {name} --zone {zone}, which cannot change"
+    );
+    ensure!(
+        zone.eq_ignore_ascii_case(&args.zone),
+        "{name} is registered with --zone {zone}; `tidewater gateway name-provider` changes the provider"
     );
     ensure!(
         member.address == args.address && member.api == args.api(),

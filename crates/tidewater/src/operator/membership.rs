@@ -11,7 +11,7 @@ use tidewater_inbox::{Action, Gateway, Outcome, Query};
 use tidewater_ledger_client::Client;
 use tidewater_rules::{
     PublicKey, Slot,
-    naming::{check_address, check_api, zone_among},
+    naming::{check_address, check_api, spelt_among, zone_among},
 };
 
 use super::{
@@ -35,8 +35,8 @@ enum Command {
     Register {
         #[command(flatten)]
         node: NodeArgs,
-        /// The gateway's failure domain.
-        #[arg(long)]
+        /// Where it is and who hosts it, such as `oslo@acme`.
+        #[arg(long, value_name = "ZONE[@PROVIDER]")]
         zone: String,
         #[command(flatten)]
         addresses: Addresses,
@@ -55,6 +55,17 @@ enum Command {
         owner: Option<OwnerKey>,
         /// Take back an owner that is named and not in force yet.
         #[arg(long, conflicts_with = "owner")]
+        take_back: bool,
+    },
+    /// Say which company hosts the gateway, so that no slot depends on too many of its machines.
+    NameProvider {
+        #[command(flatten)]
+        node: NodeArgs,
+        /// As the other gateways there name it.
+        #[arg(long, value_name = "NAME", required_unless_present = "take_back")]
+        provider: Option<String>,
+        /// Name no provider.
+        #[arg(long, conflicts_with = "provider")]
         take_back: bool,
     },
     /// Change the gateway's addresses, from the next epoch to be published.
@@ -135,6 +146,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     use Command::*;
     let (Register { node, .. }
     | NameOwner { node, .. }
+    | NameProvider { node, .. }
     | Update { node, .. }
     | Leave(node)
     | Rejoin(node)
@@ -153,7 +165,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
             let register = |name: &str, zone: &str| registration(name, zone, &addresses, stake, owner);
-            let action = register(&config.name, zone_among(members.clone().map(|member| &*member.zone), &zone));
+            let action = register(&config.name, &zone_among(members.clone().map(|member| &*member.zone), &zone));
             // Since the first try, a block may have brought another spelling, and the name may have been edited.
             earlier.push(register(&config.name, &zone));
             let own = members.filter(|member| member.key == key.public() && member.zone.eq_ignore_ascii_case(&zone));
@@ -179,6 +191,13 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             (Action::NameOwner(Some(owner)), "`tidewater owner show` says from which block it owns the gateway.")
         }
         NameOwner { .. } => (Action::NameOwner(None), "No owner is named."),
+        NameProvider { provider, .. } => {
+            let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
+            let known = gateways.iter().filter_map(|gateway| gateway.member.provider());
+            let action = Action::NameProvider(provider.as_deref().map(|typed| spelt_among(known, typed).into()));
+            earlier.push(Action::NameProvider(provider));
+            (action, "It counts from one of the next epochs to be published.")
+        }
         Leave(_) => (Action::Leave, "Keep the node running until `gateway show` gives an unlock_height."),
         Rejoin(_) => (Action::Rejoin, "It is a candidate for the next epoch to be published."),
         Withdraw(_) => (Action::Withdraw, "The stake is back in the key's balance."),

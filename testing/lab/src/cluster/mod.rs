@@ -6,6 +6,7 @@ mod keeper;
 
 use std::{
     collections::BTreeSet,
+    iter::repeat_n,
     net::{SocketAddr, ToSocketAddrs},
     path::{Path, PathBuf},
 };
@@ -19,7 +20,7 @@ use tidewater_node::{
     Config, Role,
     cluster::{Cluster, NodeEntry, Placement, Plan},
 };
-use tidewater_rules::{Genesis, Hash, SecretKey};
+use tidewater_rules::{Genesis, Hash, PROVIDER_RULES, SecretKey};
 
 use crate::{
     scenario::{Action, Scenario, overlay},
@@ -208,6 +209,11 @@ fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root
     genesis.lookahead_slots = settings.lookahead_slots.unwrap_or(genesis.lookahead_slots);
     genesis.grace_ms = settings.grace_ms.unwrap_or(genesis.grace_ms);
     genesis.claim_blocks = settings.claim_blocks.unwrap_or(genesis.claim_blocks);
+    let providers = scenario.cluster.providers.iter().enumerate().flat_map(|(n, count)| repeat_n(n, *count));
+    // Earlier rules know of no provider. Its gateways still fail together.
+    for (member, n) in genesis.gateways.iter_mut().zip(providers).filter(|_| genesis.version >= PROVIDER_RULES) {
+        *member = member.with_provider(Some(&format!("provider-{n}")));
+    }
     genesis.balances.extend(funded_seed(scenario).map(|seed| (SecretKey::from_seed(seed).public(), genesis.stake)));
     for node in &mut plan.nodes {
         node.config.network.datagram_bytes = scenario.network.datagram_bytes;

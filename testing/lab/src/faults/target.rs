@@ -135,6 +135,10 @@ impl<'a> Scene<'a> {
                 zones.truncate(fault.count);
                 self.names(|node| zones.contains(&node.zone))
             }
+            Target::Providers => {
+                let hosted = self.layout.scenario.cluster.providers.iter().take(fault.count).sum();
+                self.layout.gateways().take(hosted).map(|node| &*node.name).collect()
+            }
             Target::All => self.names(|_| true),
         };
         chosen.into_iter().map(String::from).collect()

@@ -42,6 +42,7 @@ pub enum Target {
     BusiestGateway,
     LedgerLeader,
     Zone,
+    Providers,
     All,
     GatewaysInTurn,
     Spares,

@@ -61,6 +61,8 @@ pub struct Size {
     pub followers: usize,
     pub ledger_replicas: usize,
     pub zones: usize,
+    /// How many gateways each provider has. They are dealt out in order of id, and so across the zones.
+    pub providers: Vec<usize>,
     /// Gateways that run from the start, and are registered only by a `join`.
     pub spare_gateways: usize,
     pub machines: Machines,
@@ -93,6 +95,7 @@ impl Default for Size {
             followers: 0,
             ledger_replicas: 3,
             zones: 4,
+            providers: Vec::new(),
             spare_gateways: 0,
             machines: Machines::Quiet,
             follower_cores: 4.0,
@@ -199,6 +202,8 @@ impl Scenario {
         within("cluster.follower_cores", size.follower_cores, 0.01, 4.0)?;
         within("cluster.ledger_replicas", size.ledger_replicas as f64, 1.0, 9.0)?;
         within("cluster.zones", size.zones as f64, 1.0, MAX_GATEWAYS as f64)?;
+        let hosted = size.providers.iter().fold(0usize, |sum, count| sum.saturating_add(*count));
+        ensure!(hosted <= size.gateways, "cluster.providers has more gateways than the cluster");
         self.network.validate(size.zones)?;
         ensure!(!traffic.rate.is_empty(), "traffic.rate is required, with at least one step");
         ensure!(traffic.rate.is_sorted_by(|a, b| a.0 < b.0), "the steps of traffic.rate must be in order of time");

@@ -21,6 +21,7 @@ pub enum Check {
     Ledger,
     Chain,
     Settling,
+    Spread,
     Registration,
     Owner,
     Clock,

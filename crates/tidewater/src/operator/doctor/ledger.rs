@@ -1,5 +1,7 @@
 //! What the ledger shows: its own health and its archives', the time, the rules, and how a gateway is registered.
 
+mod spread;
+
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -86,6 +88,7 @@ impl Ledger {
     pub fn findings(&self, patient: &Patient, process: &Process) -> Vec<Finding> {
         let running = process.status().map(|status| status.rules.program);
         let mut findings = vec![self.health(patient), self.rules(running), judge_clock(self.clock)];
+        findings.extend(self.schedule.epochs().next_back().map(|epoch| spread::judge(&patient.genesis, epoch)));
         findings.extend(patient.is_gateway().then(|| self.registration(patient)));
         findings.extend(self.entry(&patient.key).map(|_| match self.ownership {
             Some(ownership) => super::owner::judge(ownership, patient),

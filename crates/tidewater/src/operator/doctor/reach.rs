@@ -31,9 +31,11 @@ async fn unreachable<'a>(patient: &Patient, gateways: &[&'a Member]) -> io::Resu
 /// Some gateways, by name, with whether each has reached the node as a new caller. Those of its own zone may be behind its firewall.
 async fn calls_from_outside<'a>(patient: &Patient, ledger: &'a Ledger, own: &Member) -> Vec<(&'a str, bool)> {
     let Ok(caller) = caller(patient) else { return Vec::new() };
-    let is_one_zone = ledger.gateways().iter().all(|other| other.zone == own.zone);
-    let others =
-        ledger.gateways().iter().filter(|other| other.key != own.key && (is_one_zone || other.zone != own.zone));
+    let is_one_zone = ledger.gateways().iter().all(|other| other.whole_zone() == own.whole_zone());
+    let others = ledger
+        .gateways()
+        .iter()
+        .filter(|other| other.key != own.key && (is_one_zone || other.whole_zone() != own.whole_zone()));
     let ask = async |helper: &'a Member| {
         Some((&*helper.name, caller.ask_to_call(helper, own.key, CALL_BACK_PATIENCE).await?))
     };
