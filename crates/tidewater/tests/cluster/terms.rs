@@ -65,3 +65,26 @@ async fn a_second_vote_keeps_what_the_first_has_ordered() {
         assert_eq!(ordered.map(|ordered| (ordered.terms.stake, ordered.terms.claim_blocks)), Some((7_000_000, 9)));
     }
 }
+
+#[tokio::test]
+async fn running_gateways_name_their_provider_and_the_doctor_finds_it_too_large() {
+    let mut bench = Bench::planned(8, 0, |plan| {
+        (plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (2, 3);
+        plan.genesis.gateways[0].zone.push_str("@Acme");
+    });
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    for node in bench.cluster.with_role(Role::Gateway) {
+        ready(&node.api).await;
+    }
+    let client = gateways(&bench.cluster);
+    assert_settles(&client, &[save(&client, "before").await]).await;
+    let name = |node: &str, provider| {
+        format!("gateway name-provider --provider {provider} --config {}", bench.node(node).config.display())
+    };
+    for node in ["gateway-1", "gateway-2"] {
+        succeeds(bench.folder.path(), &name(node, "acme"));
+    }
+    let words = "the provider Acme (without its 3 gateways no quorum is left)";
+    crate::doctor::diagnosed(&bench.node("gateway-3").config, &[], "spread", words).await;
+    assert_settles(&client, &[save(&client, "after").await]).await;
+}
