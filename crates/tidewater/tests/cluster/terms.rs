@@ -77,7 +77,7 @@ async fn running_gateways_name_their_provider_and_the_doctor_finds_it_too_large(
         ready(&node.api).await;
     }
     let client = gateways(&bench.cluster);
-    assert_settles(&client, &[save(&client, "before").await]).await;
+    let before = save(&client, "before").await;
     let name = |node: &str, provider| {
         format!("gateway name-provider --provider {provider} --config {}", bench.node(node).config.display())
     };
@@ -86,5 +86,5 @@ async fn running_gateways_name_their_provider_and_the_doctor_finds_it_too_large(
     }
     let words = "the provider Acme (without its 3 gateways no quorum is left)";
     crate::doctor::diagnosed(&bench.node("gateway-3").config, &[], "spread", words).await;
-    assert_settles(&client, &[save(&client, "after").await]).await;
+    assert_settles(&client, &[before, save(&client, "after").await]).await;
 }
