@@ -109,6 +109,9 @@ enum Command {
         /// Draw the plans as releases up to 0.3.0 did, to replay a seed that a test or the journal names.
         #[arg(long)]
         pinned: bool,
+        /// The same for releases 0.4.0 and 0.5.0.
+        #[arg(long, conflicts_with = "pinned")]
+        recorded: bool,
     },
     /// Start a scenario's cluster and play its faults, with no traffic and no checks.
     ///
@@ -207,8 +210,8 @@ fn publish(parts: Vec<Part>, out: &Path) -> Result<()> {
     std::process::exit((!kinds.is_empty()).into())
 }
 
-fn campaign(mix: Mix, seed: u64, runs: u64, trace: bool, pinned: bool) -> Result<()> {
-    let plan = |seed| if pinned { Plan::pinned(seed, mix) } else { Plan::of(seed, mix) };
+fn campaign(mix: Mix, seed: u64, runs: u64, trace: bool, draw: fn(u64, Mix) -> Plan) -> Result<()> {
+    let plan = |seed| draw(seed, mix);
     if trace {
         let plan = plan(seed);
         println!("{plan:?}");
@@ -247,7 +250,14 @@ fn execute(command: Command) -> Result<()> {
         Command::Bridge(args) => bridge::run(args),
         Command::Rewinds(args) => rewinds::run(args),
         Command::Echo { listen } => simulate::benchmark::echo(listen),
-        Command::Sim { mix, seed, runs, trace, pinned } => campaign(mix, seed, runs, trace, pinned),
+        Command::Sim { mix, seed, runs, trace, pinned, recorded } => {
+            let draw = match (pinned, recorded) {
+                (true, _) => Plan::pinned,
+                (_, true) => Plan::recorded,
+                _ => Plan::of,
+            };
+            campaign(mix, seed, runs, trace, draw)
+        }
         Command::Cluster { common, linger } => {
             let scenario = common.play.scenario()?;
             let (placements, _ports) = scenario.cluster.shape().on_loopback()?;

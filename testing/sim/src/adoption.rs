@@ -20,7 +20,7 @@ const TIME_SLACK_MS: u64 = SLOT_MS / 2;
 /// Has half of the plans with older rules adopt the newest, with faults where the two meet.
 pub fn add(mut plan: Plan, mix: Mix) -> Plan {
     let rng = &mut Rng::with_seed(plan.seed ^ 0x6164_6f70_7400_0000);
-    if plan.version == LATEST_RULES || plan.has_only_nuisances() || rng.bool() {
+    if plan.version == plan.newest_version || plan.has_only_nuisances() || rng.bool() {
         return plan;
     }
     plan.add(rng.u64(..1_500), All, Adopt, None);
@@ -39,7 +39,7 @@ pub fn add(mut plan: Plan, mix: Mix) -> Plan {
 impl World<'_> {
     /// The operators of these hosts vote for the newest rules.
     pub fn vote_for_rules(&mut self, hosts: &[usize]) {
-        let terms = Terms { rules: LATEST_RULES, ..self.ledger.schedule.newest_terms() };
+        let terms = Terms { rules: self.plan.newest_version, ..self.ledger.schedule.newest_terms() };
         hosts.iter().for_each(|host| self.order(*host, tidewater_inbox::Action::Adopt(terms.clone())));
     }
 

@@ -6,7 +6,9 @@ use tidewater_rules::{LATEST_RULES, SLOT_MS};
 
 use crate::{scenes, spells};
 
-/// These were played when version 5 was the newest. The journal names some, so they keep their plans.
+/// The newest rules of release 0.5.0, which the plans of earlier campaigns never go beyond.
+const RECORDED_RULES: u32 = 6;
+/// These were first played when version 5 was the newest, so [`Plan::recorded`] starts them on that at most.
 const SEEDS_OF_VERSION_5: std::ops::Range<u64> = 1_000_000_000..2_280_000_000;
 
 /// The kinds of fault that random plans are made of.
@@ -166,6 +168,8 @@ pub struct Plan {
     pub seed: u64,
     /// That of the genesis.
     pub version: u32,
+    /// The version that operators vote for when they adopt new rules.
+    pub newest_version: u32,
     pub gateways: usize,
     /// Gateways that run but are not registered.
     pub spares: usize,
@@ -204,11 +208,12 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Ten slots on a healthy network in four zones.
+    /// Ten slots of the newest rules, on a healthy network in four zones.
     pub fn calm(seed: u64, gateways: usize) -> Plan {
         Plan {
             seed,
-            version: 3,
+            version: LATEST_RULES,
+            newest_version: LATEST_RULES,
             gateways,
             spares: 0,
             followers: 0,
@@ -244,30 +249,37 @@ impl Plan {
 
     /// The plan that a campaign plays. Two in three have the newest rules.
     pub fn of(seed: u64, mix: Mix) -> Plan {
+        Plan::up_to(LATEST_RULES, true, seed, mix)
+    }
+
+    /// The plan that a seed gave in releases 0.4.0 and 0.5.0, whatever rules have come since. Tests and the journal name such seeds.
+    pub fn recorded(seed: u64, mix: Mix) -> Plan {
+        let is_of_version_5 = SEEDS_OF_VERSION_5.contains(&seed);
+        let plan = Plan::up_to(RECORDED_RULES, !is_of_version_5, seed, mix);
+        if is_of_version_5 && mix != Mix::Denials { Plan { version: plan.version.min(5), ..plan } } else { plan }
+    }
+
+    /// A campaign's plan for when `newest_version` is the newest. Only `with_previous` does it ever draw the one before that.
+    fn up_to(newest_version: u32, with_previous: bool, seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
-        let is_recorded = SEEDS_OF_VERSION_5.contains(&seed);
+        let previous = newest_version - 1;
         let version = match rng.u32(..4) {
-            0 => rng.u32(2..5),
-            _ if !is_recorded && rng.u32(..10) == 0 => 5,
-            _ => LATEST_RULES,
+            0 => rng.u32(2..previous),
+            _ if with_previous && rng.u32(..10) == 0 => previous,
+            _ => newest_version,
         };
+        let plan = Plan { version, newest_version, ..Plan::drawn(seed, mix) };
         if mix == Mix::Denials {
-            return Plan { version, ..Plan::drawn(seed, mix) };
+            return plan;
         }
-        let plan = spells::add_partition(
-            crate::folders::add_moves(crate::successors::add(
-                crate::adoption::add(spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix), mix),
-                mix,
-            )),
-            mix,
-        );
-        let plan = crate::absences::add(plan, mix);
-        if is_recorded { Plan { version: plan.version.min(5), ..plan } } else { plan }
+        let plan = spells::add(scenes::add(plan, mix, Some(version)), mix);
+        let plan = crate::folders::add_moves(crate::successors::add(crate::adoption::add(plan, mix), mix));
+        crate::absences::add(spells::add_partition(plan, mix), mix)
     }
 
     /// The plan that a seed gave before version 5 of the rules. Tests and the journal name such seeds.
     pub fn pinned(seed: u64, mix: Mix) -> Plan {
-        let plan = scenes::add(Plan::drawn(seed, mix), mix, None);
+        let plan = scenes::add(Plan { newest_version: RECORDED_RULES, ..Plan::drawn(seed, mix) }, mix, None);
         if seed < spells::FIRST_SPELL_SEED { plan } else { spells::add(plan, mix) }
     }
 

@@ -37,6 +37,6 @@ fn a_lying_leader_and_two_liars_lose_nothing_beside_lost_disks() {
 
 #[test]
 fn saving_resumes_when_two_old_disks_follow_a_restart_on_fast_clocks() {
-    let campaign = Campaign::run(4_500_002_754..4_500_002_755, |seed| Plan::of(seed, Mix::Crashes));
+    let campaign = Campaign::run(4_500_002_754..4_500_002_755, |seed| Plan::recorded(seed, Mix::Crashes));
     assert!(campaign.failures.is_empty(), "{campaign}");
 }

@@ -88,5 +88,5 @@ fn a_gateway_that_loses_its_disk_still_has_its_users_paid() {
 /// Paid claims for signed promises are raised to saved ones, and the run ends before the rest is paid.
 #[test]
 fn a_user_keeps_what_it_was_paid_while_its_raised_claim_waits() {
-    each_seed(1, |_| Plan { version: 5, ..Plan::of(1_100_004_139, tidewater_sim::Mix::Liars) });
+    each_seed(1, |_| Plan { version: 5, ..Plan::recorded(1_100_004_139, tidewater_sim::Mix::Liars) });
 }

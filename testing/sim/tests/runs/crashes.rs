@@ -106,7 +106,7 @@ const SECOND_EPOCH_MS: u64 = 64_000;
 #[test]
 fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
     let runs = [(16, 7, 0), (24, 12, 0), (24, 17, 0), (24, 74, 0), (24, 9, 3), (24, 131, 3)];
-    for (version, rule) in CHAINS.into_iter().chain([(tidewater_rules::LATEST_RULES, CHAINS[1].1)]) {
+    for (version, rule) in CHAINS.into_iter().chain([(3, CHAINS[1].1)]) {
         let outcomes = each_seed(runs.len() as u64, |n| {
             let (gateways, seed, early_groups) = runs[n as usize];
             let plan = Plan { version, heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, gateways) };
@@ -222,7 +222,7 @@ fn gateways_that_left_while_behind_catch_up() {
 #[test]
 fn seeds_that_once_failed_pass() {
     let seeds = [200_980, 203_302, 206_091, 222_844];
-    for (version, _) in CHAINS {
+    for version in [2, 3, tidewater_rules::LATEST_RULES] {
         let outcomes = each_seed(4, |n| Plan { version, ..Plan::drawn(seeds[n as usize], Mix::Crashes) });
         assert_eq!(count(&outcomes, "stall of over 5 s"), 0);
     }

@@ -23,11 +23,11 @@ mod zones;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use tidewater_rules::WitnessRule;
+use tidewater_rules::{LATEST_RULES, WitnessRule};
 use tidewater_sim::{Outcome, Plan, run};
 
-/// Each version of the genesis, with the rule that it gives a set of eleven or more.
-const CHAINS: [(u32, WitnessRule); 2] = [(2, WitnessRule::SMALL), (3, WitnessRule::LARGE)];
+/// The last version with seven witnesses and the newest, with the rule that each gives a set of eleven or more.
+const CHAINS: [(u32, WitnessRule); 2] = [(2, WitnessRule::SMALL), (LATEST_RULES, WitnessRule::LARGE)];
 
 /// On all cores. It fails at the lowest seed that has a violation, and begins no higher one after that.
 fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {

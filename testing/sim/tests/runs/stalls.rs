@@ -41,7 +41,7 @@ fn a_leader_that_waits_for_a_quorum_signs_no_more_the_longer_it_waits() {
 /// A wait of 70 s ends in slot 10, and slot 43 is due. A gateway's backlog is more than its first window.
 #[test]
 fn a_slot_that_opens_long_after_its_time_lasts_until_the_backlog_is_ordered() {
-    each_seed(1, |_| Plan::of(913_000_049, tidewater_sim::Mix::Crashes));
+    each_seed(1, |_| Plan::recorded(913_000_049, tidewater_sim::Mix::Crashes));
 }
 
 /// Every takeover used to be given up before its first fragment could be saved. Handoffs are still slow, which the run reports.

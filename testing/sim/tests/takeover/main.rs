@@ -13,7 +13,7 @@ mod wide;
 use std::sync::{Arc, LazyLock};
 
 use tidewater_rules::{
-    ArmVote, Basis, Batch, Certificate, Duty, FragmentId, GatewayId, Genesis, Hash, Header, Invalid, MAX_GATEWAYS,
+    ArmVote, Basis, Batch, Certificate, Duty, FragmentId, GatewayId, Genesis, Hash, Header, Invalid, LATEST_RULES, MAX_GATEWAYS,
     Member, Opening, Replica, Report, Schedule, Seal, SecretKey, Signature, SignedHeader, SignedSeal, Slot, Verify,
     VoteKind,
 };
@@ -23,8 +23,8 @@ use tidewater_sim::Credulous;
 const COPIES: usize = 5;
 /// How many witnesses of a slot may lie.
 const LIARS: usize = 2;
-/// The versions of the genesis whose rules differ.
-const VERSIONS: [u32; 2] = [2, 3];
+/// The last version with seven witnesses, the first with ten, and the newest.
+const VERSIONS: [u32; 3] = [2, 3, LATEST_RULES];
 /// The model's chains take every signature for good.
 const UNCHECKED: Signature = Signature([0; 64]);
 
