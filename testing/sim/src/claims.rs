@@ -173,7 +173,7 @@ impl World<'_> {
     }
 
     /// What a user still waits for: to learn of a loss, for its gateway's claim, or for a first window's payment.
-    pub fn owed(&self) -> Option<String> {
+    pub fn owed(&self) -> [Option<String>; 3] {
         let (state, last_slot) = (&self.ledger.state, Slot(self.plan.heal_ms / SLOT_MS) + WAIT_SLOTS);
         let settled = state.block().map_or(Slot(0), |block| block.tip.position.slot);
         let is_open = |s: &Slashing| s.slot >= settled || (!s.closed && s.saved_claims + s.signed_claims > 0);
@@ -184,7 +184,7 @@ impl World<'_> {
         });
         let overdue = self.claims.overdue.map(|ticket| format!("no gateway has claimed for submission {ticket}"));
         let undecided = undecided.map(|(ticket, _)| format!("the promise for submission {ticket} has not settled"));
-        overdue.or(undecided).or(is_unpaid.then(|| "claims are not paid".into()))
+        [overdue, undecided, is_unpaid.then(|| "claims are not paid".into())]
     }
 
     /// Only promises that lost are paid for, and users have no money but what claims have paid them.
