@@ -267,7 +267,9 @@ fn ordered_too_low(seed: u64) -> Plan {
 #[test]
 fn one_order_is_enough_though_a_partition_hid_the_lost_disks() {
     each_seed(1, ordered_too_low);
-    each_seed(3, |n| Plan::recorded([1_100_002_151, 1_100_004_874, 1_100_007_462][n as usize], tidewater_sim::Mix::Losses));
+    each_seed(3, |n| {
+        Plan::recorded([1_100_002_151, 1_100_004_874, 1_100_007_462][n as usize], tidewater_sim::Mix::Losses)
+    });
 }
 
 /// All that was published is signed off, since the emptied gateways cannot be sure how far they have voted.

@@ -13,9 +13,9 @@ mod wide;
 use std::sync::{Arc, LazyLock};
 
 use tidewater_rules::{
-    ArmVote, Basis, Batch, Certificate, Duty, FragmentId, GatewayId, Genesis, Hash, Header, Invalid, LATEST_RULES, MAX_GATEWAYS,
-    Member, Opening, Replica, Report, Schedule, Seal, SecretKey, Signature, SignedHeader, SignedSeal, Slot, Verify,
-    VoteKind,
+    ArmVote, Basis, Batch, Certificate, Duty, FragmentId, GatewayId, Genesis, Hash, Header, Invalid, LATEST_RULES,
+    MAX_GATEWAYS, Member, Opening, Replica, Report, Schedule, Seal, SecretKey, Signature, SignedHeader, SignedSeal,
+    Slot, Verify, VoteKind,
 };
 use tidewater_sim::Credulous;
 
