@@ -49,7 +49,7 @@ pub use scheme::Checksum;
 pub use spells::FIRST_SPELL_SEED;
 pub use tape::{Credulous, Tape};
 pub use tidewater_liars::Lie;
-use tidewater_rules::Hash;
+use tidewater_rules::{Hash, Schedule};
 
 /// What one run showed.
 #[derive(Debug, Default)]
@@ -81,6 +81,11 @@ pub struct Outcome {
 /// Plays a plan. With `trace`, it prints each fault and each node's events.
 pub fn run(plan: &Plan, trace: bool) -> Outcome {
     world::World::new(plan, trace).run()
+}
+
+/// The schedule that a plan starts with. Its gateways' ids are the numbers of their hosts.
+pub fn first_schedule(plan: &Plan) -> Schedule {
+    world::World::new(plan, false).ledger.schedule
 }
 
 /// Plays a plan's faults as far as the first violations, and gives those.

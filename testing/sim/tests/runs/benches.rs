@@ -19,7 +19,7 @@ fn a_takeover_bears_four_dead_witnesses_beside_a_dead_zone_where_older_rules_wai
         let plan = zone_down(seed, version).with(10_500, Holders(4), PowerLoss, Some(3_000));
         plan.with(10_500, Leader, PowerLoss, None).with(10_500, Successors(seed as usize % 2), PowerLoss, Some(3_000))
     };
-    let outcomes = each_seed(4, |seed| plan(seed, BENCH_RULES));
+    let outcomes = each_seed(4, |seed| plan(seed, [BENCH_RULES, LATEST_RULES][seed as usize / 2]));
     assert!(count(&outcomes, SHORT_HANDED) == 4 && longest_gap(&outcomes) < 1_000, "{outcomes:?}");
     assert!(longest_gap(&each_seed(1, |seed| plan(seed, BENCH_RULES - 1))) >= 3_000);
 }
@@ -36,14 +36,14 @@ fn bears_four_more_deaths(at_ms: u64, within_ms: u64, before: impl Fn(u64) -> Pl
 #[test]
 fn the_dead_are_benched_in_a_slot_that_follows_a_failed_handoff() {
     bears_four_more_deaths(11_000, 2_000, |seed| {
-        zone_down(seed, BENCH_RULES).with(9_900, Successors(1), PowerLoss, None)
+        zone_down(seed, LATEST_RULES).with(9_900, Successors(1), PowerLoss, None)
     });
 }
 
 #[test]
 fn the_dead_are_benched_by_gateways_that_have_just_started_or_woken() {
     for action in [PowerLoss, Pause] {
-        bears_four_more_deaths(11_000, 2_000, |seed| zone_down(seed, BENCH_RULES).with(9_200, All, action, Some(700)));
+        bears_four_more_deaths(11_000, 2_000, |seed| zone_down(seed, LATEST_RULES).with(9_200, All, action, Some(700)));
     }
 }
 
@@ -60,7 +60,7 @@ fn benches_outlast_a_restart() {
 fn two_liars_beside_a_dead_zone_lose_nothing() {
     let outcomes =
         each_seed(4, |seed| {
-            let plan = zone_down(seed, BENCH_RULES).with(10_300, Holders(2), Lie(L::Lie), Some(3_000));
+            let plan = zone_down(seed, LATEST_RULES).with(10_300, Holders(2), Lie(L::Lie), Some(3_000));
             plan.with(10_300, All, Lie(L::ClaimNoSignOff), Some(3_000))
                 .with(10_500, Holders(5), Isolate, Some(2_000))
                 .with(10_500, Leader, Isolate, Some(2_000))
@@ -74,7 +74,7 @@ fn two_liars_beside_a_dead_zone_lose_nothing() {
 fn benched_witnesses_that_come_back_sign_nothing_in_their_slot() {
     const ZONE: &[usize] = &[0, 4, 8, 12, 16, 20, 24, 28, 32, 36];
     let outcomes = each_seed(6, |seed| {
-        Plan { version: BENCH_RULES, zones: 4, bursts_per_s: 50, heal_ms: 8_000, ..Plan::calm(seed, 40) }
+        Plan { zones: 4, bursts_per_s: 50, heal_ms: 8_000, ..Plan::calm(seed, 40) }
             .with(500, Hosts(ZONE), Pause, Some(5_550))
             .with(6_900, Hosts(ZONE), Isolate, Some(1_000))
             .with(6_900, Leader, Isolate, Some(1_000))

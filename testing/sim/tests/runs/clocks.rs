@@ -131,7 +131,8 @@ fn leaders_that_are_deposed_one_after_another_do_not_run_away_from_the_clock() {
 #[test]
 fn a_gateway_that_restarts_while_the_chain_is_far_ahead_gets_a_slot_to_vote_in() {
     let plan = |seed| Plan { heal_ms: 48_000, ..start_ahead(seed, 16, 120, 2_000) };
-    let undisturbed = each_seed(2, plan);
+    // A fault that strikes nobody draws as many random numbers, so the two runs are the same until the restart.
+    let undisturbed = each_seed(2, |seed| plan(seed).with(40_000, Hosts(&[]), PowerLoss, Some(500)));
     let restarted = each_seed(2, |seed| plan(seed).with(40_000, Bystanders(1), PowerLoss, Some(500)));
     for (without, with) in undisturbed.iter().zip(&restarted) {
         // It sits out slot 79, which is armed or has just begun when the clocks are followed. Takeovers lead from there to 80.
@@ -181,10 +182,11 @@ fn a_chain_that_started_on_fast_clocks_stays_within_its_head_start() {
 }
 
 /// Expected to fail. Deposed leaders take the chain to its limit, and then all restart and take that lead for the clocks' doing.
+/// About one seed in three shows it.
 #[test]
 #[should_panic = "ahead of the clock"]
 fn a_restart_of_all_adds_nothing_to_the_head_start_of_a_chain_that_started_on_fast_clocks() {
-    each_seed(1, |seed| {
+    each_seed(16, |seed| {
         let plan = Plan { bursts_per_s: 100, heal_ms: 56_000, ..start_ahead(seed, 8, 60, 2_000) };
         let censor = |plan: Plan, at_ms| plan.with(at_ms, All, Lie(tidewater_sim::Lie::Censor), Some(7_000));
         censor(censor(plan, 38_000).with(45_500, All, PowerLoss, Some(500)), 48_000)

@@ -1,7 +1,8 @@
 use tidewater_inbox::GRACE_MS;
+use tidewater_rules::{LATEST_RULES, MAX_EARLY_SLOTS, Schedule};
 use tidewater_sim::{Action::*, Campaign, Mix, Plan, Target::*, run};
 
-use crate::{CHAINS, count, each_seed, longest_gap, short};
+use crate::{CHAINS, can_run, count, duty, each_seed, longest_gap, seeds_with, short};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
@@ -89,13 +90,18 @@ fn with_25_of_64_gateways_down_the_chain_keeps_saving() {
 #[test]
 fn a_sign_off_restarts_a_chain_whose_leader_and_all_witnesses_are_destroyed() {
     for (version, rule) in CHAINS {
-        let destroyed = |seed| {
-            let plan = Plan { version, bursts_per_s: 100, ..short(seed, 17 + rule.witnesses) };
-            plan.with(3_000 + 25 * seed, LeaderAndWitnesses(rule.witnesses), Wipe, None)
+        let calm = |seed| Plan { version, bursts_per_s: 100, ..short(seed, 17 + rule.witnesses) };
+        // With no slot that the rest can run by then, the chain waits for one, whatever operators do.
+        let has_slot = |schedule: &Schedule| {
+            let down = Vec::from_iter((0..64).filter(|id| duty(schedule, 1).involves(*id as u32)));
+            (2..=4 + MAX_EARLY_SLOTS).any(|slot| can_run(duty(schedule, slot), &down))
         };
+        let seeds = Vec::from_iter(seeds_with(calm, has_slot).take(10));
+        let destroyed =
+            |n| calm(seeds[n as usize]).with(3_000 + 25 * n, LeaderAndWitnesses(rule.witnesses), Wipe, None);
         // That is a quorum of the 16 that are left, and often not all of them.
         let signers = Gateways(if version == 2 { 22 } else { 27 });
-        each_seed(10, |seed| destroyed(seed).with(8_000, signers, SignOffAsTold, None));
+        each_seed(10, |n| destroyed(n).with(8_000, signers, SignOffAsTold, None));
     }
 }
 
@@ -140,7 +146,7 @@ fn a_bare_quorum_tries_no_slot_before_all_its_blank_signers_have_rejoined() {
 
 #[test]
 fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
-    for version in [3, tidewater_rules::LATEST_RULES] {
+    for version in [3, LATEST_RULES] {
         let outcomes = each_seed(3, |seed| {
             let plan = Plan { version, ..short(seed, 12) };
             plan.with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOffHighest, None)
@@ -222,7 +228,7 @@ fn gateways_that_left_while_behind_catch_up() {
 #[test]
 fn seeds_that_once_failed_pass() {
     let seeds = [200_980, 203_302, 206_091, 222_844];
-    for version in [2, 3, tidewater_rules::LATEST_RULES] {
+    for version in [2, 3, LATEST_RULES] {
         let outcomes = each_seed(4, |n| Plan { version, ..Plan::drawn(seeds[n as usize], Mix::Crashes) });
         assert_eq!(count(&outcomes, "stall of over 5 s"), 0);
     }

@@ -23,8 +23,8 @@ mod zones;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use tidewater_rules::{LATEST_RULES, WitnessRule};
-use tidewater_sim::{Outcome, Plan, run};
+use tidewater_rules::{Duty, LATEST_RULES, Schedule, Slot, WitnessRule};
+use tidewater_sim::{Outcome, Plan, first_schedule, run};
 
 /// The last version with seven witnesses and the newest, with the rule that each gives a set of eleven or more.
 const CHAINS: [(u32, WitnessRule); 2] = [(2, WitnessRule::SMALL), (LATEST_RULES, WitnessRule::LARGE)];
@@ -46,6 +46,23 @@ fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
         outcome
     };
     outcomes.into_iter().map(checked).collect()
+}
+
+/// The seeds whose first schedule is as a scene needs it. Duties are drawn from the chain's id, so they differ with each version.
+fn seeds_with(plan: impl Fn(u64) -> Plan, suits: impl Fn(&Schedule) -> bool) -> impl Iterator<Item = u64> {
+    (0..).filter(move |seed| suits(&first_schedule(&plan(*seed))))
+}
+
+fn duty(schedule: &Schedule, slot: u64) -> &Duty {
+    schedule.duty(Slot(slot)).unwrap()
+}
+
+fn witnesses_left(duty: &Duty, down: &[usize]) -> usize {
+    duty.witnesses.iter().filter(|id| !down.contains(&(**id as usize))).count()
+}
+
+fn can_run(duty: &Duty, down: &[usize]) -> bool {
+    !down.contains(&(duty.leader as usize)) && witnesses_left(duty, down) >= duty.rule.receipts
 }
 
 fn short(seed: u64, gateways: usize) -> Plan {

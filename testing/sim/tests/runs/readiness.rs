@@ -2,12 +2,18 @@
 
 use tidewater_sim::{Action::*, Plan, Target::*};
 
-use crate::{each_seed, short};
+use crate::{can_run, duty, each_seed, seeds_with, short};
 
-/// Six of sixteen are down, and in this seed that leaves a run of over twenty slots that cannot run.
+/// Six of sixteen are down, which leaves the first slot running and over twenty after it that cannot run.
 fn long_slot() -> Plan {
-    let plan = Plan { followers: 1, heal_ms: 80_000, bursts_per_s: 1, ..Plan::calm(13, 16) };
-    plan.with(2_500, Hosts(&[0, 1, 2, 3, 4, 5]), PowerLoss, Some(77_000))
+    const DOWN: &[usize] = &[0, 1, 2, 3, 4, 5];
+    let plan = |seed| {
+        let plan = Plan { followers: 1, heal_ms: 80_000, bursts_per_s: 1, ..Plan::calm(seed, 16) };
+        plan.with(2_500, Hosts(DOWN), PowerLoss, Some(77_000))
+    };
+    let mut seeds =
+        seeds_with(plan, |schedule| (1..=22).all(|slot| can_run(duty(schedule, slot), DOWN) == (slot == 1)));
+    plan(seeds.next().unwrap())
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! The three numbers of the takeover rule: where the chain goes on, where it waits, and that nothing saved is lost.
 
-use tidewater_rules::SLOT_MS;
+use tidewater_rules::{LATEST_RULES, SLOT_MS, Schedule};
 use tidewater_sim::{Action::*, Campaign, Fault, Lie as L, Plan, Target::*, run};
 
-use crate::{CHAINS, count, each_seed, longest_gap, short};
+use crate::{CHAINS, can_run, count, duty, each_seed, longest_gap, seeds_with, short, witnesses_left};
 
 #[test]
 fn saving_goes_on_without_the_spare_witnesses() {
@@ -187,10 +187,21 @@ fn a_repeated_takeover_arms_no_slot_whose_witnesses_have_died_since_the_first() 
         (5, &[1, 2, 3, 4, 7, 8, 12, 16, 17, 18, 22, 23, 24, 26, 30, 32, 34, 36, 45, 52, 56, 59, 62]),
         (9, &[0, 5, 6, 22, 25, 26, 28, 30, 35, 36, 37, 38, 42, 43, 46, 47, 48, 49, 52, 54, 55, 61, 63]),
     ];
-    let outcomes = each_seed(3, |n| {
-        let (seed, dead) = SEEDS_AND_DEAD[n as usize];
-        let plan = Plan { heal_ms: 12_000, ..Plan::calm(seed, 64) }.with(3_000, Leader, PowerLoss, None);
+    let plan = |version, (seed, dead)| {
+        let plan = Plan { version, heal_ms: 12_000, ..Plan::calm(seed, 64) }.with(3_000, Leader, PowerLoss, None);
         plan.with(3_080, Successors(1), PowerLoss, None).with(3_080, Hosts(dead), PowerLoss, None)
-    });
+    };
+    // Those seeds have shown the fault under version 3. The newest rules draw other duties, so they need a seed of their own.
+    let dead = SEEDS_AND_DEAD[0].1;
+    let suits = |schedule: &Schedule| {
+        let down = [dead, &[1, 2].map(|slot| duty(schedule, slot).leader as usize)].concat();
+        (1..=4).all(|slot| (witnesses_left(duty(schedule, slot), &down) < 6) == (slot == 3))
+            && !down.contains(&(duty(schedule, 3).leader as usize))
+            && can_run(duty(schedule, 4), &down)
+    };
+    let newest = |seed| plan(LATEST_RULES, (seed, dead));
+    let mut plans = Vec::from(SEEDS_AND_DEAD.map(|scene| plan(3, scene)));
+    plans.extend(seeds_with(newest, suits).next().map(newest));
+    let outcomes = each_seed(4, |n| plans[n as usize].clone());
     assert!(longest_gap(&outcomes) < 4_000, "{} ms", longest_gap(&outcomes));
 }

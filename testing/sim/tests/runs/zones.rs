@@ -1,4 +1,4 @@
-//! Chains of genesis version 4, whose zones get seats by their size.
+//! Zones get seats by their size from version 4 on.
 
 use tidewater_sim::{Action::*, Campaign, FIRST_SPELL_SEED, Mix, Plan, Target::*};
 
@@ -7,8 +7,7 @@ use crate::{each_seed, longest_gap, short};
 #[test]
 fn the_loss_of_the_leaders_zone_costs_one_takeover_however_the_set_divides() {
     for (gateways, zones) in [(13, 4), (17, 3), (17, 5), (16, 7), (16, 13)] {
-        let plan =
-            |seed| Plan { version: 4, zones, ..short(seed, gateways) }.with(3_000 + 140 * seed, Zone, PowerLoss, None);
+        let plan = |seed| Plan { zones, ..short(seed, gateways) }.with(3_000 + 140 * seed, Zone, PowerLoss, None);
         let outcomes = each_seed(4, plan);
         assert!(longest_gap(&outcomes) < 1_000, "{gateways} in {zones} zones: {} ms", longest_gap(&outcomes));
     }

@@ -2,7 +2,7 @@
 //!
 //! The shipped rule itself says how many votes let slot 1 run. Its leader and two others may lie.
 
-use tidewater_rules::{Basis, GatewayId, MIN_GATEWAYS, Seal, SignedSeal, Slot, Verify, walk::walk};
+use tidewater_rules::{Basis, GatewayId, LATEST_RULES, MIN_GATEWAYS, Seal, SignedSeal, Slot, Verify, walk::walk};
 
 use crate::{Cluster, UNCHECKED, VERSIONS, child, reports};
 
@@ -79,7 +79,7 @@ fn no_clean_handoff_passes_over_a_slot_that_may_have_run() {
 
 #[test]
 fn a_slot_that_a_quorum_did_not_arm_is_passed_without_its_witnesses() {
-    let cluster = Cluster::new(3, 26);
+    let cluster = Cluster::new(LATEST_RULES, 26);
     let others = &cluster.order[cluster.duty.witnesses.len()..];
     let seals: Vec<_> = others.iter().map(|id| Seal { armed: vec![], ..cluster.seal(*id) }).collect();
     let outcome = walk(&cluster.schedule, Slot(2), &cluster.genesis().header, &seals.iter().collect::<Vec<_>>());
@@ -89,7 +89,7 @@ fn a_slot_that_a_quorum_did_not_arm_is_passed_without_its_witnesses() {
 /// Such a floor would hide the checkpoints of slot 1 from a second opening of slot 2.
 #[test]
 fn a_floor_in_the_slot_being_opened_is_refused() {
-    let cluster = Cluster::new(3, MIN_GATEWAYS);
+    let cluster = Cluster::new(LATEST_RULES, MIN_GATEWAYS);
     let floor = cluster.saved(child(&cluster.genesis().header, Slot(2), 0));
     let votes: Vec<_> = cluster.order.iter().map(|id| (*id, Slot(1))).collect();
     let Basis::Takeover { seals, .. } = cluster.takeover(cluster.order.iter().map(|id| cluster.seal(*id)).collect())

@@ -5,7 +5,7 @@
 
 use rayon::prelude::*;
 use tidewater_rules::{
-    ArmVote, BENCH_RULES, Basis, Bench, GatewayId, MIN_GATEWAYS, Opening, Seal, Slot, Verify, walk::walk,
+    ArmVote, BENCH_RULES, Basis, Bench, GatewayId, LATEST_RULES, MIN_GATEWAYS, Opening, Seal, Slot, Verify, walk::walk,
 };
 
 use crate::{COPIES, Cluster, LIARS, UNCHECKED};
@@ -87,22 +87,23 @@ impl Cluster {
 /// Those are the slot's leader and two others, as for a slot that passes for unarmed.
 #[test]
 fn no_takeover_benches_a_holder_unless_four_gateways_lie() {
-    let check = |gateways| {
-        let cluster = Cluster::new(BENCH_RULES, gateways);
+    let check = |(version, gateways)| {
+        let cluster = Cluster::new(version, gateways);
         let judged = (0..=LIARS + 1).map(|liars| match cluster.can_lose(liars) {
             (false, judged) => judged,
             (true, _) => panic!("{liars} liars among {gateways} lose a fragment"),
         });
         judged.sum::<u64>()
     };
-    let judged: u64 = Vec::from_iter((MIN_GATEWAYS..=30).chain([64])).into_par_iter().map(check).sum();
+    let sets = (MIN_GATEWAYS..=30).chain([64]).flat_map(|size| [(BENCH_RULES, size), (LATEST_RULES, size)]);
+    let judged: u64 = Vec::from_iter(sets).into_par_iter().map(check).sum();
     println!("{judged} takeovers");
-    assert!(judged > 100_000 && Cluster::new(BENCH_RULES, 22).can_lose(LIARS + 2).0);
+    assert!(judged > 100_000 && Cluster::new(LATEST_RULES, 22).can_lose(LIARS + 2).0);
 }
 
 #[test]
 fn each_benched_witness_spares_one_seal_if_a_quorum_remembers_it() {
-    let cluster = Cluster::new(BENCH_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     let rule = cluster.duty.rule;
     for (benched, remembering) in (0..=rule.witnesses).flat_map(|benched| [(benched, 33), (benched, 34)]) {
         let bench = |place| cluster.bench(benched).filter(|_| place >= 64 - remembering);
@@ -116,7 +117,7 @@ fn each_benched_witness_spares_one_seal_if_a_quorum_remembers_it() {
 /// Slot 2 was a failed attempt, whose votes bench the first witnesses of its own draw. Only the bench of slot 1 spares seals there.
 #[test]
 fn the_bench_of_a_failed_attempt_counts_for_its_own_slot_alone() {
-    let cluster = Cluster::new(BENCH_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     let (rule, second) = (cluster.duty.rule, *cluster.schedule.duty(Slot(2)).unwrap());
     let counts = || 0..=rule.spare();
     for (in_first, in_second) in counts().flat_map(|first| counts().map(move |second| (first, second))) {
@@ -145,7 +146,7 @@ fn the_bench_of_a_failed_attempt_counts_for_its_own_slot_alone() {
 
 #[test]
 fn a_benched_witness_that_seals_counts_once() {
-    let cluster = Cluster::new(BENCH_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     let heard = cluster.order[..5].iter().chain(&cluster.order[10..]);
     assert!(!cluster.passes(&Vec::from_iter(heard.map(|id| cluster.benching_seal(*id, cluster.bench(3))))));
 }
@@ -163,7 +164,7 @@ fn nobody_is_benched_in_the_last_slot_of_older_rules() {
 
 #[test]
 fn a_vote_that_benches_all_opens_no_slot_that_cannot_save_and_is_outvoted_by_one_more() {
-    let cluster = Cluster::new(BENCH_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     let opens = |votes| cluster.opens((0..votes).map(|id| (id, cluster.bench(10).filter(|_| id == 0))));
     assert_eq!([34, 35].map(opens), [None, Some(0)]);
 }

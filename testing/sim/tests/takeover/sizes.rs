@@ -120,7 +120,7 @@ fn each_set_of_sealers(cluster: &Cluster) -> Vec<Vec<GatewayId>> {
 fn across_a_change_of_size_each_slot_is_judged_by_its_own_numbers() {
     let changes = [(10, 0..11), (11, 0..10), (11, 1..11), (10, 1..12), (8, 0..20), (20, 0..10), (20, 6..26)];
     changes.into_par_iter().for_each(|(size, later)| {
-        each_slot_is_judged_by_its_own_numbers(&Cluster::changing(3, size, later.clone()), size, later);
+        each_slot_is_judged_by_its_own_numbers(&Cluster::changing(LATEST_RULES, size, later.clone()), size, later);
     });
 }
 

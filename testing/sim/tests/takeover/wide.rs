@@ -6,8 +6,8 @@
 use rayon::prelude::*;
 use tidewater_inbox::{Command, Rejection, StallRequest, State};
 use tidewater_rules::{
-    ArmVote, ArmedSlots, Basis, Bench, Board, GatewayId, Genesis, MAX_GATEWAYS, MAX_LISTED_SLOTS, MIN_GATEWAYS, Narrow,
-    Opening, Post, Seal, Slot, Verify, WIDE_RULES, encode,
+    ArmVote, ArmedSlots, Basis, Bench, Board, GatewayId, Genesis, LATEST_RULES, MAX_GATEWAYS, MAX_LISTED_SLOTS,
+    MIN_GATEWAYS, Narrow, Opening, Post, Seal, Slot, Verify, WIDE_RULES, encode,
 };
 
 use crate::{Cluster, child, opening, reports};
@@ -97,7 +97,7 @@ impl Cluster {
 /// No rule does better while two thirds go on without the ledger, and a quorum with it.
 #[test]
 fn liars_that_are_no_witnesses_hide_no_slot() {
-    for (rules, liars) in [(WIDE_RULES - 1, 4), (WIDE_RULES, 13)] {
+    for (rules, liars) in [(WIDE_RULES - 1, 4), (WIDE_RULES, 13), (LATEST_RULES, 13)] {
         let cluster = Cluster::new(rules, 64);
         for way in WAYS {
             assert_eq!(cluster.liars_needed(way, 34..=64), Some(liars), "{way:?} under version {rules}");
@@ -108,7 +108,7 @@ fn liars_that_are_no_witnesses_hide_no_slot() {
 #[test]
 fn four_are_too_few_in_a_set_of_any_size_and_a_lost_zone_leaves_a_wide_quorum() {
     (MIN_GATEWAYS..=MAX_GATEWAYS).into_par_iter().for_each(|size| {
-        let cluster = Cluster::new(WIDE_RULES, size);
+        let cluster = Cluster::new(LATEST_RULES, size);
         let (quorum, wide) = cluster.quorums();
         assert!(wide == quorum || wide <= size - size.div_ceil(4), "{size}");
         for way in WAYS {
@@ -122,7 +122,7 @@ fn four_are_too_few_in_a_set_of_any_size_and_a_lost_zone_leaves_a_wide_quorum() 
 /// So it turns no crash into a wait, and a leader gains nothing by having its slot listed and vanishing.
 #[test]
 fn with_three_liars_the_list_stands_in_the_way_of_no_valid_opening() {
-    for cluster in [14, 16, 22, 40].map(|size| Cluster::new(WIDE_RULES, size)) {
+    for cluster in [14, 16, 22, 40].map(|size| Cluster::new(LATEST_RULES, size)) {
         let (order, mut judged) = (&cluster.order, 0);
         let splits = (0..=order.len()).flat_map(|admitting| (0..=4).map(move |suspects| (admitting, suspects)));
         for (admitting, suspects) in splits {
@@ -146,7 +146,7 @@ fn with_three_liars_the_list_stands_in_the_way_of_no_valid_opening() {
 
 #[test]
 fn a_bare_quorum_passes_an_unarmed_slot_once_the_ledger_has_its_votes_and_two_thirds_at_once() {
-    let cluster = Cluster::new(WIDE_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     for (way, up) in [Way::CleanHandoff, Way::Unarmed].into_iter().flat_map(|way| [34, 42, 43].map(|up| (way, up))) {
         let second = cluster.hiding(way, &cluster.order[64 - up..]);
         let goes_on = |list| cluster.judge(list, &second) == Some(Ok(())) && cluster.saves(list, &second.votes);
@@ -158,7 +158,7 @@ fn a_bare_quorum_passes_an_unarmed_slot_once_the_ledger_has_its_votes_and_two_th
 /// The walk takes the slot for unarmed, so it never looks at their reports.
 #[test]
 fn the_seals_of_holders_do_not_help_to_hide_their_slot() {
-    let cluster = Cluster::new(WIDE_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     let (saved, voters) = (child(&cluster.genesis().header, Slot(1), 0), &cluster.order[..34]);
     let second = cluster.sealed_by(&cluster.order, |id| match cluster.order.iter().position(|other| *other == id) {
         Some(..7) => Seal { reports: reports(&[saved]), ..cluster.seal(id) },
@@ -172,7 +172,7 @@ fn the_seals_of_holders_do_not_help_to_hide_their_slot() {
 
 #[test]
 fn a_slot_that_the_list_has_forgotten_counts_as_listed_and_stays_closed() {
-    let cluster = Cluster::new(WIDE_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     let (first, second) =
         (cluster.after_genesis(1, &cluster.order), cluster.hiding(Way::Unarmed, &cluster.order[30..]));
     let mut list = ArmedSlots::default();
@@ -183,7 +183,7 @@ fn a_slot_that_the_list_has_forgotten_counts_as_listed_and_stays_closed() {
 
 #[test]
 fn a_sign_off_passes_a_listed_slot() {
-    let cluster = Cluster::new(WIDE_RULES, 64);
+    let cluster = Cluster::new(LATEST_RULES, 64);
     let first = cluster.after_genesis(1, &cluster.order);
     let second = cluster.sealed_by(&cluster.order[30..], |id| Seal { signed_off_below: Slot(2), ..cluster.seal(id) });
     assert_eq!(cluster.judge(&cluster.lists(&[&first.votes, &second.votes])[2], &second), Some(Ok(())));
@@ -191,7 +191,7 @@ fn a_sign_off_passes_a_listed_slot() {
 
 #[test]
 fn the_list_takes_only_a_quorums_votes_for_one_slot_and_is_bounded() {
-    let mut cluster = Cluster::new(WIDE_RULES, 14);
+    let mut cluster = Cluster::new(LATEST_RULES, 14);
     let votes = cluster.after_genesis(1, &cluster.order[..9]).votes;
     let is_taken = |votes: &[ArmVote]| cluster.lists(&[votes]).len() == 2;
     let with_last = |last: ArmVote| [&votes[..8], &[last]].concat();
@@ -209,7 +209,7 @@ fn the_list_takes_only_a_quorums_votes_for_one_slot_and_is_bounded() {
 
 #[test]
 fn the_list_outlasts_a_snapshot_of_the_ledger() {
-    let cluster = Cluster::new(WIDE_RULES, 14);
+    let cluster = Cluster::new(LATEST_RULES, 14);
     let post = || Command::Stall(StallRequest::Post(Post::Armed(cluster.after_genesis(1, &cluster.order).votes)));
     let mut state = State::new(Genesis { lookahead_slots: 150, ..cluster.schedule.genesis().clone() });
     state.apply(post(), 0).unwrap();
