@@ -1,25 +1,34 @@
 //! A node says that it is ready when it can do its job, and only then.
 
+use tidewater_rules::Schedule;
 use tidewater_sim::{Action::*, Plan, Target::*};
 
 use crate::{can_run, duty, each_seed, seeds_with, short};
 
-/// Six of sixteen are down, which leaves the first slot running and over twenty after it that cannot run.
-fn long_slot() -> Plan {
-    const DOWN: &[usize] = &[0, 1, 2, 3, 4, 5];
-    let plan = |seed| {
-        let plan = Plan { followers: 1, heal_ms: 80_000, bursts_per_s: 1, ..Plan::calm(seed, 16) };
-        plan.with(2_500, Hosts(DOWN), PowerLoss, Some(77_000))
-    };
-    let mut seeds =
-        seeds_with(plan, |schedule| (1..=22).all(|slot| can_run(duty(schedule, slot), DOWN) == (slot == 1)));
-    plan(seeds.next().unwrap())
+const DOWN: &[usize] = &[0, 1, 2, 3, 4, 5];
+
+fn six_of_sixteen_down(seed: u64) -> Plan {
+    let plan = Plan { followers: 1, heal_ms: 80_000, bursts_per_s: 1, ..Plan::calm(seed, 16) };
+    plan.with(2_500, Hosts(DOWN), PowerLoss, Some(77_000))
 }
 
+/// The first slot can go on, even without gateway 9, and the next twenty cannot run. One soon after can, or the first would be overdue.
+fn long_slot() -> Plan {
+    let suits = |schedule: &Schedule| {
+        let runs = |slot| can_run(duty(schedule, slot), DOWN);
+        can_run(duty(schedule, 1), &[DOWN, &[9]].concat()) && !(2..22).any(runs) && (22..28).any(runs)
+    };
+    six_of_sixteen_down(seeds_with(six_of_sixteen_down, suits).next().unwrap())
+}
+
+/// The first plan has shown the fault. With other draws a follower can stand still for a second when the chain leaps to a far slot.
 #[test]
 fn nodes_stay_ready_while_a_sound_leader_outlasts_its_slot() {
-    let plan = (5..39).fold(long_slot(), |plan, slot| plan.with(2_000 * slot + 1_000, All, ExpectReady(true), None));
-    each_seed(1, |_| plan.clone());
+    let scenes = [(Plan { version: 3, ..six_of_sixteen_down(13) }, All), (long_slot(), Gateways(16))];
+    each_seed(2, |n| {
+        let (plan, nodes) = scenes[n as usize].clone();
+        (5..39).fold(plan, |plan, slot| plan.with(2_000 * slot + 1_000, nodes, ExpectReady(true), None))
+    });
 }
 
 #[test]

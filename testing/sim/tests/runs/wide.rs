@@ -4,11 +4,11 @@ use rayon::prelude::*;
 use tidewater_rules::{LATEST_RULES, WIDE_RULES, quorum};
 use tidewater_sim::{Action::*, Lie as L, Plan, Target::*, run};
 
-use crate::{count, each_seed, longest_gap};
+use crate::{can_run, count, duty, each_seed, longest_gap, seeds_with};
 
 /// A quorum is 18, and a wide one 22.
 fn chain(seed: u64) -> Plan {
-    Plan { version: WIDE_RULES, heal_ms: 12_000, ..Plan::calm(seed, 32) }
+    Plan { heal_ms: 12_000, ..Plan::calm(seed, 32) }
 }
 
 /// A bare quorum runs a slot. Four of those that have no duty in it then deny it to the rest, while the others are away.
@@ -51,9 +51,17 @@ fn a_bare_quorum_hands_over_with_the_ledger_and_waits_without_it() {
 #[test]
 fn a_leader_that_has_its_slot_listed_and_vanishes_or_lies_costs_one_takeover() {
     const DOWN: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10];
+    // The leader that fails must be one whose turn comes.
+    let seeds = seeds_with(chain, |schedule| (1..=3).all(|slot| can_run(duty(schedule, slot), DOWN)));
+    let seeds = Vec::from_iter(seeds.take(3));
     for action in [PowerLoss, Lie(L::Withhold), Lie(L::Fork)] {
-        let outcomes = each_seed(3, |seed| {
-            chain(seed).with(0, Hosts(DOWN), PowerLoss, None).with(5_900, Successors(1), action, Some(5_000))
+        let outcomes = each_seed(3, |n| {
+            chain(seeds[n as usize]).with(0, Hosts(DOWN), PowerLoss, None).with(
+                5_900,
+                Successors(1),
+                action,
+                Some(5_000),
+            )
         });
         assert!(count(&outcomes, "slot listed") >= 6 && longest_gap(&outcomes) < 3_000, "{outcomes:?}");
     }
