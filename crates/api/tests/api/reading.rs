@@ -1,8 +1,8 @@
 //! Ranges and subscriptions.
 
-use std::time::Duration;
+use std::{panic::AssertUnwindSafe, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use tidewater_api::Limits;
@@ -297,4 +297,54 @@ async fn what_memory_holds_is_served_while_reads_of_old_entries_hang_on_the_disk
     disk.set_hung(false);
     assert_eq!(served, Some((true, true)));
     assert!(old.await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn readers_that_resume_at_different_places_after_a_restart_need_no_disk_for_what_another_has_read() {
+    let (world, disk, folder) = (World::new(), FaultDisk::new(), tempfile::tempdir().unwrap());
+    let owner = Owner { chain: world.chain, key: gateway_key(0).public() };
+    let open = || Store::open(folder.path(), &owner, Options::default(), disk.clone()).unwrap();
+    let writer = open().0;
+    for _ in 0..12 {
+        let (fragment, receipts) = world.save(&world.transactions(2, 60_000));
+        writer.append(Record::Fragment(fragment));
+        writer.append(Record::Certificate(receipts));
+    }
+    drop(writer);
+    let (_writer, log, _) = open();
+    let node = Node::with(&world, log, Limits::default());
+    let client = client(&[&node]);
+    let subscribe = async |from| {
+        let mut subscription = client.subscribe(from, Level::Saved);
+        catch_up(&mut subscription, from, &mut Vec::new(), &world).await
+    };
+    subscribe(0).await;
+    disk.set_hung(true);
+    // A panic must not leave the disk hanging, or the runtime would never end.
+    let served =
+        timeout(Duration::from_secs(20), AssertUnwindSafe(join_all((0..24).map(subscribe))).catch_unwind()).await;
+    disk.set_hung(false);
+    assert!(matches!(served, Ok(Ok(_))), "some have waited for the disk");
+}
+
+#[tokio::test]
+async fn subscriptions_that_catch_up_take_turns() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { buffer_bytes: 4 << 20, ..Limits::default() });
+    let (subscribers, pages) = (32, 8);
+    (0..pages).for_each(|_| drop(world.save(&world.transactions(4, 120_000))));
+    let mut sockets = join_all((0..subscribers).map(|_| Socket::open(&node))).await;
+    for socket in &mut sockets {
+        socket.send(&call("tw_subscribe", json!({ "index": 0 }))).await;
+    }
+    let order = std::cell::RefCell::new(Vec::new());
+    let read = async |(number, socket): (usize, &mut Socket)| {
+        while order.borrow().iter().filter(|served| **served == number).count() < pages {
+            let is_page = socket.next().await["params"]["result"]["page"].is_object();
+            order.borrow_mut().extend(is_page.then_some(number));
+        }
+    };
+    join_all(sockets.iter_mut().enumerate().map(read)).await;
+    let order = order.into_inner();
+    assert!((0..subscribers).all(|number| order[..order.len() / 2].contains(&number)), "{order:?}");
 }

@@ -37,10 +37,12 @@ pub enum Target {
     Witnesses,
     Gateways,
     Followers,
+    TopFollowers,
     Ledger,
     BusiestGateway,
     LedgerLeader,
     Zone,
+    Providers,
     All,
     GatewaysInTurn,
     Spares,
@@ -88,7 +90,7 @@ impl Target {
         match self {
             Target::Zone | Target::All => true,
             Target::Ledger | Target::LedgerLeader => role == Role::Ledger,
-            Target::Followers => role == Role::Follower,
+            Target::Followers | Target::TopFollowers => role == Role::Follower,
             _ => role == Role::Gateway,
         }
     }
