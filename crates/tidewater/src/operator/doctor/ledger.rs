@@ -115,7 +115,7 @@ impl Ledger {
                         If so, have the replicas started. Keep gateways running.";
             Check::Ledger.wrong("no replica answers", step)
         } else {
-            let step = "Have the missing replicas started, on empty folders if need be. \
+            let step = "Have the missing replicas started. An empty folder will do, unless others are restored ones. \
                         Keep gateways running: they save until their schedule ends.";
             Check::Ledger.wrong(found, step)
         }
