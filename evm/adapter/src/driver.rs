@@ -160,8 +160,9 @@ impl Run<'_> {
             }
             self.stored = 0;
         }
-        let Draft { slot, time_ms, .. } = &self.chain.draft;
-        let (block, ran) = engine.execute(parent, *time_ms, origin, &offered, &credits).await?;
+        let Draft { slot, time_ms, offers, .. } = &self.chain.draft;
+        let senders = self.driver.pool.senders(offers);
+        let (block, ran) = engine.execute(parent, *time_ms, origin, &offered, &senders, &credits).await?;
         debug!(number = block.number, %slot, ran = ran.len(), skipped = offered.len() - ran.len(), "executed a block");
         self.chain.draft.mark(&ran);
         self.chain.extend(closed, block, carry);

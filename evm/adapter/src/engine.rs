@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_eips::{BlockNumberOrTag, eip4895::Withdrawal};
-use alloy_primitives::{B256, Bytes, U64};
+use alloy_primitives::{Address, B256, Bytes, U64};
 use alloy_rpc_types_engine::{
     Claims, ExecutionPayloadEnvelopeV4, ForkchoiceState, ForkchoiceUpdated, JwtSecret, PayloadStatus,
 };
@@ -114,12 +114,15 @@ impl Engine {
     }
 
     /// Builds and stores the next block from the valid ones of `offered`. Returns it, and those.
+    ///
+    /// `senders` are those of the first of `offered`, where known. They save the engine work, and change no block.
     pub async fn execute(
         &self,
         parent: &Block,
         time_ms: u64,
         origin: Origin,
         offered: &[Bytes],
+        senders: &[Option<Address>],
         credits: &[Withdrawal],
     ) -> Result<(Block, Vec<Bytes>)> {
         let attributes = json!({
@@ -130,7 +133,7 @@ impl Engine {
             "parentBeaconBlockRoot": origin.parent_beacon_block_root,
         });
         let built: ExecutionPayloadEnvelopeV4 =
-            self.call("testing_buildBlockV1", (parent.hash, attributes, offered, &origin.extra_data)).await?;
+            self.call("testing_buildBlockV1", (parent.hash, attributes, offered, &origin.extra_data, senders)).await?;
         let (payload, blobs) = (&built.execution_payload, [B256::ZERO; 0]);
         let params = (payload, blobs, origin.parent_beacon_block_root, &built.execution_requests);
         let PayloadStatus { status, .. } = self.call("engine_newPayloadV4", params).await?;

@@ -135,3 +135,23 @@ async fn a_block_keeps_no_copies_of_what_it_gives_to_precompiles() {
     let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
     assert!(peak_kib.parse::<u64>().unwrap() < 1 << 20, "it took {peak_kib} KiB");
 }
+
+#[tokio::test]
+async fn senders_that_the_adapter_names_change_no_block() {
+    let (rich, funded_here, empty) = (Wallet(0), Wallet(1), Wallet(2));
+    let gift = TxEip1559 { value: U256::from(10u64.pow(18)), ..payment(funded_here.address(), 0) };
+    let from = [funded_here, empty, rich, funded_here];
+    let offered = [payment(Address::ZERO, 0), payment(Address::ZERO, 0), gift, payment(rich.address(), 0)];
+    let offered = Vec::from_iter(from.iter().zip(offered).map(|(wallet, transaction)| wallet.sign(transaction)));
+    let run = async |senders: &[Option<Address>]| {
+        let mut ethrex = Ethrex::new(&with_funds(CHAIN_ID, [rich.address()])).await;
+        let ran = ethrex.execute_from(&offered, senders).await;
+        let skipped_by: Vec<u64> = ethrex.engine.call("tw_skippedBy", [keccak256(&offered[1])]).await.unwrap();
+        (ran, skipped_by, ethrex.head.hash)
+    };
+    let named = run(&from.map(|wallet| Some(wallet.address()))).await;
+    assert_eq!((named.0, &named.1[..]), (2, &[1][..]));
+    assert_eq!(named, run(&[]).await);
+    // Only an engine that leaves the signature alone can be misled so.
+    assert_eq!(run(&[None, None, Some(empty.address())]).await.0, 0);
+}

@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Address, Bytes};
 use anyhow::Result;
 use rayon::prelude::*;
 use tidewater_client::{Cursor, unix_ms};
@@ -78,6 +78,11 @@ impl Pool {
 
     pub fn make_room(&self, slot: Slot) {
         self.backlog.lock().make_room(slot);
+    }
+
+    pub fn senders(&self, offers: &[Offer]) -> Vec<Option<Address>> {
+        let backlog = self.backlog.lock();
+        offers.iter().map(|offer| backlog.get(&offer.hash).map(|held| held.signed.from)).collect()
     }
 
     pub fn final_block(&self) -> u64 {

@@ -94,7 +94,11 @@ impl Ethrex {
 
     /// Adds a block, and returns how many transactions ran.
     pub async fn execute(&mut self, offered: &[Bytes]) -> usize {
-        let (block, ran) = self.engine.execute(&self.head, 0, Default::default(), offered, &[]).await.unwrap();
+        self.execute_from(offered, &[]).await
+    }
+
+    pub async fn execute_from(&mut self, offered: &[Bytes], senders: &[Option<Address>]) -> usize {
+        let (block, ran) = self.engine.execute(&self.head, 0, Default::default(), offered, senders, &[]).await.unwrap();
         self.engine.choose(ForkchoiceState::same_hash(block.hash)).await.unwrap();
         self.head = block;
         ran.len()
