@@ -42,7 +42,8 @@ impl Driver {
             let draft = self.next_draft(&mut drafts).await?;
             let ran: Body = self.engine.call("eth_getBlockByNumber", (U64::from(number), false)).await?;
             let skipped = draft.offers.iter().filter(|offer| !ran.transactions.contains(&offer.hash));
-            self.pool.read(&Vec::from_iter(skipped.cloned())).await?;
+            let skipped = Vec::from_iter(skipped.cloned());
+            self.pool.read(&skipped, self.pool.recover(skipped.iter()).await?.into_iter());
             self.pool.finalize(number, &draft).await?;
         }
         Ok(())
