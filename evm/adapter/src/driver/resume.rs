@@ -42,8 +42,7 @@ impl Driver {
             let draft = self.next_draft(&mut drafts).await?;
             let ran: Body = self.engine.call("eth_getBlockByNumber", (U64::from(number), false)).await?;
             let skipped = draft.offers.iter().filter(|offer| !ran.transactions.contains(&offer.hash));
-            let skipped = Vec::from_iter(skipped.cloned());
-            self.pool.read(&skipped, self.pool.recover(skipped.iter()).await?.into_iter());
+            self.pool.read(&Vec::from_iter(skipped.cloned())).await?;
             self.pool.finalize(number, &draft).await?;
         }
         Ok(())

@@ -31,31 +31,31 @@ use crate::{
 const RENEWAL_BLOCKS: u64 = RESEND_BLOCKS * 2 / 3;
 
 impl Pool {
-    /// Finds the senders of saved entries, on all cores. It gives `None` for a bad signature.
-    pub async fn recover(&self, offers: impl Iterator<Item = &Offer>) -> Result<Vec<Option<Arc<Signed>>>> {
+    /// Takes in saved entries of one slot.
+    pub async fn read(&self, offers: &[Offer]) -> Result<()> {
         let known: Vec<_> = {
             let backlog = self.backlog.lock();
+            if offers.first().is_none_or(|offer| backlog.has_finalized(offer.cursor.position().slot)) {
+                return Ok(());
+            }
             let find = |offer: &Offer| backlog.get(&offer.hash).map(|held| held.signed.clone());
-            offers.map(|offer| find(offer).ok_or_else(|| offer.raw.clone())).collect()
+            offers.iter().map(|offer| find(offer).ok_or_else(|| offer.raw.clone())).collect()
         };
         let chain_id = self.chain_id;
         let recover = move |raw: Bytes| Signed::recover(&decode(&raw, chain_id).ok()?, raw).map(Arc::new);
         let recover = move |known: Result<_, Bytes>| known.map_or_else(recover, Some);
-        Ok(match known.iter().all(Result::is_ok) {
+        let all: Vec<_> = match known.iter().all(Result::is_ok) {
             true => known.into_iter().map(Result::ok).collect(),
             false => spawn_blocking(move || known.into_par_iter().map(recover).collect()).await?,
-        })
-    }
-
-    /// Takes in saved entries, and as many of `recovered`.
-    pub fn read(&self, offers: &[Offer], recovered: impl Iterator<Item = Option<Arc<Signed>>>) {
+        };
         let mut backlog = self.backlog.lock();
-        for (offer, signed) in offers.iter().zip(recovered) {
-            if let Some(signed) = signed.filter(|_| !backlog.has_finalized(offer.cursor.position().slot)) {
+        for (offer, signed) in offers.iter().zip(all) {
+            if let Some(signed) = signed {
                 backlog.read(&signed, offer);
                 self.wake_next(&signed);
             }
         }
+        Ok(())
     }
 
     /// All entries up to a fragment with this time have been read. Before version 5 of the rules, fragments have none.
