@@ -1,0 +1,19 @@
+# Floods of unfunded Ethereum transfers
+
+One address can put 20,000 transfers of empty accounts a second into the log, for nothing. The engine recovered each sender before it could skip the transfer, and with one core it fell behind for good.
+
+No rule can tell that a transfer is unfunded without its sender, so one recovery for each entry stays. Once [the adapter derived what is pending from the log](ethereum-pending-from-the-log.md), there were two.
+So the adapter now names the senders, and the engine checks a signature only if that account has money at that place. A wrong name could skip a transaction, but the adapter decides what is offered anyway.
+
+The runs had 600,000 entries in 30 s. The engine had one core, and the adapter shared three with a whole chain, on a machine with a load of 60 to 80. The Rust code was at optimisation level 1, and RocksDB at 0.
+
+| Variant | The engine, for each entry | The adapter | A funded wallet's last receipt |
+| --- | --: | --: | --- |
+| 0.5.0 | 81 µs | 3 µs | None in 30 s |
+| The adapter names the senders (fc28dacd), two runs | 16 and 18 µs | 60 µs | After 7.4 and 13.3 s |
+| It also recovers a whole page at once (4a057e12), reverted | | | After 10.3 s |
+
+**This misses the aim of 6 s.** The work has moved to where more cores can take it, and has not shrunk. I guessed that small fragments kept the recovery on one core, but the third row shows no gain: those three cores seem to be full.
+The cure is that such entries cost their sender something, or that gateways refuse them.
+
+Funded transfers through the adapter ran at 4,720 a second with the adapter of 0.5.0, and at 4,550 and 4,930 with this one, on the same engine (`cargo bench --bench transfers -- 100000 24000`). That is within the noise.
