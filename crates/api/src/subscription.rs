@@ -14,7 +14,7 @@ use crate::{
     jsonrpc::to_json,
     listener::Peer,
     quota::{Lease, Leased},
-    reads::{Format, least_pause},
+    reads::{Format, SharedPage, least_pause},
 };
 
 /// Sending a small page costs about this many times as much as looking at the lengths.
@@ -23,6 +23,7 @@ const IDLE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
 /// Some seconds of fragments at peak, in 200 KiB. A fragment is final within about one.
 const MAX_UNFINAL: usize = 4096;
+const NOTIFICATION: &[u8] = br#"{"jsonrpc":"2.0","method":"tw_subscription","params":"#;
 
 /// The latest fragments that a subscriber was sent and that were not final: where each ends, and its hash.
 #[derive(Default)]
@@ -55,7 +56,13 @@ impl Unfinal {
 
 fn encode(subscription: u64, result: Notice) -> Vec<u8> {
     let params = to_json(&Notification { subscription, result });
-    [br#"{"jsonrpc":"2.0","method":"tw_subscription","params":"#, &params[..], b"}"].concat()
+    [NOTIFICATION, &params[..], b"}"].concat()
+}
+
+/// The same as [`encode`] for [`Notice::Page`], from JSON that other subscribers may have had already.
+fn encode_page(subscription: u64, page: &SharedPage) -> Vec<u8> {
+    let head = format!(r#"{{"subscription":{subscription},"result":{{"page":"#);
+    [NOTIFICATION, head.as_bytes(), page.json(), b"}}}"].concat()
 }
 
 /// Runs until the connection or the ledger fails.
@@ -114,7 +121,7 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
         if let Some(delay) = peer.quota.reads.delay() {
             sleep(delay).await;
         }
-        let write = move |page| encode(number, Notice::Page(page));
+        let write = move |page: &SharedPage| encode_page(number, page);
         match peer.page(next, level, linked, peer.quota.page_bytes(Format::Json.page_bytes()), write).await {
             // The page may be of either history.
             Ok(_) if log.lengths().rewinds != rewinds => {}
