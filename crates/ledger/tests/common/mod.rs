@@ -7,6 +7,7 @@ mod chain;
 mod stored;
 
 use std::{
+    fmt::Debug,
     future::Future,
     net::{Ipv4Addr, UdpSocket},
     path::PathBuf,
@@ -15,7 +16,7 @@ use std::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 pub use chain::*;
@@ -37,6 +38,24 @@ use tokio::sync::watch;
 pub async fn within<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), work).await.expect("it never happened")
 }
+
+/// For an attempt that the product gives up after `patience`, as it does on a machine that is starved. It is made again only if
+/// it has taken that long. Any quicker failure fails the test.
+pub async fn unless_starved<T, E: Debug>(patience: Duration, mut attempt: impl AsyncFnMut() -> Result<T, E>) -> T {
+    within(async {
+        loop {
+            let began = Instant::now();
+            match attempt().await {
+                Ok(value) => return value,
+                Err(error) => assert!(began.elapsed() >= patience, "{error:?}"),
+            }
+        }
+    })
+    .await
+}
+
+/// How long a replica waits for a handshake or a hello.
+pub const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn pause() {
     tokio::time::sleep(Duration::from_millis(20)).await;

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tidewater_inbox::{Action, Outcome, Posting, Query, Rejection};
 use tidewater_ledger::Replica;
 use tidewater_ledger_client::{
-    Client, ClockReport, Cursor, Error, Offer,
+    Client, ClockReport, Cursor, Error, Offer, PATIENCE,
     link::{MAX_REQUEST, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
@@ -140,7 +140,7 @@ async fn bad_batches_are_refused_and_leave_nothing_behind() {
 async fn junk_gets_a_refusal_and_harms_nobody() {
     let mut cluster = Cluster::running(1).await;
     let (dial, chain) = (cluster.dial(0), cluster.genesis.chain());
-    let send = async |hello: Hello, head: &[u8], body: &[u8]| {
+    let try_to_send = async |hello: Hello, head: &[u8], body: &[u8]| {
         let mut link = dial.link(WAIT).await?;
         link.send(&encode(&hello), &[]).await?;
         match link.send(head, body).await {
@@ -150,16 +150,26 @@ async fn junk_gets_a_refusal_and_harms_nobody() {
         }
         Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await?.0)
     };
+    let send = async |hello: Hello, head: &[u8], body: &[u8]| {
+        unless_starved(HELLO_TIMEOUT, async || try_to_send(hello.clone(), head, body).await).await
+    };
     let hello = Hello::new(&chain, None);
-    let says = |response, text: &str| matches!(response, Ok(Response::Unavailable { why, .. }) if why.contains(text));
+    let says = |response, text: &str| matches!(response, Response::Unavailable { why, .. } if why.contains(text));
     assert!(says(send(Hello { version: 2, ..hello.clone() }, &[0], &[]).await, "version 1"));
     assert!(says(send(hello.clone(), &vec![0; MAX_REQUEST.head + 1], &[]).await, "too long"));
     assert!(says(send(hello.clone(), &[200], &[]).await, "malformed"));
-    assert!(send(Hello { is_peer: true, ..Hello::new(&chain, Some(key(50).public())) }, &[0], &[]).await.is_err());
+    assert!(
+        try_to_send(Hello { is_peer: true, ..Hello::new(&chain, Some(key(50).public())) }, &[0], &[]).await.is_err()
+    );
     let mut other = cluster.genesis.clone();
     other.name.push('2');
-    let stranger = Client::new(other).with_timeout(Duration::ZERO).latest().await;
-    assert!(matches!(stranger, Err(Error::Unavailable(why)) if why.contains("another chain")));
+    let stranger = Client::new(other).with_timeout(Duration::ZERO);
+    let is_refused = async || match stranger.latest().await {
+        Err(Error::Unavailable(why)) if why.contains("another chain") => Ok(()),
+        Err(Error::Unavailable(why)) => Err(why),
+        answer => panic!("{answer:?}"),
+    };
+    unless_starved(PATIENCE, is_refused).await;
 
     let mut rng = StdRng::seed_from_u64(1);
     let report =
@@ -168,7 +178,7 @@ async fn junk_gets_a_refusal_and_harms_nobody() {
         let mut body = encode(&report);
         let at = rng.random_range(0..body.len() - 32);
         body[at] ^= 1 << rng.random_range(0..8);
-        assert!(matches!(send(hello.clone(), &encode(&Request::Submit), &body).await, Ok(Response::Rejected(_))));
+        assert!(matches!(send(hello.clone(), &encode(&Request::Submit), &body).await, Response::Rejected(_)));
     }
     cluster.settle().await;
     cluster.check().await;

@@ -1,14 +1,16 @@
 //! Uploads that are slow, cut short, or made by a liar.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
+use futures_util::future::try_join_all;
 use tidewater_inbox::{Posting, Rejection};
 use tidewater_ledger_client::{
     Error, MAX_ARRIVING_PIECES, Offer,
-    link::{Link, MAX_RESPONSE},
+    link::{BULK_PATIENCE, Link, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
 use tidewater_rules::{Fragment, Segment, Slot, encode};
+use tokio::time::timeout;
 
 use crate::common::*;
 
@@ -48,12 +50,16 @@ impl Cluster {
 
     /// Offers a piece as gateway 0, and sends all but its last byte.
     async fn begin(&self, piece: &Segment) -> Link {
-        let (mut link, chain) = (self.dial(0).link(WAIT).await.unwrap(), self.chain.schedule.chain());
-        link.send(&encode(&Hello::new(chain, None)), &[]).await.unwrap();
+        self.try_to_begin(piece).await.unwrap()
+    }
+
+    async fn try_to_begin(&self, piece: &Segment) -> io::Result<Link> {
+        let (mut link, chain) = (self.dial(0).link(WAIT).await?, self.chain.schedule.chain());
+        link.send(&encode(&Hello::new(chain, None)), &[]).await?;
         let (head, body) = (encode(&Request::Piece(Offer::sign(chain, &key(0), piece).unwrap())), encode(piece));
         let frame = [&encode(&(head.len() as u32, body.len() as u32))[..], &head, &body[..body.len() - 1]].concat();
-        link.halves().1.write_all(&frame).await.unwrap();
-        link
+        link.halves().1.write_all(&frame).await?;
+        Ok(link)
     }
 
     async fn until_arriving(&self, count: usize) {
@@ -160,15 +166,24 @@ async fn an_upload_goes_on_from_where_it_was_though_no_leader_lasts_for_more_tha
 #[tokio::test(flavor = "multi_thread")]
 async fn a_liar_fills_only_its_own_places_however_many_uploads_it_leaves_open() {
     let mut cluster = Cluster::running(1).await;
-    let (batch, mut links) = (cluster.chain.small(cluster.chain.tip.slot), Vec::new());
-    for _ in 0..MAX_ARRIVING_PIECES {
-        links.push(cluster.begin(&batch).await);
-    }
-    cluster.until_arriving(MAX_ARRIVING_PIECES).await;
-    for _ in MAX_ARRIVING_PIECES..40 {
-        links.push(cluster.begin(&batch).await);
-        assert!(matches!(answer(links.last_mut().unwrap()).await, Response::Rejected(Rejection::TooMany(_))));
-    }
+    let batch = cluster.chain.small(cluster.chain.tip.slot);
+    // An upload that stands still loses its place after `BULK_PATIENCE`, so all are begun at once.
+    let begin = |count| try_join_all((0..count).map(|_| cluster.try_to_begin(&batch)));
+    let fill = async || {
+        cluster.until_arriving(0).await;
+        let links = timeout(BULK_PATIENCE, async {
+            let open = begin(MAX_ARRIVING_PIECES).await?;
+            cluster.until_arriving(MAX_ARRIVING_PIECES).await;
+            let mut refused = begin(40 - MAX_ARRIVING_PIECES).await?;
+            for link in &mut refused {
+                let answer = borsh::from_slice(&link.receive(WAIT, MAX_RESPONSE).await?.0)?;
+                assert!(matches!(answer, Response::Rejected(Rejection::TooMany(_))));
+            }
+            io::Result::Ok((open, refused))
+        });
+        links.await?
+    };
+    let _links = unless_starved(HELLO_TIMEOUT, fill).await;
     cluster.upload(1, &batch).await;
     cluster.post_alone(&batch).await;
     cluster.until_arriving(0).await;
