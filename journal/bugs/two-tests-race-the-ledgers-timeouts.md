@@ -11,4 +11,4 @@
 
 **Fix.** The liar begins its uploads together. Both tests repeat an attempt only if it has taken as long as the timeout concerned. A quicker failure or a wrong answer fails as before.
 
-**Trial.** Each test ran ten times while its process was stopped again and again, for 0.25 to 9 s, during its first 45 s. Before, 14 of the 20 runs failed, and afterwards none.
+**Trial.** Each test ran ten times while its process was stopped again and again, for 0.25 to 9 s, during its first 45 s. Before, 13 of the 20 runs failed, and afterwards none.
