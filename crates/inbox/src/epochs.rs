@@ -8,8 +8,9 @@ use tidewater_rules::{
 
 use crate::{
     Standing,
-    adoption::Adoption,
+    adoption::{Adoption, newest},
     doubt::Progress,
+    providers,
     registry::{LOCKED_WINDOWS, Registry},
     sets, zones,
 };
@@ -41,7 +42,7 @@ impl Sealer {
     fn note_block(self, schedule: &Schedule, registry: &mut Registry, block: &Progress) -> bool {
         let (genesis, Registry { doubt, gateways, lagging, .. }) = (schedule.genesis(), registry);
         match self {
-            Sealer::Current => doubt.note_block(genesis, gateways, lagging, schedule.end_slot(), block),
+            Sealer::Current => doubt.note_block(genesis, gateways, lagging, newest(schedule), block),
             Sealer::FirstRelease | Sealer::WithoutTrialDraw => true,
         }
     }
@@ -104,7 +105,7 @@ pub(crate) fn extend(
     while schedule.end_slot() <= reached + schedule.newest_terms().lookahead_slots.min(longest)
         || is_dead_end(schedule, registry, now)
     {
-        let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");
+        let last = newest(schedule);
         let (number, first_slot) = (last.number + 1, last.end_slot);
         let terms = adoption.next_terms(schedule, registry, settled);
         let rules = terms.rules;
@@ -112,7 +113,7 @@ pub(crate) fn extend(
             // The ledger has stalled. The takeover that crosses the gap needs a quorum of its set, so that set stays.
             (now, ids_of(last))
         } else {
-            let ids = sealer.next_set(rules, registry, last, log_moves);
+            let ids = sealer.next_set(rules, &providers::unchanged(rules, registry, last), last, log_moves);
             (first_slot + sealer.epoch_slots(schedule, now, settled), ids)
         };
         let mut members = Vec::new();
@@ -122,7 +123,7 @@ pub(crate) fn extend(
             gateway.end_slot = end_slot;
             members.push(gateway.member.clone());
         }
-        let members = sealer.as_published(rules, members);
+        let members = providers::as_tried(rules, registry, last, sealer.as_published(rules, members));
         // No gateway supplies any of this, and the set was fixed before the entropy was drawn.
         let seed = Hash::tagged("seed", &(last.seed, entropy));
         let mut epoch =
