@@ -178,6 +178,8 @@ pub struct Plan {
     /// One way between zones.
     pub delay_us: u64,
     pub jitter_us: u64,
+    /// How long the ledger takes to list a slot, or to send its list.
+    pub ledger_call_us: u64,
     /// Of whole messages, after the transport's coding and repair.
     pub loss: f64,
     pub skew_ms: u64,
@@ -220,6 +222,7 @@ impl Plan {
             zones: 4,
             delay_us: 6_000,
             jitter_us: 2_000,
+            ledger_call_us: 25_000,
             loss: 0.0,
             skew_ms: 0,
             turn_us: 0,

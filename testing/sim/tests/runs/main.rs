@@ -8,6 +8,7 @@ mod claims;
 mod clocks;
 mod crashes;
 mod dealing;
+mod far_ledger;
 mod hostile;
 mod liars;
 mod messages;
