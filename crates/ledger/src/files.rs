@@ -18,7 +18,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -47,6 +47,7 @@ pub struct Files {
     packs: Arc<Packs>,
     pace: Arc<Pace>,
     is_packing: Arc<AtomicBool>,
+    written_piece_bytes: Arc<AtomicU64>,
     /// See [`Files::doubts`]. Each is a file on the disk, which bounds them.
     doubtful: Arc<Mutex<BTreeSet<Key>>>,
     /// Keeps the folder locked until the last write has ended.
@@ -71,8 +72,8 @@ impl Files {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>) -> io::Result<Files> {
         let dir = Arc::<Path>::from(dir);
         let (loose, packs) = (Loose::open(disk.clone(), dir.clone())?.into(), Packs::new(disk, dir.clone()).into());
-        let (pace, is_packing, doubtful) = Default::default();
-        Ok(Files { dir, loose, packs, pace, is_packing, doubtful, _claim: claim })
+        let (pace, is_packing, written_piece_bytes, doubtful) = Default::default();
+        Ok(Files { dir, loose, packs, pace, is_packing, written_piece_bytes, doubtful, _claim: claim })
     }
 
     /// From now on, history is written to packs. Releases up to 0.5.0 cannot read those.
@@ -129,8 +130,14 @@ impl Files {
         Room::of(&self.dir).ok()
     }
 
+    /// Since the start. They have all come over the line.
+    pub fn written_piece_bytes(&self) -> u64 {
+        self.written_piece_bytes.load(SeqCst)
+    }
+
     /// Atomic and durable.
     pub fn write(&self, key: Key, payload: &[u8]) -> io::Result<()> {
+        self.written_piece_bytes.fetch_add(piece(key).map_or(0, |_| payload.len() as u64), SeqCst);
         match PackId::of(key).filter(|_| self.is_packing.load(SeqCst)) {
             Some(id) => {
                 self.loose.make_folder(Some(id.0), id.0.folder())?;

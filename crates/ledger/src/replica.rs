@@ -81,6 +81,9 @@ pub struct Settings {
     pub unposted_bytes: u64,
     /// How much of the newest history stays on the disk, if there is an archive.
     pub keep_bytes: u64,
+    /// The speed of the machine's line, or 0 if it is not stated. A node takes it from `network.line_mbit_s`.
+    #[serde(skip)]
+    pub line_bytes_per_s: u64,
     /// Each gets all history. With none, nothing leaves the disk.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<Location>,
@@ -115,6 +118,7 @@ impl Default for Settings {
             follower_read_bytes_per_s: 128 << 20,
             unposted_bytes: 512 << 20,
             keep_bytes: 16 << 30,
+            line_bytes_per_s: 0,
             archives: Vec::new(),
         }
     }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidewater_api::replica::Monitor;
 use tidewater_client::wire::{RulesStatus, SlotDuty};
 use tidewater_inbox::AdoptionStatus;
-use tidewater_ledger::{Replica, Status};
+use tidewater_ledger::{Replica, Settings, Status};
 use tidewater_ledger_client::{Client, wire::HistoryStatus};
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, Hash, PublicKey, SecretKey, Slot};
@@ -96,7 +96,8 @@ pub async fn run(
 ) -> Result<()> {
     let names = genesis.ledger.iter().map(|replica| replica.name.clone()).collect();
     let Environment { disk, clock, ledger_gate: gate, .. } = environment;
-    let (dir, listen, settings) = (config.data_dir.clone(), config.network.listen, config.ledger);
+    let (dir, listen) = (config.data_dir.clone(), config.network.listen);
+    let settings = Settings { line_bytes_per_s: config.network.line_mbit_s as u64 * 125_000, ..config.ledger };
     let address_book = AddressBook::open(disk.clone(), &dir);
     let hosts = address_book.names.clone();
     let client = Client::new(genesis.clone()).with_names(hosts.clone()).with_gate(key.public(), gate.clone());

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use super::{
     PARALLEL_FILES, ROUND_FILES, Stores,
     read::{Object, find, probe, read, read_settled, record},
+    spare,
     watched::{Job, Lacking},
 };
 use crate::{files::Key, heal::Miss};
@@ -32,10 +33,14 @@ pub async fn secure(stores: &impl Stores, archive: usize, key: Key) -> io::Resul
     let refused = |why: &str| Err(Failure::Refused(watched().error(format!("its {} {why}", key.name()))));
     watched().require_up()?;
     let own = stores.load(key).await;
+    // The file comes from the archive once: now, or after it has been sent.
+    let reckoned = spare::receive(stores, key, own.as_ref().map(|own| own.len())).await;
     let outcome = if let Object::Found(found) = read_settled(stores, archive, key).await? {
+        spare::received(stores, key, found.len(), reckoned).await;
         let is_same = own.is_none_or(|own| own == found);
         if is_same { Ok(found.len()) } else { refused("is of a second ledger with this genesis") }
     } else {
+        let is_own = own.is_some();
         let copy = match own {
             Some(own) => own,
             None => match find(stores, key, Some(archive)).await {
@@ -48,6 +53,11 @@ pub async fn secure(stores: &impl Stores, archive: usize, key: Key) -> io::Resul
                 Err(miss) => return Ok(Err(Failure::NoCopy(miss))),
             },
         };
+        if !is_own {
+            spare::received(stores, key, copy.len(), reckoned).await;
+            spare::receive(stores, key, Some(copy.len())).await;
+        }
+        spare::send(stores, copy.len()).await;
         match stores.put(archive, key, copy.clone()).await {
             Err(error) => probe(stores, archive).await.map(|()| Err(Failure::Refused(error)))?,
             Ok(()) => match read(stores, archive, key).await? {

@@ -22,6 +22,7 @@ mod scrub;
 #[cfg(test)]
 mod simulation;
 mod skip;
+mod spare;
 mod stores;
 mod watched;
 
@@ -69,11 +70,13 @@ struct Setup {
     block_time: Duration,
     keep_bytes: u64,
     scrub_bytes_per_s: u64,
+    line_bytes_per_s: u64,
 }
 
 pub struct History {
     setup: Setup,
     archives: Vec<Mutex<Watched>>,
+    line: spare::Line,
     /// The replica neither counts nor fetches the files up to here. That gives no right to delete them.
     floor: Mutex<Mark>,
     /// The last floor that a mark had passed. New disks may start from it. Above it, a file may be in no archive.
@@ -107,6 +110,7 @@ impl History {
             block_time: Duration::from_millis(base.genesis().block_ms),
             keep_bytes: settings.keep_bytes,
             scrub_bytes_per_s: settings.scrub_bytes_per_s,
+            line_bytes_per_s: settings.line_bytes_per_s,
         };
         let names = settings.archives.iter().map(ToString::to_string).collect();
         Ok(History::new(setup, names, |key| files.decode(key), files.decode(Key::Lacking).unwrap_or_default()))
@@ -127,6 +131,7 @@ impl History {
         History {
             setup,
             archives: names.into_iter().map(watch).collect(),
+            line: spare::Line::new(setup.line_bytes_per_s),
             floor: floor.into(),
             marked_floor: marked.into(),
             saved_floors: (marked.height, floor.height).into(),

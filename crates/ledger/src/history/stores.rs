@@ -31,6 +31,9 @@ pub trait Stores {
     fn progress(&self) -> Progress;
     /// Whether it has stopped following the others, as it does on a full disk.
     fn is_stalled(&self) -> bool;
+    fn leads(&self) -> bool;
+    /// Of all pieces that it has stored since its start.
+    fn piece_bytes(&self) -> u64;
     /// Ends the counting and fetching of files up to `floor`.
     fn stop_counting(&self, floor: Extent);
     /// The last epoch that ends by `slot` and that no proof or claim can need, and the slot after it.
@@ -85,6 +88,14 @@ impl Stores for Shared {
 
     fn is_stalled(&self) -> bool {
         !self.takes_part()
+    }
+
+    fn leads(&self) -> bool {
+        self.status().is_leader
+    }
+
+    fn piece_bytes(&self) -> u64 {
+        self.files.written_piece_bytes()
     }
 
     fn stop_counting(&self, floor: Extent) {

@@ -58,7 +58,15 @@ impl Ledger {
         self.kill(me);
         let (mut world, replicas, keep_bytes) = (self.world.lock(), self.jobs.len(), self.kept_files[me] << 16);
         let scrub_bytes_per_s = self.scrub_bytes_per_s;
-        let setup = Setup { chain: CHAIN, me, replicas, block_time: BLOCK_TIME, keep_bytes, scrub_bytes_per_s };
+        let setup = Setup {
+            chain: CHAIN,
+            me,
+            replicas,
+            block_time: BLOCK_TIME,
+            keep_bytes,
+            scrub_bytes_per_s,
+            line_bytes_per_s: 0,
+        };
         let (files, names) = (&world.machines[me].files, self.archives.iter().map(|n| n.to_string()).collect());
         let floor = |key| files.get(&key).map(|bytes| borsh::from_slice(bytes).unwrap());
         let lacking = files.get(&Key::Lacking).map(|bytes| borsh::from_slice(bytes).unwrap());

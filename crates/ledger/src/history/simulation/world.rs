@@ -226,6 +226,14 @@ impl Stores for Process {
         self.machine(|machine| machine.is_full)
     }
 
+    fn leads(&self) -> bool {
+        false
+    }
+
+    fn piece_bytes(&self) -> u64 {
+        0
+    }
+
     fn stop_counting(&self, floor: Extent) {
         let mut progress = self.progress.lock();
         progress.whole = progress.whole.max(floor.height);
