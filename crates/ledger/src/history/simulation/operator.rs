@@ -17,9 +17,10 @@ impl Ledger {
         self.world().records.len() as u64
     }
 
-    /// Copying and reading all history must take less time than making it did.
+    /// The slowest step reads all history from far archives, at 0.4 s for each block while one more comes each second. That takes
+    /// two thirds of the height, after a first round of copying: see journal/loosened-checks.md.
     async fn until(&mut self, what: &str, holds: impl Fn(&Ledger) -> bool) {
-        for _ in 0..self.height() {
+        for _ in 0..self.height() * 2 / 3 + 40 {
             if holds(self) {
                 return;
             }
@@ -61,11 +62,13 @@ impl Ledger {
         self.world().buckets[old].lose(|_| true);
     }
 
-    /// It loses what a majority keeps and is not about to prune. The scrub is too slow to notice, as with years of history.
-    async fn damage_the_archive(&mut self) {
+    /// It loses what a majority keeps and is not about to prune. A slow scrub cannot notice, as with years of history.
+    async fn damage_the_archive(&mut self, slows_the_scrub: bool) {
         self.world().buckets[self.archives[0]].health = Health::Sound;
-        self.scrub_bytes_per_s = 1;
-        self.restart_all();
+        if slows_the_scrub {
+            self.scrub_bytes_per_s = 1;
+            self.restart_all();
+        }
         self.run(10, 2).await;
         let mut floors = Vec::from_iter(self.running().iter().map(|process| process.history.floor().height));
         floors.sort();
@@ -83,21 +86,28 @@ impl Ledger {
     }
 }
 
+async fn operate(seed: u64, slows_the_scrub: bool) {
+    let replicas = if seed.is_multiple_of(4) { 5 } else { 3 };
+    let mut ledger = Ledger::new(seed, replicas, 1);
+    ledger.kept_files = (0..replicas).map(|_| [KEPT_FILES, 1 << 20][ledger.draw(2)]).collect();
+    ledger.restart_all();
+    ledger.run(100, 2).await;
+    for _ in 0..10 {
+        match ledger.draw(6) {
+            0 => ledger.replace_the_archive().await,
+            1 => ledger.damage_the_archive(slows_the_scrub).await,
+            _ => ledger.replace_a_disk().await,
+        }
+        ledger.assert_nothing_is_lost();
+    }
+}
+
 #[test]
 fn replacing_disks_and_archives_by_the_manual_loses_nothing() {
     for_each_seed(async |seed| {
-        let replicas = if seed.is_multiple_of(4) { 5 } else { 3 };
-        let mut ledger = Ledger::new(seed, replicas, 1);
-        ledger.kept_files = (0..replicas).map(|_| [KEPT_FILES, 1 << 20][ledger.draw(2)]).collect();
-        ledger.restart_all();
-        ledger.run(100, 2).await;
-        for _ in 0..10 {
-            match ledger.draw(6) {
-                0 => ledger.replace_the_archive().await,
-                1 => ledger.damage_the_archive().await,
-                _ => ledger.replace_a_disk().await,
-            }
-            ledger.assert_nothing_is_lost();
+        operate(seed, true).await;
+        if seed % 3 == 1 {
+            operate(seed, false).await;
         }
     });
 }
