@@ -16,6 +16,16 @@ A runner with a process for each test would overlap those last two. It was not t
 
 A fresh clone of `d9ecee88`, with the Ethereum adapter, passed in 1,333 s on 32 cores. Ten cases ran beside it for most of that time.
 
+## Lanes
+
+That run still had all tests wait for the slowest build, and then go in turn. Now `.ci/lane` is Cargo's runner, and sorts the test programs. The logic crates, the campaigns and the simulations read no clock, so they run beside the builds and each other.
+The lab's own tests took 323 processor seconds, nearly all of the wait being for simulations of the relay, and those moved too. Each program now prints its time. The gain has not been measured on an idle machine.
+
+| Option | Verdict |
+| --- | --- |
+| A call of Cargo for each group of packages | Each group has other features, and would build anew. Only `.ci/quick` does it, since building all tests takes over 50 processor minutes. |
+| A second lane in real time, for the small programs | Built, and taken out in `94bc89e6`. On four overloaded cores they passed, and mostly waited: `api` 43 s, `archive` 32 s, `settle` 53 s. But others burn 30 to 80 processor seconds, which the clusters would feel. It is the next thing to try. |
+
 ## A test that failed now and then
 
 A client's test stopped its gateway, and expected that nobody could prove the promise. In CI the promise was proved, and it had a fragment of three entries, where the test had saved one.

@@ -18,4 +18,4 @@ In 100 ms it signs its first window and sends 3.8 MB, most of it as whole copies
 **Open.** No fix was tried. A smaller first window or fewer copies would slow every handoff on fast lines.
 
 **Test.** The run, its seed and its three limits are unchanged. The limit on the gap is now a test of its own, `a_flood_never_stops_saving`, and passes again since [wide quorums](../four-liars.md) have moved each handoff a little.
-That is another draw, and no fix. A fix has to hold on many seeds.
+That is another draw, and no fix. A fix has to hold on many seeds, and the test now [judges 48](../tests-over-seeds.md).

@@ -10,4 +10,4 @@ but the p99 reached 3.2 s. On `4f7290c4`, seed 2 of seeds 1 to 6 behaves as 11 d
 - With seed 13 the trial met a standing queue. The empty ping was as late as the long ones, so the line passed. The transport was sure of the rate 0.4 s before the turn, too late to decline. The gateway gave the turn up after 0.3 s.
 - With seed 5 the gateway declined, but the transport took its cut for a hiccup. The line filled again, and its own users' p99 was 73 ms for a second.
 
-**Open.** No fix was tried.
+**Open.** No fix was tried. The test now [judges 48 seeds](../tests-over-seeds.md).
