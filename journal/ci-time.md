@@ -21,6 +21,8 @@ A fresh clone of `d9ecee88`, with the Ethereum adapter, passed in 1,333 s on 32 
 That run still had all tests wait for the slowest build, and then go in turn. Now `.ci/lane` is Cargo's runner, and sorts the test programs. The logic crates, the campaigns and the simulations read no clock, so they run beside the builds and each other.
 The lab's own tests took 323 processor seconds, nearly all of the wait being for simulations of the relay, and those moved too. Each program now prints its time. The gain has not been measured on an idle machine.
 
+On four busy cores, the tests of `.ci/quick` take 137 s. Its first build took 527 s more, and clippy 154 s.
+
 | Option | Verdict |
 | --- | --- |
 | A call of Cargo for each group of packages | Each group has other features, and would build anew. Only `.ci/quick` does it, since building all tests takes over 50 processor minutes. |
