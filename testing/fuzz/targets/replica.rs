@@ -4,7 +4,7 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../../crates/ledger/src/admission.rs"]
+#[path = "../../../crates/ledger/src/admission/mod.rs"]
 mod admission;
 #[path = "../../../crates/ledger/src/answer.rs"]
 mod answer;
@@ -16,7 +16,7 @@ mod copied;
 mod damage;
 #[path = "../../../crates/ledger/src/evidence.rs"]
 mod evidence;
-#[path = "../../../crates/ledger/src/files.rs"]
+#[path = "../../../crates/ledger/src/files/mod.rs"]
 mod files;
 #[path = "../../../crates/ledger/src/forward.rs"]
 mod forward;
