@@ -35,6 +35,16 @@ Four seats cost a slot its turn, and five can make the chain wait. The random ro
 
 So the aim is met in the five fixed sets, and missed in 97 of the random sets' 384,000 slots. `doctor` finds such a provider by a draw of 512 slots. It does not try pairs of zones.
 
+`tidewater-lab simulate` gave these longest gaps, in milliseconds, with `genesis.version` set to each. No run had a violation.
+
+| Scenario and seeds | Version 6 | Version 7 |
+| --- | --- | --- |
+| `provider-lost`, 1 to 6 | 29, 30, 417, 307, **3,741**, 42 | 130, 31, 27, 123, 35, 98 |
+| `two-sites-lost`, 1 to 9 and 12 | 33, 38, 25, 144, 25, 26, 326, 27, 116, **5,935** | 60, 708, 445, 28, 450, 594, 31, 30, 27, 28 |
+
+Seed 12 was picked because it was known to wait. The version is part of the chain's id, so one seed has unrelated draws under the two. The waits are gone, but pauses of 400 to 700 ms are not, and this sample has more of them.
+In the two that we looked at, the leader was alive in a slot that could no longer save, and the takeover took that long. Two zones can still have four seats, so the cure lies in noticing sooner.
+
 ## What else was tried
 
 The first three rows come from a throwaway model of the draw in Python, on 450 random sets with 100 slots each.
