@@ -30,6 +30,7 @@ We first took the refusal for a rule that all replicas apply, so that old and ne
 `sim::a_bare_quorum_goes_on_when_its_set_shrinks_…` is the scene above. `sim::a_bare_quorum_passes_each_change_of_size_…` takes a bare quorum through
 each step between 13, 14, 15 and 16 gateways, in both directions, with and without an adoption at the same time.
 The case `halted-chain-goes-on-once-the-ledgers-leader-is-upgraded` halts a real chain of 0.5.0, upgrades two replicas, and has the third agree with them.
+Of seven runs that halted, six went on. The seventh did not within 60 s, and is not traced: its logs were gone. The replica of 0.5.0 may have led again, which the case does not rule out, so it now prints the leader.
 
 Writing the second test showed two documented waits that a bare quorum of a small set often meets. Five gateways that die within 2.4 s of a slot's arming can all be its witnesses.
 And among nine of 14, only about one slot in five can run, so one draw had 17 in a row that could not, and paused for 20 s.
