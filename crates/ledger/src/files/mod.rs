@@ -1,0 +1,245 @@
+//! The immutable files of a replica. Each is one checksummed frame, the same on every replica.
+//!
+//! A file is either [`loose`] or in a [`pack`], and is found in both places. It only ever moves from the first to the second, so
+//! whoever looks in that order cannot miss it.
+
+mod key;
+mod loose;
+mod pace;
+mod pack;
+mod packs;
+mod record;
+#[cfg(test)]
+pub mod tests;
+
+use std::{
+    collections::BTreeSet,
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_rules::{Position, Slot};
+use tidewater_store::{Disk, Room};
+
+pub use self::{
+    key::{Extent, Key, Piece, PieceId, Record},
+    pack::{Stamp, is_same_file},
+    packs::PackId,
+};
+use self::{
+    loose::Loose,
+    pace::Pace,
+    pack::Pack,
+    packs::{Kind, Packs},
+};
+
+#[derive(Clone)]
+pub struct Files {
+    dir: Arc<Path>,
+    loose: Arc<Loose>,
+    packs: Arc<Packs>,
+    pace: Arc<Pace>,
+    is_packing: Arc<AtomicBool>,
+    /// See [`Files::doubts`]. Each is a file on the disk, which bounds them.
+    doubtful: Arc<Mutex<BTreeSet<Key>>>,
+    /// Keeps the folder locked until the last write has ended.
+    _claim: Arc<dyn Send + Sync>,
+}
+
+/// Runs disk or CPU work off the runtime's threads.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+fn piece(key: Key) -> Option<PieceId> {
+    if let Key::Piece(id) = key { Some(id) } else { None }
+}
+
+impl Files {
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>) -> io::Result<Files> {
+        let dir = Arc::<Path>::from(dir);
+        let (loose, packs) = (Loose::open(disk.clone(), dir.clone())?.into(), Packs::new(disk, dir.clone()).into());
+        let (pace, is_packing, doubtful) = Default::default();
+        Ok(Files { dir, loose, packs, pace, is_packing, doubtful, _claim: claim })
+    }
+
+    /// From now on, history is written to packs. Releases up to 0.5.0 cannot read those.
+    pub fn begin_packing(&self) {
+        self.is_packing.store(true, SeqCst);
+    }
+
+    fn pack(&self, key: Key) -> Option<Arc<Pack>> {
+        PackId::of(key).map(|id| self.packs.get(id))
+    }
+
+    /// `None` if the file is missing, damaged or unreadable.
+    pub fn read(&self, key: Key) -> Option<Bytes> {
+        let found = match self.loose.read(key) {
+            Some(Some(payload)) => Some(payload),
+            loose => self.pack(key).and_then(|pack| pack.read(key)).or(loose)?,
+        };
+        if found.is_none() {
+            self.doubtful.lock().insert(key);
+        }
+        found
+    }
+
+    pub fn decode<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
+        T::try_from_slice(&self.read(key)?).ok()
+    }
+
+    /// Whether the file has failed to be read or to become durable, and has not been written since.
+    pub fn doubts(&self, key: Key) -> bool {
+        self.doubtful.lock().contains(&key)
+    }
+
+    /// Whether the file is there in its whole length, and in no doubt. Only its start is read.
+    pub fn holds(&self, key: Key) -> bool {
+        (self.loose.holds(key) || self.pack(key).is_some_and(|pack| pack.holds(key))) && !self.doubts(key)
+    }
+
+    pub fn size(&self, key: Key) -> io::Result<u64> {
+        let packed = || self.pack(key)?.find(key).map(|(_, place)| place.end - place.start);
+        self.loose.size(key).or_else(|error| packed().ok_or(error))
+    }
+
+    /// What shows later that the file's pack still has it. `None` if it is in none.
+    pub fn stamp(&self, key: Key) -> Option<(PackId, Stamp)> {
+        let (identity, place) = self.pack(key)?.find(key)?;
+        Some((PackId::of(key)?, (identity, place.end)))
+    }
+
+    pub fn still_has(&self, pack: PackId, stamp: Stamp) -> bool {
+        self.packs.still_has(pack, stamp)
+    }
+
+    pub fn room(&self) -> Option<Room> {
+        Room::of(&self.dir).ok()
+    }
+
+    /// Atomic and durable.
+    pub fn write(&self, key: Key, payload: &[u8]) -> io::Result<()> {
+        match PackId::of(key).filter(|_| self.is_packing.load(SeqCst)) {
+            Some(id) => {
+                self.loose.make_folder(Some(id.0), id.0.folder())?;
+                self.packs.get(id).append(key, payload, &self.pace)?;
+                // One that stays is read only while it is sound.
+                self.loose.remove(key).ok();
+            }
+            None => {
+                self.loose.write(key, payload, &self.pace)?;
+                // The file stays after a failure, since it may have replaced a copy that was acknowledged.
+                self.loose.sync_folder(key).inspect_err(|_| _ = self.doubtful.lock().insert(key))?;
+            }
+        }
+        self.doubtful.lock().remove(&key);
+        Ok(())
+    }
+
+    /// Moves a loose file into its pack, and deletes it once it has come back from there. One that is damaged stays.
+    pub fn repack(&self, key: Key) -> io::Result<()> {
+        let (Some(id), Some(Some(payload))) = (PackId::of(key), self.loose.read(key)) else { return Ok(()) };
+        let pack = self.packs.get(id);
+        // One that is there may be from just before a crash, or of another ledger.
+        if pack.read(key).flatten().is_some() { pack.sync() } else { pack.append(key, &payload, &self.pace) }?;
+        if pack.read(key).flatten().is_none_or(|packed| packed != payload) {
+            return Err(io::Error::other(format!("{} does not come back from its pack unchanged", key.name())));
+        }
+        self.loose.remove(key)
+    }
+
+    pub async fn load(&self, key: Key) -> Option<Bytes> {
+        let files = self.clone();
+        blocking(move || files.read(key)).await
+    }
+
+    pub async fn store(&self, key: Key, payload: Bytes) -> io::Result<()> {
+        let files = self.clone();
+        blocking(move || files.write(key, &payload)).await
+    }
+
+    /// The highest block that has a file, readable or not.
+    pub fn highest_block(&self) -> u64 {
+        let loose = self.loose.highest_block();
+        match loose.max(self.packs.list(Kind::Blocks).rev().find_map(|id| self.packs.get(id).keys().pop())) {
+            Some(Key::Block(height)) => height,
+            _ => 0,
+        }
+    }
+
+    /// The pieces that begin after `tip`, up to about slot `end`.
+    pub fn synced_pieces(&self, tip: Position, end: Slot) -> impl Iterator<Item = PieceId> {
+        let is_wanted = move |key: &Key| piece(*key).is_some_and(|id| id.first > tip) && self.holds(*key);
+        // A process may have died just before a sync.
+        let loose = self.loose.pieces(tip.slot, end).flat_map(move |mut keys| {
+            keys.retain(is_wanted);
+            if keys.first().is_some_and(|key| self.loose.sync_folder(*key).is_ok()) { keys } else { BTreeSet::new() }
+        });
+        let packed = PackId::of_slots(tip.slot, end).map(|id| self.packs.get(id)).flat_map(move |pack| {
+            let keys = Vec::from_iter(pack.keys().into_iter().filter(is_wanted));
+            if keys.is_empty() || pack.sync().is_ok() { keys } else { Vec::new() }
+        });
+        loose.chain(packed).filter_map(piece)
+    }
+
+    /// Removes the unposted pieces that begin between the tip before a block and the block's own.
+    pub fn sweep(&self, before: Position, record: &Record) -> io::Result<()> {
+        let tip = record.block().tip.position;
+        let kept: BTreeSet<_> = record.pieces.iter().map(|piece| piece.id).collect();
+        let packed = PackId::of_slots(before.slot, tip.slot).flat_map(|id| self.packs.get(id).keys());
+        let ids = self.loose.pieces(before.slot, tip.slot).flatten().chain(packed).filter_map(piece);
+        let mut unposted = ids.filter(|id| before < id.first && id.first <= tip && !kept.contains(id));
+        unposted.try_for_each(|id| self.remove(Key::Piece(id)))
+    }
+
+    pub fn remove(&self, key: Key) -> io::Result<()> {
+        let is_absent =
+            |outcome: &io::Result<()>| matches!(outcome, Err(error) if error.kind() == io::ErrorKind::NotFound);
+        let (loose, packed) = (self.loose.remove(key), self.pack(key).map(|pack| pack.remove(key)));
+        let outcome = match packed.filter(|packed| !is_absent(packed)) {
+            Some(packed) if is_absent(&loose) || loose.is_ok() => packed,
+            _ => loose,
+        };
+        outcome.inspect(|()| _ = self.doubtful.lock().remove(&key))
+    }
+
+    fn packs_of(&self, extent: Extent) -> impl Iterator<Item = PackId> {
+        Kind::ALL.into_iter().flat_map(|kind| self.packs.list(kind)).filter(move |id| extent.has(id.first_key()))
+    }
+
+    /// The first `limit` files of `extent` that are here, in their keys' order.
+    pub fn list(&self, extent: Extent, after: Option<Key>, limit: usize) -> Vec<Key> {
+        let is_wanted = |key: &Key| Some(*key) > after && extent.has(*key);
+        let mut keys = BTreeSet::from_iter(self.loose.list(extent).filter(is_wanted).take(limit));
+        let packs = self.packs_of(extent).filter(|id| Some(*id) >= after.and_then(PackId::of));
+        keys.extend(packs.flat_map(|id| self.packs.get(id).keys()).filter(is_wanted).take(limit));
+        keys.into_iter().take(limit).collect()
+    }
+
+    /// All history that is in no pack, in its keys' order.
+    pub fn list_loose(&self) -> impl Iterator<Item = Key> {
+        self.loose.list(Extent::ALL)
+    }
+
+    /// Removes the empty folders that only loose files of `extent` can be in.
+    pub fn remove_empty_folders(&self, extent: Extent) {
+        self.loose.remove_empty_folders(extent);
+    }
+
+    /// A pack goes with its last file, unless that meets an append or a crash.
+    pub fn remove_empty_packs(&self, extent: Extent) {
+        self.packs_of(extent).for_each(|id| _ = self.packs.get(id).remove_if_empty());
+    }
+}
