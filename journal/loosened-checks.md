@@ -83,3 +83,21 @@ Readers that had not written these changes, all models, found them less strict. 
 | The simulator does not count a convicted leader's slot as a chance (`7b6a2670`) | A lost transaction that only that slot could have ordered again |
 | A new disk may hold up to three archived pieces (`91d46804`) | The old skipping too, if the others have pruned all. A seeded test pins the new rule. |
 | `two_liars_cannot_make_the_status_name_a_slot_far_ahead` is unchanged | One liar can now do that, by posing as an emptied gateway. |
+
+## The modelled operator's waits
+
+`10b2feb0` changed `replacing_disks_and_archives_by_the_manual_loses_nothing` after seed 91 had failed. A wait of at most 1,000 blocks became one of at most the chain's height, and the
+scrub was slowed before each loss. A model that had written neither worked the bound out, after it had printed each wait of seeds 0 to 99.
+
+A far archive takes 0.2 s for a call, and a block comes each second. A block has 2.77 files on average.
+
+| Step | Time for each block | Wait, at height H |
+| --- | --- | --- |
+| Copying to a new archive | four calls for each file, eight at once: 0.28 s | The scrub follows it, after its first round of 64 blocks, or about 20 s. |
+| Reading that back | the block, and then its files at once: 0.4 s | T = 20 + 0.4 (H + T), so T = 2H/3 + 33 |
+| A new disk that fetches all | one call for each file, in turn: 0.55 s | 0.55 H |
+
+The longest waits fit: 0.66 H at a height of 807, 122 at 160, and 0.57 H for a disk. Each change of archive makes the chain two thirds longer, so no constant bounds the next one. The run with most of them
+reached a height of 1,637, and then waited 1,054 blocks. **So the old bound was wrong, and the new one was half again too wide.** It is now 2H/3 + 40, which is stricter than both up to a height of 1,440.
+
+The slow scrub is harder on the rule against loss, but the restart that came with it is not. So a third of the seeds, 91 among them, also run the old workload. Seeds 0 to 299 pass.
