@@ -11,7 +11,7 @@ A run of `simulate` is exact, but any change of timing draws it anew. A test wit
 | It deposes nobody, and pauses saving for at most 400 ms | 1 of 25 | 1 of 24 | | 4% |
 | The lines drop at most 12,000 datagrams; expected to fail | 23 of 25 | 24 of 24 | | 96% |
 
-The last two rows share the flood's run, and were as much a matter of luck. No run broke a promise or left a transaction unsaved. The longest pause was 653 ms.
+The last two rows share the flood's run, and were as much a matter of luck. No run broke a promise or left a transaction unsaved. In 21 further floods on a slightly later build, one missed, with the longest pause of all: 951 ms.
 
 ## Options
 
