@@ -53,8 +53,6 @@ pub(crate) struct EquivocationDetector {
     /// Contradictions within the journal, until the first poll.
     recalled: Vec<Offence>,
     compare: Every,
-    compared_in: Moment,
-    last_caller: Option<PublicKey>,
     remind_at: Option<Moment>,
     /// Nodes that have sent headers since proofs were last due.
     callers: Vec<PublicKey>,
@@ -182,7 +180,6 @@ impl EquivocationDetector {
     }
 
     pub fn called_by(&mut self, peer: PublicKey) {
-        self.last_caller = Some(peer);
         if self.callers.len() < MAX_CALLERS && !self.callers.contains(&peer) {
             self.callers.push(peer);
             self.new_callers.push(peer);
@@ -206,7 +203,7 @@ impl EquivocationDetector {
     }
 
     /// `sample` is a few random nodes; `gateways` all get each proof at once.
-    pub fn poll(&mut self, ctx: &mut Context, final_slot: Slot, sample: &[PublicKey], gateways: &[GatewayId], alive: impl Fn() -> Vec<GatewayId>, still: Span) {
+    pub fn poll(&mut self, ctx: &mut Context, final_slot: Slot, sample: &[PublicKey], gateways: &[GatewayId]) {
         let recalled = std::mem::take(&mut self.recalled);
         self.judge(ctx, recalled);
         for offence in std::mem::take(&mut self.unsent) {
@@ -223,29 +220,14 @@ impl EquivocationDetector {
         self.watch.forget_before(final_slot.min(ctx.schedule.genesis().slot_at(ctx.unix_ms)).saturating_sub(4));
         self.convicted.retain(|gateway, _| ctx.schedule.member(*gateway).is_some());
         // A small sample may hold only liars, so a gateway turns to another gateway every other time.
-        let gateway = if tidewater_safety::v(1) { let mut alive = alive(); alive.retain(|id| Some(*id) != ctx.me); ctx.pick(&alive) } else { ctx.pick(gateways) };
-        let mut peers = Vec::from_iter(ctx.keys(gateway).into_iter().chain(ctx.pick(sample)));
-        if tidewater_safety::v(2) { peers.extend(self.last_caller); }
+        let gateway = ctx.pick(gateways);
+        let peers = Vec::from_iter(ctx.keys(gateway).into_iter().chain(ctx.pick(sample)));
         let Some(peer) = ctx.pick(&peers) else { return };
         let headers = self.watch.sample(ctx.saving.random());
         if !headers.is_empty() {
-            let mut to = vec![peer];
-            if (tidewater_safety::v(128) && still >= Span::from_ms(400)) || (tidewater_safety::v(256) && still >= Span::from_ms(1000)) { to.extend(sample.iter().filter(|k| **k != peer)); }
-            ctx.send_keys(to, Delivery::Gossip, Message::Headers(headers));
+            ctx.send_keys(vec![peer], Delivery::Gossip, Message::Headers(headers));
         }
         self.repeat(ctx, final_slot, peer);
-    }
-
-    pub fn compare_in_stall(&mut self, ctx: &mut Context, chain: &tidewater_safety::Chain) {
-        let stalled_at = chain.progress_at;
-        if tidewater_safety::v(8) && ctx.since(stalled_at) >= Span::from_ms(1000) && self.compared_in < stalled_at {
-            self.compared_in = stalled_at;
-            let headers = self.watch.recent_ends();
-            if headers.iter().any(|header| header.position() > chain.best().position()) {
-                let set = ctx.schedule.epoch(chain.running()).into_iter().flat_map(|epoch| &epoch.members);
-                ctx.send_keys(set.map(|member| member.key).collect(), Delivery::Gossip, Message::Headers(headers));
-            }
-        }
     }
 
     /// A follower that has just started is in nobody's sample, so the flood misses it. Gateways have had each proof from everyone.

@@ -237,8 +237,7 @@ impl Machine for Node {
         if chain.held().header.slot + 1 >= ctx.schedule.genesis().slot_at(ctx.unix_ms) {
             self.live_slot = self.live_slot.max(chain.held().header.slot);
         }
-        evidence.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience), || gateway.map(|g| g.alive(now.at)).unwrap_or_default(), now.at.since(chain.progress_at));
-        evidence.compare_in_stall(ctx, chain);
+        evidence.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience));
         ctx.request_sync();
         std::mem::take(ctx.outputs())
     }

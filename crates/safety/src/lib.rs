@@ -51,5 +51,3 @@ pub use self::{
     wishes::{Agreed, horizon, horizon_without_record, ranked},
     witness::{Verdict, Witness},
 };
-
-pub fn v(bit: u32) -> bool { static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("V").map_or(0, |v| v.parse().unwrap())); *V & bit != 0 }

@@ -166,8 +166,6 @@ impl Watch {
         let next_slot = lowest_at(Position { slot: self.front.slot + 1, sequence: 0 });
         let mut ids = Vec::from_iter(self.headers.before(self.headers.place(&next_slot)).map(|(id, _)| *id));
         ids.extend(self.loose_ends.iter().rev().take(2));
-        if crate::v(4) { ids.extend(self.loose_ends.iter().filter(|end| end.position > self.front)); }
-        if crate::v(16) { ids.extend(self.loose_ends.iter().filter(|end| end.position > self.front).min()); }
         if let Some(&end) = self.loose_ends.get(random as u32 as usize % self.loose_ends.len().max(1)) {
             let sequence = ((random >> 32) % (u64::from(end.position.sequence) + 1)) as u32;
             ids.push(end);
@@ -177,11 +175,6 @@ impl Watch {
         ids.sort_unstable();
         ids.dedup();
         ids.iter().filter_map(|id| self.headers.get(id)).copied().collect()
-    }
-
-    pub fn recent_ends(&self) -> Vec<SignedHeader> {
-        let recent = self.loose_ends.iter().filter(|end| end.position.slot >= self.front.slot);
-        recent.filter_map(|id| self.headers.get(id)).copied().collect()
     }
 
     pub fn forget_before(&mut self, slot: Slot) {

@@ -94,5 +94,3 @@ pub fn first_violations(plan: &Plan) -> Vec<String> {
     world.play_faults_until(|world| !world.oracle.outcome.violations.is_empty());
     world.oracle.outcome.violations
 }
-
-pub fn v(bit: u32) -> bool { static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("V").map_or(0, |v| v.parse().unwrap())); *V & bit != 0 }

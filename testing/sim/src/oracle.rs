@@ -86,7 +86,6 @@ impl Oracle {
     pub fn sent(&mut self, schedule: &Schedule, time: u64, message: &Message) {
         let vote = match message {
             Message::Vote(vote) => vote,
-            Message::Headers(h) => { self.count("H msgs"); return self.add("H headers", h.len() as u64) }
             Message::Compact(_) => return self.count("outline"),
             Message::Lacking { .. } => return self.count("copy lacking"),
             Message::Forward { copied: true, entries, .. } if is_miscopied(entries) => return self.count("false copy"),
