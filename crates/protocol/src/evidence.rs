@@ -203,7 +203,14 @@ impl EquivocationDetector {
     }
 
     /// `sample` is a few random nodes; `gateways` all get each proof at once.
-    pub fn poll(&mut self, ctx: &mut Context, final_slot: Slot, sample: &[PublicKey], gateways: &[GatewayId]) {
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        final_slot: Slot,
+        sample: &[PublicKey],
+        gateways: &[GatewayId],
+        is_stalled: bool,
+    ) {
         let recalled = std::mem::take(&mut self.recalled);
         self.judge(ctx, recalled);
         for offence in std::mem::take(&mut self.unsent) {
@@ -225,7 +232,9 @@ impl EquivocationDetector {
         let Some(peer) = ctx.pick(&peers) else { return };
         let headers = self.watch.sample(ctx.saving.random());
         if !headers.is_empty() {
-            ctx.send_keys(vec![peer], Delivery::Gossip, Message::Headers(headers));
+            // A growing log shows the saved branch to everyone. In a stall only this exposes a rival, and most peers may be away.
+            let others = sample.iter().copied().filter(|other| is_stalled && *other != peer);
+            ctx.send_keys(others.chain([peer]).collect(), Delivery::Gossip, Message::Headers(headers));
         }
         self.repeat(ctx, final_slot, peer);
     }

@@ -162,10 +162,13 @@ impl Watch {
     /// Of two branches, the end of the shorter conflicts with a header of the longer, and a stray header is the end of
     /// its own branch. So this gives the end of the running slot and the two newest loose ends. A random loose end and a
     /// random header of its slot catch what those miss.
+    ///
+    /// In a stall each unsaved header that a peer shows is a newer loose end. So this also gives the lowest one that is not saved.
     pub fn sample(&self, random: u64) -> Vec<SignedHeader> {
         let next_slot = lowest_at(Position { slot: self.front.slot + 1, sequence: 0 });
         let mut ids = Vec::from_iter(self.headers.before(self.headers.place(&next_slot)).map(|(id, _)| *id));
         ids.extend(self.loose_ends.iter().rev().take(2));
+        ids.extend(self.loose_ends.iter().filter(|end| end.position > self.front).min());
         if let Some(&end) = self.loose_ends.get(random as u32 as usize % self.loose_ends.len().max(1)) {
             let sequence = ((random >> 32) % (u64::from(end.position.sequence) + 1)) as u32;
             ids.push(end);

@@ -102,6 +102,18 @@ fn a_lone_stray_stays_in_every_sample_while_the_log_grows() {
 }
 
 #[test]
+fn a_stray_stays_in_every_sample_while_peers_show_later_headers_that_are_not_saved() {
+    let (main, stray) = (chain(Slot(5), 60, 20, 1), chain(Slot(5), 30, 20, 2)[20]);
+    let mut watch = Watch::default();
+    watch.certificate(&saved(&main[19]));
+    watch.header(&stray);
+    for (random, header) in (0..).zip(main[24..].iter().step_by(4)) {
+        assert_eq!(watch.header(header), None);
+        assert!(watch.sample(random).contains(&stray));
+    }
+}
+
+#[test]
 fn receipts_on_two_branches_are_found_at_any_two_positions() {
     let (main, rival) = (chain(Slot(5), 10, 3, 1), chain(Slot(5), 10, 3, 2));
     for (first, second) in [(5, 5), (4, 8), (8, 4)] {

@@ -141,6 +141,19 @@ fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
     assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (6 + lies, lies));
 }
 
+/// The log stands still from the lie on, and at most one honest gateway is left to compare with the follower.
+#[test]
+fn a_proof_comes_within_a_slot_while_nearly_all_gateways_are_away() {
+    let outcomes = each_seed(48, |seed| {
+        Plan { heal_ms: 7_000, followers: 1, loss: 0.02, ..Plan::calm(seed, 8) }
+            .with(300, Gateways(2), Isolate, Some(6_500))
+            .with(3_026, Leader, Lie(L::EquivocateOnce), Some(500))
+            .with(3_029, Witnesses(4 + seed as usize % 2), Pause, Some(3_500))
+    });
+    assert!(count(&outcomes, "equivocator exposed") >= 24);
+    each_seed(1, |_| Plan::recorded(1_400_006_363, Mix::Liars));
+}
+
 /// Two of eight have no record of the slot, and its leader hides its seals. With one disk more, the liar is not needed.
 #[test]
 fn a_liar_that_never_seals_stops_the_chain_only_if_the_rest_are_no_quorum() {

@@ -20,7 +20,7 @@ fn an_equivocator_is_proved_though_a_takeover_has_skipped_far_ahead() {
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
     evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header()]));
-    evidence.poll(ctx, Slot(12), &[], &[]);
+    evidence.poll(ctx, Slot(12), &[], &[], false);
     evidence.observe(ctx, &peer(), &Message::Headers(vec![rival]));
     assert!(evidence.is_convicted(rig.leader));
 }
@@ -56,6 +56,21 @@ fn a_replaced_key_cannot_shield_itself_with_a_lie_about_a_later_slot() {
     assert!(matches!(&ctx.outputs()[..], [Output::Offence(kept)] if kept.slot() == gone - 1));
 }
 
+#[test]
+fn headers_go_to_the_whole_sample_only_in_a_stall() {
+    for (is_stalled, peers) in [(false, 1), (true, 12)] {
+        let mut rig = Rig::voting();
+        let (first, _) = rig.saved(&rig.base.chain.held().header, &[]);
+        let (sample, Base { ctx, evidence, .. }) = (Vec::from_iter((70..82).map(|n| key(n).public())), &mut rig.base);
+        evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header()]));
+        ctx.outputs().clear();
+        evidence.poll(ctx, Slot(0), &sample, &[], is_stalled);
+        assert!(
+            matches!(&ctx.outputs()[..], [Output::Send { to, message: Message::Headers(_), .. }] if to.len() == peers)
+        );
+    }
+}
+
 /// A lone follower, or a gateway that has left, may be in nobody's sample.
 #[test]
 fn a_proof_goes_to_a_node_that_only_calls() {
@@ -66,7 +81,7 @@ fn a_proof_goes_to_a_node_that_only_calls() {
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
     evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
     evidence.called_by(caller);
-    evidence.poll(ctx, Slot(0), &[key(78).public()], &[]);
+    evidence.poll(ctx, Slot(0), &[key(78).public()], &[], false);
     let told =
         |sent: &Output| matches!(sent, Output::Send { to, message: Message::Offence(_), .. } if to.contains(&caller));
     assert!(ctx.outputs().iter().any(told));
@@ -80,11 +95,11 @@ fn a_follower_that_the_flood_has_missed_gets_the_proof_as_soon_as_it_calls() {
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
     evidence.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
-    evidence.poll(ctx, Slot(0), &[peer()], &[]);
+    evidence.poll(ctx, Slot(0), &[peer()], &[], false);
     let is_told = [80, 80, 81, 82, 83, 84].map(|caller| {
         ctx.outputs().clear();
         evidence.called_by(key(caller).public());
-        evidence.poll(ctx, Slot(0), &[peer()], &[]);
+        evidence.poll(ctx, Slot(0), &[peer()], &[], false);
         matches!(&ctx.outputs()[..], [Output::Send { to, message: Message::Offence(_), .. }] if *to == [key(caller).public()])
     });
     assert_eq!(is_told, [true, false, true, true, true, false], "callers cannot draw proofs without limit");
@@ -152,7 +167,7 @@ fn reminders(Base { ctx, evidence, .. }: &mut Base, final_slot: Slot, seconds: u
     for tick in 0..seconds * 10 {
         ctx.now += Span::from_ms(100);
         evidence.called_by(caller);
-        evidence.poll(ctx, final_slot, &[peer()], &[]);
+        evidence.poll(ctx, final_slot, &[peer()], &[], false);
         for output in ctx.outputs().drain(..) {
             if let Output::Send { to, message: Message::Offence(proof), .. } = output
                 && to.contains(&caller)
@@ -210,7 +225,7 @@ fn a_padded_proof_fills_no_line_and_gives_way_to_a_small_one() {
 
         base.evidence.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
         base.evidence.observe(&mut base.ctx, &peer(), &Message::Offence(padded));
-        base.evidence.poll(&mut base.ctx, Slot(1), &[peer()], &[]);
+        base.evidence.poll(&mut base.ctx, Slot(1), &[peer()], &[], false);
         let flooded = base.ctx.outputs().iter().filter_map(|output| match output {
             Output::Send { message: Message::Offence(proof), .. } => Some(proof.kind()),
             _ => None,
