@@ -4,7 +4,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::Genesis;
+use crate::{Genesis, PROVIDER_RULES};
 
 const MAX_LABEL_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 255;
@@ -20,12 +20,27 @@ fn refuse(text: &str, why: &str) -> Result<(), String> {
     Err(format!("`{text:.80}` {why}"))
 }
 
-/// `kind` is "name" or "zone".
+/// `kind` is "name", "zone" or "provider".
 pub fn check_label(kind: &str, text: &str) -> Result<(), String> {
     if is_plain(text) && text.len() <= MAX_LABEL_BYTES {
         return Ok(());
     }
     refuse(text, &format!("will not do: a {kind} is 1 to 64 letters, digits, dots, dashes and underscores"))
+}
+
+/// The parts of `ZONE` or `ZONE@PROVIDER`.
+pub fn zone_and_provider(text: &str) -> (&str, Option<&str>) {
+    text.split_once('@').map_or((text, None), |(zone, provider)| (zone, Some(provider)))
+}
+
+pub(crate) fn zone_at(zone: &str, provider: Option<&str>) -> String {
+    provider.map_or(zone.into(), |provider| format!("{zone}@{provider}"))
+}
+
+/// Takes `ZONE` or `ZONE@PROVIDER`.
+pub fn check_zone(text: &str) -> Result<(), String> {
+    let (zone, provider) = zone_and_provider(text);
+    check_label("zone", zone).and(provider.map_or(Ok(()), |provider| check_label("provider", provider)))
 }
 
 pub fn check_host(text: &str) -> Result<(), String> {
@@ -61,9 +76,16 @@ pub fn check_api(text: &str) -> Result<(), String> {
     if host.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.') { check_host(host) } else { Ok(()) }
 }
 
-/// `zone` as it is first spelt among `known`. The draw would take `East` and `east` for zones that fail apart.
-pub fn zone_among<'a>(known: impl IntoIterator<Item = &'a str>, zone: &'a str) -> &'a str {
-    known.into_iter().find(|known| known.eq_ignore_ascii_case(zone)).unwrap_or(zone)
+/// `zone` and its provider as each is first spelt among `known`. The draw would take `East` and `east` for zones that fail apart.
+pub fn zone_among<'a>(known: impl IntoIterator<Item = &'a str>, zone: &'a str) -> String {
+    let (zones, providers): (Vec<_>, Vec<_>) = known.into_iter().map(zone_and_provider).unzip();
+    let (zone, provider) = zone_and_provider(zone);
+    zone_at(spelt_among(zones, zone), provider.map(|provider| spelt_among(providers.into_iter().flatten(), provider)))
+}
+
+/// `label` as it is first spelt among `known`, in whatever case.
+pub fn spelt_among<'a>(known: impl IntoIterator<Item = &'a str>, label: &'a str) -> &'a str {
+    known.into_iter().find(|known| known.eq_ignore_ascii_case(label)).unwrap_or(label)
 }
 
 /// Holds the names, zones and URLs of a genesis to the forms that the ledger takes from a later gateway.
@@ -72,7 +94,10 @@ pub(crate) fn check_founders(genesis: &Genesis) -> Result<(), String> {
     replicas
         .chain(genesis.gateways.iter().map(|gateway| &gateway.name))
         .try_for_each(|name| check_label("name", name))?;
-    genesis.gateways.iter().try_for_each(|gateway| check_label("zone", &gateway.zone).and(check_api(&gateway.api)))
+    if genesis.version < PROVIDER_RULES && genesis.gateways.iter().any(|gateway| gateway.provider().is_some()) {
+        return Err(format!("a gateway can name its provider from version {PROVIDER_RULES} of the rules on"));
+    }
+    genesis.gateways.iter().try_for_each(|gateway| check_zone(&gateway.zone).and(check_api(&gateway.api)))
 }
 
 /// A chain's start, in Unix milliseconds.
@@ -110,6 +135,12 @@ mod tests {
             assert!(read(&edited).is_err_and(|why| why.contains("will not do")), "{stray:?}");
             assert_eq!(read(&Genesis { version: 4, ..edited }), Ok(()));
         }
+    }
+
+    #[test]
+    fn a_zone_and_its_provider_are_each_spelt_as_before() {
+        let spelt = ["EAST@one", "west@two", "east"].map(|typed| zone_among(["East", "West@One"], typed));
+        assert_eq!(spelt, ["East@One", "West@two", "East"]);
     }
 
     #[test]
