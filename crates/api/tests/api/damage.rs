@@ -16,7 +16,7 @@ use tidewater_rules::{Level, SignedEpoch, encode};
 
 use crate::{
     node::Node,
-    world::{World, genesis, user},
+    world::{World, user, vector_genesis},
 };
 
 pub fn call(method: &str, params: Value) -> Value {
@@ -155,7 +155,7 @@ pub struct Pages {
 impl Pages {
     pub fn load() -> Pages {
         let vectors: Value = serde_json::from_str(include_str!("../../../../vectors/pages.json")).unwrap();
-        let verifier = Verifier::new(genesis());
+        let verifier = Verifier::new(vector_genesis());
         for epoch in serde_json::from_value::<Vec<SignedEpoch>>(vectors["epochs"].clone()).unwrap() {
             verifier.add_epoch(epoch).unwrap();
         }

@@ -10,12 +10,12 @@ use tidewater_rules::*;
 use crate::{
     node::Node,
     vectors::pin,
-    world::{World, gateway_key, genesis},
+    world::{World, gateway_key, vector_genesis},
 };
 
 /// The promise is claimable up to the block at `last_height`, and lost from the next.
 async fn expires_after(version: u32, last_height: u64, vectors: &str) {
-    let genesis = Genesis { version, block_ms: 600_000, epoch_slots: 10_000, lookahead_slots: 700, ..genesis() };
+    let genesis = Genesis { version, block_ms: 600_000, epoch_slots: 10_000, lookahead_slots: 700, ..vector_genesis() };
     let world = World::of(genesis.clone());
     let node = Node::start(&world);
     let client = Client::new(genesis.clone(), [&node.url]).unwrap();

@@ -74,7 +74,7 @@ pub fn on_backups(seal: Seal, held: Option<Report>) -> Option<Seal> {
 
 #[tokio::test]
 async fn one_claim_is_paid_by_the_witnesses_that_lost_a_saved_promise_and_convicts_those_that_denied_it() {
-    let causes = [(wiped_and_signed_off as fn(_, _) -> _, 0), (on_backups, WitnessRule::SMALL.receipts)];
+    let causes = [(wiped_and_signed_off as fn(_, _) -> _, 0), (on_backups, WitnessRule::LARGE.receipts)];
     // With no other transaction the chain is idle, and the promise's index stays vacant.
     for ((change, convicted), others) in causes.into_iter().flat_map(|cause| [(cause, 1), (cause, 0)]) {
         let world = World::new();
@@ -141,7 +141,7 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
     let witnesses = schedule.duty(Slot(1)).unwrap().witnesses;
     assert_eq!(
         Vec::from_iter(witnesses.iter().map(|id| convicts(*id, &loss, &takeover))),
-        [true, true, true, true, true, false, false]
+        [[true; 7].as_slice(), &[false; 3]].concat()
     );
     let kept = LostPromise { winner: loss.saved.clone(), ..loss.clone() };
     let only_signed = LostPromise { saved: Promise { backing: Backing::None, ..loss.saved.clone() }, ..loss.clone() };
@@ -198,10 +198,10 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
         });
         let proofs = loss.proofs(&schedule, &takeover, &[]).unwrap();
         assert_eq!(proofs.iter().any(|proof| proof.offender(&schedule) == Ok(witness)), backup_convicted);
-        assert_eq!(proofs.len(), WitnessRule::SMALL.receipts - 1 + usize::from(backup_convicted));
+        assert_eq!(proofs.len(), WitnessRule::LARGE.receipts - 1 + usize::from(backup_convicted));
     }
 
-    // The leader signed a rival, which the other two witnesses report.
+    // The leader signed a rival, which the other witnesses report.
     let world = World::new();
     let (loss, takeover, _) = lose(&world, |seal, held| {
         let rival = Report { ancestors: Vec::new(), tip: *world.fragment(&seal.floor.header, Slot(1), &[]).header() };

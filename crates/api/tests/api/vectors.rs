@@ -15,7 +15,7 @@ use tidewater_rules::*;
 
 use crate::{
     losses::{lose, lose_in, on_backups, pass_over, wiped_and_signed_off},
-    world::{World, gateway_key, genesis, user},
+    world::{World, gateway_key, user, vector_genesis},
 };
 
 /// Writes each case on a line of its own.
@@ -48,7 +48,7 @@ pub fn duty(schedule: &Schedule, slot: Slot) -> Value {
 /// Entries 0 to 4 are settled in epoch 0. In slot 8, entries 5 to 11 are settled, 12 to 17 final, and 18 to 20 saved.
 /// Entries 21 and 22 are saved in slot 9.
 fn history() -> Arc<World> {
-    let world = World::new();
+    let world = World::of_vectors();
     world.save(&world.transactions(5, 3));
     world.leave_genesis_epoch();
     world.save(&world.transactions(7, 2));
@@ -62,8 +62,8 @@ fn history() -> Arc<World> {
 
 #[test]
 fn basics() {
-    let (world, chain) = (history(), genesis().chain());
-    pin("genesis.json", json!(genesis()));
+    let (world, chain) = (history(), vector_genesis().chain());
+    pin("genesis.json", json!(vector_genesis()));
     let tree = |(count, first, end): (u8, usize, usize)| {
         let leaves: Vec<Hash> = (0..count).map(|n| Hash::of(&[n])).collect();
         let tree = merkle::Tree::new(&leaves);
@@ -89,13 +89,13 @@ fn basics() {
     let leader = gateway_key(world.schedule().duty(a.slot).unwrap().leader);
     let signature = leader.sign(Purpose::Header, &chain, &encode(&a.id()));
     let owned =
-        tidewater_rules::Genesis { owners: Some(vec![(0, user().public()), (3, user().public())]), ..genesis() };
+        tidewater_rules::Genesis { owners: Some(vec![(0, user().public()), (3, user().public())]), ..vector_genesis() };
     pin("owners.json", json!({ "genesis": owned, "chain": owned.chain().hash }));
     pin(
         "basics.json",
         json!({
             "chain": chain.hash,
-            "genesis_borsh": hex::encode(encode(&genesis())),
+            "genesis_borsh": hex::encode(encode(&vector_genesis())),
             "merkle": ([(1, 0, 1), (2, 1, 2), (5, 4, 5), (7, 2, 3), (11, 3, 9), (11, 0, 11)].map(tree)),
             "headers": ([Header::genesis(&chain), opening, a].map(header)),
             "pairs": pairs.map(pair),
@@ -113,7 +113,7 @@ fn basics() {
 
 #[test]
 fn transactions() {
-    let chain = genesis().chain();
+    let chain = vector_genesis().chain();
     let sign = |seed: u8, nonce, expiry, payload: &[u8]| {
         Transaction::sign(&chain, &SecretKey::from_seed([seed; 32]), nonce, expiry, payload).unwrap()
     };
@@ -216,8 +216,8 @@ fn promises() {
         ("an unknown field", changed(&pack(saved.clone()), |json| json["evidence"]["amount"] = json!(5))),
     ];
     let case = |(name, json): (&str, Value), valid: bool| {
-        let verdict =
-            Preconfirmation::from_json(&json.to_string()).and_then(|read| read.verify(&Verifier::new(genesis())));
+        let verdict = Preconfirmation::from_json(&json.to_string())
+            .and_then(|read| read.verify(&Verifier::new(vector_genesis())));
         assert_eq!(verdict.is_ok(), valid, "{name}: {verdict:?}");
         json!({ "name": name, "preconfirmation": json })
     };
@@ -237,7 +237,7 @@ fn pages() {
         let fragments = stored.iter().take_while(|f| f.header().first_index < end).map(part).collect();
         Page { fragments, backing: world.log.promise(end - 1, level).unwrap().backing }
     };
-    let (epoch, verifier) = (world.signed_epoch(Slot(8)).unwrap(), Verifier::new(genesis()));
+    let (epoch, verifier) = (world.signed_epoch(Slot(8)).unwrap(), Verifier::new(vector_genesis()));
     verifier.add_epoch(epoch.clone()).unwrap();
     let saved = page(12, 21, Level::Saved);
     let valid = [
@@ -283,7 +283,7 @@ fn pages() {
 
 #[tokio::test]
 async fn ledger() {
-    let world = World::new();
+    let world = World::of_vectors();
     let (kept, _) = world.save(&world.transactions(2, 1));
     let victim = world.transactions(1, 1);
     world.save(&victim);
@@ -342,7 +342,7 @@ async fn ledger() {
 
 /// Contradictions that need nothing but their signer's own signatures, each with whether it is a proof.
 fn contradictions() -> Vec<(&'static str, Offence, bool)> {
-    let world = World::new();
+    let world = World::of_vectors();
     let (first, floor) = world.save(&world.transactions(1, 0));
     let child = |parent: &Header| *world.fragment(parent, Slot(1), &world.transactions(1, 0)).header();
     let (one, rival) = (child(first.header()), child(first.header()));
@@ -380,9 +380,10 @@ fn contradictions() -> Vec<(&'static str, Offence, bool)> {
 
 /// The same for those that need a saved promise to have been lost.
 fn losses() -> Vec<(&'static str, Offence, bool)> {
-    let (chain, witnesses) = (genesis().chain(), Schedule::new(genesis()).duty(Slot(1)).unwrap().witnesses);
+    let (chain, witnesses) =
+        (vector_genesis().chain(), Schedule::new(vector_genesis()).duty(Slot(1)).unwrap().witnesses);
     let signed_off = |witness| {
-        let (loss, takeover, _) = lose(&World::new(), wiped_and_signed_off);
+        let (loss, takeover, _) = lose(&World::of_vectors(), wiped_and_signed_off);
         Offence::SignedOff { witness, loss: loss.into(), takeover: takeover.into() }
     };
     let hidden_receipt = |(loss, takeover, _): (LostPromise, FinalOpening, _)| {
@@ -398,7 +399,7 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
         })
     };
     let hide = |denying: GatewayId| {
-        lose_in(&World::new(), Slot(2), |seal, _| {
+        lose_in(&World::of_vectors(), Slot(2), |seal, _| {
             let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
             Some(Seal { restarted_below: Slot(3), armed, ..seal })
         })
@@ -418,7 +419,7 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
     };
     // The takeover brings this many other entries.
     let vacated = |by_seal: bool, others| {
-        let (world, witness) = (World::new(), witnesses[0]);
+        let (world, witness) = (World::of_vectors(), witnesses[0]);
         let change = if by_seal { on_backups } else { wiped_and_signed_off };
         let (saved, takeover, _) = pass_over(&world, (Slot(1), Slot(2)), others, change);
         let receipt = Vote::sign(&chain, &gateway_key(witness), witness, VoteKind::Receipt, saved.fragment.id());
@@ -432,8 +433,8 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
     vec![
         ("a holder that a sign-off did without", signed_off(witnesses[0]), true),
         ("a witness that gave no receipt", signed_off(witnesses[6]), false),
-        ("a restarted seal that hid a receipt", hidden_receipt(lose(&World::new(), on_backups)), true),
-        ("a restarted seal that did not count", hidden_receipt(lose(&World::new(), uncounted)), false),
+        ("a restarted seal that hid a receipt", hidden_receipt(lose(&World::of_vectors(), on_backups)), true),
+        ("a restarted seal that did not count", hidden_receipt(lose(&World::of_vectors(), uncounted)), false),
         ("one of a quorum of restarted seals that hid a slot", hidden_slot(8), true),
         ("one of too few restarted seals to hide a slot", hidden_slot(7), false),
         ("a sign-off that left an index vacant", vacated(false, 0), true),
@@ -442,13 +443,13 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
         ("a restarted seal, by a block that has that index", vacated(true, 1), false),
         ("a slot that a takeover took for unarmed", unopened(hide(8)), true),
         ("a slot that too few seals took for unarmed", unopened(hide(7)), false),
-        ("a slot of which a sign-off kept a part", unopened(lose(&World::new(), wiped_and_signed_off)), false),
+        ("a slot of which a sign-off kept a part", unopened(lose(&World::of_vectors(), wiped_and_signed_off)), false),
     ]
 }
 
 #[test]
 fn proofs() {
-    let (schedule, mut valid, mut invalid) = (Schedule::new(genesis()), Vec::new(), Vec::new());
+    let (schedule, mut valid, mut invalid) = (Schedule::new(vector_genesis()), Vec::new(), Vec::new());
     for (name, offence, convicts) in contradictions().into_iter().chain(losses()) {
         assert_eq!(offence.verify(&schedule).is_ok(), convicts, "{name}");
         if convicts {
@@ -463,7 +464,7 @@ fn proofs() {
 
 #[test]
 fn stream() {
-    let world = World::new();
+    let world = World::of_vectors();
     let transactions = world.transactions(7, 2);
     let (fragment, certificate) = world.save(&transactions);
     let run = |places: std::ops::Range<usize>| Run {
@@ -474,7 +475,7 @@ fn stream() {
     let backing = Backing::Certificate { links: Vec::new(), certificate };
     let placed = Placed { fragment: *fragment.header(), backing, runs: vec![run(1..4), run(6..7)] };
     let id_of = |tag: u64| Some(transactions[tag as usize - 100].id());
-    Verifier::new(genesis()).placed(&placed, id_of).unwrap();
+    Verifier::new(vector_genesis()).placed(&placed, id_of).unwrap();
     let promises = placed.promises(id_of).unwrap();
     promises
         .iter()

@@ -9,21 +9,27 @@ use tidewater_rules::*;
 
 use crate::{
     vectors::{duty, pin},
-    world::{gateway_key, genesis, key, user},
+    world::{gateway_key, key, user, vector_genesis},
 };
 
 /// The last zone is so small that it has to give witnesses who lead nearby.
 fn members(size: u32) -> Vec<Member> {
     let member = |id| {
         let zone = format!("zone-{}", if id < 2 { 3 } else { id % 3 });
-        Member { id, name: format!("g{id}"), key: gateway_key(id).public(), zone, ..genesis().gateways[0].clone() }
+        Member {
+            id,
+            name: format!("g{id}"),
+            key: gateway_key(id).public(),
+            zone,
+            ..vector_genesis().gateways[0].clone()
+        }
     };
     (0..size).map(member).collect()
 }
 
 fn genesis_of(version: u32, size: u32) -> Genesis {
-    let grace_ms = if version < 3 { genesis().grace_ms } else { 0 };
-    Genesis { version, grace_ms, gateways: members(size), ..genesis() }
+    let grace_ms = if version < 3 { vector_genesis().grace_ms } else { 0 };
+    Genesis { version, grace_ms, gateways: members(size), ..vector_genesis() }
 }
 
 /// A genesis whose zones have these sizes.

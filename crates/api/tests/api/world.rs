@@ -22,8 +22,8 @@ pub fn user() -> SecretKey {
     key(2, 0)
 }
 
-/// Epoch 0 ends at slot 8. One zone is large, so that the draw has to raise its cap.
-pub fn genesis() -> Genesis {
+/// The chain of the test vectors. Epoch 0 ends at slot 8. One zone is large, so that the draw has to raise its cap.
+pub fn vector_genesis() -> Genesis {
     let replica = |n| Replica {
         name: format!("ledger-{n}"),
         key: key(1, n).public(),
@@ -50,6 +50,11 @@ pub fn genesis() -> Genesis {
         balances,
         ..plain
     }
+}
+
+/// That chain on the newest rules.
+pub fn genesis() -> Genesis {
+    Genesis { version: LATEST_RULES, grace_ms: 0, ..vector_genesis() }
 }
 
 pub fn open_store(chain: &ChainId) -> (Writer, Log, TempDir) {
@@ -112,6 +117,10 @@ pub struct World {
 impl World {
     pub fn new() -> Arc<World> {
         World::of(genesis())
+    }
+
+    pub fn of_vectors() -> Arc<World> {
+        World::of(vector_genesis())
     }
 
     pub fn of(genesis: Genesis) -> Arc<World> {
@@ -267,8 +276,12 @@ impl World {
             let summary = check_batch(&inner.schedule, &posting, &batch).unwrap();
             inner.state.apply(Command::Batch(summary), inner.time_ms).unwrap();
         }
-        // The vectors pin the epochs of this seal, which leaves the large zone whole.
-        let seal = Command::EndBlockWithoutTrialDraw { entropy: Hash::of(&inner.time_ms.to_le_bytes()) };
+        // The vectors pin the epochs of the older seal, which leaves the large zone whole.
+        let entropy = Hash::of(&inner.time_ms.to_le_bytes());
+        let seal = match inner.schedule.genesis().version {
+            LATEST_RULES => Command::EndBlock { entropy },
+            _ => Command::EndBlockWithoutTrialDraw { entropy },
+        };
         let Outcome::Sealed(sealed) = inner.state.apply(seal, inner.time_ms).unwrap() else { panic!("no block") };
         for epoch in sealed.epochs {
             inner.schedule.insert(epoch.clone());
