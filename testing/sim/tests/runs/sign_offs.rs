@@ -296,17 +296,15 @@ fn missed_leap(seed: u64) -> Plan {
 
 #[test]
 fn nodes_that_missed_that_leap_get_its_schedule_from_their_peers() {
-    each_seed(1, |seed| Plan { version: 6, ..missed_leap(seed) });
-    // A gateway that lacks the schedule gives that as its reason. The next test is about this one.
-    let violations = run(&missed_leap(0), false).violations;
-    assert!(violations.iter().all(|found| found.contains("node 9") && found.contains("SitsOut")), "{violations:?}");
+    each_seed(1, missed_leap);
 }
 
-/// Expected to fail, as about one seed in five does. Some have wished for a slot 15 further on, and a chain that is ahead takes 6 s for each.
+/// Expected to fail, as about one seed in six does with the duties of version 6. Some have wished for a slot 15 further on,
+/// and a chain that is ahead takes 6 s for each.
 #[test]
 #[should_panic(expected = "SitsOut")]
 fn a_gateway_that_missed_that_leap_is_ready_within_half_a_minute() {
-    each_seed(24, missed_leap);
+    each_seed(24, |seed| Plan { version: 6, ..missed_leap(seed) });
 }
 
 #[test]
