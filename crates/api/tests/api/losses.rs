@@ -187,8 +187,11 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
     assert!([altered, unsettled].iter().all(|takeover| !convicts(lost, &loss, takeover)));
 
     // The other holders lie outright. On an old chain, only a late takeover counts the backup's seal.
-    for (late_below, backup_convicted) in [(2, true), (0, false)] {
-        let world = World::new();
+    let cases = [(World::of_vectors(), 2, true), (World::of_vectors(), 0, false), (World::new(), 0, true)];
+    for (world, late_below, backup_convicted) in cases {
+        let schedule = world.schedule();
+        let duty = schedule.duty(Slot(1)).unwrap();
+        let witness = duty.witnesses[0];
         let (loss, takeover, _) = lose(&world, |seal, _| {
             Some(Seal {
                 late_below: Slot(late_below),
@@ -198,7 +201,7 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
         });
         let proofs = loss.proofs(&schedule, &takeover, &[]).unwrap();
         assert_eq!(proofs.iter().any(|proof| proof.offender(&schedule) == Ok(witness)), backup_convicted);
-        assert_eq!(proofs.len(), WitnessRule::LARGE.receipts - 1 + usize::from(backup_convicted));
+        assert_eq!(proofs.len(), duty.rule.receipts - 1 + usize::from(backup_convicted));
     }
 
     // The leader signed a rival, which the other witnesses report.
