@@ -56,6 +56,8 @@ pub(crate) enum Reply {
     NoRoom(u32, Transaction),
     /// It was not taken, but an earlier process may have answered the same bytes as saved.
     NotCaughtUp,
+    /// For all that the session waits for. The gateway cannot reach the chain, and what it has forwarded may still be ordered.
+    CutOff,
 }
 
 /// Where a session's replies go.
@@ -174,8 +176,13 @@ impl Answers {
         unix_us().abs_diff(self.pressed_at.load(Relaxed)) < PRESSURE_MICROS
     }
 
-    /// Keeps an event for the status.
+    /// Keeps an event for the status. If the gateway is cut off, it ends the waits that have begun. Later ones go on, so clients
+    /// do not circle while the whole chain stands still.
     pub fn event(&self, event: &Event) {
+        if matches!(event, Event::CutOff) {
+            let sinks = Vec::from_iter(self.routes.lock().unwrap().by_session.values().map(|route| route.sink.clone()));
+            sinks.iter().for_each(|sink| sink.post(Reply::CutOff, false));
+        }
         if !matches!(event, Event::Stage { .. }) {
             let History { events, lost_turn, .. } = &mut *self.history.lock().unwrap();
             let unix_ms = unix_us() / 1000;

@@ -487,8 +487,9 @@ impl State {
                 self.finish(number);
                 self.postpone(Offer { tag, transaction, sweeps });
             }
+            Reply::CutOff if self.pending.is_empty() => {}
             // Clients take a stream's `unknown` as a reason to stop sending and search the log. A lost connection sends them on.
-            Reply::NotCaughtUp => self.flow = Flow::Broken(ErrorKind::ConnectionAborted),
+            Reply::NotCaughtUp | Reply::CutOff => self.flow = Flow::Broken(ErrorKind::ConnectionAborted),
             Reply::NotAdmitted(number, reason) => {
                 let Some(tag) = self.finish(number) else { return };
                 self.server.metrics.error(Cause::NotAdmitted);

@@ -152,8 +152,11 @@ pub(crate) fn unknown(why: impl std::fmt::Display) -> RpcError {
 }
 
 pub(crate) fn not_caught_up() -> RpcError {
-    let message = "outcome unknown: the gateway has not caught up since its start; try another";
-    let mut error = RpcError::new(Cause::Unknown, message);
+    try_another("has not caught up since its start")
+}
+
+fn try_another(why: &str) -> RpcError {
+    let mut error = RpcError::new(Cause::Unknown, format!("outcome unknown: the gateway {why}; try another"));
     error.data.retry_after_ms = Refusal::Unavailable.retry_after_ms();
     error
 }
@@ -178,6 +181,7 @@ impl Waiting {
             Some(Reply::NotAdmitted(_, reason)) => return Err(RpcError::not_admitted(&reason)),
             Some(Reply::NoRoom(..)) => return Err(unknown("the gateway has no room for this repeat")),
             Some(Reply::NotCaughtUp) => return Err(not_caught_up()),
+            Some(Reply::CutOff) => return Err(try_another("is cut off from the chain")),
             None => return Err(unknown("the node is stopping")),
         };
         if promise.level() >= self.level {

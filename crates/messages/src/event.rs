@@ -28,6 +28,8 @@ pub enum Event {
         slot: Slot,
         reason: &'static str,
     },
+    /// This gateway sees the log stand still and hears no quorum. Those who wait for it should try another.
+    CutOff,
     /// This node cannot keep up as a leader. It closes early if it leads, and declines its turns until it has `Recovered`.
     Declining {
         reason: &'static str,

@@ -287,6 +287,7 @@ impl Driver {
                 tracing::info!(slot = slot.0, takeover, signed_off, adopted, "leading");
             }
             Event::GaveUp { slot, reason } => tracing::info!(slot = slot.0, reason, "gave up on the running slot"),
+            Event::CutOff => tracing::warn!("cut off from the chain; sending users elsewhere"),
             Event::Declining { reason } => tracing::warn!(reason, "declining to lead"),
             Event::Recovered => tracing::info!("willing to lead again"),
             Event::LostTurn { slot, reason, .. } => tracing::warn!(slot = slot.0, reason, "lost a turn"),

@@ -177,6 +177,7 @@ impl Metrics {
             }
             Event::Opened { .. } => "opened",
             Event::GaveUp { .. } => "gave_up",
+            Event::CutOff => "cut_off",
             Event::Declining { .. } => "declining",
             Event::Recovered => "recovered",
             Event::LostTurn { reason, .. } => {

@@ -186,6 +186,34 @@ async fn a_restarted_gateway_denies_and_refuses_nothing_until_it_has_caught_up()
 }
 
 #[tokio::test]
+async fn a_gateway_that_is_cut_off_ends_each_wait_with_no_verdict() {
+    let world = World::new();
+    let (node, sent) = (Node::start(&world).acting(Conduct::Ignoring), payment(&world, 1, Slot(30)));
+    let (mut idle_sender, mut idle) = stream::connect(&node.url, false).await.unwrap();
+    let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+    sender.push(7, sent.bytes());
+    sender.flush().await.unwrap();
+    // Only the waits that have begun are ended, and the test cannot see when these have.
+    let cut_off = async {
+        loop {
+            node.backend.answers.event(&tidewater_protocol::Event::CutOff);
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let waits = async {
+        let Err(Error::Rpc(error)) = offer(&node.rpc(), &sent, 20_000).await else { panic!("it has a verdict") };
+        assert_eq!((error.cause(), error.data.retry_after_ms), (Cause::Unknown, Some(250)));
+        assert!(!matches!(answers.next().await, Ok(Some(_))), "the stream ends with no verdict");
+    };
+    tokio::select! { () = waits => {}, _ = cut_off => {} }
+
+    node.set_conduct(Conduct::Honest);
+    idle_sender.push(8, sent.bytes());
+    idle_sender.flush().await.unwrap();
+    assert!(matches!(idle.next().await.unwrap(), Some(stream::Answer::Placed(_))));
+}
+
+#[tokio::test]
 async fn a_gateway_at_a_limit_refuses_only_what_is_new() {
     let world = World::new();
     let [saved, new] = [1, 2].map(|nonce| payment(&world, nonce, Slot(30)));

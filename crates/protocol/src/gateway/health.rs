@@ -49,7 +49,7 @@ impl Gateway {
         let (ctx, running) = (&base.ctx, base.chain.running());
         let usual_expiry = ctx.schedule.genesis().slot_at(self.clock_ms(ctx)) + USUAL_EXPIRY_SLOTS;
         match self.closed(base) {
-            _ if !self.hears_quorum => Some(UnreadyReason::NoQuorum),
+            _ if !self.hears_quorum || self.pacemaker.isolation.is_cut_off => Some(UnreadyReason::NoQuorum),
             // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
             _ if self.voter().is_none_or(|voter| voter.first_usable() > running) => Some(UnreadyReason::SitsOut),
             _ if self.may_lack_own_answers(base) => Some(UnreadyReason::CatchingUp),

@@ -229,7 +229,8 @@ impl Gateway {
 
     /// What the saving path is told of the rest.
     fn view(&self, base: &Base) -> View {
-        let is_in_step = self.hears_quorum && self.is_scheduled(&base.ctx) && self.catch_up.is_none();
+        let is_in_touch = self.hears_quorum && !self.pacemaker.isolation.is_cut_off;
+        let is_in_step = is_in_touch && self.is_scheduled(&base.ctx) && self.catch_up.is_none();
         View {
             clock_ms: self.clock_ms(&base.ctx),
             is_serving: self.voter().is_some() && self.draining_since.is_none(),

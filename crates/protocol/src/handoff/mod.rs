@@ -6,6 +6,7 @@ pub mod contest;
 pub mod decline;
 pub mod detector;
 pub mod heartbeat;
+pub mod isolation;
 pub mod lagging;
 pub mod listing;
 pub mod liveness_round;

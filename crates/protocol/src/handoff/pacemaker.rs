@@ -7,6 +7,7 @@
 //! | Part | Says |
 //! | --- | --- |
 //! | `detector` | whether the running slot has failed |
+//! | `isolation` | whether it is rather this gateway that is cut off |
 //! | `liveness_round` | who is up |
 //! | `listing` | whether a takeover is still waiting for the ledger |
 //! | `ahead` | how far wrong clocks have put the chain ahead |
@@ -23,6 +24,7 @@ use self::benching::Benching;
 use super::{
     ahead::{self, HeadStart},
     detector::{Detector, Health},
+    isolation::Isolation,
     lagging,
     listing::LedgerWait,
     liveness_round::{LivenessRound, STAGGER_MS},
@@ -48,6 +50,7 @@ const REPORTED_SLOTS: u64 = 64;
 pub(crate) struct Pacemaker {
     pub detector: Detector,
     pub benching: Benching,
+    pub isolation: Isolation,
     pub ledger_wait: LedgerWait,
     liveness_round: LivenessRound,
     head_start: HeadStart,
@@ -108,6 +111,7 @@ impl Pacemaker {
         self.declined |= peers.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best().header.closing;
         self.detect(base, peers, voter, &health);
+        self.isolation.poll(base, peers, self.is_dead, self.detector.patience());
         self.allow_for_ledger(base, peers, voter);
         let own = self.choose(base, peers, voter).unwrap_or_default();
         let wishes = lagging::wishes(base, peers).filter(|_| self.failed).unwrap_or(own);

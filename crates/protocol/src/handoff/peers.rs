@@ -237,12 +237,22 @@ impl PeerTable {
 
     /// How much later than others' the word of a slot's leader and of enough of its witnesses comes.
     pub fn lag_of_duty(&self, ctx: &Context, slot: Slot) -> Span {
-        let lag = |id: &GatewayId| self.peers.get(id).map_or(Span::ZERO, |peer| peer.lag);
+        let lag = |id: &GatewayId| self.lag(*id);
         ctx.duty(slot).map_or(Span::ZERO, |duty| {
             let mut witnesses: Vec<Span> = duty.witnesses.iter().map(lag).collect();
             witnesses.sort_unstable();
             lag(&duty.leader).max(witnesses[duty.rule.receipts - 1])
         })
+    }
+
+    /// The same for the nearest quorum of a set.
+    pub fn lag_of_quorum(&self, set: &Epoch) -> Span {
+        let mut lags = Vec::from_iter(set.members.iter().map(|member| self.lag(member.id)));
+        *lags.select_nth_unstable(set.quorum() - 1).1
+    }
+
+    fn lag(&self, gateway: GatewayId) -> Span {
+        self.peers.get(&gateway).map_or(Span::ZERO, |peer| peer.lag)
     }
 
     pub fn is_fit(&self, gateway: GatewayId, slot: Slot, since: Moment) -> bool {

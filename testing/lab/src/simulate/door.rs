@@ -336,6 +336,15 @@ impl State {
 }
 
 impl Door {
+    /// Breaks each stream that waits for an answer.
+    fn send_away(&self) {
+        let state = &mut *self.state.lock().unwrap();
+        state.write();
+        for session in state.sessions.values().filter(|session| session.in_flight.transactions > 0) {
+            cause(Effect::Outward(Outward::Answers(Answers::reset(session.caller))));
+        }
+    }
+
     /// Has another thread write, so that the answers of one turn share a write.
     fn write_later(self: &Arc<Self>) {
         let door = self.clone();
@@ -413,8 +422,10 @@ impl Audience for Inside {
     }
 
     fn event(&self, event: &Event) {
-        if let Event::LostTurn { slot, declined: true, .. } = event {
-            self.0.storage.lock().unwrap().declined = Some(*slot);
+        match event {
+            Event::LostTurn { slot, declined: true, .. } => self.0.storage.lock().unwrap().declined = Some(*slot),
+            Event::CutOff => self.0.send_away(),
+            _ => {}
         }
     }
 

@@ -12,11 +12,11 @@ fn narrow(seed: u64, heal_ms: u64, last_down_for_ms: Option<u64>) -> Plan {
     plan.with(0, Hosts(&[0, 1, 2, 3, 4, 5]), PowerLoss, None).with(3_000, Hosts(&[6]), PowerLoss, last_down_for_ms)
 }
 
-/// A call of 1.5 s is a round trip to the ledger and one among its replicas, on links of 370 ms.
+/// A call of 3 s is a round trip to the ledger and one among its replicas, on links of 750 ms. A takeover waits for up to three.
 #[test]
 fn takeovers_succeed_beside_a_far_ledger() {
-    let outcomes = each_seed(4, |seed| Plan { ledger_call_us: 1_500_000, ..narrow(seed, 40_000, Some(37_000)) });
-    assert!(count(&outcomes, "slot listed") >= 12 && longest_gap(&outcomes) < 7_000, "{outcomes:?}");
+    let outcomes = each_seed(4, |seed| Plan { ledger_call_us: 3_000_000, ..narrow(seed, 40_000, Some(37_000)) });
+    assert!(count(&outcomes, "slot listed") >= 8 && longest_gap(&outcomes) < 10_000, "{outcomes:?}");
 }
 
 /// The ledger stays down after the gateway that makes two thirds has returned.

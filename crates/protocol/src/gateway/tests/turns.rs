@@ -60,6 +60,22 @@ fn the_patience_with_silence_follows_the_silences_that_the_leader_has_ended() {
     }
 }
 
+/// A presence whose serial does not grow counts as overtaken, and so as silence.
+#[test]
+fn a_gateway_is_cut_off_only_if_the_log_stops_and_no_quorum_speaks() {
+    for (is_leader_heard, speakers, verdicts) in [(false, 13, 1), (false, 14, 0), (true, 0, 0)] {
+        let mut rig = Rig::starting();
+        rig.live(START_MS..2_200, |_, said| said, |_| true);
+        rig.live(2_200..2_210, |_, said| Presence { serial: 0, ..said }, |_| true);
+        let peer = |id, said| if id < speakers { said } else { Presence { serial: 0, ..said } };
+        let events = rig.live(2_210..2_500, peer, |_| is_leader_heard);
+        assert_eq!(events.iter().filter(|event| matches!(event, Event::CutOff)).count(), verdicts, "{speakers} speak");
+        assert_eq!(rig.gateway.closed(&rig.base), (verdicts > 0).then_some(Refusal::Unavailable));
+        rig.live(2_500..2_520, |_, said| said, |_| is_leader_heard);
+        assert_eq!(rig.gateway.closed(&rig.base), None);
+    }
+}
+
 #[test]
 fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
     let all_near: Vec<u64> = (2..=9).collect();
