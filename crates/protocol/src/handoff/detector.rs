@@ -167,6 +167,16 @@ impl Detector {
         ATTEMPT.doubled(self.backoff)
     }
 
+    /// How long gateways nearby may take to give up on a leader too, and to say so.
+    pub fn answer_time(&self) -> Span {
+        ATTEMPT.max(self.patience() / 2)
+    }
+
+    /// The start of a slot counts as word from its leader.
+    pub fn has_heard_leader_since(&self, moment: Moment) -> bool {
+        self.leader_heard_at > moment
+    }
+
     /// Whether a takeover has followed a live leader's, with no clean handoff between, or has long saved nothing. It ends as clean
     /// handoffs bring the backoff down.
     pub fn is_struggling(&self) -> bool {

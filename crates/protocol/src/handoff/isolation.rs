@@ -3,8 +3,13 @@
 //! Both see the log stop. But a failed leader makes every gateway speak up, so only one that is cut off hears no quorum. A wrong verdict
 //! costs its users one resend, and ends as soon as the log grows or a quorum is heard.
 
-use super::peers::{ALIVE_FOR, PeerTable};
-use crate::{Event, Moment, Span, node::Base};
+use tidewater_rules::Epoch;
+
+use super::{
+    detector::Detector,
+    peers::{ALIVE_FOR, PeerTable},
+};
+use crate::{Event, Moment, node::Base};
 
 #[derive(Default)]
 pub(crate) struct Isolation {
@@ -19,16 +24,22 @@ struct Stall {
 }
 
 impl Isolation {
-    /// The failure detector says whether the running slot `is_dead`, and how much `patience` the others deserve beyond their distance.
-    pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, peers: &PeerTable, is_dead: bool, patience: Span) {
-        let new = Stall { began_at: chain.progress_at, noticed_at: ctx.now };
-        self.stall = is_dead.then(|| self.stall.take().unwrap_or(new));
-        let is_cut_off =
-            self.stall.as_ref().zip(ctx.schedule.epoch(chain.running()).ok()).is_some_and(|(stall, set)| {
-                let since = stall.began_at.max(ctx.now.saturating_sub(ALIVE_FOR));
-                let heard = peers.heard_since(since).filter(|(id, _)| set.member(*id).is_some());
-                heard.count() < set.quorum() && ctx.since(stall.noticed_at) > patience + peers.lag_of_quorum(set)
-            });
+    /// It `is_dead` if the running slot seems to save nothing more.
+    pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, peers: &PeerTable, detector: &Detector, is_dead: bool) {
+        if is_dead {
+            self.stall.get_or_insert(Stall { began_at: chain.progress_at, noticed_at: ctx.now });
+        } else {
+            // Those who are cut off together still fetch old fragments from each other, so the log's growth proves nothing.
+            self.stall.take_if(|stall| detector.has_heard_leader_since(stall.noticed_at));
+        }
+        let misses_quorum = |stall: &Stall, set: &Epoch| {
+            let since = stall.began_at.max(ctx.now.saturating_sub(ALIVE_FOR));
+            let heard = peers.heard_since(since).filter(|(id, _)| set.member(*id).is_some());
+            let has_waited = || ctx.since(stall.noticed_at) > detector.answer_time() + peers.lag_of_quorum(set);
+            heard.count() < set.quorum() && has_waited()
+        };
+        let stall = self.stall.as_ref().filter(|_| is_dead).zip(ctx.schedule.epoch(chain.running()).ok());
+        let is_cut_off = stall.is_some_and(|(stall, set)| misses_quorum(stall, set));
         if !std::mem::replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
             ctx.event(Event::CutOff);
         }

@@ -111,7 +111,7 @@ impl Pacemaker {
         self.declined |= peers.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best().header.closing;
         self.detect(base, peers, voter, &health);
-        self.isolation.poll(base, peers, self.is_dead, self.detector.patience());
+        self.isolation.poll(base, peers, &self.detector, self.is_dead);
         self.allow_for_ledger(base, peers, voter);
         let own = self.choose(base, peers, voter).unwrap_or_default();
         let wishes = lagging::wishes(base, peers).filter(|_| self.failed).unwrap_or(own);
