@@ -19,7 +19,7 @@ use tidewater_time::{Moment, Span};
 /// A witness whose receipts trail the others' by this long is not made an aggregator.
 const TRAILING: Span = Span::from_ms(40);
 /// One that has sent none for this long, since another answered a fragment that it has not, is taken for lost.
-const LOST: Span = Span::from_ms(40);
+const LOST: Span = Span::from_ms(250);
 const MAX_PENDING: usize = 256;
 
 /// The leader's choice of aggregators.

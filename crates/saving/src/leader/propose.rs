@@ -144,7 +144,7 @@ impl Leader {
     /// Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        !ctx.uplink.is_in_doubt && self.routes.are_too_few(lag + ctx.uplink.slack_for(largest_bytes))
+        !ctx.uplink.is_in_doubt && self.routes.are_too_few(4 * lag + ctx.uplink.slack_for(largest_bytes))
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
