@@ -98,6 +98,6 @@ A far archive takes 0.2 s for a call, and a block comes each second. A block has
 | A new disk that fetches all | one call for each file, in turn: 0.55 s | 0.55 H |
 
 The longest waits fit: 0.66 H at a height of 807, 122 at 160, and 0.57 H for a disk. Each change of archive makes the chain two thirds longer, so no constant bounds the next one. The run with most of them
-reached a height of 1,637, and then waited 1,054 blocks. **So the old bound was wrong, and the new one was half again too wide.** It is now 2H/3 + 40, which is stricter than both up to a height of 1,440.
+reached a height of 1,637, and then waited 1,054 blocks. **So the old bound was wrong, and the new one was half again too wide.** It is now 2H/3 + 40, which is stricter than the old one up to a height of 1,440, and than the new one from 120 on.
 
 The slow scrub is harder on the rule against loss, but the restart that came with it is not. So a third of the seeds, 91 among them, also run the old workload. Seeds 0 to 299 pass.

@@ -41,10 +41,17 @@ Archives keep one object for each file, so those of every release read as before
 | | 0.5.0 | Packs |
 | --- | --: | --: |
 | New files a day, quiet or busy, worked out from the ranges | 100,800 or more | under 110 |
-| Files read before it is ready, at 300 and 1,200 blocks | all: 361 and 1,441 | 5 and 5 |
+| Files read before it is ready, at 300 and 1,200 blocks | all, about 360 and 1,440 | 5 and 5 |
 
 The second row is from the case `replica-reads-every-old-file-before-it-is-ready`. A start still opens each pack once, without reading it:
 36,000 for each year of age. That was not timed.
+
+## Checks
+
+- `no_power_cut_loses_…` cuts the power under writers, a remover and the move of loose files, with torn and garbled blocks. It passed 600 seeds. Without the sync between body and head, it fails at seed 4.
+- The replicas' folders of every kept release move into packs unchanged.
+- The case `loose-files-move-into-packs-through-kills` ran from 0.5.0, back to it, and on to rules 7 under load. After 71 kills each replica had all 1,233 files, byte for byte.
+- `quiet-ledger-runs-out-of-inodes-with-no-warning` ends early with packs, since it takes a pack's size for each file's. With a genesis of version 6 it goes on to use up the inodes, and `doctor` names them before and after.
 
 ## Pace
 
