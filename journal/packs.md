@@ -53,6 +53,12 @@ The second row is from the case `replica-reads-every-old-file-before-it-is-ready
 - The case `loose-files-move-into-packs-through-kills` ran from 0.5.0, back to it, and on to rules 7 under load. After 71 kills each replica had all 1,233 files, byte for byte.
 - `quiet-ledger-runs-out-of-inodes-with-no-warning` ends early with packs, since it takes a pack's size for each file's. With a genesis of version 6 it goes on to use up the inodes, and `doctor` names them before and after.
 
+A model that wrote none of this then cut the power during the move on ext4 and XFS, and damaged packs in 16 ways. It found no loss, and these faults:
+
+- A pack that was cut short under a running replica grew back with the next append, and so passed the note's check. So did one that was zeroed in place. The replica was ready without those pieces.
+  A pack that loses files now voids the note and starts a new count, and a start reads one head from each of the 16 newest packs of a kind. Doing so for all would bring back a start that grows with age.
+- On a nearly full disk each failed append left a gap. The last one is now cut off again.
+
 ## Pace
 
 Bulk writes pause for up to 3 ms after each 256 KiB. The pause shrinks as bytes wait, and is gone at 16 MiB, so it caps no rate. A fixed pause with a

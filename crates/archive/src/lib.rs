@@ -69,19 +69,19 @@ impl Archive {
         self.pace.time(bytes, upload).await
     }
 
-    /// Whether what all of these have outlives the loss of a disk: one is a bucket or a redundant folder, or they are two
-    /// folders. Links and mounts can change, so it looks each time.
+    /// Whether what all of these have outlives the loss of a disk: one is a bucket or a redundant folder, or they are on two
+    /// file systems. Links and mounts can change, so it looks each time.
     pub async fn are_redundant(archives: &[Archive]) -> io::Result<bool> {
         let Some(folders) = archives.iter().map(|it| it.plain_folder.clone()).collect::<Option<Vec<_>>>() else {
             return Ok(true);
         };
-        let mut identities = BTreeSet::new();
+        let mut devices = BTreeSet::new();
         for (archive, folder) in archives.iter().zip(folders).filter(|_| archives.len() > 1) {
             let look = |_| async move { Ok(spawn_blocking(move || fs::metadata(folder)).await?) };
             let found = archive.call(SILENCE, look).await??;
-            identities.insert((found.dev(), found.ino()));
+            devices.insert(found.dev());
         }
-        Ok(identities.len() > 1)
+        Ok(devices.len() > 1)
     }
 
     /// Fails once `work` has given no sign of progress for `patience`.

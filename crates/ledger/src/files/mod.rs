@@ -30,8 +30,8 @@ use tidewater_store::{Disk, Room};
 
 pub use self::{
     key::{Extent, Key, Piece, PieceId, Record},
-    pack::{Stamp, is_same_file},
-    packs::PackId,
+    pack::is_same_file,
+    packs::{PackId, Stamp},
 };
 use self::{
     loose::Loose,
@@ -118,12 +118,18 @@ impl Files {
 
     /// What shows later that the file's pack still has it. `None` if it is in none.
     pub fn stamp(&self, key: Key) -> Option<(PackId, Stamp)> {
-        let (identity, place) = self.pack(key)?.find(key)?;
-        Some((PackId::of(key)?, (identity, place.end)))
+        let (pack, place) = self.pack(key)?.find(key)?;
+        Some((PackId::of(key)?, Stamp { pack, key, place }))
     }
 
-    pub fn still_has(&self, pack: PackId, stamp: Stamp) -> bool {
-        self.packs.still_has(pack, stamp)
+    /// With `looks_inside` it reads one block, and otherwise none.
+    pub fn still_has(&self, pack: PackId, stamp: &Stamp, looks_inside: bool) -> bool {
+        self.packs.still_has(pack, stamp) && (!looks_inside || self.packs.get(pack).has_at(stamp.key, &stamp.place))
+    }
+
+    /// Whether a pack has been found cut short or replaced since the last call.
+    pub fn take_loss(&self) -> bool {
+        self.packs.has_lost.swap(false, SeqCst)
     }
 
     pub fn room(&self) -> Option<Room> {

@@ -10,7 +10,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -24,9 +24,6 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The most that a scan reads at once.
 const SCAN_BYTES: usize = 256 << 10;
 
-/// What shows at little cost that a pack has not been removed, replaced or cut short.
-pub type Stamp = (Identity, u64);
-
 /// Whatever room it takes.
 pub fn is_same_file(one: Identity, other: Identity) -> bool {
     one.survives_in(&other) || other.survives_in(&one)
@@ -36,7 +33,7 @@ pub fn is_same_file(one: Identity, other: Identity) -> bool {
 struct Index {
     places: BTreeMap<Key, Range<u64>>,
     /// Of the file that was scanned, and the size that it has at least.
-    stamp: Option<Stamp>,
+    stamp: Option<(Identity, u64)>,
     /// Where the next record goes.
     end: u64,
     /// The scan could not read a block, which may be the head of a last copy.
@@ -53,6 +50,8 @@ pub struct Pack {
     appending: RwLock<()>,
     /// A sync that fails may take others' unsynced writes along.
     failed_syncs: AtomicU64,
+    /// Set when a scan misses a file that the index had.
+    has_lost: Arc<AtomicBool>,
 }
 
 /// The records in a pack, the end of the last, and whether any block was unreadable.
@@ -81,8 +80,8 @@ fn scan(file: &dyn DiskFile, size: u64) -> (BTreeMap<Key, Range<u64>>, u64, bool
 }
 
 impl Pack {
-    pub fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Pack {
-        Pack { disk, path, index: Mutex::default(), appending: RwLock::default(), failed_syncs: 0.into() }
+    pub fn new(disk: Arc<dyn Disk>, path: PathBuf, has_lost: Arc<AtomicBool>) -> Pack {
+        Pack { disk, path, index: Mutex::default(), appending: RwLock::default(), failed_syncs: 0.into(), has_lost }
     }
 
     /// Others can remove or replace a pack while the replica runs, so each use opens it anew, and scans it again if it has changed.
@@ -95,6 +94,7 @@ impl Pack {
             .is_some_and(|(known, least)| is_same_file(known, identity) && (least..=index.end).contains(&size))
         {
             let (places, end, is_incomplete) = scan(&*file, size);
+            self.has_lost.fetch_or(index.places.keys().any(|key| !places.contains_key(key)), SeqCst);
             // An append that is under way keeps its room.
             let end = end.max(index.end);
             *index = Index { places, stamp: Some((identity, size)), end, is_incomplete, is_named: false };
@@ -119,8 +119,13 @@ impl Pack {
         (record::head(&blocks, place.start)? == (key, place.clone())).then_some(blocks)
     }
 
+    /// It needs no scan.
+    pub fn has_at(&self, key: Key, place: &Range<u64>) -> bool {
+        self.read_place(key, place, BLOCK).is_some()
+    }
+
     pub fn holds(&self, key: Key) -> bool {
-        self.find(key).is_some_and(|(_, place)| self.read_place(key, &place, BLOCK).is_some())
+        self.find(key).is_some_and(|(_, place)| self.has_at(key, &place))
     }
 
     /// `None` if it has no such file, and `Some(None)` if that is damaged or unreadable.
@@ -165,13 +170,15 @@ impl Pack {
             [] => Ok(()),
             part => pace.write(&*file, offset, part).and_then(|()| self.sync_file(&*file, failures)),
         };
-        let written = (if is_named { Ok(()) } else { self.sync_folder() })
-            .and_then(|()| write(place.start + BLOCK, body))
-            .inspect_err(|_| file.discard(place.clone()))
-            .and_then(|()| write(place.start, head));
+        let named = if is_named { Ok(()) } else { self.sync_folder() };
+        let prepared =
+            named.and_then(|()| write(place.start + BLOCK, body)).inspect_err(|_| file.discard(place.clone()));
+        let is_headless = prepared.is_err();
+        let written = prepared.and_then(|()| write(place.start, head));
         let mut index = self.index.lock();
         // A full disk is tried again and again, and each gap would make every scan longer.
-        if written.is_err() && index.end == place.end && file.size().is_ok_and(|size| size <= place.start) {
+        let ends_before = |size| size <= place.start || is_headless && file.set_size(place.start).is_ok();
+        if written.is_err() && index.end == place.end && file.size().is_ok_and(ends_before) {
             index.end = place.start;
         }
         written?;

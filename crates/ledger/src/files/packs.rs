@@ -2,18 +2,19 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tidewater_rules::{Hash, Position, Slot};
-use tidewater_store::{Disk, Mode};
+use tidewater_store::{Disk, Identity, Mode};
 
 use super::{
     Key, PieceId,
-    pack::{Pack, Stamp, is_same_file},
+    pack::{Pack, is_same_file},
 };
 
 /// A pack has the files of this many blocks or epochs: over three hours of blocks, which a scan reads as 4 MiB.
@@ -72,7 +73,17 @@ impl PackId {
     }
 }
 
+/// What shows at little cost that a pack still has a file, and all before it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    pub pack: Identity,
+    pub key: Key,
+    pub place: Range<u64>,
+}
+
 pub struct Packs {
+    /// Something else has taken files out of a pack.
+    pub has_lost: Arc<AtomicBool>,
     disk: Arc<dyn Disk>,
     dir: Arc<Path>,
     /// The last used comes first. One that is in use stays, since there must never be two for one file.
@@ -81,7 +92,7 @@ pub struct Packs {
 
 impl Packs {
     pub fn new(disk: Arc<dyn Disk>, dir: Arc<Path>) -> Packs {
-        Packs { disk, dir, cached: Mutex::default() }
+        Packs { has_lost: Arc::default(), disk, dir, cached: Mutex::default() }
     }
 
     fn path(&self, PackId(kind, number): PackId) -> PathBuf {
@@ -92,7 +103,10 @@ impl Packs {
     pub fn get(&self, id: PackId) -> Arc<Pack> {
         let mut cached = self.cached.lock();
         let known = cached.iter().position(|(other, _)| *other == id).and_then(|place| cached.remove(place));
-        let pack = known.map_or_else(|| Arc::new(Pack::new(self.disk.clone(), self.path(id))), |(_, pack)| pack);
+        let pack = known.map_or_else(
+            || Arc::new(Pack::new(self.disk.clone(), self.path(id), self.has_lost.clone())),
+            |(_, pack)| pack,
+        );
         cached.push_front((id, pack.clone()));
         while cached.len() > CACHED_PACKS
             && let Some(place) = cached.iter().rposition(|(_, pack)| Arc::strong_count(pack) == 1)
@@ -110,8 +124,8 @@ impl Packs {
     }
 
     /// It reads nothing of the pack.
-    pub fn still_has(&self, id: PackId, (identity, size): Stamp) -> bool {
+    pub fn still_has(&self, id: PackId, stamp: &Stamp) -> bool {
         let now = self.disk.open(&self.path(id), Mode::Read).and_then(|file| Ok((file.identity()?, file.size()?)));
-        now.is_ok_and(|now| is_same_file(identity, now.0) && size <= now.1)
+        now.is_ok_and(|now| is_same_file(stamp.pack, now.0) && stamp.place.end <= now.1)
     }
 }

@@ -1,7 +1,7 @@
 //! The note that spares a start from counting old files again.
 //!
 //! It says how far all files were found in packs, and names those packs with their lengths. A start believes it only if each is
-//! still the same file, and no shorter. So a lost, cut or copied pack has everything counted, and damage inside one is left to
+//! still the same file and no shorter, and if the newest still have their last counted files. So a lost, cut or copied pack has everything counted, and damage inside one is left to
 //! the patrol and the scrub.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -19,6 +19,8 @@ use crate::{
 const EVERY_BLOCKS: u64 = 64;
 /// The most that it advances at once, so that a replica can stop.
 const ROUND_BLOCKS: u64 = 4_096;
+/// Of each kind. One that is still appended to can have grown back after a cut.
+const NEWEST_PACKS: u64 = 16;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Counted {
@@ -33,7 +35,12 @@ impl Counted {
     pub fn read(files: &Files, floor: Extent) -> Option<Counted> {
         let mut counted = files.decode::<Counted>(Key::Counted).filter(|counted| counted.floor <= floor.height)?;
         counted.raise_floor(floor);
-        counted.packs.iter().all(|(pack, stamp)| files.still_has(*pack, *stamp)).then_some(counted)
+        let holds = |(&PackId(kind, number), stamp): (&PackId, &Stamp)| {
+            let is_new =
+                counted.packs.range(PackId(kind, number + NEWEST_PACKS)..=PackId(kind, u64::MAX)).next().is_none();
+            files.still_has(PackId(kind, number), stamp, is_new && !floor.has(stamp.key))
+        };
+        counted.packs.iter().all(holds).then_some(counted)
     }
 
     fn raise_floor(&mut self, floor: Extent) {
@@ -48,13 +55,15 @@ impl Counted {
     fn advance(&mut self, files: &Files, floor: Extent, height: u64) -> Option<()> {
         for height in self.extent.height + 1..=height {
             for key in list_files(files, floor, height).ok()? {
-                let (pack, (identity, end)) = files.stamp(key)?;
-                let (known, size) = self.packs.entry(pack).or_insert((identity, end));
-                *size = end.max(*size);
+                let (pack, stamp) = files.stamp(key)?;
+                let known = self.packs.entry(pack).or_insert_with(|| stamp.clone());
                 // The pack has been made anew, so what was noted of it is void.
-                if !is_same_file(*known, identity) {
+                if !is_same_file(known.pack, stamp.pack) {
                     *self = Counted::default();
                     return None;
+                }
+                if stamp.place.end > known.place.end {
+                    *known = stamp;
                 }
             }
             self.extent = Extent::of(&files.decode::<Record>(Key::Block(height))?);
@@ -67,9 +76,13 @@ impl Counted {
 pub async fn keep(shared: Arc<Shared>, mut counted: Counted) {
     let (mut heads, mut saved) = (shared.views.head.subscribe(), counted.extent.height);
     while heads.changed().await.is_ok() {
+        let has_lost = shared.files.take_loss();
+        if has_lost {
+            shared.note_unreadable(Key::Block(shared.height()), true);
+        }
         let (files, whole, floor) = (shared.files.clone(), shared.healing.whole(), shared.history.floor().extent());
         let keep_up = move || {
-            if whole < counted.extent.height {
+            if has_lost || whole < counted.extent.height {
                 counted = Counted::default();
             }
             counted.raise_floor(floor);
@@ -120,9 +133,12 @@ mod tests {
         note(floor);
         assert_eq!([start, floor].map(height), [None, Some(40)]);
         let (pack, copy) = (data.join("blocks/0.pack"), data.join("copy"));
-        fs::copy(&pack, &copy).unwrap();
+        let length = fs::copy(&pack, &copy).unwrap();
         fs::File::options().write(true).open(&pack).unwrap().set_len(39 * 4_096).unwrap();
         assert_eq!(height(floor), None);
+        assert!(!files.take_loss() && !files.holds(Key::Block(40)) && files.take_loss());
+        fs::File::options().write(true).open(&pack).unwrap().set_len(length).unwrap();
+        assert_eq!(height(floor), None, "it has grown back");
         fs::rename(&copy, &pack).unwrap();
         assert_eq!(height(floor), None);
     }

@@ -58,7 +58,7 @@ const PARALLEL_FILES: usize = 8;
 /// A job notes its progress after so many blocks, or so many files.
 const ROUND_BLOCKS: u64 = 64;
 const ROUND_FILES: usize = 256;
-const ONE_PLAIN_FOLDER: &str = "its only archive is one folder, which would leave one copy on one disk";
+const ONE_PLAIN_FOLDER: &str = "all that it archives goes to one file system, which would leave one copy on one disk";
 const FLOORS: [Key; 2] = [Key::Floor, Key::Pruned];
 
 /// What the jobs need of the genesis and the settings.

@@ -85,6 +85,13 @@ async fn a_note_of_what_was_counted_covers_no_pack_that_is_lost_cut_or_replaced(
         until(|| cluster.status(n).ready).await;
         assert!(are_intact(&cluster.data(n), &held), "replica {n}");
     }
+    until(|| cluster.data(0).join("counted").exists()).await;
+    cluster.stop(0).await;
+    let held = pieces(&cluster, 0);
+    held.iter().for_each(Stored::remove);
+    cluster.start(0).await;
+    until(|| cluster.status(0).ready).await;
+    assert!(are_intact(&cluster.data(0), &held), "it was zeroed in place");
     cluster.check().await;
 }
 

@@ -222,10 +222,11 @@ async fn nothing_is_pruned_to_one_plain_folder_however_often_it_is_named() {
     let ([dir, other], [first, second]) = folders();
     let link = other.path().join("link");
     std::os::unix::fs::symlink(dir.path(), &link).unwrap();
-    let [first, second, link] =
-        [first, second, folder(&link)].map(|it| Location { folder: it.folder, ..Location::default() });
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [first, second, link, apart] = [first, second, folder(&link), folder(elsewhere.path())]
+        .map(|it| Location { folder: it.folder, ..Location::default() });
     let mut cluster = with_archives(1, std::slice::from_ref(&first), 0).await;
-    for archives in [vec![first.clone()], vec![first.clone(), first.clone(), link]] {
+    for archives in [vec![first.clone()], vec![first.clone(), first.clone(), link], vec![first.clone(), second]] {
         cluster.set_archives(&archives, 0);
         cluster.restart(0).await;
         let height = cluster.top();
@@ -233,7 +234,7 @@ async fn nothing_is_pruned_to_one_plain_folder_however_often_it_is_named() {
         assert_eq!((pieces(&cluster.data(0)).len(), cluster.history(0).pruned_height), (3, 0));
         assert!(cluster.history(0).not_pruning.is_some());
     }
-    cluster.set_archives(&[first, second], 0);
+    cluster.set_archives(&[first, apart], 0);
     cluster.restart(0).await;
     cluster.pruned().await;
 }
