@@ -61,18 +61,27 @@ A model that wrote none of this then cut the power during the move on ext4 and X
 
 ## Pace
 
-Bulk writes pause for up to 3 ms after each 256 KiB. The pause shrinks as bytes wait, and is gone at 16 MiB, so it caps no rate. A fixed pause with a
-sync for each chunk had taken the p99 of `lan` from 9.2, 9.7 and 10.3 ms to 6.4, 8.0 and 8.2, and capped uploads at 87 MB/s. The sync is left out here, since
+Bulk writes go to the disk 256 KiB at a time, as before. **A pause between them was built (`8eefad56`), did not win, and is gone.** It was up to 3 ms, shrank as bytes waited, and ended at 16 MiB, so it capped no rate. A fixed pause with a
+sync for each chunk had taken the p99 of `lan` from 9.2, 9.7 and 10.3 ms to 6.4, 8.0 and 8.2, and capped uploads at 87 MB/s. The sync was left out here, since
 it would cost a disk with slow syncs eight of them for a piece.
 
-This variant's gain on whole nodes is not measured. A model of it was: three writers with a burst of 6 MiB each second, beside a probe that syncs 4 KiB
+On whole nodes, `lan` ran with and without it in turn, on 32 idle threads without IFMA, with seeds 63101 to 63104. The medians were equal.
+
+| | p99 of each run (ms) |
+| --- | --- |
+| No pause (`6c20116d`) | 22.3, 21.6, 25.9, 27.6 |
+| Pause (`88136d0a`) | 29.8, 19.4, 20.4, 21.7 |
+
+Syncs were only 5 to 7% of the slowest waits there. Try it again with IFMA, once the loop no longer makes the tail.
+
+A model of it had shown little more: three writers with a burst of 6 MiB each second, beside a probe that syncs 4 KiB
 each millisecond. The variants took turns, twelve seconds each, on a disk that builds were using too.
 
 | Writers | Probe's p90 (ms) | p99 | p99.9 |
 | --- | --: | --: | --: |
 | None | 2.9 | 26 | 89 |
 | No pause | 2.7 | 8.9 | 58 |
-| Pause (kept) | 2.4 | 7.0 | 12 |
+| Pause | 2.4 | 7.0 | 12 |
 | Pause and sync | 2.1 | 6.6 | 9.9 |
 
 The first row shows that the others' noise was larger than these differences.
