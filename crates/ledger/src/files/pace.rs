@@ -13,7 +13,7 @@ use tidewater_store::DiskFile;
 /// The most that a replica has in the disk's queue, and so what another program's sync can wait behind.
 const CHUNK_BYTES: usize = 256 << 10;
 /// After a chunk, while little else waits. Uploads come in a burst each second, which this spreads: see journal/packs.md.
-const LONGEST_PAUSE: Duration = Duration::from_millis(0);
+const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 /// The pause shrinks as more waits, and is gone at half of what a leader stores at once. So it caps no rate.
 const HURRY_BYTES: usize = 16 << 20;
 
