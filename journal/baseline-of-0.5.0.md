@@ -38,3 +38,19 @@ Then in turn, with seeds 62102 to 62104:
 
 Simplex could not hold the rate on this machine under any of twelve settings. Its best had the longest gathering that the sweep offered, 2 ms, and its processor time fell at each step towards that, from 668 to 344 s/M.
 So it is short of cores, and this figure is not a fair one. The sweep now goes on to 8 ms, and has not been run since.
+
+## What makes `lan`'s tail without IFMA?
+
+With IFMA, a profile had put most of the slowest 1% in the sync, just after the replicas' uploads. We expected the same here, and were wrong. These are p99s of `88136d0a`, with seeds 63101 to 63104:
+
+| | | | | |
+| --- | --: | --: | --: | --: |
+| As it is, on disk | 29.8 | 19.4 | 20.4 | 21.7 |
+| Replicas write without a pause (`6c20116d`) | 22.3 | 21.6 | 25.9 | 27.6 |
+| Huge pages (`MIMALLOC_ALLOW_THP=2`) | 20.4 | 25.3 (*) | 26.2 | 22.7 |
+| All data in memory | 15.7 | 20.3 (*) | 15.4 | 18.8 |
+
+(*) The host stole over 8%.
+
+The slowest 1% spend 5 to 7% of their wait in the sync. They spend 26 to 34% in the answer, 12 to 30% in admission and 16 to 22% in forwarding, which are all the user's gateway's or the leader's loop.
+Even with no disk at all, the p99 is twice etcd's. So the loop comes first: neither the pause nor huge pages gained anything that four runs can show, apart from 3 to 5% less processor time with huge pages.
