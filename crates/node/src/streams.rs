@@ -32,6 +32,8 @@ struct Settings {
     wait: u64,
     loan: u64,
     silence: u64,
+    /// The percentage of its lag that a follower adds to its waits.
+    patience: u64,
     /// Children all get the stream at the pace of the slowest, as from one queue.
     lockstep: bool,
 }
@@ -44,6 +46,7 @@ static SETTINGS: LazyLock<Settings> = LazyLock::new(|| Settings {
     wait: setting("WAIT_MS", 50) * MS,
     loan: setting("LOAN_MS", 0) * MS,
     silence: setting("SILENCE_MS", 150) * MS,
+    patience: setting("PATIENCE", 50),
     lockstep: setting("LOCKSTEP", 0) == 1,
 });
 
@@ -353,7 +356,11 @@ impl Streams {
 
     /// Tells the parent how far this node is, and asks another for what is overdue.
     fn ask(&mut self, shared: &Shared, relay: &mut Relay, stripe: u8, now: u64) -> u64 {
-        let (held, wait) = (self.held, SETTINGS.wait + shared.read_delay.load(Relaxed));
+        // One that is far behind gains nothing by a few milliseconds, and may be behind for want of a core.
+        let end_ms = self.fragments.last_key_value().map_or(u64::MAX, |(_, last)| last.header().time_ms);
+        let behind = shared.clocks.now().unix_ms.saturating_sub(end_ms).saturating_sub(now.saturating_sub(self.tops.back().map_or(0, |top| top.0)) / MS);
+        let patience = (behind.saturating_sub(200) * MS * SETTINGS.patience / 100).min(1_500 * MS);
+        let (held, wait) = (self.held, SETTINGS.wait + patience + shared.read_delay.load(Relaxed));
         while self.tops.get(1).is_some_and(|(at, _)| at + 8 * wait.max(50 * MS) < now) {
             self.tops.pop_front();
         }
