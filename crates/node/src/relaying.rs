@@ -35,6 +35,7 @@ pub struct Relayer {
     backlog: Backlog,
     decode: DecodeBundle,
     parcels: ParcelSender,
+    streams: crate::streams::Streams,
 }
 
 impl Relayer {
@@ -42,7 +43,7 @@ impl Relayer {
         let runtime = shared.runtime;
         relay.set_interner(move |bytes| runtime.intern(bytes));
         let parcels = ParcelSender::start(shared.clone())?;
-        Ok(Relayer { shared, relay, wrap, refresh_at: 0, backlog: Backlog::default(), decode, parcels })
+        Ok(Relayer { shared, relay, wrap, refresh_at: 0, backlog: Backlog::default(), decode, parcels, streams: Default::default() })
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -64,7 +65,7 @@ impl Relayer {
                 self.relay.set_line(self.shared.network().line_bytes_per_s());
                 self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
-                self.relay.set_far_behind(is_line_taken || status.is_nearly_full);
+                _ = is_line_taken;
             }
         }
     }
@@ -77,7 +78,7 @@ impl Relayer {
             socket_overflows: self.shared.network().stats().receive_overflows,
             received_bytes: self.relay.stats().bytes_received,
         };
-        if backlog.has_grown_since(std::mem::replace(&mut self.backlog, backlog)) && !self.shared.gateway {
+        if backlog.has_grown_since(std::mem::replace(&mut self.backlog, backlog)) && !self.shared.gateway && tidewater_relay::setting("SHED", 0) == 1 {
             self.relay.shed_load(now);
         }
     }
@@ -95,6 +96,9 @@ impl Relayer {
 
     fn handle(&mut self, now: Now, job: Job) {
         match job {
+            Job::Receive(from, bytes) if crate::streams::Streams::is_for_it(&bytes) => {
+                self.streams.receive(&self.shared, &mut self.relay, &self.decode, from, bytes)
+            }
             Job::Receive(from, bytes) => {
                 self.shared.runtime.note(Work::Shard, bytes.len());
                 if self.relay.awaits_round_trip(&from)
@@ -139,7 +143,10 @@ impl Relayer {
                     shared.network().send_plain(&to, &contents, each_bytes);
                 }
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
-                Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),
+                Output::Peers(sample) => {
+                    self.streams.sample.clone_from(&sample);
+                    _ = shared.offer([Input::Peers(sample)], 0);
+                }
                 Output::Deliver(bundle) => bundles.push(bundle),
             }
         }
@@ -180,6 +187,7 @@ impl Turns for Relayer {
         self.relay.tick(now);
         self.flush();
         *self.shared.assembling_since.lock() = self.relay.assembling_since();
-        self.relay.deadline()
+        let due = self.streams.turn(&self.shared, &mut self.relay, &self.wrap);
+        self.relay.deadline().min(due)
     }
 }
