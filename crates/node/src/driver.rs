@@ -195,7 +195,6 @@ impl Driver {
                 let is_repeat = delivery == Delivery::Repeat;
                 if matches!(message, Message::Fetch { .. }) {
                     let now = self.shared.clocks.now().at;
-                    to.retain(|_| self.shared.gateway);
                     to.retain(|_| !self.outlets.audience.ledger_needs_the_line());
                     to.retain(|peer| self.fetching.admits(now, *peer, is_repeat, |asked| network.is_arriving(asked)));
                 } else if is_repeat {
@@ -220,9 +219,6 @@ impl Driver {
         if let Output::Errand(Errand::Keep(notes)) = &output {
             (self.notes, self.notes_given) = (notes.clone(), self.notes_given + 1);
             self.awaited_notes.get_or_insert_with(|| (self.notes_given, notes.generations.clone()));
-        }
-        if let Output::Store(record) = &output {
-            self.shared.stored.lock().push(record.clone());
         }
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {

@@ -27,8 +27,6 @@ use crate::{
     worker_queue::{Spec, WorkerQueue},
 };
 
-static CURSORS_HERE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| tidewater_relay::setting("CURSORS_HERE", 1) == 1);
 const MIB: usize = 1 << 20;
 /// At 4.5 µs a signature, eight threads check over a million a second.
 const MAX_TRANSACTION_THREADS: usize = 8;
@@ -187,8 +185,6 @@ impl Inbound {
         let (shared, relayed) = (&self.shared, is_relayed(bytes));
         let (lane, inline_bytes) = match Channel::claimed(bytes) {
             // A follower that cannot keep up must not leave its backlog in the socket, where a proof would wait behind it.
-            // PROTOTYPE: a cursor is read at once.
-            None if bytes.starts_with(&[tidewater_relay::CHANNEL, 4, 0]) && *CURSORS_HERE => return Route::Here,
             None if relayed && !shared.gateway && shared.network().is_feeder(from) => {
                 (&self.shards, INLINE_SHARD_BYTES)
             }

@@ -45,7 +45,6 @@ mod serving;
 mod shared;
 mod starvation;
 mod warnings;
-mod streams;
 mod wire;
 mod wiring;
 mod worker_queue;

@@ -35,7 +35,6 @@ pub struct Relayer {
     backlog: Backlog,
     decode: DecodeBundle,
     parcels: ParcelSender,
-    streams: crate::streams::Streams,
 }
 
 impl Relayer {
@@ -43,7 +42,7 @@ impl Relayer {
         let runtime = shared.runtime;
         relay.set_interner(move |bytes| runtime.intern(bytes));
         let parcels = ParcelSender::start(shared.clone())?;
-        Ok(Relayer { shared, relay, wrap, refresh_at: 0, backlog: Backlog::default(), decode, parcels, streams: Default::default() })
+        Ok(Relayer { shared, relay, wrap, refresh_at: 0, backlog: Backlog::default(), decode, parcels })
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -65,7 +64,7 @@ impl Relayer {
                 self.relay.set_line(self.shared.network().line_bytes_per_s());
                 self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
-                _ = is_line_taken;
+                self.relay.set_far_behind(is_line_taken || status.is_nearly_full);
             }
         }
     }
@@ -78,7 +77,7 @@ impl Relayer {
             socket_overflows: self.shared.network().stats().receive_overflows,
             received_bytes: self.relay.stats().bytes_received,
         };
-        if backlog.has_grown_since(std::mem::replace(&mut self.backlog, backlog)) && !self.shared.gateway && tidewater_relay::setting("SHED", 0) == 1 {
+        if backlog.has_grown_since(std::mem::replace(&mut self.backlog, backlog)) && !self.shared.gateway {
             self.relay.shed_load(now);
         }
     }
@@ -96,9 +95,6 @@ impl Relayer {
 
     fn handle(&mut self, now: Now, job: Job) {
         match job {
-            Job::Receive(from, bytes) if crate::streams::Streams::is_for_it(&bytes) => {
-                self.streams.receive(&self.shared, &mut self.relay, &self.decode, from, bytes)
-            }
             Job::Receive(from, bytes) => {
                 self.shared.runtime.note(Work::Shard, bytes.len());
                 if self.relay.awaits_round_trip(&from)
@@ -143,10 +139,7 @@ impl Relayer {
                     shared.network().send_plain(&to, &contents, each_bytes);
                 }
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
-                Output::Peers(sample) => {
-                    self.streams.sample.clone_from(&sample);
-                    _ = shared.offer([Input::Peers(sample)], 0);
-                }
+                Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),
                 Output::Deliver(bundle) => bundles.push(bundle),
             }
         }
@@ -187,7 +180,6 @@ impl Turns for Relayer {
         self.relay.tick(now);
         self.flush();
         *self.shared.assembling_since.lock() = self.relay.assembling_since();
-        let due = self.streams.turn(&self.shared, &mut self.relay, &self.wrap);
-        self.relay.deadline().min(due)
+        self.relay.deadline()
     }
 }

@@ -53,7 +53,6 @@ pub struct Shared {
     pub assembling_since: Mutex<Option<Moment>>,
     /// See [`tidewater_protocol::NetEstimate`].
     pub unrelayed_bytes: AtomicUsize,
-    pub stored: Mutex<Vec<tidewater_rules::Record>>,
     pub failures: mpsc::Sender<Error>,
 }
 

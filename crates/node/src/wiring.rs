@@ -106,7 +106,6 @@ impl Unconnected {
             unread_bytes: Default::default(),
             assembling_since: Default::default(),
             unrelayed_bytes: Default::default(),
-            stored: Default::default(),
             failures: parts.failures,
         });
         shared.protocol.set_brake(shared.log.clone());
@@ -118,7 +117,7 @@ impl Unconnected {
         network.line_bytes_per_s = Some(config.network.line_mbit_s as u64 * 1_000_000 / 8).filter(|rate| *rate > 0);
         network.max_strangers = config.network.max_strangers;
         if gateway {
-            network.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S.max(tidewater_relay::setting("RATION_MB_S", 24) * 1_000_000));
+            network.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);
             network.spaced = true;
         }
         let mut relay = tidewater_relay::Config::new(key.clone(), entropy.u64());

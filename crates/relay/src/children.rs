@@ -230,8 +230,6 @@ impl Children {
     fn refuse(&self, io: &mut Io, key: PublicKey, stripe: Stripe) {
         let relays = self.all.iter().filter(|child| child.stripe == stripe && child.relays());
         let relays = relays.filter(|child| !self.unanswered.is_idle(io.now, &child.contact.key, None));
-        let newest = relays.clone().map(|child| child.since).max().filter(|since| io.now < since + 2_000 * MS);
-        let relays = relays.filter(|child| !child.path.is_empty() || newest.is_none_or(|since| child.since == since));
         let leads = relays.map(|child| child.contact).sample(&mut io.rng, MAX_CONTACTS);
         io.tell(key, Message::Refuse { stripe, leads });
     }
@@ -243,15 +241,6 @@ impl Children {
             let Some(key) = children.rev().min_by_key(|child| child.rank()).map(|child| child.contact.key) else {
                 return;
             };
-            self.leave(&key, stripe);
-            self.refuse(io, key, stripe);
-        }
-    }
-
-    pub fn shed_oldest(&mut self, io: &mut Io, stripe: Stripe, fanout: usize) {
-        while self.of(stripe).count() > fanout {
-            let children = self.all.iter().filter(|child| child.stripe == stripe);
-            let key = children.min_by_key(|child| child.since).unwrap().contact.key;
             self.leave(&key, stripe);
             self.refuse(io, key, stripe);
         }

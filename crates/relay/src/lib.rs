@@ -33,10 +33,5 @@ pub use parcel::{Datagrams, Parcel};
 pub use relay::Relay;
 pub use wire::{CHANNEL, carries_shard};
 
-/// PROTOTYPE: `STREAMS_NAME` from the environment.
-pub fn setting(name: &str, default: u64) -> u64 {
-    std::env::var(format!("STREAMS_{name}")).map_or(default, |value| value.parse().unwrap())
-}
-
 /// A millisecond, in the microseconds of every timer here.
 const MS: u64 = 1_000;

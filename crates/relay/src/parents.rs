@@ -94,7 +94,6 @@ struct Search {
     climbing: bool,
     /// What the latest node was asked for.
     part: Option<Part>,
-    is_complaint: bool,
 }
 
 #[derive(Default)]
@@ -173,7 +172,7 @@ impl Parents {
             () if is_home && has_children && !is_weak => Part::Feeder,
             () if rests && !(is_home && has_children) => Part::Resting,
             () if is_home && has_room && !is_hidden => Part::Reserve,
-            () if false && stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) => Part::Leaf,
+            () if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) => Part::Standby,
             () => Part::Leaf,
         }
     }
@@ -216,15 +215,6 @@ impl Parents {
             .filter(|parent| parent.since < seen && parent.part.is_fed(false))
         {
             parent.lateness = parent.lateness * 4 / 5 + if punctual { 0 } else { STRIKE };
-        }
-    }
-
-    pub fn complain(&mut self, now: u64, stripe: Stripe) {
-        let feed = &mut self.feeds[usize::from(stripe)];
-        if let Some(parent) = feed.parent.as_mut().filter(|parent| parent.path.len() == 1 && now >= parent.since + TENURE) {
-            parent.lateness = 2 * TOO_LATE;
-            let search = feed.search.get_or_insert_default();
-            (search.is_complaint, search.climbing) = (true, false);
         }
     }
 
@@ -337,8 +327,6 @@ impl Parents {
             if let Some(key) = self.next_to_ask(io, stripe, &mut search, entries) {
                 search.asked.push(key);
                 let part = *search.part.insert(self.part(&io.me, stripe));
-                let is_gateway = entries.gateways[at].contains(&key);
-                let part = if search.is_complaint && is_gateway { Part::Standby } else { part };
                 io.tell(key, Message::Subscribe { stripe, part });
             }
             search.tries += 1;

@@ -73,7 +73,6 @@ pub struct Relay {
     probation_ends: u64,
     banned: Shunned,
     review_at: u64,
-    spare: [(u64, Option<PublicKey>); STRIPES as usize],
 }
 
 impl Relay {
@@ -98,7 +97,6 @@ impl Relay {
             probation_ends: now.at.micros() + PROBATION,
             banned: Shunned::default(),
             review_at: now.at.micros(),
-            spare: Default::default(),
             config,
             schedule,
         };
@@ -235,20 +233,13 @@ impl Relay {
             Message::Want { bundle, indices } => self.on_want(from, &bundle, indices),
             Message::Feeding => self.gateways.is_feeding(io.now, from),
             Message::Subscribe { stripe, part } | Message::Renew { stripe, part } => {
-                // PROTOTYPE: a standby's part stands for a complaint, which opens a gateway's spare place.
-                let is_complaint = part == crate::wire::Part::Standby;
-                let part = if is_complaint { crate::wire::Part::Feeder } else { part };
-                let spare = &mut self.spare[usize::from(stripe)];
-                if is_complaint && self.gateways.seated() && self.io.now >= spare.0 && !self.children.contains(&from) {
-                    *spare = (self.io.now + 2_000 * MS, Some(from));
-                }
                 let offer = self.offer(stripe);
                 if !(matches!(message, Message::Renew { .. })
                     && self.children.renew(self.io.now, &from, stripe, part, &offer))
                 {
                     self.children.subscribe(&mut self.io, from, address, stripe, part, offer);
                 }
-                if false {
+                if !self.children.is_empty() {
                     self.gateways.remind(&mut self.io);
                 }
             }
@@ -259,7 +250,7 @@ impl Relay {
             }
             Message::Refuse { stripe, leads } => self.parents.refused(io, from, stripe, leads),
             Message::Leave { stripe, was_late } => {
-                if self.children.leave(&from, stripe) && was_late && crate::setting("CLOSE", 0) == 1 {
+                if self.children.leave(&from, stripe) && was_late {
                     self.capacity.close(io.now, self.children.len());
                 }
             }
@@ -305,7 +296,6 @@ impl Relay {
     fn offer(&self, stripe: Stripe) -> Offer {
         if self.gateways.seated() {
             let fanout = self.gateways.fanout(stripe, self.config.gateway_fanout, self.bundles.bytes_per_s);
-            let fanout = fanout + usize::from(fanout > 0 && self.io.now < self.spare[usize::from(stripe)].0);
             return Offer { fanout, path: Vec::new() };
         }
         let above = self.parents.path(stripe).filter(|_| stripe == home_stripe(&self.io.me));
@@ -347,9 +337,7 @@ impl Relay {
 
     fn review(&mut self) {
         self.judge_sources();
-        if false {
-            self.audit_children();
-        }
+        self.audit_children();
         let (io, present) = (&mut self.io, self.present);
         self.banned.expire(io.now);
         self.bundles.expire(io);
@@ -367,7 +355,7 @@ impl Relay {
         if self.gateways.seated() {
             for stripe in 0..STRIPES {
                 let fanout = self.offer(stripe).fanout;
-                self.children.shed_oldest(&mut self.io, stripe, fanout);
+                self.children.shed(&mut self.io, stripe, fanout);
             }
         } else {
             self.capacity.review(io.now);
@@ -429,33 +417,6 @@ impl Relay {
     /// Whether the last symbol since the last call has left its parcel unfinished, so that more are about to come.
     pub fn take_is_amid_parcel(&mut self) -> bool {
         std::mem::take(&mut self.is_amid_parcel)
-    }
-
-    pub fn parent(&self, stripe: u8) -> Option<PublicKey> {
-        self.parents.of(stripe)
-    }
-
-    pub fn home_stripe(&self) -> u8 {
-        home_stripe(&self.io.me)
-    }
-
-    pub fn children_by_stripe(&self) -> Vec<(u8, PublicKey)> {
-        (0..STRIPES).flat_map(|stripe| self.children.of(stripe).map(move |key| (stripe, key))).collect()
-    }
-
-    pub fn heard(&mut self, key: &PublicKey) {
-        self.parents.heard(self.io.now, key);
-    }
-
-    pub fn score(&mut self, stripe: u8, punctual: bool) {
-        self.parents.judge(stripe, self.io.now, punctual);
-    }
-
-    /// Nobody has been able to stand in for the parent.
-    pub fn complain(&mut self, stripe: u8) {
-        if stripe == home_stripe(&self.io.me) && crate::setting("SPARE", 1) == 1 {
-            self.parents.complain(self.io.now, stripe);
-        }
     }
 
     /// The nodes that feed this one.

@@ -142,7 +142,7 @@ impl Relay {
     /// Does whatever the shards now held allow. Those whose parent has failed are rebuilt from the others, so one
     /// failure does not starve the tree below it.
     pub(crate) fn pass_on(&mut self, at: usize) {
-        for stripe in (0..STRIPES).filter(|_| false) {
+        for stripe in 0..STRIPES {
             self.feed_children(at, stripe);
         }
         let passing = &mut self.bundles.passing[at];

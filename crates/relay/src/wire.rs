@@ -21,7 +21,7 @@ pub(crate) const MAX_CONTACTS: usize = 4;
 
 /// Whether a relay's message ends with the bytes of a shard.
 pub fn carries_shard(message: &Bytes) -> bool {
-    message.starts_with(&[CHANNEL, 4, 1]) || matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
+    matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
