@@ -17,10 +17,12 @@ mod object;
 mod prune;
 mod read;
 mod release;
+mod repack;
 mod scrub;
 #[cfg(test)]
 mod simulation;
 mod skip;
+mod spare;
 mod stores;
 mod watched;
 
@@ -68,11 +70,13 @@ struct Setup {
     block_time: Duration,
     keep_bytes: u64,
     scrub_bytes_per_s: u64,
+    line_bytes_per_s: u64,
 }
 
 pub struct History {
     setup: Setup,
     archives: Vec<Mutex<Watched>>,
+    line: spare::Line,
     /// The replica neither counts nor fetches the files up to here. That gives no right to delete them.
     floor: Mutex<Mark>,
     /// The last floor that a mark had passed. New disks may start from it. Above it, a file may be in no archive.
@@ -96,6 +100,9 @@ impl History {
         for key in FLOORS.into_iter().filter(|key| settings.archives.is_empty() && files.holds(*key)) {
             files.remove(key)?;
         }
+        if base.newest_terms().rules >= repack::PACKED_RULES {
+            files.begin_packing();
+        }
         let setup = Setup {
             chain: base.chain().hash,
             me,
@@ -103,6 +110,7 @@ impl History {
             block_time: Duration::from_millis(base.genesis().block_ms),
             keep_bytes: settings.keep_bytes,
             scrub_bytes_per_s: settings.scrub_bytes_per_s,
+            line_bytes_per_s: settings.line_bytes_per_s,
         };
         let names = settings.archives.iter().map(ToString::to_string).collect();
         Ok(History::new(setup, names, |key| files.decode(key), files.decode(Key::Lacking).unwrap_or_default()))
@@ -123,6 +131,7 @@ impl History {
         History {
             setup,
             archives: names.into_iter().map(watch).collect(),
+            line: spare::Line::new(setup.line_bytes_per_s),
             floor: floor.into(),
             marked_floor: marked.into(),
             saved_floors: (marked.height, floor.height).into(),
@@ -166,6 +175,7 @@ impl History {
 }
 
 pub fn start(shared: &Arc<Shared>) {
+    shared.spawn(repack::run(shared.clone()));
     for archive in 0..shared.history.archives.len() {
         shared.spawn(copy::run(shared.clone(), archive));
         shared.spawn(scrub::run(shared.clone(), archive, rand::random()));

@@ -31,6 +31,9 @@ pub trait Stores {
     fn progress(&self) -> Progress;
     /// Whether it has stopped following the others, as it does on a full disk.
     fn is_stalled(&self) -> bool;
+    fn leads(&self) -> bool;
+    /// Of all pieces that it has stored since its start.
+    fn piece_bytes(&self) -> u64;
     /// Ends the counting and fetching of files up to `floor`.
     fn stop_counting(&self, floor: Extent);
     /// The last epoch that ends by `slot` and that no proof or claim can need, and the slot after it.
@@ -87,6 +90,14 @@ impl Stores for Shared {
         !self.takes_part()
     }
 
+    fn leads(&self) -> bool {
+        self.status().is_leader
+    }
+
+    fn piece_bytes(&self) -> u64 {
+        self.files.written_piece_bytes()
+    }
+
     fn stop_counting(&self, floor: Extent) {
         self.healing.census.lock().raise_floor(floor);
     }
@@ -113,7 +124,7 @@ impl Stores for Shared {
 
     async fn list(&self, extent: Extent, after: Option<Key>, limit: usize) -> Vec<Key> {
         let files = self.files.clone();
-        blocking(move || files.list(extent).filter(|key| Some(*key) > after).take(limit).collect()).await
+        blocking(move || files.list(extent, after, limit)).await
     }
 
     async fn remove(&self, key: Key) -> io::Result<()> {
@@ -123,7 +134,11 @@ impl Stores for Shared {
 
     async fn remove_empty_folders(&self, extent: Extent) {
         let files = self.files.clone();
-        blocking(move || files.remove_empty_folders(extent)).await;
+        blocking(move || {
+            files.remove_empty_folders(extent);
+            files.remove_empty_packs(extent);
+        })
+        .await;
     }
 
     async fn get(&self, archive: usize, key: Key) -> io::Result<Option<Bytes>> {
