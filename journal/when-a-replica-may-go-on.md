@@ -69,4 +69,4 @@ It is not exhaustive. In 100,000 runs an earlier form did not find [the hole](vo
 
 ## What is left
 
-If a majority is restored and the rest answer but are behind, or come back on empty folders, the last copy is gone and the ledger forks. Nodes then refuse it. Replicas could ask the gateways at every start, as the command does. That was not built: it needs signed blocks from gateways that have no ledger.
+If a majority is restored and the rest answer but are behind, or come back on empty folders, the last copy is gone and the ledger forks. Nodes then refuse it. Running gateways now [show starting replicas their last block](bugs/a-replica-that-is-behind-ends-the-wait.md), which stops that unless all start at once or the gateways have restarted too.

@@ -25,6 +25,14 @@ impl Client {
         }
     }
 
+    /// Shows a block to the replica at this place, which may have forgotten it. There is no retry.
+    pub async fn show(&self, replica: usize, block: Arc<SignedBlock>) -> io::Result<()> {
+        match self.ask_once(replica, self.link(replica).await?, &Request::Seen(block)).await? {
+            Response::Ready => Ok(()),
+            _ => Err(unexpected()),
+        }
+    }
+
     async fn head(&self, route: Route, request: Request, fits: impl Fn(&Block) -> bool) -> Result<Option<Head>, Error> {
         let check =
             if matches!(request, Request::BlockAbove(_)) { Client::check_next_block } else { Client::check_block };

@@ -103,6 +103,8 @@ pub enum Request {
     Messages(u64),
     HiddenSlot(Slot),
     Ownership(GatewayId),
+    /// The last block that the caller has seen. A replica that is starting goes on from no log that lacks it.
+    Seen(Arc<SignedBlock>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -74,6 +74,7 @@ impl Shared {
                 }
                 Some(Response::Time(self.times()))
             }
+            Request::Seen(ref block) => self.note_seen(block).map(|()| Some(Response::Ready))?,
             Request::BlockAbove(height) => self.block_above(height).await?,
             Request::Proof(gateway) => {
                 self.why_stale().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -183,6 +183,8 @@ pub(crate) struct Shared {
     pub owner: Hash,
     /// The highest block that had a file at the start.
     pub found_height: u64,
+    /// The highest block that others have shown it while it was starting.
+    pub seen_height: AtomicU64,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -361,6 +363,7 @@ impl Shared {
             wall,
             owner,
             found_height,
+            seen_height: 0.into(),
         })
     }
 

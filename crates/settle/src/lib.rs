@@ -140,7 +140,9 @@ struct Shared {
     epochs_offered: Notify,
     /// The highest block that the node has accepted.
     block: Mutex<Option<Block>>,
-    /// That block, and the slashed gateways.
+    /// For a gateway, the last block of this run with its signatures, and when it came.
+    signed: Mutex<Option<(Instant, Arc<SignedBlock>)>>,
+    /// The highest block, and the slashed gateways.
     ledger_file: File,
     notes_file: File,
     reports: Reports,
@@ -265,6 +267,7 @@ impl Settler {
             epochs: Mutex::new(epochs),
             epochs_file: file(epochs::path(&config.dir)),
             block: Mutex::new(block),
+            signed: Mutex::default(),
             heads: watch::Sender::new(block),
             reports: Reports::open(file(config.dir.join("proofs"))),
             notes_file: file(config.dir.join("notes")),
@@ -366,6 +369,7 @@ impl Settler {
             () = self.0.notes_file.keep() => {}
             () = self.0.reports.file.keep() => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
+            () = tasks.show_last_block(), if self.0.config.gateway => {}
             () = tasks.repair(), if self.0.config.gateway => {}
             () = tasks.post(), if self.0.config.gateway => {}
         }

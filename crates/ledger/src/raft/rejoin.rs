@@ -14,15 +14,16 @@
 //! - A replica that runs, and [is in every quorum](super::quorum), has answered, and so has the one that it has voted for.
 //! - Its operator [gives the word](super::waiver).
 //!
-//! What a disk says never ends the wait, since all that answer may have been restored from snapshots together.
+//! What a disk says never ends the wait, since all that answer may have been restored from snapshots together. And those that
+//! were not may be behind, so it also waits while a gateway has [shown](Shared::note_seen) it a block that no log has.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use borsh::BorshDeserialize;
 use futures_util::future::join_all;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use tidewater_rules::Member;
+use tidewater_rules::{Member, SignedBlock, Verify};
 use tokio::time::sleep;
 
 use super::{Entry, LogId, Vote, higher, image::Image};
@@ -145,6 +146,15 @@ impl Shared {
         }
     }
 
+    /// A majority of the replicas has signed the block, so it does not matter who brings it.
+    pub fn note_seen(&self, block: &SignedBlock) -> io::Result<()> {
+        if self.raft().is_none() && block.value.height > self.seen_height.load(Relaxed) {
+            block.verify(&self.base)?;
+            self.seen_height.fetch_max(block.value.height, Relaxed);
+        }
+        Ok(())
+    }
+
     /// Gives the highest vote, with the highest log if that is not its own.
     pub async fn rejoin(&self) -> Image {
         let mut requests = self.waivers.open();
@@ -175,6 +185,8 @@ impl Shared {
     }
 
     pub(super) async fn take_highest(&self, standings: Standings) -> Result<Highest, String> {
+        // Read before the log is copied, since a ledger that runs makes more blocks meanwhile.
+        let seen = self.seen_height.load(Relaxed);
         let (replicas, others): (Vec<usize>, Vec<Standing>) = standings.into_iter().unzip();
         let (journal, owner) = (self.journal.clone(), self.owner);
         blocking(move || journal.read_again(owner)).await;
@@ -192,6 +204,13 @@ impl Shared {
         if logged < filed {
             return Err(format!(
                 "no Raft journal goes beyond block {logged}, and going on from there would fork the blocks up to {filed}"
+            ));
+        }
+        // Before the first block it is a founding, which `init` guards.
+        if (1..seen).contains(&logged) {
+            return Err(format!(
+                "gateways have seen block {seen} and no Raft journal in reach goes beyond block {logged}, so going on would fork \
+                 the ledger; start any replica on a newer folder"
             ));
         }
         image.vote = higher(image.vote, vote);

@@ -1,11 +1,11 @@
 //! What a node keeps of the ledger, and holds the ledger to.
 
-use std::panic::AssertUnwindSafe;
+use std::{fs, panic::AssertUnwindSafe, process::Command};
 
 use futures_util::FutureExt;
 use tidewater_faultdisk::FaultDisk;
 use tidewater_inbox::{Posting, Request};
-use tidewater_ledger::Replica;
+use tidewater_ledger::{Replica, waive};
 use tidewater_rules::Member;
 use tidewater_settle::cached_schedule;
 
@@ -33,7 +33,7 @@ async fn a_node_refuses_a_second_ledger_running_or_restarted_and_goes_on_with_th
     restarted.stop().await;
     cluster.stop(0).await;
     let (data, aside) = (cluster.data(0), cluster.dir.path().join("aside"));
-    std::fs::rename(&data, &aside).unwrap();
+    fs::rename(&data, &aside).unwrap();
     Replica::init(&cluster.genesis, key(50).public(), &data, Arc::new(OsDisk)).unwrap();
     cluster.start(0).await;
 
@@ -50,12 +50,57 @@ async fn a_node_refuses_a_second_ledger_running_or_restarted_and_goes_on_with_th
     assert!(client.block(before[0] + 4).await.is_err() && client.epoch(1).await.is_err());
 
     cluster.stop(0).await;
-    std::fs::remove_dir_all(&data).unwrap();
-    std::fs::rename(&aside, &data).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&aside, &data).unwrap();
     cluster.start(0).await;
     let follows =
         |node: &Node| node.settler.status().height > before[0] && node.settler.status().contradiction.is_none();
     until(|| nodes.iter().all(follows)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_last_block_keeps_restored_replicas_from_going_on_with_one_that_is_behind() {
+    let mut cluster = Cluster::running(3).await;
+    let gateway = node(&cluster, 0, Settings::default());
+    let folders = [0, 1].map(|n| ["snapshot", "newest"].map(|name| cluster.data(n).with_extension(name)));
+    until(|| cluster.status(2).height > 0).await;
+    cluster.stop(2).await;
+    until(|| [0, 1].iter().all(|&n| cluster.status(n).voted_out == [2])).await;
+    for (n, [snapshot, _]) in folders.iter().enumerate() {
+        cluster.stop(n).await;
+        assert!(Command::new("cp").arg("-a").arg(cluster.data(n)).arg(snapshot).status().unwrap().success());
+        cluster.start(n).await;
+        until(|| cluster.status(n).ready).await;
+    }
+    let later = cluster.status(0).height.max(cluster.status(1).height) + 3;
+    until(|| gateway.settler.status().height > later).await;
+    for (n, [snapshot, newest]) in folders.iter().enumerate() {
+        cluster.stop(n).await;
+        fs::rename(cluster.data(n), newest).unwrap();
+        fs::rename(snapshot, cluster.data(n)).unwrap();
+    }
+    let is_warning = |why: String| why.contains("gateways have seen block");
+    cluster.start(0).await;
+    cluster.start(1).await;
+    for tidewater_ledger::Config { genesis, key, listen, .. } in [0, 1].map(|n| cluster.nodes[n].config.clone()) {
+        let describe_wait = || waive(genesis.clone(), key.clone(), listen, None);
+        within(async {
+            while !describe_wait().await.is_err_and(|error| is_warning(error.to_string())) {
+                pause().await;
+            }
+        })
+        .await;
+    }
+
+    cluster.start(2).await;
+    until(|| [0, 1].iter().all(|&n| cluster.status(n).waiting_for.is_some_and(is_warning))).await;
+
+    let held = gateway.settler.status().height;
+    cluster.stop(0).await;
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    fs::rename(&folders[0][1], cluster.data(0)).unwrap();
+    cluster.start(0).await;
+    until(|| gateway.settler.status().height > held + 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,11 +137,11 @@ async fn a_folder_with_epochs_and_no_word_on_slashings_awaits_the_ledger_unless_
     let awaits = |cluster: &Cluster| settler(cluster, 0, &dir, Settings::default()).schedule().has_forgotten_slashed();
     assert!(!awaits(&cluster));
 
-    std::fs::write(dir.join("ledger.state"), "damaged").unwrap();
+    fs::write(dir.join("ledger.state"), "damaged").unwrap();
     assert!(awaits(&cluster));
 
     // As 0.2.0 has left it.
-    std::fs::remove_file(dir.join("ledger.state")).unwrap();
+    fs::remove_file(dir.join("ledger.state")).unwrap();
     let upgraded = start(&cluster, 0);
     upgraded.settler.offer_epochs(vec![epoch]);
     assert!(upgraded.settler.schedule().has_forgotten_slashed());
@@ -123,7 +168,7 @@ async fn only_the_ledgers_leader_has_the_word_on_forgotten_slashings() {
     cluster.stop(2).await;
     first.stop().await;
 
-    std::fs::remove_file(dir.join("ledger.state")).unwrap();
+    fs::remove_file(dir.join("ledger.state")).unwrap();
     cluster.start(0).await;
     let upgraded = start(&cluster, 20);
     until(|| upgraded.settler.status().height > 0).await;
@@ -145,7 +190,7 @@ async fn a_proof_outlasts_a_restart_while_the_ledger_is_down_and_is_dropped_once
     first.settler.report(offence.clone());
     let file = folder(&cluster, 0).join("proofs");
     until(|| file.exists()).await;
-    let size = || std::fs::metadata(&file).unwrap().len();
+    let size = || fs::metadata(&file).unwrap().len();
     let with_proof = size();
     first.stop().await;
 

@@ -58,7 +58,7 @@ fn judge(wait: &Wait, heights: &[u64]) -> Result<String> {
     ensure!(
         ahead < WITNESSES,
         "{ahead} gateways have seen a block after {}, the last that the replicas in reach know, so going on would fork \
-         the ledger. Start {}, or find a newer folder",
+         the ledger. Find a newer folder, or start {} if that ran until the ledger stopped",
         wait.height,
         wait.silent.join(", ")
     );
