@@ -5,9 +5,9 @@ import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
 
-import { Client, verifyEthereumPreconfirmation } from "@tidewater/client";
+import { Client, Key, verifyEthereumPreconfirmation } from "@tidewater/client";
 import { Devnet, until } from "@tidewater/testing";
-import { type Hex, keccak256, parseGwei } from "viem";
+import { type Hex, hexToBytes, keccak256, parseGwei } from "viem";
 
 import { Copy } from "./copy.js";
 import type { Block } from "./engine.js";
@@ -36,12 +36,15 @@ test("what blocks hand on is the same after any restart", async (t) => {
   const height = async () => BigInt(await call<Hex>(calm.url, "eth_blockNumber"));
   const stalePayee = unfunded().address;
   const stale = await payment(funded(2), stalePayee, 1);
-  const sendEarly = async (through: Copy, raw: Hex) => {
+  const sendWithRead = async (through: Copy, raw: Hex) => {
     const mixed = [
       { id: 1, method: "eth_sendRawTransaction", params: [raw] },
       { id: 2, method: "eth_gasPrice" },
     ];
-    const [sent] = await post<Answer[]>(through.url, JSON.stringify(mixed));
+    return (await post<Answer[]>(through.url, JSON.stringify(mixed)))[0];
+  };
+  const sendEarly = async (through: Copy, raw: Hex) => {
+    const sent = await sendWithRead(through, raw);
     assert.equal(sent?.error ?? sent?.result, keccak256(raw));
   };
   const sendStale = () => sendEarly(calm, stale);
@@ -99,6 +102,27 @@ test("what blocks hand on is the same after any restart", async (t) => {
     await until("its receipt", () => call(calm.url, "eth_getTransactionReceipt", hashes[0]), PATIENCE_MS);
   });
 
+  await t.test("of two early nonces that race, only the one that runs gets a hash", async () => {
+    const [from, to] = [funded(3), unfunded().address];
+    const rivals = await Promise.all([payment(from, to, 12), payment(from, to, 12, { value: 2n })]);
+    const answers = await Promise.all([sendWithRead(copy, rivals[0]), sendWithRead(calm, rivals[1])]);
+    const hashes = answers.flatMap((answer) => answer?.result ?? []);
+    assert.equal(hashes.length, 1);
+    await call(calm.url, "eth_sendRawTransaction", await payment(from, to, 11));
+    await until("its receipt", () => call(calm.url, "eth_getTransactionReceipt", hashes[0]), PATIENCE_MS);
+  });
+
+  await t.test("a marked entry that no block can run holds no nonce", async () => {
+    const from = funded(3);
+    const nonce = await nextNonce(calm, from.address);
+    const junk = await payment(from, from.address, nonce, { gas: 100n });
+    await new Client(devnet.genesis).send(Key.generate(), hexToBytes(junk), { nonce: 0xea72n << 48n });
+    const saved = await height();
+    const safe = async () => BigInt((await call<Block>(calm.url, "eth_getBlockByNumber", "safe", false)).number);
+    await until("its block to be final", async () => (await safe()) > saved + 2n, PATIENCE_MS);
+    assert.deepEqual([await isKnown(calm, junk), await nextNonce(calm, from.address)], [false, nonce]);
+  });
+
   await t.test("a deposit goes to the address that it names, or to its transaction's signer", async () => {
     assert.deepEqual([await paid(named), await paid(signer.address)], [parseGwei("3"), parseGwei("20")]);
   });
@@ -122,7 +146,12 @@ test("what blocks hand on is the same after any restart", async (t) => {
 
   await t.test("an early nonce that is sent again after its ten blocks waits anew", async () => {
     await until("ten blocks", async () => (await height()) > staleSince + 12n, PATIENCE_MS);
+    const { verifier } = new Client(devnet.genesis);
+    const place = async (hash: Hex) =>
+      verifyEthereumPreconfirmation(verifier, hash, await call(calm.url, "tw_getPreconfirmation", hash)).index;
+    const first = await place(keccak256(stale));
     await sendStale();
+    assert((await place(keccak256(stale))) > first, "it has a new entry");
     await calm.adapter.stop();
     await call(copy.url, "eth_sendRawTransaction", await payment(funded(2), stalePayee, 0));
     assert.equal(await paid(stalePayee), 2n);

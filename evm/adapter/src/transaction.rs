@@ -57,13 +57,16 @@ pub(crate) struct Signed {
     pub hash: B256,
     pub from: Address,
     pub claim: Claim,
+    /// False if even a block with no gas limit and no base fee would skip it.
+    pub fits_a_block: bool,
 }
 
 impl Signed {
     /// `None` if the signature is bad.
     pub fn recover(transaction: &TxEnvelope, raw: Bytes) -> Option<Signed> {
         let from = transaction.recover_signer().ok()?;
-        Some(Signed { raw, hash: *transaction.tx_hash(), from, claim: Claim::of(transaction, from) })
+        let fits_a_block = check_limits(transaction, &Block { gas_limit: u64::MAX, ..Block::default() }).is_ok();
+        Some(Signed { raw, hash: *transaction.tx_hash(), from, claim: Claim::of(transaction, from), fits_a_block })
     }
 }
 

@@ -310,15 +310,16 @@ impl Backlog {
         let waiting: HashSet<B256> = carry::waiting_in(block).map(|offer| offer.hash).collect();
         let (mut used, mut closed, mut kept_bytes) = (Vec::new(), Vec::new(), 0);
         for held in self.held.values_mut() {
-            let Signed { from, hash, claim, .. } = *held.signed;
+            let Signed { from, hash, claim, fits_a_block, .. } = *held.signed;
             if states.get(&from).is_some_and(|state| state.nonce > claim.nonce) {
                 used.push(hash);
                 continue;
             }
             // Anyone can put marked junk in the log, and some of it costs nothing.
-            let is_sound = states.get(&from).is_none_or(|state| {
+            let suits = |state: &State| {
                 state.balance >= claim.cost && !state.balance.is_zero() && claim.nonce - state.nonce < MAX_AHEAD
-            });
+            };
+            let is_sound = fits_a_block && states.get(&from).is_none_or(suits);
             held.waits_for =
                 if waiting.contains(&hash) { WAITING_BLOCKS - 1 } else { held.waits_for.saturating_sub(passed) };
             held.skipped.iter_mut().for_each(|skipped| skipped.age += passed);
@@ -331,8 +332,11 @@ impl Backlog {
         closed.sort_by_key(|(.., place)| place.order());
         for (hash, is_sound, place) in closed {
             let will_run = place.is_owed_a_run() && is_sound && self.keep(&hash, &place, &mut kept_bytes);
-            let why = || RpcError::unavailable("it has not run, and is not kept; send it again");
-            _ = place.ticket.set(if will_run || waiting.contains(&hash) { Ok(()) } else { Err(why()) });
+            let why = match waiting.contains(&hash) {
+                true => "another took its nonce first; it may run only if that one does not",
+                false => "it has not run, and is not kept; send it again",
+            };
+            _ = place.ticket.set(if will_run { Ok(()) } else { Err(RpcError::unavailable(why)) });
         }
         self.held.retain(|(.., hash), held| {
             if !held.waits_in_log() {

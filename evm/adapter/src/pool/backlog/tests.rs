@@ -19,7 +19,7 @@ const MARKS: [fn(u64) -> u64; 3] = [keeping_nonce, waiting_nonce, |nonce| nonce]
 fn signed(nonce: u64, variant: u8) -> Arc<Signed> {
     let claim = Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(10), fee_cap: FEE_CAP.into() };
     let hash = B256::left_padding_from(&[&nonce.to_be_bytes()[..], &[variant]].concat());
-    Arc::new(Signed { raw: Bytes::new(), hash, from: FROM, claim })
+    Arc::new(Signed { raw: Bytes::new(), hash, from: FROM, claim, fits_a_block: true })
 }
 
 fn state(nonce: u64, balance: u64) -> State {
@@ -215,6 +215,31 @@ fn of_two_with_one_nonce_only_the_one_that_will_run_gets_a_hash() {
         assert_eq!(second.get().map(Result::is_ok), Some(expected));
         assert_eq!(log.has(0, 1), runs.is_none() && expected);
     }
+}
+
+#[test]
+fn of_two_early_ones_with_one_nonce_only_the_first_gets_a_hash() {
+    for blocks_between in [0, 1] {
+        let mut log = Log::default();
+        let first = log.add(&signed(1, 0), waiting_nonce);
+        log.pass(blocks_between, state(0, 99));
+        let second = log.add(&signed(1, 1), waiting_nonce);
+        log.pass(1, state(0, 99));
+        assert_eq!([first, second].map(|ticket| ticket.get().map(Result::is_ok)), [Some(true), Some(false)]);
+    }
+}
+
+/// A known issue: see docs/known-issues.md. The last two come from an adapter that has not read the first yet.
+#[test]
+#[should_panic = "both have a hash"]
+fn an_early_one_with_a_hash_is_not_overtaken() {
+    let mut log = Log::default();
+    let early = log.add(&signed(1, 0), waiting_nonce);
+    log.add(&signed(0, 0), keeping_nonce);
+    let in_turn = log.add(&signed(1, 1), keeping_nonce);
+    log.open[1..].iter_mut().for_each(|offer| offer.has_run = true);
+    log.pass(1, state(2, 99));
+    assert!([early, in_turn].iter().any(|ticket| ticket.get().unwrap().is_err()), "both have a hash");
 }
 
 #[test]
