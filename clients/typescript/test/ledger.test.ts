@@ -143,6 +143,20 @@ test("a client of one node with a fast clock asks two gateways, and writes nothi
   assert.equal(writes, 0, "nor when it fails");
 });
 
+test("a client of one node that replays the past gives the gateways' balance", async (context) => {
+  const { key, answer } = answerOfSlotOne(context);
+  const replaying = await serve(context, { tw_ledger: () => answer, tw_status: () => statusAt(1) });
+  const account = { key, balance: 7, nonce: 1, last_order: key };
+  const root = merkleRoot([tagged("item", Item, Item.read({ account }))]);
+  const state_root = tagged("state", struct({ count: u64, root: bytes32 }), { count: 1, root });
+  const value = { ...answer.block.value, height: answer.block.value.height + 80, time_ms: Date.now(), state_root };
+  const signatures = ledgerSignatures("block", new Client(mockGenesis).verifier.chain, tagged("block", Block, value));
+  const state = { height: value.height, count: 1, offset: 0, items: [{ account }], path: [] };
+  const gateway = await serve(context, { tw_ledger: () => ({ block: { value, signatures }, answer: state }) });
+  redirectGateways(context, () => gateway);
+  assert.equal(await new Client(mockGenesis, [replaying]).balance(key), 7n);
+});
+
 test("the steps of a balance share its timeout", async (context) => {
   const [{ key, answer }, run] = [answerOfSlotOne(context), mockTime(context, 100)];
   let answered: Record<string, unknown> = {};
