@@ -27,7 +27,7 @@ that names nobody counts as one ordinary client.
 
 ## What is left
 
-- `deploy/nginx.conf` believes balancers on its own machine. A local forwarder of plain TCP in front of it therefore lets users claim addresses, though never trust. The file says to use the PROXY protocol then, which we have not run.
+- `deploy/nginx.conf` believes balancers on its own machine. A local forwarder of plain TCP in front of it therefore lets users claim addresses, and [also trust if the operator has listed any](bugs/a-tcp-forwarder-lets-users-claim-addresses.md). The file says to use the PROXY protocol then, which we have not run.
 - An operator who lists 127.0.0.1 in `monitors` and runs a tunnel from there gives the metrics away.
 - The API has no calls for operators alone: their orders go to the ledger, signed. `tw_status` is public by design.
 
