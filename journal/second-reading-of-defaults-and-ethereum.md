@@ -6,8 +6,8 @@ A model that wrote none of these changes read each diff, and asked whether the c
 | --- | --- |
 | 37e7f034: a restarted adapter must know a transaction, where `kept.test.ts` asserted `null` | Right. The old check pinned the bug. |
 | 37e7f034: in `carry.test.ts`, the stopped adapter restarts one check later | **Weaker.** The other adapter's resending now passes "…sent again after its ten blocks waits anew", even if the repeated send does nothing. It now also asserts that the preconfirmation's index rises. |
-| 37e7f034: the queue's unit tests moved to the backlog's | Six of seven have an equal. The test of waking has none, but `faults.test.ts` sends five nonces at once. Two tests of the old pool pinned private retries, which are rightly gone. |
-| 37e7f034: no unit test of keeping a transaction while earlier nonces run | **Weaker.** The case that remains has 150 calls, and with renewal turned off 153 of 330 still ran. The new case `later-nonces-of-one-wallet-wait-for-over-60-blocks` fails on that build, and passes on the real one. It takes six minutes, so CI still has no test of renewal. |
+| 37e7f034: the queue's unit tests moved to the backlog's | Seven of eight have an equal. The test of waking has none, but `faults.test.ts` sends five nonces at once. Two tests of the old pool pinned private retries, which are rightly gone. |
+| 37e7f034: no unit test of keeping a transaction while earlier nonces run | **Weaker.** The case that remains has 150 calls, and with `RENEWAL_BLOCKS` raised to 120, which turns renewal off, 153 of 330 still ran. The new case `later-nonces-of-one-wallet-wait-for-over-60-blocks` fails on that build, and passes on the real one. It takes six minutes, so CI still has no test of renewal. |
 | a6899df7, 1715e2b9, 6c141fb3: `--no-owner` in set-ups | As strict. Those gateways had no owner before, and no assertion changed. `founders.rs` covers the new default. |
 | 9cb79c2b: two tests of the balance's probe are deleted | **Weaker.** They were also the only ones in which a client's one node replays the past. A new test has the gateways show a later block with another balance, and expects that. |
 | 9cb79c2b: a case allows no entry, where it allowed one | Stricter |
