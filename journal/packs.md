@@ -41,25 +41,47 @@ Archives keep one object for each file, so those of every release read as before
 | | 0.5.0 | Packs |
 | --- | --: | --: |
 | New files a day, quiet or busy, worked out from the ranges | 100,800 or more | under 110 |
-| Files read before it is ready, at 300 and 1,200 blocks | all: 361 and 1,441 | 5 and 5 |
+| Files read before it is ready, at 300 and 1,200 blocks | all, about 360 and 1,440 | 5 and 5 |
 
 The second row is from the case `replica-reads-every-old-file-before-it-is-ready`. A start still opens each pack once, without reading it:
 36,000 for each year of age. That was not timed.
 
+## Checks
+
+- `no_power_cut_loses_…` cuts the power under writers, a remover and the move of loose files, with torn and garbled blocks. It passed 600 seeds. Without the sync between body and head, it fails at seed 4.
+- The replicas' folders of every kept release move into packs unchanged.
+- The case `loose-files-move-into-packs-through-kills` ran from 0.5.0, back to it, and on to rules 7 under load. After 71 kills each replica had all 1,233 files, byte for byte.
+- `quiet-ledger-runs-out-of-inodes-with-no-warning` ends early with packs, since it takes a pack's size for each file's. With a genesis of version 6 it goes on to use up the inodes, and `doctor` names them before and after.
+
+A model that wrote none of this then cut the power during the move on ext4 and XFS, and damaged packs in 16 ways. It found no loss, and these faults:
+
+- A pack that was cut short under a running replica grew back with the next append, and so passed the note's check. So did one that was zeroed in place. The replica was ready without those pieces.
+  A pack that loses files now voids the note and starts a new count, and a start reads one head from each of the 16 newest packs of a kind. Doing so for all would bring back a start that grows with age.
+- On a nearly full disk each failed append left a gap. The last one is now cut off again.
+
 ## Pace
 
-Bulk writes pause for up to 3 ms after each 256 KiB. The pause shrinks as bytes wait, and is gone at 16 MiB, so it caps no rate. A fixed pause with a
-sync for each chunk had taken the p99 of `lan` from 9.2, 9.7 and 10.3 ms to 6.4, 8.0 and 8.2, and capped uploads at 87 MB/s. The sync is left out here, since
+Bulk writes go to the disk 256 KiB at a time, as before. **A pause between them was built (`8eefad56`), did not win, and is gone.** It was up to 3 ms, shrank as bytes waited, and ended at 16 MiB, so it capped no rate. A fixed pause with a
+sync for each chunk had taken the p99 of `lan` from 9.2, 9.7 and 10.3 ms to 6.4, 8.0 and 8.2, and capped uploads at 87 MB/s. The sync was left out here, since
 it would cost a disk with slow syncs eight of them for a piece.
 
-This variant's gain on whole nodes is not measured. A model of it was: three writers with a burst of 6 MiB each second, beside a probe that syncs 4 KiB
+On whole nodes, `lan` ran with and without it in turn, on 32 idle threads without IFMA, with seeds 63101 to 63104. The medians were equal.
+
+| | p99 of each run (ms) |
+| --- | --- |
+| No pause (`6c20116d`) | 22.3, 21.6, 25.9, 27.6 |
+| Pause (`88136d0a`) | 29.8, 19.4, 20.4, 21.7 |
+
+Syncs were only 5 to 7% of the slowest waits there. Try it again with IFMA, once the loop no longer makes the tail.
+
+A model of it had shown little more: three writers with a burst of 6 MiB each second, beside a probe that syncs 4 KiB
 each millisecond. The variants took turns, twelve seconds each, on a disk that builds were using too.
 
 | Writers | Probe's p90 (ms) | p99 | p99.9 |
 | --- | --: | --: | --: |
 | None | 2.9 | 26 | 89 |
 | No pause | 2.7 | 8.9 | 58 |
-| Pause (kept) | 2.4 | 7.0 | 12 |
+| Pause | 2.4 | 7.0 | 12 |
 | Pause and sync | 2.1 | 6.6 | 9.9 |
 
 The first row shows that the others' noise was larger than these differences.
