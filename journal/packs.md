@@ -57,6 +57,7 @@ A model that wrote none of this then cut the power during the move on ext4 and X
 
 - A pack that was cut short under a running replica grew back with the next append, and so passed the note's check. So did one that was zeroed in place. The replica was ready without those pieces.
   A pack that loses files now voids the note and starts a new count, and a start reads one head from each of the 16 newest packs of a kind. Doing so for all would bring back a start that grows with age.
+- With that mended, the same program still showed one piece missing. The cut had gone through it, and its head passed for whole once the pack had grown again. An append now wipes such a head first.
 - On a nearly full disk each failed append left a gap. The last one is now cut off again.
 
 ## Pace

@@ -38,6 +38,8 @@ struct Index {
     end: u64,
     /// The scan could not read a block, which may be the head of a last copy.
     is_incomplete: bool,
+    /// A record whose end is missing.
+    cut_short: Option<Range<u64>>,
     /// The folder has been synced since the scan.
     is_named: bool,
 }
@@ -54,9 +56,8 @@ pub struct Pack {
     has_lost: Arc<AtomicBool>,
 }
 
-/// The records in a pack, the end of the last, and whether any block was unreadable.
-fn scan(file: &dyn DiskFile, size: u64) -> (BTreeMap<Key, Range<u64>>, u64, bool) {
-    let (mut places, mut offset, mut is_incomplete) = (BTreeMap::new(), 0, false);
+fn scan(file: &dyn DiskFile, size: u64) -> Index {
+    let (mut places, mut offset, mut is_incomplete, mut cut_short) = (BTreeMap::new(), 0, false, None);
     let (mut window, mut wanted) = (Blocks::default(), BLOCK_BYTES);
     while offset < size {
         window.resize(wanted);
@@ -70,13 +71,16 @@ fn scan(file: &dyn DiskFile, size: u64) -> (BTreeMap<Key, Range<u64>>, u64, bool
         while offset < start + read.max(1) as u64 {
             let head = record::head(&window[(offset - start) as usize..read], offset);
             offset = head.as_ref().map_or(offset + BLOCK, |(_, place)| place.end);
-            places.extend(head.filter(|(_, place)| place.end <= size));
+            match head {
+                Some((_, place)) if place.end > size => cut_short = Some(place),
+                head => places.extend(head),
+            }
         }
         // Among large records, it reads only their heads.
         let is_dense = offset - start < (read + SCAN_BYTES / 8) as u64;
         wanted = if is_dense { SCAN_BYTES.min(2 * wanted) } else { BLOCK_BYTES };
     }
-    (places, offset, is_incomplete)
+    Index { places, stamp: None, end: offset, is_incomplete, cut_short, is_named: false }
 }
 
 impl Pack {
@@ -93,11 +97,10 @@ impl Pack {
             .stamp
             .is_some_and(|(known, least)| is_same_file(known, identity) && (least..=index.end).contains(&size))
         {
-            let (places, end, is_incomplete) = scan(&*file, size);
-            self.has_lost.fetch_or(index.places.keys().any(|key| !places.contains_key(key)), SeqCst);
+            let found = scan(&*file, size);
+            self.has_lost.fetch_or(index.places.keys().any(|key| !found.places.contains_key(key)), SeqCst);
             // An append that is under way keeps its room.
-            let end = end.max(index.end);
-            *index = Index { places, stamp: Some((identity, size)), end, is_incomplete, is_named: false };
+            *index = Index { stamp: Some((identity, size)), end: found.end.max(index.end), ..found };
         }
         Ok((file, index))
     }
@@ -160,6 +163,16 @@ impl Pack {
     pub fn append(&self, key: Key, payload: &[u8], pace: &Pace) -> io::Result<()> {
         let (mut blocks, _appending) = (record::lay_out(key, payload), self.appending.read());
         let (file, mut index) = self.open(Mode::WriteDirect)?;
+        // Once the pack has grown past such a record, its head would pass for that of a whole one.
+        if let Some(cut) = &index.cut_short
+            && file.size()? < cut.end
+        {
+            let mut zeros = Blocks::default();
+            zeros.resize(BLOCK_BYTES);
+            file.write_at(cut.start, &zeros)?;
+            self.sync_file(&*file, self.failed_syncs.load(SeqCst))?;
+        }
+        index.cut_short = None;
         let (place, is_named) = (index.end..index.end + blocks.len() as u64, index.is_named);
         let (failures, identity) = (self.failed_syncs.load(SeqCst), index.stamp.map(|stamp| stamp.0));
         index.end = place.end;

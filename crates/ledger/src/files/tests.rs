@@ -144,6 +144,10 @@ fn a_pack_that_is_cut_short_or_removed_while_in_use_takes_its_files_again() {
         for (key, place) in &places {
             assert_eq!(files.holds(*key), Some(place.end) <= size);
         }
+        // That makes the pack as long as it was.
+        files.write(piece_at(9), &contents(piece_at(9))).unwrap();
+        let restarted = open(dir.path(), Arc::new(OsDisk));
+        assert!(places.iter().all(|(key, _)| restarted.holds(*key) == files.holds(*key)));
         let lacking = Vec::from_iter(places.iter().rev().map(|(key, _)| *key).filter(|key| !files.holds(*key)));
         lacking.into_iter().for_each(|key| files.write(key, &contents(key)).unwrap());
         let restarted = open(dir.path(), Arc::new(OsDisk));
