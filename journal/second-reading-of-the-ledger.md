@@ -32,6 +32,7 @@ Eight gateways took load throughout. The block files of all replicas were compar
 | 70 s of random stops and starts, of one, two or all | No fork, and all read back. |
 | A rolling upgrade from 0.5.0, with six kills between the steps | It settled after each step, and was read back. |
 | That chain adopts rules 7 with 823 files, on ext4 and XFS. Thirty are damaged on two replicas each, one disk is full, and there are twelve power cuts of one or all. | Every file was in the packs, unchanged, once the disk had room. Read back, also after three new disks. 0.5.0 refused the folder, and deleted nothing. |
+| Another such chain has 18 power cuts of all replicas, and from the seventh on prunes to an archive while its files move. One disk is read after each cut, before it can be healed. | Each of its 767 settled files was always there or in the archive, unchanged. |
 | Packs are cut, emptied, zeroed, flipped, extended, removed or overwritten with another replica's, running and stopped | All 16 healed, and were read back. In two the replica was ready first. |
 | All disks fill during an archive's outage, and one loses power | They pruned and went on. With less room than `keep_bytes` and the waiting uploads need, they did not. |
 | A bucket gives 404, `NoSuchBucket`, 403, 500, another page, nothing, a redirect, a bad date, and cut and slow bodies, most with a secret in them | None was called lost. No secret was in the answer, status, metrics, readiness, log or doctor. Half an object under a matching length is called lost, as damage is. |
@@ -42,7 +43,7 @@ Eight gateways took load throughout. The block files of all replicas were compar
 ## Finds
 
 1. [A replica that was behind ended the wait, and the ledger forked.](bugs/a-replica-that-is-behind-ends-the-wait.md) Fixed while gateways run.
-2. A replica was ready while it lacked pieces: all 101 after its pack was zeroed in place, and up to 72 after a pack was cut and had grown back. `efc48322` fixed the first. After it a cut still left one piece lacking, the one that it had gone through. Damage in the middle of a pack is still found only after the start, where 0.5.0 found a missing file at once.
+2. A replica was ready while it lacked pieces: all 101 after its pack was zeroed in place, and up to 72 after a pack was cut and had grown back. `efc48322` fixed the first. After it a cut still left one piece lacking, the one that it had gone through, and `40c73152` mends that. Damage in the middle of a pack is [still found only after the start](bugs/ready-with-a-hole-and-lost-behind-a-link.md), where 0.5.0 found a missing file at once.
 3. Two folders on one file system, even one inside the other, counted as redundant. Fixed in `efc48322`.
 4. Failed appends on a nearly full disk made a pack four times as long as its contents in two minutes. Fixed in `efc48322`, by one run on XFS.
 5. [The faster vote-out turns a crash and a hung disk into a stop.](bugs/a-hung-disk-after-a-quick-vote-out.md) Open.

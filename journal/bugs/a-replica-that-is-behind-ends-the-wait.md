@@ -17,6 +17,6 @@
 
 **Cost.** If no folder has the block, the ledger now stands still where it forked, and no command ends that. The nodes that had seen the block refused the fork anyway.
 
-**What is left.** It still forks if all replicas start before a gateway has shown its block, or if every gateway has restarted too or runs 0.5.0. A gateway keeps the signatures only in memory. A log without any block is taken for a founding, and is not checked.
+**What is left.** It still forks if all replicas start before a gateway has shown its block, or if every gateway has restarted too or runs 0.5.0. A gateway keeps the signatures only in memory, and the case forked again once it also restarted them all. A log without any block is taken for a founding, and is not checked.
 
 **Tests.** The case `snapshots-fork-the-ledger-beside-a-replica-that-is-behind`, which was seen to fail before, and `settle::a_gateways_last_block_keeps_restored_replicas_…`.
