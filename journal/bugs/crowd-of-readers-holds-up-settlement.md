@@ -26,16 +26,18 @@ Each has its own connection and controller, and a batch's copy is one more among
 | No page while a batch is copied | At the peak, on lossy links, one always is |
 | **The rate follows the round trips to the other replicas** | Chosen. It needs no knowledge of the line, and a full processor lengthens those trips too. |
 
-Only the last was built. The rate halves while any trip is 20 ms longer than one and a half times its shortest. It grows only while readers use it up, and the setting is now its ceiling.
+Only the last was built. The rate halves while one trip is 20 ms longer than one and a half times its shortest, and all who answer are delayed too. It grows only while readers use it up, and the setting is now its ceiling.
+
+**The first rule was wrong.** It cut the rate when any one trip was long. A model that tested it stuttered one replica and then killed it. Its last, long trip stood for a minute, and the readers of the two sound ones got 1 MB/s where 0.5.0 gave 75 to 110.
+A replica now counts only while it answers, and a queue only if all of those meet it.
 
 ## Cost and limits
 
 - Readers get less than the line has left: 11.5 MB/s of about 33 above. The round trips are smoothed, so the rate is cut more than once for one queue.
 - A replica's first readers start at 4 MiB/s, which takes over a second to reach the ceiling.
-- A queue on another replica's line slows this one's readers too. Taking the shortest trip instead would let one dead replica's stale figure hide every queue.
 - A line that drops without queueing gives no sign, and neither does a ledger of one replica. There only the setting holds.
 - Gateways' reads are not paced, nor are small answers. `simulate` still charges the fixed rate.
 
 ## Tests
 
-The case failed on 0.5.0 and passes. `readers_get_most_of_what_the_replicas_own_work_leaves_and_keep_the_queue_short` holds the rule to a model of a line, in virtual time.
+The case failed on 0.5.0 and passes. `readers_get_most_of_what_the_replicas_own_work_leaves_and_keep_the_queue_short` holds the rule to a model of a line, in virtual time. `a_slow_or_dead_replica_neither_slows_the_readers_nor_hides_a_queue` covers the second rule.

@@ -19,6 +19,8 @@ const FIRST_RATE: f64 = (4 << 20) as f64;
 const QUEUE: Duration = Duration::from_millis(20);
 /// The shortest round trip is that of the last two such spans.
 const BASE_SPAN: Duration = Duration::from_secs(30);
+/// A replica that has not answered for this long says nothing of the line. Each is called four times a second.
+const SILENCE: Duration = Duration::from_millis(1_500);
 /// The rate is halved no more often than this, which is about how long the round trips take to show it.
 const CUT_EVERY: Duration = Duration::from_millis(500);
 /// How long the rate must be in use to double: until the first queue, and afterwards.
@@ -30,21 +32,34 @@ struct State {
     rate: f64,
     next_page_at: Instant,
     cut_at: Option<Instant>,
-    /// For each other replica, the shortest round trip in this span and in the one before.
-    bases: Vec<[Duration; 2]>,
+    ways: Vec<Way>,
     span_began: Instant,
+}
+
+/// What is known of the way to another replica.
+#[derive(Clone)]
+struct Way {
+    trip: Duration,
+    /// When that was last seen to have moved, as it does with each answer.
+    heard_at: Instant,
+    /// The shortest in this span and in the one before.
+    bases: [Duration; 2],
+}
+
+impl Way {
+    fn base(&self) -> Duration {
+        self.bases[0].min(self.bases[1])
+    }
+
+    fn delay(&self) -> Duration {
+        self.trip.saturating_sub(self.base())
+    }
 }
 
 impl Pace {
     pub fn new() -> Pace {
         let now = Instant::now();
-        Pace(Mutex::new(State {
-            rate: FIRST_RATE,
-            next_page_at: now,
-            cut_at: None,
-            bases: Vec::new(),
-            span_began: now,
-        }))
+        Pace(Mutex::new(State { rate: FIRST_RATE, next_page_at: now, cut_at: None, ways: Vec::new(), span_began: now }))
     }
 
     /// Waits until a page may go, at `most_bytes_per_s` or less. One whose reader hangs up first costs nothing.
@@ -64,18 +79,18 @@ impl Pace {
 }
 
 impl State {
+    /// A queue at this end delays all who answer. One that only some meet is theirs, and slowing the readers would not help.
     fn has_queue(&mut self, now: Instant, round_trips: &[Duration]) -> bool {
-        self.bases.resize(round_trips.len(), [Duration::MAX; 2]);
+        self.ways.resize(round_trips.len(), Way { trip: Duration::ZERO, heard_at: now, bases: [Duration::MAX; 2] });
         if now >= self.span_began + BASE_SPAN {
             self.span_began = now;
-            self.bases.iter_mut().for_each(|base| *base = [Duration::MAX, base[0]]);
+            self.ways.iter_mut().for_each(|way| way.bases = [Duration::MAX, way.bases[0]]);
         }
-        let mut has_queue = false;
-        for (&trip, base) in round_trips.iter().zip(&mut self.bases).filter(|(trip, _)| !trip.is_zero()) {
-            base[0] = base[0].min(trip);
-            has_queue |= trip > base[0].min(base[1]) * 3 / 2 + QUEUE;
+        for (&trip, way) in round_trips.iter().zip(&mut self.ways).filter(|(trip, way)| **trip != way.trip) {
+            (way.trip, way.heard_at, way.bases[0]) = (trip, now, way.bases[0].min(trip));
         }
-        has_queue
+        let heard = || self.ways.iter().filter(|way| !way.trip.is_zero() && now < way.heard_at + SILENCE);
+        heard().any(|way| way.delay() > way.base() / 2 + QUEUE) && heard().all(|way| way.delay() > QUEUE / 2)
     }
 
     fn cut(&mut self, now: Instant) {
@@ -133,6 +148,29 @@ mod tests {
     async fn on_a_wide_line_readers_soon_get_the_whole_setting() {
         let share = crowd(10.0 * MOST as f64, 0.0).await.0;
         assert!((0.095..=0.1).contains(&share), "{share}");
+    }
+
+    /// The readers' rate after ten seconds, in which two replicas' round trips grow by so many milliseconds. A dead one's then
+    /// stands still.
+    async fn rate_after(delays_ms: [u64; 2], is_second_dead: bool) -> f64 {
+        let (pace, began) = (Pace::new(), Instant::now());
+        pace.admit(PAGE_BYTES, MOST, || vec![TRIP; 2]).await;
+        while began.elapsed() < Duration::from_secs(10) {
+            let noise = began.elapsed() / 100_000;
+            let [first, second] = delays_ms.map(|ms| TRIP + Duration::from_millis(ms));
+            let second = if is_second_dead { second } else { second + noise };
+            pace.admit(PAGE_BYTES, MOST, || vec![first + noise, second]).await;
+        }
+        pace.0.lock().await.rate
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_or_dead_replica_neither_slows_the_readers_nor_hides_a_queue() {
+        for is_dead in [false, true] {
+            assert_eq!(rate_after([0, 150], is_dead).await, MOST as f64);
+        }
+        assert_eq!(rate_after([50, 0], true).await, LEAST_RATE);
+        assert_eq!(rate_after([50, 50], false).await, LEAST_RATE);
     }
 
     #[tokio::test]
