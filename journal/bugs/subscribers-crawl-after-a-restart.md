@@ -26,6 +26,9 @@ Some subscribers had waited while others were current, so the turns looked unfai
 But no run showed it helping. On 0.5.0 the last subscriber had its first page after a fifth of all five pages, which is a fair turn. With 4 MiB of room for 32 subscribers, turns were fair without the queue too.
 The long waits fit a fair queue of costly reads, beside live readers whom memory serves. The queue was removed.
 
+The case's first form then failed on a busier machine, with the last first page after 99% of all. Putting the queue back left 92%. The fault was the case's: it sent its requests from one Python thread while a thousand others read.
+It now sends all of them first, and reads the sockets in turn. That gave 24% without the queue and 22% with it. The table above is from the first form.
+
 ## Tests
 
 `readers_that_resume_at_different_places_after_a_restart_need_no_disk_for_what_another_has_read` failed with the kept pages turned off. `subscriptions_that_catch_up_take_turns` passes either way. No test covers the feed's stretches being shared.

@@ -24,7 +24,7 @@ const FRAGMENT_BYTES: usize = 1 << 10;
 /// A page with its JSON, which is written when it is first needed.
 pub(crate) struct SharedPage {
     pub page: Page,
-    json: OnceLock<Vec<u8>>,
+    json: OnceLock<Box<[u8]>>,
 }
 
 impl SharedPage {
@@ -33,7 +33,7 @@ impl SharedPage {
     }
 
     pub fn json(&self) -> &[u8] {
-        self.json.get_or_init(|| to_json(&self.page))
+        self.json.get_or_init(|| to_json(&self.page).into())
     }
 
     /// What is left of it from the fragment of entry `index` on, if it has that.
@@ -120,7 +120,12 @@ impl SharedPages {
         }
         let shared = SharedPage::new(stored_page(log, index, level, max_bytes)?);
         // The JSON has each byte twice more.
-        let bytes = shared.page.fragments.iter().map(|part| 3 * part.transactions.bytes().len() + FRAGMENT_BYTES).sum();
+        let bytes = shared
+            .page
+            .fragments
+            .iter()
+            .map(|part| 3 * part.transactions.bytes().len() + size_of_val(part.transactions.ids()) + FRAGMENT_BYTES)
+            .sum();
         self.by_index
             .insert(KeptPage { kind, lengths, shared: shared.clone() }, bytes, |kept| kept.is_current(&lengths));
         Ok(shared)
@@ -138,7 +143,11 @@ impl SharedPages {
         }
         let stretch = log.stretch(from, max_bytes, least)?;
         if stretch.backing.level() == Level::Settled {
-            let bytes = stretch.fragments.iter().map(|fragment| fragment.size() + FRAGMENT_BYTES).sum();
+            let bytes = stretch
+                .fragments
+                .iter()
+                .map(|fragment| fragment.size() + size_of_val(fragment.entries().ids()) + FRAGMENT_BYTES)
+                .sum();
             self.by_position.insert((from, stretch.clone()), bytes, |_| true);
         }
         Ok(stretch)
