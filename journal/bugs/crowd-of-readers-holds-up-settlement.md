@@ -10,9 +10,11 @@
 | --- | --- | --: | --: |
 | 0.5.0 | 28.8 / 35.3 s | 31.1 | 0 |
 | `55b38be7` | 1.9 / 3.7 s | 11.5 | 0 |
-| With the second rule, below | 2.4 / 3.9 s | 11.4 | 0 |
+| `2d4f2f9e`, with the second rule below | 2.4 / 3.9 s | 11.4 | 0 |
+| 0.5.0, at 20% loss | 7.3 / 13.3 s | 26.7 | 0 |
+| `2d4f2f9e`, at 20% loss | 2.9 / 4.1 s | 11.6 | 0 |
 
-The case has never shown a lost leader, not even on 0.5.0 at 20% loss, where settlement took up to 13.3 s. The fix has no run under loss: the two that were tried overloaded the machine.
+The case has never shown a lost leader. Four more runs, made two at a time, overloaded the machine and gave no result. Two of them had 400 readers at each replica.
 
 ## Cause
 
