@@ -39,18 +39,27 @@ fn report(settings: &[&str]) -> Value {
     report
 }
 
-/// The reports of 48 seeds. With every one, all is saved and settled, and no promise is broken.
+const SEEDS: usize = 48;
+/// How many seeds may pass a limit that a known fault breaks in about one run of ten: see journal/tests-over-seeds.md.
+const FEW: usize = SEEDS / 5;
+/// The same for a limit on how badly they do so, and for one on the median.
+const ONE: usize = 1;
+const HALF: usize = SEEDS / 2;
+/// A flood takes 1.6 GB, so not every core gets one.
+const RUNS_AT_ONCE: usize = 8;
+
+/// A report for each seed. With every one, all is saved and settled, and no promise is broken.
 fn reports(settings: &[&str]) -> Vec<Value> {
-    (1..=48).into_par_iter().map(|seed| report(&[settings, &[&format!("seed={seed}")]].concat())).collect()
+    let seeds = (1..SEEDS + 1).into_par_iter().with_min_len(SEEDS / RUNS_AT_ONCE);
+    seeds.map(|seed| report(&[settings, &[&format!("seed={seed}")]].concat())).collect()
 }
 
-/// At most a fifth, for limits that a known fault breaks in about one run of ten: see journal/tests-over-seeds.md.
-/// `miss` gives the figures of a run that is beyond them.
-fn assert_few_miss(reports: &[Value], what: &str, miss: impl Fn(&Value) -> Option<String>) {
+/// `miss` gives the figures of a run that is beyond the limits.
+fn assert_misses(most: usize, reports: &[Value], what: &str, miss: impl Fn(&Value) -> Option<String>) {
     let describe = |report: &Value| Some(format!("seed {}: {}", report["scenario"]["seed"], miss(report)?));
     let misses: Vec<String> = reports.iter().filter_map(describe).collect();
-    println!("{} of {} seeds miss: {misses:#?}", misses.len(), reports.len());
-    assert!(misses.len() <= reports.len() / 5, "{what}");
+    println!("{what}: {} of {} seeds, where {most} may: {misses:#?}", misses.len(), reports.len());
+    assert!(misses.len() <= most, "{what}");
 }
 
 /// The ceilings are about a tenth above the figures. Lower them when the figures fall.
@@ -159,15 +168,19 @@ fn a_leader_that_began_to_stutter_too_late_to_decline_closes_early() {
 fn a_leader_on_a_thin_line_is_passed_over_and_its_own_users_are_served() {
     let throttle = "fault=[{ at_s = 0, target = 'successors', action = 'throttle', for_s = 6 }]";
     let reports = reports(&[throttle, "traffic.gateway_zipf=0", "duration_s=6"]);
-    assert_few_miss(&reports, "it leads, or its users wait", |report| {
-        let (skipped, takeovers) = (skipped_leaders(report), &report["takeovers"]);
+    let waits = |report: &Value, limit_ms: f64| {
         // Its users' waits count here, in the slot that it would have led and in the one in which it would have posted.
         let p99s =
             Vec::from_iter(report["timeline"].as_array().unwrap()[2..].iter().map(|second| second["p99"].as_f64()));
-        let is_served = p99s.iter().all(|p99| p99.is_some_and(|ms| ms < 50.0));
-        let is_right = skipped == [&report["faults"][0]["nodes"][0]] && is_served && takeovers == 0;
-        (!is_right).then(|| format!("skipped {skipped:?}, {takeovers} takeovers, p99s {p99s:?}"))
+        let is_served = p99s.iter().all(|p99| p99.is_some_and(|ms| ms < limit_ms));
+        (!is_served || report["takeovers"] != 0).then(|| format!("{} takeovers, p99s {p99s:?}", report["takeovers"]))
+    };
+    assert_misses(FEW, &reports, "it leads, or its users wait", |report| {
+        let skipped = skipped_leaders(report);
+        waits(report, 50.0).or((skipped != [&report["faults"][0]["nodes"][0]]).then(|| format!("skipped {skipped:?}")))
     });
+    assert_misses(ONE, &reports, "it is deposed, or its users wait long", |report| waits(report, 500.0));
+    assert_misses(HALF, &reports, "the usual wait has grown", |report| waits(report, 40.0));
 }
 
 static FLOODS: LazyLock<Vec<Value>> = LazyLock::new(|| {
@@ -175,8 +188,8 @@ static FLOODS: LazyLock<Vec<Value>> = LazyLock::new(|| {
     reports(&["network.line_mbit_s=250", flood, "duration_s=7", "cluster.followers=0"])
 });
 
-fn assert_few_floods_exceed(what: &str, ceilings: &[(&str, f64)]) {
-    assert_few_miss(&FLOODS, what, |report| {
+fn assert_floods_exceed(most: usize, what: &str, ceilings: &[(&str, f64)]) {
+    assert_misses(most, &FLOODS, what, |report| {
         let (name, _) = ceilings.iter().find(|(name, most)| report[name].as_f64().unwrap() > *most)?;
         Some(format!("{name} is {}", report[name]))
     });
@@ -185,20 +198,23 @@ fn assert_few_floods_exceed(what: &str, ceilings: &[(&str, f64)]) {
 #[test]
 fn a_flood_deposes_nobody_and_its_backlog_clears_at_the_pace_of_the_lines() {
     let ceilings = [("longest_gap_ms", 400.0), ("slow_spell_s", 6.0), ("takeovers", 0.0)];
-    assert_few_floods_exceed("floods last, or depose a leader", &ceilings);
+    assert_floods_exceed(FEW, "floods last, or depose a leader", &ceilings);
+    assert_floods_exceed(ONE, "floods last long, or depose leaders", &[("slow_spell_s", 6.0), ("takeovers", 0.0)]);
 }
 
 /// Some seeds miss: see journal/bugs/flood-pauses-saving.md.
 #[test]
 fn a_flood_never_stops_saving() {
-    assert_few_floods_exceed("saving has paused", &[("longest_gap_ms", 300.0)]);
+    assert_floods_exceed(FEW, "saving has paused", &[("longest_gap_ms", 300.0)]);
+    assert_floods_exceed(ONE, "saving has paused for long", &[("longest_gap_ms", 1_000.0)]);
+    assert_floods_exceed(HALF, "the usual pause has grown", &[("longest_gap_ms", 230.0)]);
 }
 
 /// Expected to fail. The limit is the most that release 0.3.0 dropped: see journal/finding-a-full-line.md.
 #[test]
 #[should_panic(expected = "the lines have dropped")]
 fn a_flood_overruns_the_lines_only_briefly() {
-    assert_few_floods_exceed("the lines have dropped too much", &[("line_drops", 12_000.0)]);
+    assert_floods_exceed(FEW, "the lines have dropped too much", &[("line_drops", 12_000.0)]);
 }
 
 /// Expected to fail.
