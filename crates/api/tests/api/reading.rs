@@ -348,3 +348,46 @@ async fn subscriptions_that_catch_up_take_turns() {
     let order = order.into_inner();
     assert!((0..subscribers).all(|number| order[..order.len() / 2].contains(&number)), "{order:?}");
 }
+
+/// Each read leaves a page behind, which a later one may get in part.
+#[tokio::test]
+async fn pages_that_others_have_read_stay_true_as_the_log_grows_forks_and_settles() {
+    for seed in 0..4 {
+        let (world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
+        let node = Node::start(&world);
+        let client = client(&[&node]);
+        for _ in 0..8 {
+            let parent = world.save(&world.transactions(2, 0)).0;
+            // A saved page ends with its slot, so these make two pages, of which the first is complete.
+            for slots in [0, 0, 0, 1, 0] {
+                world.save_in(world.tip().slot + slots, &world.transactions(random.random_range(0..3), 0));
+                read_everywhere(&client, &world, &mut random).await;
+            }
+            match random.random_range(0..4) {
+                0 => drop(world.finalize()),
+                1 => drop(world.settle()),
+                _ => {
+                    let slot = world.tip().slot + 1;
+                    world.drop_after(parent.header());
+                    world.save_in(slot, &world.transactions(random.random_range(1..8), 0));
+                }
+            }
+            read_everywhere(&client, &world, &mut random).await;
+        }
+    }
+}
+
+/// The client verifies each page's evidence, and that it is of the level that was asked for.
+async fn read_everywhere(client: &Client, world: &World, random: &mut StdRng) {
+    let (stored, lengths) = (stored(world), world.log.lengths());
+    for level in [Level::Saved, Level::Final, Level::Settled] {
+        let end = lengths.at(level);
+        for from in [random.random_range(0..=end), end.saturating_sub(random.random_range(0..12))] {
+            assert_eq!(
+                read_all(client, from, level).await,
+                stored[from as usize..end as usize],
+                "{level:?} from {from}"
+            );
+        }
+    }
+}
