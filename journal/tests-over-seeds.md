@@ -27,6 +27,7 @@ We first took 24 seeds, since the runs of 0.5.0 suggested one miss in twenty. Th
 
 The scenarios and limits are unchanged, and every seed must still keep all promises and save everything. From 15% of misses upwards the new tests fail more often than the old. Below that they fail less often, and a miss of seed 1 alone no longer fails them.
 They cost about 1,700 processor seconds, in place of 35. The faults themselves stay open. Once they are fixed, allow no miss.
+[A second reading](second-reading-of-the-simulators.md) added limits on how badly a seed may miss.
 
 ## The other tests
 

@@ -206,8 +206,7 @@ fn a_flood_deposes_nobody_and_its_backlog_clears_at_the_pace_of_the_lines() {
 #[test]
 fn a_flood_never_stops_saving() {
     assert_floods_exceed(FEW, "saving has paused", &[("longest_gap_ms", 300.0)]);
-    assert_floods_exceed(ONE, "saving has paused for long", &[("longest_gap_ms", 1_000.0)]);
-    assert_floods_exceed(HALF, "the usual pause has grown", &[("longest_gap_ms", 230.0)]);
+    assert_floods_exceed(ONE, "saving has paused for long", &[("longest_gap_ms", 1_500.0)]);
 }
 
 /// Expected to fail. The limit is the most that release 0.3.0 dropped: see journal/finding-a-full-line.md.

@@ -352,11 +352,12 @@ async fn subscriptions_that_catch_up_take_turns() {
 /// Each read leaves a page behind, which a later one may get in part.
 #[tokio::test]
 async fn pages_that_others_have_read_stay_true_as_the_log_grows_forks_and_settles() {
-    for seed in 0..4 {
+    for seed in 0..12 {
         let (world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
         let node = Node::start(&world);
         let client = client(&[&node]);
-        for _ in 0..8 {
+        // The genesis has duties for no more slots than these take.
+        for _ in 0..3 {
             let parent = world.save(&world.transactions(2, 0)).0;
             // A saved page ends with its slot, so these make two pages, of which the first is complete.
             for slots in [0, 0, 0, 1, 0] {
