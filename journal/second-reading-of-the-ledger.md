@@ -40,6 +40,10 @@ Eight gateways took load throughout. The block files of all replicas were compar
 | An archive's `pieces` is a file, or a loop of links | An outage. A dangling link is called lost. |
 | A follower that is cut off returns far behind | It did not skip while the bucket answered 503. Once the pieces were lost, it put two files in `uncompared/` and skipped. The run ended before it had caught up. |
 
+After the last fixes (`1f2d8a32`), the upgrade with its migration, the damaged packs and the rejoining of three were run again. Nothing was lost, and a cut pack no longer left a piece lacking.
+In that migration the comparison once reported a second block 84, in the second in which the trial damaged its files. The trial's own reader took a file cut to `TWLG` for a sound frame, since the checksum of nothing is zero. That run's folders were gone, so this is an inference.
+All three replicas had the first block 84 before and afterwards. With the reader mended and that very block cut so, another run reported nothing.
+
 ## Finds
 
 1. [A replica that was behind ended the wait, and the ledger forked.](bugs/a-replica-that-is-behind-ends-the-wait.md) Fixed while gateways run.
