@@ -51,7 +51,7 @@ fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
 
 /// The seeds whose first schedule is as a scene needs it. Duties are drawn from the chain's id, so they differ with each version.
 fn seeds_with(plan: impl Fn(u64) -> Plan, suits: impl Fn(&Schedule) -> bool) -> impl Iterator<Item = u64> {
-    (0..).filter(move |seed| suits(&first_schedule(&plan(*seed))))
+    (0..100_000).filter(move |seed| suits(&first_schedule(&plan(*seed))))
 }
 
 fn duty(schedule: &Schedule, slot: u64) -> &Duty {
