@@ -47,5 +47,13 @@ We ran 10,000 seeds of each of the four mixes from 2,500,000,000 on `a0ecf1bf`. 
 | `liars` 2500008912 | A transaction was not ordered again before it expired. | Three of nine gateways had that fault, so no quorum could take the log, and nothing became final for 41 s. Only a checkpoint answers what a takeover has adopted. Four such transactions filled their gateway's window, so it sent nothing more, although slots went on saving. |
 | `losses` 2500005844 | The chain ran 177 slots ahead. | An emptied gateway was cut off from its peers, so its status named the end of the schedule, and so did that of its only neighbour. The other 19 named slot 3. The operators signed off the highest. The checker allows that of an honest gateway, but this one had lied earlier. |
 
-The runs took 16,300 processor seconds, or 0.41 each. The profile is flat, with nothing over 7%. A build with `-Ctarget-cpu=native` and a profile from 64 runs took 4.1 s where the lab took 5.2 s, on
+Another 1,925 seeds of each mix, from 2,600,000,000, ran on `bf179298`, which has both changes. One failed, and is open. In `liars` 2600000939 **a follower got nothing for over 30 s** while the chain saved. The chain was
+ahead of the clock, so one slot ran all that time. The follower asked only five gateways, which all witnessed that slot and so declined. We did not find out why it asked no other, or why the relay did not feed it. A real
+follower would also read the settled log from the ledger, which the simulator withholds.
+
+The old campaign from 1,400,000,000 had 19 failing seeds that nobody has named. We replayed only 1,550 of its 40,000 runs. They gave one of those, `losses` 1400000101, which has the same wait for newer rules as 1400000061.
+
+`scripts/mutants` had stopped at its start since before 0.5.0, because three patches no longer applied. On `8d832ab6` it catches all 34 wrong variants, and accepts the sound one.
+
+The first 40,000 runs took 16,300 processor seconds, or 0.41 each. The profile is flat, with nothing over 7%. A build with `-Ctarget-cpu=native` and a profile from 64 runs took 4.1 s where the lab took 5.2 s, on
 16 seeds of `denials`. The two differed in their version of the rules too, so that is only a rough figure. It needs `llvm-profdata` of rustc's own version, and is not in the project.
