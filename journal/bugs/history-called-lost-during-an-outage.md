@@ -32,3 +32,8 @@ the node would be behind for good. Keeping the whole journal: it needs gigabytes
 
 **Tests.** `archive::only_the_buckets_own_word_…`, `ledger::a_reader_is_told_that_a_missing_…`, `settle::a_node_keeps_the_tail_…`,
 `settle::a_node_on_a_full_disk_…`, and the case `archive-is-called-lost-while-its-proxy-answers-404`.
+
+## What a tester found in the fix
+
+A link in place of one of an archive's own folders, to a volume that was away, made its files look missing, since the marker lies above the link. A file now counts as missing only if every link on its path leads somewhere.
+`archive::nothing_is_missing_behind_a_link_…` failed before. A volume that is mounted below the marker, and is away, still looks like an empty folder, so an archive must be one volume.

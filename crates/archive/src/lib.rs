@@ -30,8 +30,9 @@ pub struct Archive {
     name: String,
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
-    /// Where the objects lie, if that is a folder which is not said to be redundant.
-    plain_folder: Option<PathBuf>,
+    /// Where the objects lie, if that is a folder.
+    objects: Option<PathBuf>,
+    is_redundant: bool,
     places: Arc<Semaphore>,
     pace: Pace,
     runtime: Option<Runtime>,
@@ -45,8 +46,8 @@ impl Archive {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = Some(builder.worker_threads(1).thread_name("archive").enable_all().build()?);
         let (folder, places) = (location.folder.clone(), Semaphore::new(PLACES).into());
-        let plain_folder = folder.as_ref().filter(|_| !location.redundant).map(|folder| folder.join(prefix));
-        Ok(Archive { name, store, folder, plain_folder, places, pace: Pace::default(), runtime })
+        let (objects, is_redundant) = (folder.as_ref().map(|folder| folder.join(prefix)), location.redundant);
+        Ok(Archive { name, store, folder, objects, is_redundant, places, pace: Pace::default(), runtime })
     }
 
     pub fn name(&self) -> &str {
@@ -58,7 +59,12 @@ impl Archive {
     pub async fn get(&self, name: &str, max_bytes: u64) -> io::Result<Option<Bytes>> {
         let (store, path) = (self.store.clone(), Path::from(name));
         let found = self.call(SILENCE, |signs| download(store, path, max_bytes, signs)).await?;
-        found.map_err(|error| naming(&self.name, error))
+        let found = found.map_err(|error| naming(&self.name, error))?;
+        if let Some(path) = self.objects.as_ref().filter(|_| found.is_none()).map(|objects| objects.join(name)) {
+            let look = |_| async move { Ok(spawn_blocking(move || require_whole_links(&path)).await?) };
+            self.call(SILENCE, look).await?.map_err(|error| naming(&self.name, error))?;
+        }
+        Ok(found)
     }
 
     /// Atomic and durable.
@@ -72,7 +78,8 @@ impl Archive {
     /// Whether what all of these have outlives the loss of a disk: one is a bucket or a redundant folder, or they are on two
     /// file systems. Links and mounts can change, so it looks each time.
     pub async fn are_redundant(archives: &[Archive]) -> io::Result<bool> {
-        let Some(folders) = archives.iter().map(|it| it.plain_folder.clone()).collect::<Option<Vec<_>>>() else {
+        let plain_folder = |archive: &Archive| archive.objects.clone().filter(|_| !archive.is_redundant);
+        let Some(folders) = archives.iter().map(plain_folder).collect::<Option<Vec<_>>>() else {
             return Ok(true);
         };
         let mut devices = BTreeSet::new();
@@ -123,6 +130,14 @@ async fn require_marker(folder: Option<PathBuf>) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::NotFound, why))
 }
 
+/// What lies behind a link to a volume that is away only seems to be missing.
+fn require_whole_links(path: &std::path::Path) -> io::Result<()> {
+    match path.ancestors().find(|part| part.is_symlink() && !part.exists()) {
+        Some(link) => Err(io::Error::other(format!("{} is a link to nothing: mount its volume", link.display()))),
+        None => Ok(()),
+    }
+}
+
 fn naming(name: &str, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("the archive {name}: {error}"))
 }
@@ -136,6 +151,20 @@ impl Drop for Archive {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn nothing_is_missing_behind_a_link_to_a_volume_that_is_away() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, volume) = (dir.path().to_owned(), dir.path().join("volume"));
+        fs::write(folder.join(MARKER), "").unwrap();
+        fs::create_dir(folder.join("chain")).unwrap();
+        std::os::unix::fs::symlink(&volume, folder.join("chain/a")).unwrap();
+        let archive = Archive::open(&Location { folder: Some(folder), ..Location::default() }, "chain").unwrap();
+        let error = archive.get("a/b", 9).await.unwrap_err();
+        assert!(error.to_string().contains("chain/a is a link to nothing"), "{error}");
+        fs::create_dir(volume).unwrap();
+        assert_eq!(archive.get("a/b", 9).await.unwrap(), None);
+    }
 
     #[tokio::test]
     async fn a_folder_that_is_missing_or_has_no_marker_is_neither_empty_nor_written_to() {
