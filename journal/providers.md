@@ -67,3 +67,8 @@ A change moves seats, and could move them to the dead. With 10 of 32 gateways do
 Our first trial counted every gateway that had not yet missed a turn as live, and let that very case through. It now counts only those that have signed since the order.
 
 The ledger cannot check a label. A gateway that names a false one gets more seats than its neighbours, and weakens the cap.
+
+## Two spellings
+
+The command first respelt a provider as the last block's gateways had it. A founder's `Acme` was unknown to it before the first block, and so was a name given in the same block, so `acme` became a second provider with seats of its own.
+The cluster test showed that in its first run. The ledger now does the respelling as it applies the order. A gateway that *registers* is still respelt only by its command.

@@ -1,6 +1,6 @@
 # A TCP forwarder before the shipped nginx lets users claim addresses
 
-**Open.** Found by a model that put five proxies before a follower. Each user sent 60 requests, at a limit of five a second.
+Found by a model that put five proxies before a follower. Each user sent 60 requests, at a limit of five a second.
 
 | Before the node | No `trusted` or `monitors` | `trusted = ["127.0.0.1"]` |
 | --- | --- | --- |
@@ -11,10 +11,10 @@
 
 The right column is what an operator gets who keeps a file from 0.5.0's `config defaults`, or who trusts a local application. Neither `doctor` nor the log mentions it.
 
-**Cause.** The file has `set_real_ip_from 127.0.0.0/8`, so that a local HTTP balancer works with no change. nginx cannot tell that from a forwarder.
+**Cause.** The file had `set_real_ip_from 127.0.0.0/8`, so that a local HTTP balancer worked with no change. nginx cannot tell that from a forwarder.
 It is no worse than 0.5.0, which trusted every such user, and the file's comment warns of it.
 
-**Why it stays.** Without that line, `shipped-nginx-behind-a-load-balancer-takes-100-users` fails as it is written. One of the two set-ups needs an edit,
-and the safe default would be to ask it of the balancer's.
+**Fix.** The file believes one address, 127.0.7.1. A forwarder calls from 127.0.0.1 unless it is told otherwise, so a local balancer has to opt in, as nginx itself does towards the node.
+Any unused loopback address would do. This is the one from which the balancer in `shipped-nginx-behind-a-load-balancer-takes-100-users` calls, so that case runs unchanged.
 
-**Test.** `tcp-forwarder-before-the-shipped-nginx-lets-users-claim-addresses`, which is expected to fail: 200 of 200 requests are served, and 6 in its control.
+**Test.** `tcp-forwarder-before-the-shipped-nginx-lets-users-claim-addresses`. Before the fix, 200 of 200 requests were served, and 6 in its control.

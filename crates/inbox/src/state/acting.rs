@@ -1,6 +1,6 @@
 //! Carrying out orders, and which key may give which.
 
-use tidewater_rules::{GatewayId, Member, PublicKey, QUEUE_RULES};
+use tidewater_rules::{GatewayId, Member, PublicKey, QUEUE_RULES, naming::spelt_among};
 
 use super::State;
 use crate::{
@@ -89,6 +89,9 @@ impl State {
                 }
             }
             Action::NameProvider(provider) => {
+                // Two spellings of one provider would each get a provider's seats.
+                let known = self.registry.gateways.values().filter_map(|gateway| gateway.member.provider());
+                let provider = provider.as_deref().map(|typed| spelt_among(known, typed).to_owned());
                 let member = &mut self.registry.operated_by(&key)?.member;
                 *member = member.with_provider(provider.as_deref());
             }

@@ -11,7 +11,7 @@ use tidewater_inbox::{Action, Gateway, Outcome, Query};
 use tidewater_ledger_client::Client;
 use tidewater_rules::{
     PublicKey, Slot,
-    naming::{check_address, check_api, spelt_among, zone_among},
+    naming::{check_address, check_api, zone_among},
 };
 
 use super::{
@@ -192,11 +192,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
         }
         NameOwner { .. } => (Action::NameOwner(None), "No owner is named."),
         NameProvider { provider, .. } => {
-            let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
-            let known = gateways.iter().filter_map(|gateway| gateway.member.provider());
-            let action = Action::NameProvider(provider.as_deref().map(|typed| spelt_among(known, typed).into()));
-            earlier.push(Action::NameProvider(provider));
-            (action, "It counts from one of the next epochs to be published.")
+            (Action::NameProvider(provider), "It counts from one of the next epochs to be published.")
         }
         Leave(_) => (Action::Leave, "Keep the node running until `gateway show` gives an unlock_height."),
         Rejoin(_) => (Action::Rejoin, "It is a candidate for the next epoch to be published."),
