@@ -25,6 +25,9 @@ class Settings:
     followers: int = 2
     replicas: int = 3
     zones: int = 4
+    # How many gateways each provider has, in order of id, and whether the genesis gives the gateways an owner.
+    providers: list[int] = field(default_factory=list)
+    owned: bool = False
     genesis: Json = field(default_factory=dict)
     config: str = ""
     # Transactions and questions a second, the largest burst, and the share of large transactions.
@@ -58,6 +61,8 @@ class Node:
     process: subprocess.Popen[bytes] | None = None
     is_paused: bool = False
     life: int = 0
+    # What it runs, if not the cluster's program.
+    program: Path | None = None
 
     def __post_init__(self) -> None:
         self.api, self.config, self.data = f"http://{self.host}:7401", self.folder / "config.toml", self.folder / "data"
@@ -76,6 +81,10 @@ class Cluster:
         self.no_owner = ["--no-owner"] * (b"--no-owner" in subprocess.check_output([self.program, "init", "--help"]))
         self.archives = [out / f"archive{number}" for number in range(settings.archives)]
         out.mkdir(parents=True)
+        self.providers = [f"p{number}" for number, size in enumerate(settings.providers) for _ in range(size)]
+        self.owner = self.no_owner
+        if settings.owned:
+            self.owner, self.no_owner = ["--owner", self.set_up("owner", "new", out / "owner.key").strip()], []
         for folder in self.archives:
             folder.mkdir()
             (folder / "tidewater-archive").touch()
@@ -122,7 +131,8 @@ class Cluster:
             f"{self.settings.config}\n{admission}{archives}"
         )
         if role != "follower":
-            more = ["--zone", f"z{zone}", "--api", node.api, *self.no_owner] if role == "gateway" else []
+            place = "@".join([f"z{zone}", *self.providers[number : number + 1]])
+            more = ["--zone", place, "--api", node.api, *self.owner] if role == "gateway" else []
             descriptor = self.set_up("describe", "--config", node.config, "--address", f"{node.host}:7400", *more)
             (self.out / f"{name}.json").write_text(descriptor)
         return name
@@ -170,7 +180,7 @@ class Cluster:
         for node in (self.nodes[name] for name in names if not self.nodes[name].process):
             node.life += 1
             with (node.folder / "node.log").open("a") as log:
-                command = [self.program, Path("run"), Path("--config"), node.config]
+                command = [node.program or self.program, Path("run"), Path("--config"), node.config]
                 if self.settings.wrapped is not None:
                     command[:2] = [self.program.with_name("tidewater-lab"), Path("node")]
                 node.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=log, group=node.group)

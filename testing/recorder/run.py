@@ -31,6 +31,7 @@ class Run(Application):
             wiped = [name for spell in self.record.spells if spell.what == "wipe" for name in spell.nodes]
             readers = [name for name in wiped if name in sound][-2:] + sound[-1:] + self.rng.sample(sound, 2)
             await asyncio.gather(*map(self.read_log, set(readers)))
+            await self.compare_schedule(sound[-1])
             await self.await_payment(sound)
             await self.await_messages()
         finally:
@@ -85,6 +86,15 @@ class Run(Application):
                 return
             pages.append(page)
             index = end(page[0][-1][0]["header"])
+
+    async def compare_schedule(self, name: str) -> None:
+        """Receipts show only some of a slot's witnesses, so this holds all of them against the recorder's own draw."""
+        answer = await self.rpc(name, "tw_schedule", 10, slot=max(1, self.slot - 200), count=256)
+        listed = [duty for duty in answer.get("result", []) if duty["slot"] < self.chain.end_slot()]
+        wrong = [duty for duty in listed if (duty["leader"], duty["witnesses"]) != self.duty(duty["slot"])]
+        self.log("compared", len(listed), "slots of the schedule")
+        if wrong or not listed:
+            self.fail(name, "gives another schedule", wrong[:2] or answer)
 
     async def await_payment(self, names: list[str]) -> None:
         """Asks after the saved promises that lost, for two claim windows. It claims for none of them."""
