@@ -47,7 +47,8 @@ async def sign_off(run: Run) -> None:
     """The leader and seven witnesses are cut off from all, and save for a moment. The others sign the slot off.
 
     Later the cut is mended. With `destroy`, the leader and that many of those witnesses lose their disks before.
-    With `restart`, all that were cut off crash before and while they return."""
+    With `restart`, all that were cut off crash before and while they return. With `beyond`, the order names a slot
+    that much higher than needed."""
     leader, witnesses = run.duty(first := await run.at(-1500))
     side = [leader, *witnesses[:7], *run.followers[:1]]
     rest = [name for name in run.gateways if name not in side]
@@ -57,7 +58,7 @@ async def sign_off(run: Run) -> None:
     spell = run.disconnect("isolate", side)
     await sleep(run.options.get("after", 7))
     for _ in range(3):
-        if (slot := await order_sign_off(run, rest)) is None:
+        if (slot := await order_sign_off(run, rest, run.options.get("beyond", 0))) is None:
             await sleep(3)
             continue
         run.record.sign_offs.append(SignOff(range(first, slot + 1), spell))
