@@ -35,6 +35,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [older-rules-sign-offs-and-stakes](older-rules-sign-offs-and-stakes.md) | Why do the older rules keep their gaps in sign-offs and stakes? | |
 | [sign-off-of-the-whole-schedule](sign-off-of-the-whole-schedule.md) | Which sign-off lets an unsure gateway vote again? | |
 | [where-successors-wait](where-successors-wait.md) | Where does a transaction wait for its predecessor? | |
+| [providers](providers.md) | How are a provider's seats capped? | |
+| [short-lookahead](short-lookahead.md) | Must a chain publish 34 slots ahead? | |
 
 ## Saving and overload
 
@@ -60,6 +62,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [repeats-and-retries](repeats-and-retries.md) | What do retries cost a gateway, and do limits on them end an overload sooner? | |
 | [hiccups](hiccups.md) | Which controls outlasted a stall or a moment of drops? | |
 | [signatures-without-ifma](signatures-without-ifma.md) | How cheap can signature checks get, and where does the rest of the time go? | |
+| [the-saving-crate](the-saving-crate.md) | Where does saving end, and the handoff begin? | |
 
 ## Transport and relay
 
@@ -81,6 +84,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [finding-a-full-line](finding-a-full-line.md) | How does a node find that its line is full? | |
 | [followers-that-fall-behind](followers-that-fall-behind.md) | Why did followers end without the log? | |
 | [relay-thin-and-lossy](relay-thin-and-lossy.md) | What does the relay do in a thin stream, under loss, and beside idle keys? | |
+| [followers-streams](followers-streams.md) | How can live delivery and catching up be one mechanism? | |
 
 ## Disks and machines
 
@@ -121,6 +125,10 @@ The last column names the later entry that has superseded all or part of one. En
 | [ledger-fixes-and-versions](ledger-fixes-and-versions.md) | Which fixes of the ledger need a new version? | |
 | [ledger-elections](ledger-elections.md) | When does a replica give up on its leader? | |
 | [stolen-node-key](stolen-node-key.md) | Must a thief with a node's key cost its owner stake? | |
+| [owners-from-the-first-block](owners-from-the-first-block.md) | How does a founder get an owner? | |
+| [packs](packs.md) | How does a replica keep its history in few files? | |
+| [replay-of-0-4-0](replay-of-0-4-0.md) | Does a ledger of 0.4.0 replay to the same state? | |
+| [when-a-replica-may-go-on](when-a-replica-may-go-on.md) | When may a restarted replica go on without the others? | |
 
 ## Clients
 
@@ -140,6 +148,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [admission](admission.md) | How does a gateway ask its application? | |
 | [shared-streams](shared-streams.md) | How do many sends share one stream? | |
 | [ethereum-on-top](ethereum-on-top.md) | How do Ethereum wallets and an execution client work on top? | |
+| [ethereum-pending-from-the-log](ethereum-pending-from-the-log.md) | How do Ethereum adapters agree on what is pending? | |
+| [ethereum-unfunded-floods](ethereum-unfunded-floods.md) | What does a flood of unfunded transfers cost? | |
+| [whom-a-node-believes](whom-a-node-believes.md) | Whose address does a node believe, and whom does it trust? | |
 
 ## Checking
 
@@ -157,6 +168,12 @@ The last column names the later entry that has superseded all or part of one. En
 | [rare-seeds](rare-seeds.md) | Which faults does one simulated run in thousands find? | |
 | [ci-time](ci-time.md) | How does CI stay quick and steady? | |
 | [mutants-and-fuzzing](mutants-and-fuzzing.md) | Do the tests still catch every wrong variant, and what does fuzzing find? | |
+| [newest-rules-by-default](newest-rules-by-default.md) | What failed once the checks ran the newest rules? | |
+| [second-reading-of-defaults-and-ethereum](second-reading-of-defaults-and-ethereum.md) | Did the changes to defaults and Ethereum hold, and their checks stay strict? | |
+| [second-reading-of-the-ledger](second-reading-of-the-ledger.md) | The same for rejoining, packs and archives | |
+| [second-reading-of-the-simulators](second-reading-of-the-simulators.md) | The same for the simulators | |
+| [second-reading-of-version-7](second-reading-of-version-7.md) | The same for version 7 | |
+| [tests-over-seeds](tests-over-seeds.md) | How should a test judge a limit that some draws miss? | |
 
 ## Measuring
 
@@ -184,6 +201,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [busy-gateways](busy-gateways.md) | What holds up the busiest gateways? | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since 0.4.0 cost? | |
 | [loosened-checks](loosened-checks.md) | Which checks were loosened before 0.4.0, and are they still as strict? | |
+| [baseline-of-0.5.0](baseline-of-0.5.0.md) | Where does 0.5.0 stand, beside tuned peers? | |
+| [benchmark](benchmark.md) | How are builds and peers timed in turn? | |
 
 ## Bugs
 
@@ -661,3 +680,38 @@ The last column names later entries that have changed or replaced the fix.
 | [The test of hung appends hangs now and then](bugs/test-of-hung-appends-hangs.md) | Fixed | |
 | [Plain transactions swap places behind an orphan](bugs/transactions-swap-behind-an-orphan.md) | Fixed | |
 | [Two old disks stall a chain that restarted on fast clocks](bugs/old-disks-stall-a-chain-that-is-ahead.md) | Fixed | |
+
+### Shown on 0.5.0 by independent tests, or in its fixes
+
+| Bug | State | Later |
+| --- | --- | --- |
+| [Reading a balance wrote a transaction](bugs/a-balance-wrote-a-transaction.md) | Fixed | |
+| [A disk that hangs just after a quick vote-out stops settlement](bugs/a-hung-disk-after-a-quick-vote-out.md) | **Open** | |
+| [A marked entry that cannot run holds its account's nonce](bugs/a-marked-entry-that-cannot-run-holds-a-nonce.md) | Fixed | |
+| [A replica that was behind ended the wait of restored ones, and the ledger forked](bugs/a-replica-that-is-behind-ends-the-wait.md) | Fixed while gateways run | |
+| [A bucket's error text reached the public status](bugs/a-servers-text-reached-the-status.md) | Fixed | |
+| [A TCP forwarder before the shipped nginx lets users claim addresses](bugs/a-tcp-forwarder-lets-users-claim-addresses.md) | Fixed | |
+| [Archiving filled the replicas' lines](bugs/archiving-filled-the-replicas-lines.md) | **Open in part** | |
+| [`config check` passed credentials that stopped the replica](bugs/config-check-never-read-a-buckets-credentials.md) | Fixed | |
+| [A crowd of readers held up settlement](bugs/crowd-of-readers-holds-up-settlement.md) | **Open in part** | |
+| [Ethereum adapters disagree on what is pending](bugs/ethereum-adapters-disagree-on-what-is-pending.md) | Fixed | |
+| [Ethereum's gas is estimated in the last block](bugs/ethereum-gas-is-estimated-in-the-last-block.md) | Fixed | |
+| [One query for Ethereum's logs takes the engine's memory](bugs/ethereum-log-queries-have-no-limit.md) | Fixed | |
+| [Five seeds that the checker failed wrongly, and two that it failed rightly](bugs/five-seeds-that-the-checker-failed.md) | Fixed | |
+| [The formats and the vectors ended at version 5](bugs/formats-ended-at-version-5.md) | Fixed | |
+| [History was called lost during an outage, and nodes then deleted their tails](bugs/history-called-lost-during-an-outage.md) | Fixed | |
+| [Kernels and drivers that fall short](bugs/kernels-and-drivers-that-fall-short.md) | **Open in part** | |
+| [A proof took longer than a slot while most gateways were away](bugs/late-proof-while-most-gateways-are-away.md) | Fixed | |
+| [Replicas and APIs took no IPv4 where `bindv6only` is set](bugs/no-ipv4-with-bindv6only.md) | Fixed | |
+| [A bucket with Object Lock took no upload](bugs/no-upload-to-a-bucket-with-object-lock.md) | Fixed | |
+| [One round of answers could miss an entry](bugs/one-round-of-answers-can-be-stale.md) | Fixed | |
+| [Replicas pruned to one folder, which left one copy on one disk](bugs/pruned-to-one-folder.md) | Fixed | |
+| [Ready with a hole in a pack, and history called lost behind a link](bugs/ready-with-a-hole-and-lost-behind-a-link.md) | **Open in part** | |
+| [Calls to a stopped replica used up a NAT's ports](bugs/redials-use-up-a-nat.md) | Fixed | |
+| [A set that shrank with a third of it down stopped for good](bugs/set-that-shrinks-with-a-third-down-halts.md) | Fixed | |
+| [Settings that were misread, and keys in containers](bugs/settings-that-were-misread.md) | Fixed | |
+| [Restored snapshots forked the ledger](bugs/snapshots-fork-the-ledger.md) | Fixed | |
+| [Each subscriber read the log from the disk for itself](bugs/subscribers-crawl-after-a-restart.md) | Fixed | |
+| [Takeovers allowed no time for the ledger](bugs/takeovers-ignore-the-ledger.md) | Fixed | |
+| [Two early transactions with one nonce both get a hash](bugs/two-early-nonces-both-get-a-hash.md) | **Open in part** | |
+| [Two tests raced the ledger's own timeouts](bugs/two-tests-race-the-ledgers-timeouts.md) | Fixed | |

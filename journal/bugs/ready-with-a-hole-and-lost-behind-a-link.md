@@ -1,6 +1,6 @@
 # Ready with a hole in a pack, and history called lost behind a link
 
-Both are **open**. A model found them on real processes: see [its trials](../second-reading-of-the-ledger.md#finds).
+The first is **open**, and the second [is fixed](history-called-lost-during-an-outage.md#what-a-tester-found-in-the-fix). A model found them on real processes: see [its trials](../second-reading-of-the-ledger.md#finds).
 
 ## A replica is ready while a pack lacks a piece
 
@@ -18,4 +18,4 @@ Both are **open**. A model found them on real processes: see [its trials](../sec
 
 **Cause.** The marker file vouches for the archive's top folder alone. Beneath it, the system says "no such file" for a missing object and for a missing volume alike.
 
-**Test.** `history-is-called-lost-behind-a-dangling-link`, which is expected to fail.
+**Test.** `history-is-called-lost-behind-a-dangling-link`.
