@@ -49,3 +49,5 @@ These were read, not run.
 | Three API tests expect 7 of 10 witnesses (`99e961c5`) | The same assertions, under the newer rule. |
 | The lab's `follower_falling_behind` | It only adds violations. It cannot see a follower that stays far behind without losing ground, or that has a fault of its own. |
 | The lanes of CI | Each test program falls into exactly one lane, and a failed step is noted for the run's end. |
+
+Runs with most gateways cut off later showed [what look like false alarms](bugs/lab-blames-nodes-for-what-cut-off-gateways-hold.md) of `follower_falling_behind` and `proof_late`.
