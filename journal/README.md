@@ -174,6 +174,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [second-reading-of-the-simulators](second-reading-of-the-simulators.md) | The same for the simulators | |
 | [second-reading-of-version-7](second-reading-of-version-7.md) | The same for version 7 | |
 | [tests-over-seeds](tests-over-seeds.md) | How should a test judge a limit that some draws miss? | |
+| [readers-under-faults](readers-under-faults.md) | Do shared pages and the readers' pace hold under faults? | |
 
 ## Measuring
 
@@ -715,3 +716,4 @@ The last column names later entries that have changed or replaced the fix.
 | [Takeovers allowed no time for the ledger](bugs/takeovers-ignore-the-ledger.md) | Fixed | |
 | [Two early transactions with one nonce both get a hash](bugs/two-early-nonces-both-get-a-hash.md) | **Open in part** | |
 | [Two tests raced the ledger's own timeouts](bugs/two-tests-race-the-ledgers-timeouts.md) | Fixed | |
+| [The lab reports violations when most gateways are cut off just after a lie](bugs/lab-blames-nodes-for-what-cut-off-gateways-hold.md) | **Open** | |
