@@ -37,6 +37,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [where-successors-wait](where-successors-wait.md) | Where does a transaction wait for its predecessor? | |
 | [providers](providers.md) | How are a provider's seats capped? | |
 | [short-lookahead](short-lookahead.md) | Must a chain publish 34 slots ahead? | |
+| [two-sites-lost](two-sites-lost.md) | Why do users wait when two sites are lost? | |
 
 ## Saving and overload
 

@@ -20,7 +20,7 @@ Cells are the longest gap / the p99.9, in ms, of one run. The last two rows each
 | A gateway that is cut off says so | 708 / 1,704 | 447 / 573 | 452 / 571 | 594 / 1,249 |
 | Old fragments do not put that off | 687 / 766 | 447 / 573 | 492 / 610 | 599 / 670 |
 | Witnesses get 40 ms and one round trip for a receipt (b27e2698, reverted) | 412 / 569 | 184 / 307 | 191 / 304 | 346 / 415 |
-| The leader pings its witnesses (1668c8b7) | 445 / 578 | 229 / 352 | 228 / 341 | 348 / 402 |
+| The leader pings its witnesses (1668c8b7, reverted) | 445 / 578 | 229 / 352 | 228 / 341 | 348 / 402 |
 
 With the first change alone, the other eight seeds had gaps of 24 to 52 ms, and a p99.9 of 246 to 391 ms. None of the 12 lost its leader, so that case is unmeasured.
 
@@ -40,6 +40,8 @@ The shorter wait is up to 45 ms quicker. But receipts cannot tell a dead witness
 echoes a ping whatever its disk does, and so do those of 0.5.0. Pings go out only once the log has stood still for 30 ms, and not on lines in doubt.
 
 The cost is argued, not measured: four witnesses that get no processor for about 150 ms now end a turn, where it took about 400.
+
+**So the pings are taken out again.** They are one more timer, and a loaded machine is just where the users' p99 is decided. `980c6974` has them, and `c4f5211b` their test. Before they return, count takeovers on starved machines with and without them.
 
 ## What is left
 

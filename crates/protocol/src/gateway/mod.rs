@@ -27,7 +27,6 @@ use crate::{
         tail_prefetch::TailPrefetch,
         takeover::{Candidate, with_block},
         voter::VoteSender,
-        witness_check::WitnessCheck,
     },
     node::Base,
     recovery::{
@@ -65,7 +64,6 @@ pub(crate) struct Gateway {
     peers: PeerTable,
     pacemaker: Pacemaker,
     heartbeat: Heartbeat,
-    witness_check: WitnessCheck,
     tail_prefetch: TailPrefetch,
     self_check: SelfCheck,
     candidate: Candidate,
@@ -101,7 +99,6 @@ impl Gateway {
             peers: PeerTable::default(),
             pacemaker: Pacemaker::default(),
             heartbeat: Heartbeat::default(),
-            witness_check: WitnessCheck::default(),
             tail_prefetch: TailPrefetch::default(),
             self_check: SelfCheck::default(),
             candidate: Candidate::default(),
@@ -332,7 +329,6 @@ impl Gateway {
         let (saving, mut scope) = self.saving(base);
         let (wants, is_abandoned) = (saving.poll(&mut scope), scope.is_abandoned());
         wants.into_iter().for_each(|want| base.repair.want(&base.ctx, want.tip, want.holders, want.wait));
-        self.witness_check.poll(base, &self.peers, self.saving.leading());
         let working = self.working_on(base);
         self.heartbeat.poll(&mut base.ctx, working, is_abandoned, &self.peers.audience);
     }
@@ -406,7 +402,7 @@ impl Gateway {
         let unfinished = |slot: &Slot| *slot > running || !chain.best().header.closing;
         self.saving
             .leading_soundly(&ctx.saving, |slot| self.peers.lag_of_duty(ctx, slot))
-            .filter(|slot| unfinished(slot) && !self.witness_check.has_failed)
+            .filter(unfinished)
             .or(self.candidate.fetching_for(running, closing_due))
     }
 

@@ -69,10 +69,7 @@ impl Gateway {
                 self.stirred = true;
             }
             Message::Ping { sent_us, .. } => ctx.send([from], Delivery::LatestOnly, Message::Echo { sent_us }),
-            Message::Echo { sent_us } => {
-                self.self_check.probe.hear_echo(ctx, from, sent_us);
-                self.witness_check.hear_echo(from, sent_us);
-            }
+            Message::Echo { sent_us } => self.self_check.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {
                 if self.voter().is_some() {
                     self.peer_answers.keep_or_ask(ctx, from, chain.running());

@@ -17,4 +17,3 @@ pub mod probe;
 pub mod tail_prefetch;
 pub mod takeover;
 pub mod voter;
-pub mod witness_check;
