@@ -1,7 +1,7 @@
 # A second reading of version 7
 
 A model that wrote none of it read version 7 of the rules, the fix of [the shrinking set's halt](bugs/set-that-shrinks-with-a-third-down-halts.md) and the move of the saving path.
-It then ran the real programs under faults. It found no wrong answer, and no promise lost but by a sign-off or a liar. One run stopped, by a known issue.
+It then ran the real programs under faults. It found no wrong answer, and no saved promise lost but by a sign-off or a liar. One run stopped, by a known issue.
 
 ## The draw
 
@@ -63,8 +63,11 @@ Chains were of version 7 with providers, unless they began on 0.5.0.
 | `fuzz`, seed 2, with messages | 4897ea60 | 24,233 | 53 | Passed |
 | Audit, `liars-on-both-sides` | 4897ea60 | 11,435 | 11 | Passed |
 | `scripts/test-upgrade` from 0.5.0, debug build, at 1,000 a second and not 40,000 | 4897ea60 | 149,686 | | No violation or refusal. **Failed** on its gap: 224 ms against 150. |
+| Recorder, `cut_off`, seed 2 | ed090031 | 24,205 | 33 | Passed |
+| `third`, seed 2 | ed090031 | 10,221 | 39 | Passed. Five witnesses died at once, and it waited 27 s for them, as documented. |
+| Audit, `hot-partitions` | ed090031 | 115,030 | 15 | Passed |
 
-The programs of 4897ea60 were built from its merge with dd51cd67.
+The programs of 4897ea60 were built from its merge with dd51cd67. The audit ran at 200 a second, with `providers = [4, 4, 3]` added to its scenarios.
 
 **Pauses** are findings of `subscription silent` that fall in times when the recorder itself polled nothing. The slow starts were of gateways in their first 5 s on an empty disk.
 
@@ -76,5 +79,7 @@ The programs of 4897ea60 were built from its merge with dd51cd67.
 - **Null for a settled entry.** A follower that is catching up on an empty disk gave 27, all beyond its own length. The API defines null so, and the clients ask the next node. No node gave null for an entry that it held,
   so the five of an earlier run on 0.5.0 remain untraced.
 - **A far sign-off.** Saving resumed 7 s after an order for 60 slots beyond the named one. The earlier wait of 60 s did not show.
-- **Refused, then ordered.** No run had one. Nor did a gateway refuse a repeat of what it had taken, and that was then ordered. `tidewater send` of both releases also sent 371 transactions through gateways that
+- **Refused, then ordered.** No transaction whose every submission was refused is in a log. `tidewater send` of both releases also sent 371 transactions through gateways that
   went deaf. It reported 232 failures, and 84 of those were ordered. Each of them said that it may or may not be, and none of the 84 named a refusal.
+- **One doubtful refusal**, in `cut_off`, seed 2. A mute gateway got a successor on a stream, which closed with no answer. It refused a repeat 0.4 s after the first as `unavailable`, and the transaction was ordered.
+  Promise 8 holds, since the first submission was open. The API also says that a gateway refuses nothing that it has in flight. This one may still have been waiting for its predecessor, and the record cannot tell. It is not traced.
