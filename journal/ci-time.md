@@ -48,3 +48,17 @@ We ran the suites on an overloaded machine, and with pauses of up to 600 ms.
 
 Tests in real time used to run beside the builds, which had a low priority. But a priority does nothing for syncs, and the Ethereum adapter's tests had the low priority too.
 Since `fdaefbbb` all builds end first. To pay for that, three files of web tests run at once, which took them from 216 to 83 s.
+
+## The lanes, measured
+
+The first whole run with lanes shared its machine with eight other jobs, so its wall times say nothing. The processor times of the longest programs do:
+
+| Program | Lane | Processor seconds |
+| --- | --- | --: |
+| The lab's simulations, with 96 runs over seeds | Virtual time | 2,839 |
+| The simulator's runs | Virtual time | 2,165 |
+| The lab's own tests | Virtual time | 464 |
+| The lab's real runs | Real time | 225 |
+| The ledger's | Real time | 138 |
+
+The first three would take three minutes of 32 cores by themselves, which is why they run beside the builds.
