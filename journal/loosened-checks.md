@@ -101,3 +101,9 @@ The longest waits fit: 0.66 H at a height of 807, 122 at 160, and 0.57 H for a d
 reached a height of 1,637, and then waited 1,054 blocks. **So the old bound was wrong, and the new one was half again too wide.** It is now 2H/3 + 40, which is stricter than the old one up to a height of 1,440, and than the new one from 120 on.
 
 The slow scrub is harder on the rule against loss, but the restart that came with it is not. So a third of the seeds, 91 among them, also run the old workload. Seeds 0 to 299 pass.
+
+## A slow disk that no longer stalled its replica
+
+`a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way` gives every disk syncs of 1.2 s, and waits for the leader to report a stall, which takes 4 s without a block. It passed one whole run and timed out in the next, with all
+replicas ready and making blocks. [Packs](packs.md) take one sync for a small file where a loose one takes two, so we infer that a block now seldom takes that long. The test now founds its chain on version 6, as it did before packs.
+Its timing and assertions are unchanged. No test shows the same rule on packs.

@@ -109,7 +109,10 @@ async fn blocks_are_sealed_on_links_that_have_grown_to_a_second_each_way() {
 /// A block with an epoch takes four syncs to apply, which is longer than a disk may otherwise be silent.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way() {
-    let edit = |genesis: &mut tidewater_rules::Genesis| (genesis.epoch_slots, genesis.lookahead_slots) = (1, 4);
+    // A block must take over 4 s. Version 6 has loose files, which take two syncs each, where a pack takes one.
+    let edit = |genesis: &mut tidewater_rules::Genesis| {
+        (genesis.version, genesis.epoch_slots, genesis.lookahead_slots) = (6, 1, 4);
+    };
     let cluster = Cluster::plan(3, 1, edit).started().await;
     let leader = cluster.by_rank().await[0];
     cluster.nodes.iter().for_each(|node| node.disk.set_sync_time(Duration::from_millis(1_200)));
