@@ -5,6 +5,7 @@ mod event;
 mod handoff;
 mod message;
 mod output;
+mod pool;
 mod saving;
 mod sync;
 mod verify;
@@ -15,6 +16,7 @@ pub use self::{
     handoff::{Presence, Start},
     message::Message,
     output::{Delivery, Output, Promised, Ticket},
+    pool::PooledBatch,
     saving::{Origin, ShardList},
     sync::{SEGMENT_BYTES, segment, segment_within},
     verify::{APPEAL_BYTES, Checked, MAX_BATCH_BYTES, MAX_HEADERS, MAX_POOLED_RECEIPTS, check},

@@ -9,7 +9,7 @@ use tidewater_rules::{
 };
 use tidewater_safety::VoidSlotReport;
 
-use crate::{CompactFragment, Origin, Presence, ShardList, Start};
+use crate::{CompactFragment, Origin, PooledBatch, Presence, ShardList, Start};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -176,6 +176,22 @@ pub enum Message {
         end: Position,
         age_ms: u32,
     },
+    /// Gateway to its hub, in place of a [`Message::Forward`].
+    ToHub {
+        slot: Slot,
+        batch: PooledBatch,
+    },
+    /// Hub to leader. With `copied`, the slot's witnesses get this message too.
+    Pool {
+        slot: Slot,
+        batches: Vec<PooledBatch>,
+        copied: bool,
+    },
+    /// Hub to gateway: its batch that ends at offset `to` has left.
+    Pooled {
+        slot: Slot,
+        to: u64,
+    },
 }
 
 impl Message {
@@ -184,6 +200,7 @@ impl Message {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
             Message::Query { slot, .. } => Some(*slot),
+            Message::ToHub { slot, .. } | Message::Pool { slot, .. } | Message::Pooled { slot, .. } => Some(*slot),
             Message::Taken { header, .. } => Some(header.slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
             Message::Appeal { slot, .. } | Message::Shard { slot, .. } | Message::PeerShard { slot, .. } => Some(*slot),

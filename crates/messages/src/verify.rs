@@ -6,7 +6,7 @@ use tidewater_rules::{
     Batch, Entries, Fragment, Invalid, MAX_FRAGMENT_BYTES, MAX_GATEWAYS, PublicKey, Schedule, Segment, Verify,
 };
 
-use crate::{CompactFragment, Message};
+use crate::{CompactFragment, Message, PooledBatch};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such batch whole.
 pub const MAX_BATCH_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
@@ -21,14 +21,16 @@ const MAX_SKIPPED: usize = MAX_FRAGMENT_BYTES / 100;
 
 impl Message {
     /// The users' transactions that it carries outside a fragment.
-    fn entries(&self) -> Option<&Entries> {
-        match self {
+    fn entries(&self) -> impl Iterator<Item = &Entries> {
+        let (own, pooled) = match self {
             Message::Forward { entries, .. } | Message::Appeal { entries, .. } | Message::Supply { entries, .. } => {
-                Some(entries)
+                (Some(entries), &[][..])
             }
-            Message::Compact(compact) => Some(&compact.rest),
-            _ => None,
-        }
+            Message::Compact(compact) => (Some(&compact.rest), &[][..]),
+            Message::Pool { batches, .. } if fits_a_pool(batches) => (None, &batches[..]),
+            _ => (None, &[][..]),
+        };
+        own.into_iter().chain(pooled.iter().map(|batch| &batch.entries))
     }
 
     /// Its fragments that no certificate in it vouches for. A witness has to check those itself.
@@ -44,6 +46,10 @@ impl Message {
     }
 }
 
+fn fits_a_pool(batches: &[PooledBatch]) -> bool {
+    batches.iter().map(PooledBatch::size).sum::<usize>() <= MAX_BATCH_BYTES
+}
+
 fn bounded(fits: bool) -> Result<(), Invalid> {
     if fits { Ok(()) } else { Err(Invalid::Malformed("the message is too large")) }
 }
@@ -54,6 +60,10 @@ impl Verify for Message {
             Message::Forward { entries, .. } => {
                 bounded(entries.bytes().len() <= MAX_BATCH_BYTES)?;
                 entries.collect(schedule.chain(), batch)
+            }
+            Message::Pool { batches, .. } => {
+                bounded(fits_a_pool(batches))?;
+                batches.iter().try_for_each(|pooled| pooled.entries.collect(schedule.chain(), batch))
             }
             Message::Appeal { entries, .. } => {
                 bounded(entries.len() == 1 || entries.bytes().len() <= APPEAL_BYTES)?;
@@ -99,7 +109,10 @@ impl Verify for Message {
             }
             Message::Offence(offence) => offence.collect(schedule, batch),
             Message::Epoch(epoch) => epoch.collect(schedule, batch),
-            Message::Gap { .. }
+            // A hub only passes a batch on.
+            Message::ToHub { .. }
+            | Message::Pooled { .. }
+            | Message::Gap { .. }
             | Message::Starting(_)
             | Message::Noted { .. }
             | Message::Query { .. }
@@ -151,17 +164,20 @@ impl Checked {
 pub fn check(
     schedule: &Schedule,
     me: &PublicKey,
-    messages: Vec<(PublicKey, Message)>,
+    mut messages: Vec<(PublicKey, Message)>,
 ) -> Vec<Result<Checked, Invalid>> {
     // Those that pass remember it, here and in the safety core. The others fail again below, with their messages.
-    let lists = Vec::from_iter(
-        messages
-            .iter()
-            .filter_map(|(_, message)| message.entries())
-            .filter(|entries| entries.bytes().len() <= MAX_FRAGMENT_BYTES),
-    );
-    if Entries::check_together(schedule.chain(), &lists).is_err() && lists.len() > 1 {
-        lists.iter().for_each(|entries| _ = Entries::check_together(schedule.chain(), &[entries]));
+    let is_bounded = |entries: &&Entries| entries.bytes().len() <= MAX_FRAGMENT_BYTES;
+    let lists = Vec::from_iter(messages.iter().flat_map(|(_, message)| message.entries()).filter(is_bounded));
+    if Entries::check_together(schedule.chain(), &lists).is_err() {
+        let passes = |entries: &Entries| Entries::check_together(schedule.chain(), &[entries]).is_ok();
+        for (_, message) in &mut messages {
+            match message {
+                // A hub checks nothing, so one gateway's bad batch must not spoil the others'.
+                Message::Pool { batches, .. } if fits_a_pool(batches) => batches.retain(|batch| passes(&batch.entries)),
+                _ => message.entries().filter(is_bounded).for_each(|entries| _ = passes(entries)),
+            }
+        }
     }
     let mut batch = Batch::default();
     let mut collect = |(from, message): (PublicKey, Message)| {

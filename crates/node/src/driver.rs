@@ -12,7 +12,9 @@ use tidewater_net::{Entropy, UsualLoss};
 use tidewater_protocol::{
     Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, NetEstimate, Node, Now, Output, Span, Status,
 };
-use tidewater_rules::{Certificate, Errand, Generations, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot};
+use tidewater_rules::{
+    Certificate, Errand, GatewayId, Generations, MAX_FRAGMENT_BYTES, Notes, Record, Recovered, Slot,
+};
 use tidewater_runtime::{Priority, Work};
 
 use self::fetching::Fetching;
@@ -32,6 +34,8 @@ use crate::{
 
 /// How often the protocol is told the size of the backlog and the rate of the line.
 const BACKLOG_MICROS: u64 = 50_000;
+/// And of the round trips to its peers.
+const SURVEY_MICROS: u64 = 500_000;
 const MAX_UNPUBLISHED_BYTES: usize = 32 << 20;
 
 /// Where the protocol's outputs go, apart from the network.
@@ -86,6 +90,7 @@ pub struct Driver {
     coder: Coder,
     fetching: Fetching,
     backlog_at: u64,
+    survey_at: u64,
     net: NetEstimate,
     /// When the links next have something to send.
     flush_at: u64,
@@ -103,6 +108,17 @@ fn estimate_network(shared: &Shared) -> NetEstimate {
         loss: Loss { datagrams, run },
         unrelayed_bytes: 0,
     }
+}
+
+fn round_trips(shared: &Shared) -> Vec<(GatewayId, Span)> {
+    let schedule = shared.schedule();
+    let measure = |key| {
+        Some((
+            schedule.id_of(&key)?,
+            Span::from_micros(shared.network().link_stats(&key).filter(|link| link.up)?.round_trip.as_micros() as u64),
+        ))
+    };
+    shared.peers.gateways().into_iter().filter_map(measure).collect()
 }
 
 impl Driver {
@@ -136,6 +152,7 @@ impl Driver {
             opened: None,
             publisher,
             backlog_at: 0,
+            survey_at: 0,
             net: NetEstimate::default(),
             flush_at: u64::MAX,
         })
@@ -331,6 +348,10 @@ impl Turns for Driver {
             self.machine.handle(started, Input::Net(NetEstimate { unrelayed_bytes, ..self.net }));
         } else {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));
+        }
+        if self.shared.gateway && started.at.micros() >= self.survey_at {
+            self.survey_at = started.at.micros() + SURVEY_MICROS;
+            self.machine.handle(started, Input::RoundTrips(round_trips(&self.shared)));
         }
         self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {

@@ -29,12 +29,15 @@ impl Channel {
             Message::Log(_) => Channel::Log,
             Message::Offence(_) => Channel::Proofs,
             Message::Forward { .. }
+            | Message::Pool { .. }
             | Message::Appeal { .. }
             | Message::Propose { .. }
             | Message::Compact(_)
             | Message::Supply { .. } => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
             Message::Presence(_)
+            | Message::ToHub { .. }
+            | Message::Pooled { .. }
             | Message::Armed { .. }
             | Message::Working { .. }
             | Message::Ping { .. }

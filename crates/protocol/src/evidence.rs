@@ -139,6 +139,9 @@ impl EquivocationDetector {
             Message::Horizon { .. } | Message::Receipts(_) | Message::Offence(_) => {}
             // These carry no signed header and no vote.
             Message::Forward { .. }
+            | Message::ToHub { .. }
+            | Message::Pool { .. }
+            | Message::Pooled { .. }
             | Message::Armed { .. }
             | Message::Fetch { .. }
             | Message::Restarted { .. }

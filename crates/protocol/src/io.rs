@@ -59,6 +59,8 @@ pub enum Input {
     Assembling(Option<Moment>),
     /// A gateway is given this in each turn.
     Net(NetEstimate),
+    /// The least round trip to each gateway that it has a link with. It is given this twice a second.
+    RoundTrips(Vec<(GatewayId, Span)>),
     /// For how long the machine has kept the sleeping loop from waking, since the last such input.
     Stalled(Span),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.

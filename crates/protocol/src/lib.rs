@@ -19,8 +19,8 @@ pub use io::{Config, Input, LedgerWord, Machine, Now, Status};
 pub use node::Node;
 pub use recovery::keeper::Keeper;
 pub use tidewater_messages::{
-    Checked, CompactFragment, Delivery, Event, MAX_POOLED_RECEIPTS, Message, Origin, Output, Presence, Promised,
-    ShardList, Share, Ticket, check, checksum,
+    Checked, CompactFragment, Delivery, Event, MAX_POOLED_RECEIPTS, Message, Origin, Output, PooledBatch, Presence,
+    Promised, ShardList, Share, Ticket, check, checksum,
 };
 pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, VoidSlotReport};
 pub use tidewater_saving::{Client, Loss, NetEstimate, Placed, Submission, code_for_witnesses};

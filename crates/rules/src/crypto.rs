@@ -5,8 +5,13 @@
 
 use std::{fmt, ops::Range, sync::Arc};
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use aws_lc_rs::{
+    encoding::AsBigEndian,
+    signature::{Ed25519KeyPair, KeyPair},
+};
 use bytes::Bytes;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use sha2::{Digest, Sha512};
 use smallvec::SmallVec;
 
 use crate::{Hash, Invalid, Schedule, hash::hex_bytes, verified};
@@ -200,6 +205,15 @@ impl SecretKey {
 
     pub fn sign(&self, purpose: Purpose, chain: &ChainId, message: &[u8]) -> Signature {
         chain.scheme.sign(&chain.hash, purpose, self, message)
+    }
+
+    /// A secret that only this key and `other` can work out, by Diffie-Hellman. `None` if anyone could.
+    pub fn secret_with(&self, chain: &ChainId, other: &PublicKey) -> Option<Hash> {
+        let point = CompressedEdwardsY(other.0).decompress().filter(|point| !point.is_small_order())?;
+        let seed = self.inner.seed().ok()?.as_be_bytes().ok()?;
+        // Ed25519's own scalar. Clamping makes it a multiple of eight, so a point's small part reveals nothing of it.
+        let shared = point.mul_clamped(*Sha512::digest(seed.as_ref()).first_chunk()?);
+        Some(Hash::tagged("shared secret", &(chain.hash, shared.compress().0)))
     }
 }
 

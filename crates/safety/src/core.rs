@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, ArmedSlots, Board, Duty, FragmentId, GatewayId, Generation, Notes, Position, Post, PublicKey, Record,
-    Report, Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
+    ArmVote, ArmedSlots, Board, Duty, FragmentId, GatewayId, Generation, Hash, Notes, Position, Post, PublicKey,
+    Record, Report, Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
 };
 use tidewater_time::{Moment, Span};
 
@@ -111,6 +111,11 @@ impl Core {
 
     pub fn public_key(&self) -> PublicKey {
         self.key.public()
+    }
+
+    /// See [`SecretKey::secret_with`]. It signs nothing.
+    pub fn secret_with(&self, other: &PublicKey) -> Option<Hash> {
+        self.key.secret_with(self.schedule.chain(), other)
     }
 
     pub fn since(&self, then: Moment) -> Span {

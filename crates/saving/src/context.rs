@@ -3,12 +3,12 @@
 //! The rest of a node sends through it too, so that all outputs keep their order.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Deref,
 };
 
 use tidewater_messages::{Delivery, Event, Message, Output};
-use tidewater_rules::{Duty, GatewayId, PublicKey, Slot};
+use tidewater_rules::{Duty, GatewayId, Hash, PublicKey, Slot};
 use tidewater_safety::{Core, Signer, Unsynced};
 use tidewater_time::Moment;
 
@@ -33,6 +33,10 @@ pub struct Context {
     pub loss: Loss,
     pub distance: Distance,
     pub uplink: Uplink,
+    /// The gateways that its links have found to be near, in order.
+    pub(crate) near: Vec<GatewayId>,
+    /// What it shares with each gateway, for the tags of pooled batches.
+    secrets: BTreeMap<GatewayId, Option<Hash>>,
     random: u64,
 }
 
@@ -46,8 +50,8 @@ impl Deref for Context {
 
 impl Context {
     pub fn new(signer: Signer, seed: u64) -> Context {
-        let (outputs, loopback, deferred, loss, distance, uplink) = Default::default();
-        Context { signer, outputs, loopback, deferred, loss, distance, uplink, random: seed }
+        let (outputs, loopback, deferred, loss, distance, uplink, near, secrets) = Default::default();
+        Context { signer, outputs, loopback, deferred, loss, distance, uplink, near, secrets, random: seed }
     }
 
     /// SplitMix64.
@@ -56,6 +60,22 @@ impl Context {
         let mixed = (self.random ^ (self.random >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         mixed ^ (mixed >> 31)
+    }
+
+    pub(crate) fn is_near(&self, gateway: GatewayId) -> bool {
+        Some(gateway) == self.me || self.near.binary_search(&gateway).is_ok()
+    }
+
+    pub(crate) fn secret_with(&mut self, gateway: GatewayId) -> Option<Hash> {
+        let key = self.schedule.key(gateway).ok()?;
+        *self.secrets.entry(gateway).or_insert_with(|| self.signer.secret_with(&key))
+    }
+
+    /// Works out a few of the secrets that it lacks. All at once would hold up the start of its turn to lead.
+    pub(crate) fn prepare_secrets(&mut self, audience: &[GatewayId]) {
+        self.secrets.retain(|id, _| audience.binary_search(id).is_ok());
+        let lacking = Vec::from_iter(audience.iter().filter(|id| !self.secrets.contains_key(id)).take(4));
+        lacking.into_iter().for_each(|id| _ = self.secret_with(*id));
     }
 
     /// Gateways in one zone are taken to be near each other. That only ever bears on speed.

@@ -5,7 +5,7 @@
 
 use tidewater_time::Span;
 
-use crate::Loss;
+use crate::{Loss, route::tuning::TUNING};
 
 const BATCH_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
@@ -59,18 +59,37 @@ impl Distance {
 
     /// The least time between a gateway's batches.
     pub fn batch_period(self) -> Span {
+        if let Some(micros) = TUNING.batch_us {
+            return Span::from_micros(micros).max(self.shortest_tick);
+        } else if TUNING.has_hubs() && self.has_many_gateways {
+            return (self.round_trip / 4).clamp(BATCH_PERIODS.0, BATCH_PERIODS.1).max(self.shortest_tick);
+        }
         (self.round_trip * self.batch_sixths / 6).clamp(BATCH_PERIODS.0, BATCH_PERIODS.1).max(self.shortest_tick)
             + self.easing()
     }
 
+    /// The least time between a hub's pools.
+    pub fn pool_period(self) -> Span {
+        let period = (self.round_trip / 7).clamp(BATCH_PERIODS.0, BATCH_PERIODS.1);
+        TUNING.pool_us.map_or(period, Span::from_micros).max(self.shortest_tick)
+    }
+
+    /// How long a hub has to confirm a batch: its period, and the round trip to a near gateway.
+    pub fn hub_patience(self) -> Span {
+        TUNING.patience_us.map_or(self.pool_period() + self.round_trip / 2, Span::from_micros)
+    }
+
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
+        if let Some(micros) = TUNING.cut_us {
+            return Span::from_micros(micros).max(self.shortest_tick);
+        }
         (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick) + self.easing() / 4
     }
 
     fn easing(self) -> Span {
         let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
-        if self.has_many_gateways { MAX_EASING.min(excess / 3) } else { Span::ZERO }
+        if self.has_many_gateways && TUNING.way == "old" { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
     /// How much longer each round trip takes than the fixed timers allow for.

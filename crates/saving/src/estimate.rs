@@ -1,5 +1,6 @@
 //! What a gateway's transport has measured of the network.
 
+use tidewater_rules::GatewayId;
 use tidewater_time::Span;
 
 use crate::Context;
@@ -40,6 +41,13 @@ impl Loss {
 }
 
 impl Context {
+    /// Takes the least round trip to each gateway that it has a link with. Near ones are within a third of the usual.
+    pub fn follow_round_trips(&mut self, trips: Vec<(GatewayId, Span)>) {
+        let near = trips.into_iter().filter(|(_, trip)| 3 * *trip <= self.distance.round_trip);
+        self.near = near.map(|(id, _)| id).collect();
+        self.near.sort_unstable();
+    }
+
     /// Takes a new estimate, for a set of so many `gateways`.
     pub fn follow_network(&mut self, net: NetEstimate, gateways: usize) {
         let Context { uplink, distance, loss, .. } = self;

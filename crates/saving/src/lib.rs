@@ -106,7 +106,7 @@ impl Saving {
             closing: self.slots.get(chain.running()).and_then(|state| state.closing),
             neglected_for: self.outbox.neglected_for(ctx),
             base_trip: self.outbox.send_window.base_trip(),
-            forwarded_bytes_per_s: self.outbox.inlining.bytes_per_s(ctx.now),
+            forwarded_bytes_per_s: self.outbox.route.inlining.bytes_per_s(ctx.now),
             log_bytes_per_s: self.logged.within(ctx.now, 1_000 * MS) as u64,
         }
     }

@@ -39,7 +39,7 @@ impl Saving {
     /// Chooses its batches' way anew. That need not be done in every turn.
     pub fn plan_route(&mut self, Scope { ctx, chain, peers, .. }: &mut Scope) {
         ctx.uplink.log_bytes_per_s = self.progress(ctx, chain).log_bytes_per_s;
-        self.outbox.inlining.plan(ctx, *peers, chain.running());
+        self.outbox.route.plan(ctx, *peers, chain.running());
     }
 
     /// Publishes the rest of the slot that it leads, if any, and leaves that.
@@ -62,6 +62,9 @@ impl Saving {
     /// Votes, forwards and proposes. Gives what it lacks for its receipts.
     #[must_use]
     pub fn poll(&mut self, scope: &mut Scope) -> Vec<Want> {
+        for (slot, state) in self.slots.iter_mut() {
+            state.hub.poll(scope.ctx, slot, &state.duty, crate::route::tuning::TUNING.inlines_all());
+        }
         let Some(permit) = scope.permit else { return Vec::new() };
         let mut wants = Vec::new();
         for (slot, state) in self.slots.iter_mut() {

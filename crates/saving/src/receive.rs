@@ -28,13 +28,15 @@ impl Saving {
         let is_open = slot >= chain.running();
         // The relay passes a witness by, so it needs its slot's last fragments even once the next slot runs.
         let is_filling = slot >= chain.held().header.slot && ctx.witnesses(slot);
+        let is_on_duty = ctx.me.is_some_and(|me| state.duty.involves(me));
         let (mut certificate, mut is_closing) = (None, false);
         match message {
             Message::Forward { stream, from: start, to, entries, relies_on, signed, copied, .. }
                 if is_open && ctx.leads(slot) =>
             {
                 if start < to {
-                    state.intake.add(from, stream, (start, to), Batch { entries, relies_on, copied }, signed);
+                    let batch = Batch { entries, relies_on, copied_by: copied.then_some(from) };
+                    state.intake.add(from, stream, (start, to), batch, signed);
                 } else {
                     for (start, to) in state.intake.gaps(from, stream, to) {
                         ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
@@ -42,7 +44,21 @@ impl Saving {
                 }
             }
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
-                state.copies.add(from, start..to, entries);
+                state.copies.add(from, from, start..to, entries);
+            }
+            Message::ToHub { batch, .. } if is_open && batch.origin == from && !is_on_duty => state.hub.add(ctx, batch),
+            Message::Pooled { to, .. } => self.outbox.route.pooling.confirmed(from, slot, to),
+            Message::Pool { batches, copied, .. } if is_open && ctx.leads(slot) => {
+                for batch in batches {
+                    if ctx.secret_with(batch.origin).is_some_and(|secret| batch.is_authentic(&secret, slot)) {
+                        state.intake.add_pooled(batch, copied.then_some(from));
+                    }
+                }
+            }
+            Message::Pool { batches, copied: true, .. } if is_filling => {
+                for batch in batches {
+                    state.copies.add(from, batch.origin, batch.from..batch.to, batch.entries);
+                }
             }
             Message::Compact(compact) if is_filling && from_leader => state.copies.expect(ctx, compact),
             Message::Lacking { position, shares } if state.duty.involves(from) => {

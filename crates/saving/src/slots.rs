@@ -19,7 +19,7 @@ use crate::{
     aggregate::Aggregator,
     checkpoint::CheckpointRequests,
     leader::{intake::Intake, proposal_window::ProposalWindow, propose::Leader},
-    route::coded::Reassembly,
+    route::{coded::Reassembly, hub::Hub},
     witness::{rebuild::Copies, receipt::Proposals},
 };
 use tidewater_time::Moment;
@@ -37,7 +37,9 @@ pub(crate) struct SlotState {
     pub copies: Copies,
     pub reassembly: Reassembly,
     pub proposals: Proposals,
-    /// As either: the receipts, and the answers that wait for them.
+    /// Off duty: the batches that it pools for its neighbours.
+    pub hub: Hub,
+    /// As leader or witness: the receipts, and the answers that wait for them.
     pub receipts: Tally,
     pub aggregator: Aggregator,
     /// As any gateway: the checkpoints that its leader has asked for, the votes on them, and its closing.
@@ -56,6 +58,7 @@ impl SlotState {
             copies: Copies::default(),
             reassembly: Reassembly::default(),
             proposals: Proposals::default(),
+            hub: Hub::default(),
             receipts: Tally::new(VoteKind::Receipt, duty.rule.receipts),
             aggregator: Aggregator::default(),
             checkpoint_requests: CheckpointRequests::default(),
@@ -72,7 +75,10 @@ impl SlotState {
     }
 
     fn deadline(&self) -> Moment {
-        self.copies.deadline().min(self.leader.as_ref().map_or(Moment::NEVER, Leader::deadline))
+        self.copies
+            .deadline()
+            .min(self.hub.deadline())
+            .min(self.leader.as_ref().map_or(Moment::NEVER, Leader::deadline))
     }
 }
 
@@ -89,8 +95,8 @@ impl Slots {
             let previous = self.live.remove_entry(&self.running);
             self.live = self.live.split_off(&running);
             if let Some((slot, state)) = previous {
-                let (intake, proposals) = Default::default();
-                self.live.insert(slot, SlotState { intake, proposals, ..state });
+                let (intake, proposals, hub) = Default::default();
+                self.live.insert(slot, SlotState { intake, proposals, hub, ..state });
             }
             self.running = running;
         }

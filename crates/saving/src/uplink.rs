@@ -33,6 +33,11 @@ const MAX_SLACK: Span = Span::from_ms(1_000);
 /// On a line in doubt, what is repeated goes so many times more seldom.
 const CALMER: u64 = 4;
 
+/// What copies may take of a line of this rate.
+pub(crate) fn share_of_copies(line_bytes_per_s: u64) -> u64 {
+    line_bytes_per_s / COPY_PARTS
+}
+
 #[derive(Default)]
 pub struct Uplink {
     /// See [`crate::NetEstimate`].
@@ -134,7 +139,7 @@ impl Uplink {
     }
 
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
-        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
+        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, share_of_copies);
         self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
     }
 }

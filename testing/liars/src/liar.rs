@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use tidewater_protocol::{
-    Client, Config, Input, LedgerWord, Machine, Message, Moment, Node, Now, Output, Span, Status,
+    Client, Config, Input, LedgerWord, Machine, Message, Moment, Node, Now, Output, PooledBatch, Span, Status, check,
 };
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
@@ -83,6 +83,17 @@ impl Machine for Liar {
     fn handle(&mut self, now: Now, input: Input) {
         let stage = &mut self.stage;
         stage.now = now;
+        // Lies are told about gateways' batches, whichever way those have come.
+        if let Input::Message(checked) = &input
+            && let Message::Pool { slot, batches, copied } = checked.message()
+            && !stage.lies.is_empty()
+        {
+            let unpool = |batch: &PooledBatch| {
+                Some((stage.schedule.key(batch.origin).ok()?, batch.clone().into_forward(*slot, *copied)))
+            };
+            let forwards = check(&stage.schedule, &stage.key.public(), batches.iter().filter_map(unpool).collect());
+            return forwards.into_iter().flatten().for_each(|forward| self.handle(now, Input::Message(forward)));
+        }
         match &input {
             Input::Schedule(schedule) => stage.schedule = schedule.clone(),
             Input::Peers(peers) => peers.iter().for_each(|peer| stage.meet(*peer)),

@@ -117,6 +117,17 @@ fn any_bench(stage: &mut Stage) -> Option<Bench> {
 fn twisted(stage: &mut Stage, mut message: Message) -> Message {
     match &mut message {
         Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [&mut slot.0, stream, from, to]),
+        Message::ToHub { batch, .. } => twist_all(stage, [&mut batch.stream, &mut batch.from, &mut batch.to]),
+        Message::Pool { batches, copied, .. } => {
+            *copied ^= stage.rng.u32(..4) == 0;
+            batches.extend_from_within(..stage.rng.usize(..=batches.len()));
+            stage.rng.shuffle(batches);
+            for batch in batches.iter_mut().step_by(2) {
+                twist_short(stage, &mut batch.origin);
+                twist_all(stage, [&mut batch.stream, &mut batch.from, &mut batch.to]);
+                batch.entries.split_to(stage.rng.usize(..2));
+            }
+        }
         Message::Compact(compact) => {
             let compact = Arc::make_mut(compact);
             compact.shares.extend_from_within(..stage.rng.usize(..=compact.shares.len()));

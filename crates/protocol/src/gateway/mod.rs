@@ -208,6 +208,7 @@ impl Gateway {
             (Input::Block(block), _) => base.ctx.block = Some(block),
             (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,
             (Input::Net(net), _) => base.ctx.saving.follow_network(net, self.peers.audience.len()),
+            (Input::RoundTrips(trips), _) => base.ctx.saving.follow_round_trips(trips),
             // A leader's loop also waits for a core behind its users' work, which says nothing about its machine.
             (Input::Stalled(_), _) if self.saving.leading().is_some() => {}
             (Input::Stalled(stalled), _) => self.self_check.woken(base.ctx.now, stalled),

@@ -28,7 +28,7 @@ use self::{censorship::Appeals, forward::Stream, orphans::Orphans};
 use super::fair_queue::{Clients, Windows};
 use crate::{
     Client, Context, Submission,
-    route::inlining::Inlining,
+    route::Route,
     window::{SendWindow, Terms},
 };
 use tidewater_messages::{Message, Output, Promised, Ticket};
@@ -121,7 +121,7 @@ impl Answered {
 
 pub(crate) struct Outbox {
     stream_id: u64,
-    pub inlining: Inlining,
+    pub route: Route,
     pub wants_signed: bool,
     queue: VecDeque<Item>,
     /// The slot that extends the log. No leader can order what has expired before it.
@@ -158,7 +158,7 @@ impl Outbox {
     pub fn new(stream_id: u64) -> Outbox {
         Outbox {
             stream_id,
-            inlining: Inlining::default(),
+            route: Route::default(),
             wants_signed: false,
             queue: VecDeque::new(),
             running: Slot(0),
@@ -209,7 +209,7 @@ impl Outbox {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.next_flush.unwrap_or(Moment::NEVER).min(self.clients.deadline())
+        self.next_flush.unwrap_or(Moment::NEVER).min(self.clients.deadline()).min(self.route.pooling.deadline())
     }
 
     fn end(&self) -> u64 {
@@ -287,7 +287,7 @@ impl Outbox {
     }
 
     pub fn push(&mut self, ctx: &Context, client: Client, ticket: Option<Ticket>, transaction: Transaction) {
-        self.inlining.note(ctx.now, transaction.bytes().len());
+        self.route.inlining.note(ctx.now, transaction.bytes().len());
         let item = self.wait(ctx, self.end(), client, ticket, transaction);
         self.queue.push_back(item);
         self.skip_what_no_leader_needs();

@@ -9,7 +9,7 @@ use tidewater_rules::{Entries, FragmentId, GatewayId};
 use tidewater_safety::Seen;
 
 use crate::ingress::pending::WINDOW_BYTES;
-use tidewater_messages::MAX_BATCH_BYTES;
+use tidewater_messages::{MAX_BATCH_BYTES, PooledBatch};
 
 /// Charged for each batch, so that empty ones fill a queue too.
 const BATCH_OVERHEAD: usize = 64;
@@ -21,8 +21,8 @@ pub(crate) struct Batch {
     pub entries: Entries,
     /// Fragments that must be in the log before it.
     pub relies_on: Vec<FragmentId>,
-    /// Its gateway says that the witnesses have it too.
-    pub copied: bool,
+    /// Its gateway or a hub, if that says that it has sent it to the witnesses too.
+    pub copied_by: Option<GatewayId>,
 }
 
 #[derive(Default)]
@@ -66,6 +66,15 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
+    /// Takes an authentic batch from a hub. A hub can replay old ones, so these never replace a stream or a part of one.
+    pub fn add_pooled(&mut self, batch: PooledBatch, copied_by: Option<GatewayId>) {
+        let PooledBatch { origin, stream: id, from, to, entries, relies_on, signed, .. } = batch;
+        let known = self.streams.get(&origin);
+        if from < to && known.is_none_or(|stream| stream.id == id && !stream.early.contains_key(&from)) {
+            self.add(origin, id, (from, to), Batch { entries, relies_on, copied_by }, signed);
+        }
+    }
+
     pub fn add(&mut self, origin: GatewayId, id: u64, (from, to): (u64, u64), batch: Batch, signed: bool) {
         let stream = self.streams.entry(origin).or_default();
         if (stream.broken && stream.id == id) || (stream.received > 0 && stream.id == id.wrapping_add(1)) {
@@ -87,7 +96,7 @@ impl Intake {
         }
         while let Some(next) = stream.early.first_entry().filter(|next| *next.key() <= stream.received) {
             let (from, (to, mut batch)) = next.remove_entry();
-            batch.copied &= from == stream.received;
+            batch.copied_by.take_if(|_| from != stream.received);
             stream.received = stream.received.max(to);
             stream.ready_bytes += batch.entries.bytes().len();
             stream.queue.push_back((from..stream.received, batch));
@@ -127,7 +136,7 @@ impl Intake {
     }
 
     pub fn has_copies(&self) -> bool {
-        self.streams.values().any(|stream| stream.queue.iter().any(|(_, batch)| batch.copied))
+        self.streams.values().any(|stream| stream.queue.iter().any(|(_, batch)| batch.copied_by.is_some()))
     }
 
     /// Takes batches, each from the gateway that has had least, until they fill `room` bytes or a fragment. `seen` is at the

@@ -264,13 +264,16 @@ impl Leader {
         let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
         let takens = intake.map(|(intake, room)| intake.take(room, draft.seen())).unwrap_or_default();
         draft.expect(takens.iter().flat_map(|taken| &taken.batches).map(|(_, batch)| &batch.entries));
-        // A slot's first batches went to the leader before it too, with no copies. They mostly hold nothing new, and as a share
-        // of their own they spare the leader from carrying the rest.
+        // A witness fills a share from one sender's copies, so each run of batches that came the same way is a share. So are a
+        // slot's first batches, which have no copies and mostly hold nothing new.
+        let mut spare_shares = MAX_GATEWAYS.saturating_sub(takens.len());
         let parts = takens.iter().flat_map(|taken| {
-            let uncopied = taken.batches.iter().rposition(|(_, batch)| !batch.copied);
-            let split = uncopied.filter(|_| 2 * takens.len() <= MAX_GATEWAYS).map_or(0, |last| last + 1);
-            [&taken.batches[..split], &taken.batches[split..]].map(|batches| (taken, batches))
+            let runs = || taken.batches.chunk_by(|(_, one), (_, next)| one.copied_by == next.copied_by);
+            let left = spare_shares.checked_sub(runs().count() - 1).inspect(|left| spare_shares = *left);
+            let runs = if left.is_some() { runs().collect() } else { vec![&taken.batches[..]] };
+            runs.into_iter().map(move |batches| (taken, batches))
         });
+        let mut copiers = Vec::new();
         for (taken, batches) in parts {
             let first = batches.iter().position(|(_, batch)| batch.entries.transactions().any(|t| draft.fits(&t)));
             let batches = &batches[first.unwrap_or(batches.len())..];
@@ -284,9 +287,13 @@ impl Leader {
                 continue;
             }
             let span = batches[0].0.start..batches[batches.len() - 1].0.end;
-            let is_copied = batches.iter().all(|(_, batch)| batch.copied)
-                && !self.proposer.is_opening()
-                && self.compactor.relies_on(gateway);
+            let copier = batches[0].1.copied_by.filter(|copier| {
+                batches.iter().all(|(_, batch)| batch.copied_by == Some(*copier))
+                    && !self.proposer.is_opening()
+                    && self.compactor.relies_on(ctx.now, *copier)
+            });
+            let is_copied = copier.is_some();
+            copiers.push(copier);
             shares.push(Share {
                 gateway,
                 aggregator: self.routes.aggregator(ctx, gateway),
@@ -305,7 +312,7 @@ impl Leader {
         };
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         if shares.iter().any(|share| share.copied > 0) {
-            self.compactor.send(ctx, &self.duty, &fragment, shares);
+            self.compactor.send(ctx, &self.duty, &fragment, shares, copiers);
         } else {
             send_to_witnesses(ctx, &self.duty, propose.clone());
         }

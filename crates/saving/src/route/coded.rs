@@ -33,7 +33,11 @@ fn hash(shard: &[u8]) -> Hash {
 /// Sends a leader's message to its witnesses: whole if its line affords that, and else coded.
 pub(crate) fn send_to_witnesses(ctx: &mut Context, duty: &Duty, message: Message) {
     let bytes = borsh::object_length(&message).unwrap_or(0);
-    let is_affordable = ctx.uplink.affords_copies(ctx.now, bytes * duty.witnesses.len());
+    let is_affordable = match &*super::tuning::TUNING.way {
+        "whole" | "hub-leader" => true,
+        "coded" => false,
+        _ => ctx.uplink.affords_copies(ctx.now, bytes * duty.witnesses.len()),
+    };
     let is_coded = !is_affordable && (LEAST_BYTES..=MAX_BYTES).contains(&bytes);
     if is_coded {
         ctx.uplink.spend(ctx.now, bytes * LINE_BYTES_PER_BYTE);

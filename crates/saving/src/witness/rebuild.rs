@@ -4,7 +4,7 @@
 //! still cannot fill a compact fragment asks the leader, so a missing or false copy only costs time.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     ops::Range,
     sync::Arc,
 };
@@ -25,17 +25,21 @@ const MAX_SEARCHED_SHARES: usize = 1_024;
 
 #[derive(Default)]
 pub(crate) struct Copies {
-    by_gateway: BTreeMap<GatewayId, Batches>,
+    /// Each sender has its own, so a hub can spoil no batch that has come another way.
+    by_sender: BTreeMap<GatewayId, Batches>,
+    /// The senders that have brought other gateways' batches.
+    hubs: BTreeSet<GatewayId>,
     /// By sequence number.
     waiting: BTreeMap<u32, Waiting>,
 }
 
 impl Copies {
-    /// Takes the batch at these offsets of a gateway's stream.
-    pub fn add(&mut self, gateway: GatewayId, offsets: Range<u64>, batch: Entries) {
+    /// Takes the batch at these offsets of a gateway's stream, from a `sender` that is that gateway or a hub.
+    pub fn add(&mut self, sender: GatewayId, gateway: GatewayId, offsets: Range<u64>, batch: Entries) {
         if !offsets.is_empty() {
-            let batches = self.by_gateway.entry(gateway).or_default();
-            batches.add(offsets.start, offsets.end, batch);
+            self.hubs.extend((sender != gateway).then_some(sender));
+            let batches = self.by_sender.entry(sender).or_default();
+            batches.add(gateway, &offsets, batch);
             if let Some(waiting) = needing(&mut self.waiting, gateway, &offsets) {
                 waiting.gather_copies(gateway, &offsets, batches);
             }
@@ -47,7 +51,10 @@ impl Copies {
         let header = compact.header.header;
         let Entry::Vacant(vacant) = self.waiting.entry(header.sequence) else { return };
         let waiting = vacant.insert(Waiting::new(compact, ctx.now + PATIENCE.max(ctx.distance.batch_period() * 4 / 3)));
-        waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
+        waiting.gather(|_, share| {
+            let own = self.by_sender.get_mut(&share.gateway).and_then(|own| own.take(&header, share));
+            own.or_else(|| self.hubs.iter().find_map(|hub| self.by_sender.get_mut(hub)?.take(&header, share)))
+        });
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
             self.waiting.pop_first();

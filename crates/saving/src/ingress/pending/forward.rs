@@ -6,7 +6,7 @@ use tidewater_rules::{Hash, Header, Position, Slot};
 
 use super::Outbox;
 use crate::Context;
-use tidewater_messages::{Delivery, Message};
+use tidewater_messages::{Delivery, PooledBatch};
 use tidewater_time::{MS, Moment, Span};
 
 /// The most that a gateway sends beyond what the leader has taken.
@@ -91,6 +91,11 @@ impl Outbox {
         if self.streams.values().any(|stream| stream.probes > MAX_PROBES) {
             self.start_streams_again();
         }
+        self.route.pooling.poll(
+            ctx,
+            |slot| self.streams.contains_key(&slot),
+            !crate::route::tuning::TUNING.inlines_all(),
+        );
         self.next_flush = None;
         self.free_done();
         if self.is_idle() {
@@ -140,7 +145,8 @@ impl Outbox {
     /// What a leader gets before its slot runs: this gateway's traffic of a handoff's few trips. Whole windows from all gateways
     /// would crowd out the end of the log, which that leader needs before it can order any of them.
     fn opening_window(&self, ctx: &Context) -> usize {
-        let bytes = u64::from(self.inlining.bytes_per_s(ctx.now)) * (3 * self.send_window.base_trip()) / (1_000 * MS);
+        let bytes =
+            u64::from(self.route.inlining.bytes_per_s(ctx.now)) * (3 * self.send_window.base_trip()) / (1_000 * MS);
         (bytes as usize).clamp(LEAST_OPENING_BYTES, WINDOW_BYTES)
     }
 
@@ -153,6 +159,8 @@ impl Outbox {
 
     /// Leaders forget what they have not taken, and are sent all that is waiting.
     pub(super) fn start_streams_again(&mut self) {
+        // Only a batch that comes directly replaces a leader's stream.
+        self.route.pooling.avoid_through(self.streams.keys().copied().fold(self.running, Slot::max));
         self.streams.clear();
         self.stream_id = self.stream_id.wrapping_add(1);
     }
@@ -160,6 +168,10 @@ impl Outbox {
     /// Sends a part of a stream again, if the leader was asked what it lacks.
     pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, to: u64) {
         let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
+        if from <= stream.taken.max(self.first_waiting) {
+            // What the stream has been waiting for is lost, though a hub may have confirmed it.
+            self.route.pooling.avoid_through(slot);
+        }
         let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
         while from < to && left > 0 {
             let (end, bytes) = self.send_batch(ctx, slot, from..to, BATCH_BYTES, Copying::Repeat);
@@ -198,22 +210,15 @@ impl Outbox {
                 batch.push(&item.transaction);
             }
         }
-        let copied = matches!(copying, Copying::NotInlined)
-            && !has_adopted
-            && !self.inlining.is_inlined(ctx.now, slot, bytes)
-            && ctx
-                .duty(slot)
-                .is_some_and(|duty| ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len()));
         let has_holes = (batch.len() as u64) < to.saturating_sub(from);
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, batch.into_iter().collect(), self.wants_signed);
-        let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
-        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
-        ctx.send(ctx.leader(slot), delivery, message.clone());
-        if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
-            // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing.
-            let delivery = if ctx.loss.is_heavy_in_runs() { Delivery::Urgent } else { Delivery::Redundant };
-            ctx.send(duty.witnesses, delivery, message);
+        let batch =
+            PooledBatch { origin: ctx.me.unwrap_or(0), stream, from, to, entries, relies_on, signed, tag: [0; _] };
+        match copying {
+            Copying::NotInlined if !has_adopted => self.route.send(ctx, slot, batch),
+            Copying::Repeat => ctx.send(ctx.leader(slot), Delivery::Repeat, batch.into_forward(slot, false)),
+            _ => ctx.send(ctx.leader(slot), Delivery::Urgent, batch.into_forward(slot, false)),
         }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
