@@ -204,6 +204,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since 0.4.0 cost? | |
 | [loosened-checks](loosened-checks.md) | Which checks were loosened before 0.4.0, and are they still as strict? | |
 | [baseline-of-0.5.0](baseline-of-0.5.0.md) | Where does 0.5.0 stand, beside tuned peers? | |
+| [where-the-time-goes](where-the-time-goes.md) | How far is the main job from its limit, phase by phase, and why are the last last? | |
 | [benchmark](benchmark.md) | How are builds and peers timed in turn? | |
 
 ## Bugs

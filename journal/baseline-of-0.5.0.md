@@ -54,3 +54,14 @@ With IFMA, a profile had put most of the slowest 1% in the sync, just after the 
 
 The slowest 1% spend 5 to 7% of their wait in the sync. They spend 26 to 34% in the answer, 12 to 30% in admission and 16 to 22% in forwarding, which are all the user's gateway's or the leader's loop.
 Even with no disk at all, the p99 is twice etcd's. So the loop comes first: neither the pause nor huge pages gained anything that four runs can show, apart from 3 to 5% less processor time with huge pages.
+
+## After the moves and the packs
+
+The same kind of machine, in turn, with seeds 64101 to 64103. Cells are p99s in ms, and no run had a violation.
+
+| | `dc61f31f` | `dd04d832` |
+| --- | --- | --- |
+| `lan` | 20, 16, 22 | 23, **119**, 75 (*) |
+| `peak`, data in memory | 926, 77, 83 | 96, 111, a collapse (*) |
+
+(*) The host stole 22 to 33%. The 119 had no such excuse, and is not traced. `dc61f31f` has had one like it too.

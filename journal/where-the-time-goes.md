@@ -4,3 +4,60 @@
 
 On one machine, 64 gateways share 32 cores and a disk, so that run cannot say whether a wait comes from busy machines, from a few slow ones, or from waiting for messages. This needs a machine for each gateway and replica.
 The answer decides what the new saving path must cure first.
+
+## Before the new saving path
+
+`cfc83538` ran on 67 virtual machines of four cores with IFMA: 64 gateways in four cities, and three replicas. There were no followers, which the main job does not need; [their run](followers-streams.md) is a question of its own.
+Round trips were 10 to 16 ms between cities, and about 2 within one. Traffic went through a tunnel on the machines' own cores. Each column is one run with the lab's usual client, and none had a violation.
+
+**The limit** is measured. Bare probes take the three legs and one sync that a save needs, on the same machines and with the same loss. Arithmetic agrees for the median: 5 ms to the leader, 12 on to the seventh witness and back to the user's gateway, and 1 for the sync.
+The probes' p99 is the hosts' noise. Other guests took 6 to 8% of the median machine's time, and 30 to 59% of the worst ten's.
+
+Cells with a slash are the typical case and the slowest 1%, in ms. `scripts/time-use` made the second and third parts.
+
+| | 40,000 a second | The same at 20% loss, with a killed leader and a liar | 120,000, and 200,000 for a second |
+| --- | --- | --- | --- |
+| **The wait** | **38 / 148** | **51 / 604** | **88 / 770** |
+| The limit | 20 / 45 | 25 / 60 | 19 / 41 |
+| Times the limit | 1.9 / 3.3 | 2.1 / 10 | 4.5 / 19 |
+| Settlement, p99 in s; its blocks take 12 | 13.5 | 13.7 | 13.7 |
+| *One transaction: mean of the middle fifth / of the slowest 1%* | | | |
+| Its gateway reads and checks it | 2.9 / 38 | 4.9 / 2 | 9.2 / 3 |
+| Its client gives up on a gateway | 0 / 0 | 0.1 / 347 | 0 / 327 |
+| To the leader | 6.2 / 49 | 11.5 / 28 | 21.1 / 136 |
+| A handoff, and the leader's cut | 3.5 / 5 | 5.1 / 60 | 5.7 / 9 |
+| To the witnesses | 14.0 / 16 | 13.3 / 108 | 25.2 / 32 |
+| Their sync | 3.6 / 8 | 4.9 / 17 | 10.7 / 14 |
+| The answer | 7.4 / 107 | 10.9 / 180 | 15.1 / 680 |
+| *One fragment, from its signing until it is on the disks of* | | | |
+| half of its witnesses | 8.8 / 28 | 13.2 / 30 | 18 / 92 |
+| seven, which saves it | 15.5 / 47 | 16.5 / 49 | 25 / 110 |
+| nine | 28.5 / 238 | 26.0 / 539 | 51 / 1,281 |
+| all ten | 84 / 380 | 82 / 1,019 | 166 / 2,583 |
+| The long tail, from nine to ten | 55 | 56 | 116 |
+| *Share of all four cores: leader, witness, off duty* | | | |
+| Computing | 23, 17, 7% | 25, 19, 9% | 36, 30, 12% |
+| In the kernel, mostly sending and receiving | 35, 25, 12% | 40, 31, 17% | 34, 29, 22% |
+| Taken by other guests | 8, 17, 13% | 5, 12, 15% | 6, 11, 16% |
+| Idle, waiting for the disk | 2, 4, 1% | 4, 5, 4% | 1, 3, 2% |
+| Idle, waiting for messages | 32, 36, 67% | 26, 33, 56% | 23, 27, 48% |
+| The loop runs | 65, 53, 13% | 65, 57, 16% | 54, 51, 14% |
+| The loop waits for a core | 22, 17, 2% | 26, 21, 5% | 35, 28, 8% |
+| A witness has a sync under way | 49% | 44% | 45% |
+| Datagrams a second at a node on duty | 48,000 | 87,000 | 75,000 |
+
+The shares include the lab's clients and the tunnel, and cover the whole run, since a sample of 100 ms cannot be cut at a fragment's ninth witness. The fragments' rows count only those that all ten synced: 95%, 65% and 22% of them, so the last two columns flatter the tail.
+The clocks were set once, and had drifted by some 4 ms at the third run.
+
+**Why the last were last.**
+
+- *Witnesses: a slower machine.* One in the quarter that lost most to other guests was the last of ten for 25 to 30% of its fragments. One in the best quarter was for 1% at most. Seven receipts of ten already hide this tail.
+- *Users: a slower machine, which nothing hides.* In the calm run, 98% of the slowest waits are blamed on the user's own gateway. 71% were at the busiest one, whose machine lost 32% of its time, and the others at machines that lost over 40%.
+  These answers came 107 ms after the seventh sync.
+- *Under loss, a fault on top of that.* Over half of the slowest waits are clients that gave up, and the three worst slots were the killed leader's and the next two. The chain's longest gap was only 134 ms, yet the p99 stayed over 800 for three seconds. We have not traced why.
+
+**What follows.**
+
+1. Those on duty are busy, and more with packets than with logic. Their loops run or wait for a core up to 90% of the time. So give them less to do: few, large streams, and signatures off the loop.
+2. The tail is the one gateway that a user depends on. So repeat the slow one's work: clients hedge, and a gateway off duty must have little to do.
+3. Nothing mostly waits for others, and the disk is a tenth of the typical wait. The three legs can stay.

@@ -3,9 +3,9 @@
   scripts/time-use tell-time 7390 &                  # on one machine
   scripts/time-use set-clock THAT_MACHINE 7390       # on the others; needs root, and steps the clock
   scripts/time-use record 30 | xz > RUN.samples.xz   # while the traffic runs
-  cat out/nodes/gateway-*/marks | xz > RUN.marks.xz  # afterwards
+  xz < out/part.json > RUN.part.json.xz              # afterwards
 
-Collect each machine's two files in a folder of its own, and run `scripts/time-use report RUN FOLDER...`.
+Collect each machine's two files in a folder of its own, and run `scripts/time-use report RUN START FOLDER...`.
 """
 
 import argparse
@@ -34,8 +34,9 @@ command.set_defaults(act=lambda args: record(args.seconds, sys.stdout))
 
 command = commands.add_parser("report")
 command.add_argument("run")
+command.add_argument("start", type=int, help="the lab's --start")
 command.add_argument("folders", type=Path, nargs="+")
-command.set_defaults(act=lambda args: report(args.folders, args.run))
+command.set_defaults(act=lambda args: report(args.folders, args.run, args.start))
 
 arguments = parser.parse_args()
 arguments.act(arguments)

@@ -2,16 +2,19 @@
 
 import json
 import lzma
+import zlib
+from base64 import b64decode
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 from .record import STATES, Sample
 
 Fragment = tuple[int, int]
+MOMENTS = ("submitted", "signed", "stored", "synced")
 WITNESSES, RECEIPTS = 10, 7
 
 
@@ -27,14 +30,28 @@ class Machine:
         return (last[state] - first[state]) / sum(last[each] - first[each] for each in STATES)
 
 
-def read(folder: Path, run: str) -> Machine:
+def unpack(packed: str, columns: int) -> Iterator[tuple[int, ...]]:
+    """The rows of a table in a part, which testing/lab/src/packed.rs describes."""
+    numbers, number, shift = [], 0, 0
+    for byte in zlib.decompress(b64decode(packed + "=="), wbits=-15):
+        number, shift = number | (byte & 127) << shift, shift + 7
+        if byte < 128:
+            numbers.append(number >> 1 ^ -(number & 1))
+            number, shift = 0, 0
+    length = (len(numbers) - 1) // columns
+    return zip(*(accumulate(numbers[1 + n * length : 1 + (n + 1) * length]) for n in range(columns)), strict=True)
+
+
+def read(folder: Path, run: str, start_s: int) -> Machine:
     samples = [json.loads(line) for line in lzma.decompress((folder / f"{run}.samples.xz").read_bytes()).splitlines()]
+    part = json.loads(lzma.decompress((folder / f"{run}.part.json.xz").read_bytes()))
     marks: dict[str, dict[Fragment, int]] = defaultdict(dict)
-    for line in lzma.decompress((folder / f"{run}.marks.xz").read_bytes()).decode().splitlines():
-        at_us, slot, sequence, moment = line.split()
-        if samples[0]["at_us"] <= int(at_us) <= samples[-1]["at_us"]:
-            marks[moment].setdefault((int(slot), int(sequence)), int(at_us))
-    return Machine(folder.name, samples, marks)
+    for packed in part["findings"]["trace"].values():
+        for slot, sequence, moment, run_us in unpack(packed, 4):
+            at_us = start_s * 10**6 + run_us
+            if samples[0]["at_us"] <= at_us <= samples[-1]["at_us"]:
+                marks[MOMENTS[moment]].setdefault((slot, sequence), at_us)
+    return Machine(part["findings"]["hosts"][0]["first_node"], samples, marks)
 
 
 def percentile(values: Iterable[float], share: float) -> float:
@@ -64,7 +81,7 @@ def intervals(machine: Machine) -> Iterator[tuple[str, Counter[str]]]:
         elif spent["syncing"]:
             yield "witness", spent
         else:
-            yield "off duty" if machine.marks["submitted"] else "no gateway", spent
+            yield "off duty" if machine.name.startswith("gateway") else machine.name.split("-")[0], spent
 
 
 def show_use(machines: list[Machine]) -> None:
@@ -138,7 +155,7 @@ def show_phases(machines: list[Machine]) -> None:
     print(f"{len(fragments)} of {len(signed)} fragments were synced by all ten.")
 
 
-def report(folders: list[Path], run: str) -> None:
-    machines = [read(folder, run) for folder in folders]
+def report(folders: list[Path], run: str, start_s: int) -> None:
+    machines = [read(folder, run, start_s) for folder in folders]
     show_phases(machines)
     show_use(machines)
