@@ -63,7 +63,7 @@ impl Context {
     }
 
     pub(crate) fn is_near(&self, gateway: GatewayId) -> bool {
-        Some(gateway) == self.me || self.near.binary_search(&gateway).is_ok()
+        self.me.is_some_and(|me| self.share_a_zone(me, gateway))
     }
 
     pub(crate) fn secret_with(&mut self, gateway: GatewayId) -> Option<Hash> {
@@ -110,6 +110,7 @@ impl Context {
 
     pub fn send_keys(&mut self, to: Vec<PublicKey>, delivery: Delivery, message: Message) {
         if !to.is_empty() {
+            crate::route::tuning::count(&message, to.len());
             self.outputs().push(Output::Send { to, delivery, message });
         }
     }

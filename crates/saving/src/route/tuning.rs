@@ -35,3 +35,35 @@ impl Tuning {
         self.way != "old" && self.way != "hub"
     }
 }
+
+/// With `TW_COUNT`, prints the process's messages by kind now and then.
+pub(crate) fn count(message: &tidewater_messages::Message, receivers: usize) {
+    use tidewater_messages::Message::*;
+    type Counts = (std::collections::BTreeMap<&'static str, usize>, usize);
+    static COUNTS: LazyLock<Option<std::sync::Mutex<Counts>>> =
+        LazyLock::new(|| env::var("TW_COUNT").ok().map(|_| Default::default()));
+    let Some((counts, all)) = &mut COUNTS.as_ref().map(|counts| counts.lock().unwrap()).as_deref_mut().map(|counts| {
+        let kind = match message {
+            Forward { .. } => "forward",
+            ToHub { .. } => "to-hub",
+            Pool { .. } => "pool",
+            Pooled { .. } => "pooled",
+            Placed { .. } => "placed",
+            Vote(_) => "vote",
+            Compact(_) => "compact",
+            Propose { .. } => "propose",
+            Lacking { .. } => "lacking",
+            Gap { .. } => "gap",
+            PeerShard { .. } => "shard",
+            _ => "other",
+        };
+        *counts.0.entry(kind).or_default() += receivers;
+        counts.1 += 1;
+        (if counts.1 % 5_000 == 0 { format!("{:?}", counts.0) } else { String::new() }, counts.1)
+    }) else {
+        return;
+    };
+    if !counts.is_empty() {
+        eprintln!("counts {all} {counts}");
+    }
+}
