@@ -1,70 +1,147 @@
 //! The way of a gateway's batches to the leader and the witnesses.
+//!
+//! A message costs a machine as much as ten thousand bytes, and a leader's line cannot carry the log ten times over. So
+//! [`Route::choose`] goes by how much the gateway sends:
+//!
+//! | Gateway | Way | Messages to those on duty |
+//! | --- | --- | --- |
+//! | Quiet | The leader inlines its batches, whole or [coded] | One for each batch |
+//! | Light, with many neighbours | A [hub] pools them, and copies the pool | Eleven for each pool |
+//! | Any other | It copies them itself | Eleven for each batch |
+//!
+//! No wait enters into that, and where two gateways disagree it only costs messages.
 
 pub mod coded;
 pub mod hub;
-pub mod inlining;
 pub mod pooling;
-pub mod tuning;
 
 use tidewater_messages::{Delivery, Message, PooledBatch};
-use tidewater_rules::{Duty, Slot};
+use tidewater_rules::{Duty, GatewayId, MAX_LIARS, Slot};
+use tidewater_time::{Moment, MovingAverage, RateLimiter, Span};
 
-use self::{inlining::Inlining, pooling::Pooling, tuning::TUNING};
+use self::pooling::Pooling;
 use crate::{Context, Peers, distance::FEW_GATEWAYS};
 
-/// Nodes of earlier releases cannot read pools, and take no part under these rules.
-const POOL_RULES: u32 = 7;
 /// From this rate on, a gateway's batches fill several datagrams each. Pooling would gain little, and fill the hub's line.
 const HEAVY_BYTES_PER_S: u64 = 1_000_000;
 /// The same for one batch.
-const MAX_POOLED_BYTES: usize = 8 << 10;
+const MAX_POOLED_BYTES: usize = 16 << 10;
+
+/// What is assumed of a line while nobody has met a limit.
+const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
+/// What is inlined and the relay may take this share of a leader's line together. With more, each stall of the leader takes long to
+/// clear. Nearby gateways get the second share, since they send batches far more often.
+const LINE_PERCENTS: (u64, u64) = (25, 55);
+/// A gateway's rate shows a surge late. Meanwhile it gets no more inlined than twice its allowance, and this much of that at once.
+const BURST: Span = Span::from_ms(30);
+
+/// Eleven copies of this take a quarter of a gigabit.
+const BUSY_BYTES_PER_S: u32 = 2_800_000;
+/// At most one gateway in this many is spared the relay for that, so the others' shares hardly grow.
+const BUSIEST_ONE_IN: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Way {
+    Inlined,
+    Pooled { hub: GatewayId },
+    Copied,
+}
 
 #[derive(Default)]
 pub(crate) struct Route {
-    pub inlining: Inlining,
     pub pooling: Pooling,
-    has_hubs: bool,
-    is_light: bool,
+    /// What its users send.
+    forwarded: MovingAverage,
+    /// The running slot, and the rate up to which its leader inlines a gateway's batches. The next leader inlines none,
+    /// since it begins with a backlog.
+    allowance: (Slot, u64),
+    inlined: RateLimiter,
 }
 
 impl Route {
+    pub fn note(&mut self, now: Moment, bytes: usize) {
+        self.forwarded.add(now, bytes);
+    }
+
+    pub fn bytes_per_s(&self, now: Moment) -> u32 {
+        self.forwarded.within(now, Span::from_ms(1_000)).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Works out its allowance and its hubs, while `slot` runs.
     pub fn plan(&mut self, ctx: &mut Context, peers: &dyn Peers, slot: Slot) {
-        self.inlining.plan(ctx, peers, slot);
-        self.has_hubs = TUNING.has_hubs() && peers.audience().len() > FEW_GATEWAYS && !ctx.distance.is_short();
-        self.is_light = u64::from(self.inlining.bytes_per_s(ctx.now)) < TUNING.heavy;
-        if self.has_hubs {
-            ctx.prepare_secrets(peers.audience());
-            self.pooling.plan(ctx, peers, ctx.duty(slot).map_or(0, |duty| duty.witnesses.len()));
+        let Some(duty) = ctx.duty(slot) else { return };
+        self.allowance = (slot, allowance(ctx, peers, &duty));
+        self.pooling.plan(ctx, peers, slot, &duty);
+    }
+
+    /// The way of its next batch, which has `bytes`.
+    pub fn choose(&mut self, ctx: &Context, slot: Slot, bytes: usize) -> Way {
+        let (rate, (planned, allowance)) = (u64::from(self.bytes_per_s(ctx.now)), self.allowance);
+        if slot == planned && rate < allowance && self.inlined.debt(ctx.now) < BURST {
+            self.inlined.charge(ctx.now, bytes as u64, 2 * allowance);
+            return Way::Inlined;
         }
+        let is_light = rate < HEAVY_BYTES_PER_S && bytes <= MAX_POOLED_BYTES;
+        is_light.then(|| self.pooling.hub(ctx, slot)).flatten().map_or(Way::Copied, |hub| Way::Pooled { hub })
     }
 
     /// Sends a new batch that the witnesses will need.
     pub fn send(&mut self, ctx: &mut Context, slot: Slot, batch: PooledBatch) {
-        let has_hubs = self.has_hubs && ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES);
-        let is_pooled = has_hubs && self.is_light && batch.size() <= MAX_POOLED_BYTES;
-        if let Some(hub) = is_pooled.then(|| self.pooling.hub(ctx, slot)).flatten() {
-            return self.pooling.hand(ctx, hub, slot, batch);
+        match self.choose(ctx, slot, batch.size()) {
+            Way::Inlined => ctx.send(ctx.leader(slot), Delivery::Urgent, batch.into_forward(slot, false)),
+            Way::Pooled { hub } => self.pooling.hand(ctx, hub, slot, batch),
+            Way::Copied => copy(ctx, slot, batch),
         }
-        let bytes = batch.entries.bytes().len();
-        let is_inlined = TUNING.inlines_all() || (!has_hubs && self.inlining.is_inlined(ctx.now, slot, bytes));
-        send_directly(ctx, slot, batch, !is_inlined);
     }
 }
 
-/// Sends a batch to the leader, and to the witnesses if that is wanted and its line affords it.
-pub(crate) fn send_directly(ctx: &mut Context, slot: Slot, batch: PooledBatch, wants_copies: bool) {
-    let Some(duty) = ctx.duty(slot) else { return };
-    let bytes = batch.entries.bytes().len() * duty.witnesses.len();
-    let copied = wants_copies && ctx.uplink.affords_batch_copies(ctx.now, bytes);
-    let message = batch.into_forward(slot, copied);
-    ctx.send([duty.leader], Delivery::Urgent, message.clone());
-    if copied {
-        send_copies(ctx, &duty, message);
+fn copy(ctx: &mut Context, slot: Slot, batch: PooledBatch) {
+    if let Some(duty) = ctx.duty(slot) {
+        send_to_duty(ctx, &duty, batch.size(), |copied| batch.into_forward(slot, copied));
     }
 }
 
-fn send_copies(ctx: &mut Context, duty: &Duty, message: Message) {
-    // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing.
-    let delivery = if ctx.loss.is_heavy_in_runs() { Delivery::Urgent } else { Delivery::Redundant };
-    ctx.send(duty.witnesses, delivery, message);
+/// Sends the leader a batch or a pool of `bytes`, and the witnesses too if the line affords that. The `message` says which.
+fn send_to_duty(ctx: &mut Context, duty: &Duty, bytes: usize, message: impl FnOnce(bool) -> Message) {
+    let copied = ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len());
+    let message = message(copied);
+    let copies = copied.then(|| message.clone());
+    ctx.send([duty.leader], Delivery::Urgent, message);
+    if let Some(copies) = copies {
+        // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing. A hub's next pool
+        // soon mends its last.
+        let is_lone = ctx.loss.is_heavy_in_runs() && matches!(copies, Message::Forward { .. });
+        ctx.send(duty.witnesses, if is_lone { Delivery::Urgent } else { Delivery::Redundant }, copies);
+    }
+}
+
+/// The rate of a gateway's line. One that has not met a limit is taken to be like those that have, if liars alone cannot say so.
+fn line_of(ctx: &Context, peers: &dyn Peers, gateway: Option<GatewayId>) -> u64 {
+    let mut known = Vec::from_iter(peers.presences(ctx.now).into_iter().map(|(id, said)| (said.line_bytes_per_s, id)));
+    known.retain(|(rate, _)| *rate > 0);
+    known.sort_unstable();
+    let own = known.iter().find(|(_, id)| Some(*id) == gateway).map(|(rate, _)| *rate);
+    own.unwrap_or(known.get(MAX_LIARS).map_or(u64::MAX, |(rate, _)| *rate).min(ASSUMED_BYTES_PER_S))
+}
+
+/// One gateway's even share of what the leader can inline.
+fn allowance(ctx: &Context, peers: &dyn Peers, duty: &Duty) -> u64 {
+    let (gateways, is_short) = (peers.audience().len(), ctx.distance.is_short());
+    // Few gateways' copies are few. Loss in runs calls for more parity than the leader's line has room for.
+    if (gateways <= FEW_GATEWAYS && !is_short) || ctx.loss.is_heavy_in_runs() {
+        return 0;
+    }
+    let share = line_of(ctx, peers, Some(duty.leader)) / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
+    // The relay takes half as much again as the log.
+    let budget = ctx.loss.payload_of(share).saturating_sub(ctx.uplink.log_bytes_per_s * 3 / 2);
+    budget / (duty.witnesses.len() * gateways.max(1)) as u64
+}
+
+/// The few gateways whose copies take so much of their lines that the relay would not fit beside them.
+pub fn busiest(ctx: &Context, peers: &dyn Peers) -> Vec<GatewayId> {
+    let mut rates =
+        Vec::from_iter(peers.presences(ctx.now).into_iter().map(|(id, presence)| (presence.forwarded_bytes_per_s, id)));
+    rates.sort_unstable();
+    let few = rates.iter().rev().take(rates.len() / BUSIEST_ONE_IN);
+    few.filter(|(rate, _)| *rate >= BUSY_BYTES_PER_S).map(|(_, id)| *id).collect()
 }
