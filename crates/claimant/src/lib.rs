@@ -18,4 +18,5 @@ mod usage;
 
 pub use book::Book;
 pub use claimant::{Claimant, Ledger, Unavailable};
+pub use file::{Forwarded, Restored};
 pub use given::{Given, Role};

@@ -265,6 +265,7 @@ impl Driver {
             | Output::Signed { .. }
             | Output::Found { .. }
             | Output::Refused { .. }
+            | Output::Forwarded { .. }
             | Output::Promised(_)
             | Output::Errand(_)
             | Output::Arms(_)

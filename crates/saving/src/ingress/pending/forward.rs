@@ -6,7 +6,7 @@ use tidewater_rules::{Hash, Header, Position, Slot};
 
 use super::Outbox;
 use crate::Context;
-use tidewater_messages::{Delivery, Message};
+use tidewater_messages::{Delivery, Message, Output};
 use tidewater_time::{MS, Moment, Span};
 
 /// The most that a gateway sends beyond what the leader has taken.
@@ -181,7 +181,7 @@ impl Outbox {
         let mut to = from.max(self.first_waiting).min(limit);
         let (mut batch, mut bytes, mut oldest) = (Vec::new(), 0, None);
         // Every gateway sends what it has adopted, and the witnesses need it only once.
-        let mut has_adopted = false;
+        let (mut has_adopted, mut own) = (false, Vec::new());
         let most = most.min(BATCH_BYTES).min(self.send_window_bytes(ctx) / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
@@ -196,6 +196,7 @@ impl Outbox {
                 }
                 bytes += item.transaction.bytes().len();
                 batch.push(&item.transaction);
+                own.extend((!item.is_adopted()).then(|| item.transaction.clone()));
             }
         }
         let copied = matches!(copying, Copying::NotInlined)
@@ -214,6 +215,9 @@ impl Outbox {
             // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing.
             let delivery = if ctx.loss.is_heavy_in_runs() { Delivery::Urgent } else { Delivery::Redundant };
             ctx.send(duty.witnesses, delivery, message);
+        }
+        if !own.is_empty() {
+            ctx.outputs().push(Output::Forwarded { slot, transactions: own });
         }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
