@@ -301,7 +301,7 @@ fn a_queue_that_overflows_stores_no_later_transaction_for_that_slot() {
 
 #[test]
 fn records_reach_the_kernel_while_a_sync_takes_long() {
-    let Rig { queue, mut promises, disk, dir, .. } = Rig::new();
+    let Rig { queue, mut promises, disk, dir, answers: _answers, .. } = Rig::new();
     let (files, size) = (promises.files.clone(), || std::fs::metadata(dir.path().join("promises/7")).unwrap().len());
     promise(&queue, Slot(7));
     queue.write(&files);
