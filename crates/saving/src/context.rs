@@ -10,7 +10,7 @@ use std::{
 use tidewater_messages::{Delivery, Event, Message, Output};
 use tidewater_rules::{Duty, GatewayId, Hash, PublicKey, Slot};
 use tidewater_safety::{Core, Signer, Unsynced};
-use tidewater_time::Moment;
+use tidewater_time::{Moment, Span};
 
 use crate::{Distance, Loss, Uplink};
 
@@ -33,8 +33,8 @@ pub struct Context {
     pub loss: Loss,
     pub distance: Distance,
     pub uplink: Uplink,
-    /// The gateways that its links have found to be near, in order.
-    pub(crate) near: Vec<GatewayId>,
+    /// The gateways that its links have found to be near, and the least round trip to each.
+    pub(crate) neighbours: BTreeMap<GatewayId, Span>,
     /// What it shares with each gateway, for the tags of pooled batches.
     secrets: BTreeMap<GatewayId, Option<Hash>>,
     random: u64,
@@ -50,8 +50,8 @@ impl Deref for Context {
 
 impl Context {
     pub fn new(signer: Signer, seed: u64) -> Context {
-        let (outputs, loopback, deferred, loss, distance, uplink, near, secrets) = Default::default();
-        Context { signer, outputs, loopback, deferred, loss, distance, uplink, near, secrets, random: seed }
+        let (outputs, loopback, deferred, loss, distance, uplink, neighbours, secrets) = Default::default();
+        Context { signer, outputs, loopback, deferred, loss, distance, uplink, neighbours, secrets, random: seed }
     }
 
     /// SplitMix64.
@@ -62,8 +62,9 @@ impl Context {
         mixed ^ (mixed >> 31)
     }
 
-    pub(crate) fn is_near(&self, gateway: GatewayId) -> bool {
-        self.me.is_some_and(|me| self.share_a_zone(me, gateway))
+    /// `None` if the gateway is neither near nor this one.
+    pub(crate) fn trip_to_neighbour(&self, gateway: GatewayId) -> Option<Span> {
+        if Some(gateway) == self.me { Some(Span::ZERO) } else { self.neighbours.get(&gateway).copied() }
     }
 
     pub(crate) fn secret_with(&mut self, gateway: GatewayId) -> Option<Hash> {
@@ -110,7 +111,6 @@ impl Context {
 
     pub fn send_keys(&mut self, to: Vec<PublicKey>, delivery: Delivery, message: Message) {
         if !to.is_empty() {
-            crate::route::tuning::count(&message, to.len());
             self.outputs().push(Output::Send { to, delivery, message });
         }
     }

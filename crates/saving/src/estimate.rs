@@ -31,6 +31,11 @@ pub struct Loss {
 }
 
 impl Loss {
+    /// How much of `bytes` on the line is payload. Parity takes half at most.
+    pub(crate) fn payload_of(&self, bytes: u64) -> u64 {
+        (bytes as f32 / (1.0 + (50.0 * self.datagrams).min(1.0))) as u64
+    }
+
     pub(crate) fn is_heavy(&self) -> bool {
         self.datagrams >= 0.05
     }
@@ -41,11 +46,9 @@ impl Loss {
 }
 
 impl Context {
-    /// Takes the least round trip to each gateway that it has a link with. Near ones are within a third of the usual.
+    /// Takes the least round trip to each gateway that it has a link with.
     pub fn follow_round_trips(&mut self, trips: Vec<(GatewayId, Span)>) {
-        let near = trips.into_iter().filter(|(_, trip)| 3 * *trip <= self.distance.round_trip);
-        self.near = near.map(|(id, _)| id).collect();
-        self.near.sort_unstable();
+        self.neighbours = trips.into_iter().filter(|(_, trip)| self.distance.is_near(*trip)).collect();
     }
 
     /// Takes a new estimate, for a set of so many `gateways`.
@@ -55,6 +58,6 @@ impl Context {
         (uplink.unrelayed_bytes, distance.shortest_tick, *loss) = (net.unrelayed_bytes, net.shortest_tick, net.loss);
         distance.round_trip = net.round_trip.unwrap_or(distance.round_trip);
         distance.present_round_trip = net.present_round_trip.unwrap_or(distance.present_round_trip);
-        distance.follow_loss(net.loss, gateways);
+        (distance.loss, distance.gateways) = (net.loss, gateways);
     }
 }

@@ -63,7 +63,7 @@ impl Saving {
     #[must_use]
     pub fn poll(&mut self, scope: &mut Scope) -> Vec<Want> {
         for (slot, state) in self.slots.iter_mut() {
-            state.hub.poll(scope.ctx, slot, &state.duty, crate::route::tuning::TUNING.inlines_all());
+            state.hub.poll(scope.ctx, slot, &state.duty);
         }
         let Some(permit) = scope.permit else { return Vec::new() };
         let mut wants = Vec::new();

@@ -287,7 +287,7 @@ impl Outbox {
     }
 
     pub fn push(&mut self, ctx: &Context, client: Client, ticket: Option<Ticket>, transaction: Transaction) {
-        self.route.inlining.note(ctx.now, transaction.bytes().len());
+        self.route.note(ctx.now, transaction.bytes().len());
         let item = self.wait(ctx, self.end(), client, ticket, transaction);
         self.queue.push_back(item);
         self.skip_what_no_leader_needs();
@@ -381,7 +381,6 @@ impl Outbox {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 let trip = ctx.since(forwarded_at.max(submitted_at)).min(MAX_TRIP);
                 self.save_time = (7 * self.save_time + trip) / 8;
-                ctx.distance.wait = self.save_time.min(trip);
                 ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);

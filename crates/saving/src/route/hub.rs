@@ -9,7 +9,7 @@ use tidewater_messages::{Delivery, MAX_BATCH_BYTES, Message, PooledBatch};
 use tidewater_rules::{Duty, GatewayId, Slot};
 use tidewater_time::{Moment, RateLimiter, Span};
 
-use super::{HEAVY_BYTES_PER_S, MAX_POOLED_BYTES, send_copies, tuning::TUNING};
+use super::{HEAVY_BYTES_PER_S, MAX_POOLED_BYTES, send_to_duty};
 use crate::Context;
 
 /// A hub sends eleven times what it is given. So it takes twice what a light gateway sends, and this much of that at once.
@@ -27,9 +27,9 @@ pub(crate) struct Hub {
 impl Hub {
     pub fn add(&mut self, ctx: &Context, batch: PooledBatch) {
         let (bytes, used) = (batch.size(), self.origins.entry(batch.origin).or_default());
-        let has_room = bytes <= 2 * MAX_POOLED_BYTES && self.bytes + bytes <= MAX_BATCH_BYTES;
-        if has_room && used.debt(ctx.now) < BURST && ctx.is_near(batch.origin) {
-            used.charge(ctx.now, bytes as u64, 2 * HEAVY_BYTES_PER_S.max(TUNING.heavy));
+        let has_room = bytes <= MAX_POOLED_BYTES && self.bytes + bytes <= MAX_BATCH_BYTES;
+        if has_room && used.debt(ctx.now) < BURST && ctx.trip_to_neighbour(batch.origin).is_some() {
+            used.charge(ctx.now, bytes as u64, 2 * HEAVY_BYTES_PER_S);
             self.bytes += bytes;
             self.batches.push(batch);
         }
@@ -39,22 +39,15 @@ impl Hub {
         if self.batches.is_empty() { Moment::NEVER } else { self.next_at }
     }
 
-    /// Sends the pool if it is time. Unless the leader `inlines` it, the witnesses get it too.
-    pub fn poll(&mut self, ctx: &mut Context, slot: Slot, duty: &Duty, inlines: bool) {
+    /// Sends the pool if it is time.
+    pub fn poll(&mut self, ctx: &mut Context, slot: Slot, duty: &Duty) {
         if ctx.now < self.deadline() {
             return;
         }
         self.next_at = ctx.now + ctx.distance.pool_period();
         let (batches, bytes) = (std::mem::take(&mut self.batches), std::mem::take(&mut self.bytes));
         let ends = Vec::from_iter(batches.iter().map(|batch| (batch.origin, batch.to)));
-        let copied = !inlines && ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len());
-        let pool = Message::Pool { slot, batches, copied };
-        if copied {
-            ctx.send([duty.leader], Delivery::Urgent, pool.clone());
-            send_copies(ctx, duty, pool);
-        } else {
-            ctx.send([duty.leader], Delivery::Urgent, pool);
-        }
+        send_to_duty(ctx, duty, bytes, |copied| Message::Pool { slot, batches, copied });
         for (origin, to) in ends {
             ctx.send([origin], Delivery::Redundant, Message::Pooled { slot, to });
         }

@@ -6,15 +6,19 @@
 use std::collections::VecDeque;
 
 use tidewater_messages::{Delivery, Message, PooledBatch};
-use tidewater_rules::{GatewayId, Hash, Slot};
+use tidewater_rules::{Duty, GatewayId, Hash, Slot};
 use tidewater_time::{Moment, Span};
 
-use super::{send_directly, tuning::TUNING};
-use crate::{Context, Peers};
+use super::{HEAVY_BYTES_PER_S, copy, line_of};
+use crate::{Context, Peers, distance::FEW_GATEWAYS, uplink::share_of_copies};
 
-/// A batch that has met so many late hubs in a row goes directly. Their lateness is then likely the gateway's own.
+/// Nodes of release 0.5.0 cannot read pools, and take no part under these rules.
+const POOL_RULES: u32 = 7;
+/// A hub for fewer gateways saves too few messages for the leg that it adds.
+const LEAST_POOLED: usize = 8;
+/// A batch that has met so many late hubs goes directly. Their lateness is then likely the gateway's own.
 const HUBS_TRIED: usize = 2;
-/// A gateway whose timers are this much later than twice the usual makes a poor hub.
+/// A gateway whose timers are this much later than twice its neighbours' makes a poor hub.
 const STUTTER: Span = Span::from_micros(500);
 
 /// A batch that its hub has not confirmed.
@@ -31,51 +35,73 @@ struct Handed {
 pub(crate) struct Pooling {
     /// The neighbours that would make good hubs, which may include this gateway.
     candidates: Vec<GatewayId>,
-    /// Those that are off duty in a slot, best first.
+    /// How many hubs the neighbours need, so that each one's line has room for its copies.
+    hubs: usize,
+    /// The candidates that are off duty in a slot, in the order in which this gateway tries them.
     ranking: Option<(Slot, Vec<GatewayId>)>,
     handed: VecDeque<Handed>,
     /// It uses no hub for the slots up to this one.
     avoided_through: Slot,
 }
 
+fn has_pools(ctx: &Context, slot: Slot) -> bool {
+    ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES)
+}
+
+fn median(values: impl Iterator<Item = u64>) -> u64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}
+
 impl Pooling {
-    /// Chooses among its neighbours those that are up, light and steady, and whose lines can copy all light neighbours' batches.
-    pub fn plan(&mut self, ctx: &Context, peers: &dyn Peers, witnesses: usize) {
-        let mut near = peers.presences(ctx.now);
-        near.retain(|(id, said)| ctx.is_near(*id) && u64::from(said.forwarded_bytes_per_s) < TUNING.heavy);
-        let copies: u64 = near.iter().map(|(_, said)| u64::from(said.forwarded_bytes_per_s) * witnesses as u64).sum();
-        near.sort_unstable_by_key(|(id, said)| (said.lateness_us, *id));
-        let usual_us = near.get(near.len() / 2).map_or(0, |(_, said)| u64::from(said.lateness_us));
+    /// Finds the neighbours that are up, light and steady, and whose lines are no thinner than is usual.
+    pub fn plan(&mut self, ctx: &mut Context, peers: &dyn Peers, slot: Slot, duty: &Duty) {
+        let is_large = peers.audience().len() > FEW_GATEWAYS;
+        let mut near = Vec::from_iter(is_large.then(|| peers.presences(ctx.now)).into_iter().flatten());
+        near.retain(|(id, _)| ctx.trip_to_neighbour(*id).is_some());
+        let neighbours = near.len();
+        near.retain(|(_, said)| u64::from(said.forwarded_bytes_per_s) < HEAVY_BYTES_PER_S);
+        let pooled: u64 = near.iter().map(|(_, said)| u64::from(said.forwarded_bytes_per_s)).sum();
+        let line = line_of(ctx, peers, None);
+        let hubs = (pooled * duty.witnesses.len() as u64).div_ceil(share_of_copies(line).max(1)).max(1) as usize;
+        let most_late_us = 2 * median(near.iter().map(|(_, said)| said.lateness_us.into())) + STUTTER.micros();
         near.retain(|(_, said)| {
-            let has_room = said.line_bytes_per_s == 0 || copies < crate::uplink::share_of_copies(said.line_bytes_per_s);
-            has_room && !said.declines && u64::from(said.lateness_us) <= 2 * usual_us + STUTTER.micros()
+            let is_thin = (1..line / 2).contains(&said.line_bytes_per_s);
+            neighbours >= LEAST_POOLED * hubs.div_ceil(2)
+                && !(is_thin || said.declines || u64::from(said.lateness_us) > most_late_us)
         });
-        let mut candidates = Vec::from_iter(near.into_iter().map(|(id, _)| id));
-        candidates.sort_unstable();
-        if candidates != self.candidates {
-            (self.candidates, self.ranking) = (candidates, None);
+        let candidates = Vec::from_iter(near.into_iter().map(|(id, _)| id));
+        ctx.distance.has_hubs = !candidates.is_empty() && has_pools(ctx, slot);
+        if is_large && !ctx.neighbours.is_empty() {
+            ctx.prepare_secrets(peers.audience());
+        }
+        if (&candidates, hubs) != (&self.candidates, self.hubs) {
+            (self.candidates, self.hubs, self.ranking) = (candidates, hubs, None);
         }
     }
 
     /// The hub for its next batch, if any will do.
     pub fn hub(&mut self, ctx: &Context, slot: Slot) -> Option<GatewayId> {
-        let duty = ctx.duty(slot).filter(|_| slot > self.avoided_through)?;
+        let (me, duty) = ctx.me.zip(ctx.duty(slot)).filter(|_| slot > self.avoided_through && has_pools(ctx, slot))?;
         self.ranking.take_if(|(of, _)| *of != slot);
         let (_, ranking) = self.ranking.get_or_insert_with(|| {
             let mut off_duty = Vec::from_iter(self.candidates.iter().copied().filter(|id| !duty.involves(*id)));
             off_duty.sort_by_cached_key(|id| Hash::tagged("hub", &(slot, id)));
-            (slot, off_duty)
+            // Each gateway takes one column of the ranking, so a late hub's gateways move to one that was idle.
+            let (hubs, draw) = (self.hubs.max(1), Hash::tagged("hub", &me).0[0]);
+            (slot, off_duty.into_iter().skip(usize::from(draw) % hubs).step_by(hubs).take(HUBS_TRIED).collect())
         });
         let is_late = |hub: &GatewayId| self.handed.iter().any(|handed| handed.hub == *hub && handed.batch.is_none());
-        ranking.iter().copied().take(HUBS_TRIED).find(|hub| !is_late(hub))
+        ranking.iter().copied().find(|hub| !is_late(hub))
     }
 
     pub fn hand(&mut self, ctx: &mut Context, hub: GatewayId, slot: Slot, mut batch: PooledBatch) {
         let Some(secret) = ctx.leader(slot).and_then(|leader| ctx.secret_with(leader)) else {
-            return send_directly(ctx, slot, batch, true);
+            return copy(ctx, slot, batch);
         };
         batch.tag = batch.tag_under(&secret, slot);
-        let due_at = ctx.now + ctx.distance.hub_patience();
+        let due_at = ctx.now + ctx.trip_to_neighbour(hub).unwrap_or_default() + ctx.distance.hub_patience();
         self.handed.push_back(Handed { hub, slot, to: batch.to, due_at, batch: Some(batch.clone()) });
         ctx.send([hub], Delivery::Urgent, Message::ToHub { slot, batch });
     }
@@ -90,16 +116,17 @@ impl Pooling {
     }
 
     /// Sends what is overdue directly, and forgets the slots that it no longer forwards to.
-    pub fn poll(&mut self, ctx: &mut Context, is_open: impl Fn(Slot) -> bool, wants_copies: bool) {
+    pub fn poll(&mut self, ctx: &mut Context, is_open: impl Fn(Slot) -> bool) {
         self.handed.retain(|handed| is_open(handed.slot));
         for handed in &mut self.handed {
             if let Some(batch) = handed.batch.take_if(|_| ctx.now >= handed.due_at) {
-                send_directly(ctx, handed.slot, batch, wants_copies);
+                copy(ctx, handed.slot, batch);
             }
         }
     }
 
     pub fn deadline(&self) -> Moment {
-        self.handed.iter().find(|handed| handed.batch.is_some()).map_or(Moment::NEVER, |handed| handed.due_at)
+        let waiting = self.handed.iter().filter(|handed| handed.batch.is_some());
+        waiting.map(|handed| handed.due_at).min().unwrap_or(Moment::NEVER)
     }
 }
