@@ -152,6 +152,7 @@ fn a_hub_that_confirms_what_it_drops_is_left_once_the_leader_shows_the_gap() {
 #[test]
 fn a_hub_pools_its_neighbours_own_batches_and_only_so_much_of_each() {
     let mut rig = member();
+    rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(1_000_000_000);
     let [flooder, light] = [2, 4].map(|step| (rig.me + step) % GATEWAYS);
     let (far, transaction) = (rig.me + 1, &rig.transactions(1, 10_000)[0]);
     let mut hand = |from, origin, offset| {
@@ -164,7 +165,7 @@ fn a_hub_pools_its_neighbours_own_batches_and_only_so_much_of_each() {
     hand(far, far, 0);
     rig.poll();
     let sent = sends(&mut rig);
-    let Message::Pool { batches, copied: true, .. } = &sent[0].1 else { panic!("{sent:?}") };
+    let Message::Pool { batches, copied: true, .. } = &sent[0].1 else { panic!("no pool is copied") };
     let origins = Vec::from_iter(batches.iter().map(|batch| batch.origin));
     assert_eq!(origins, [&[flooder; 10][..], &[light]].concat());
     assert_eq!((&sent[0].0[..], sent[1].0.len()), (&[rig.leader][..], 10));

@@ -27,7 +27,8 @@ fn planned(rig: &mut Rig, bytes_per_s: usize) -> Route {
 
 /// The highest rate that is inlined, in kB/s and steps of ten.
 fn inlined(rig: &mut Rig) -> Option<usize> {
-    let is_inlined = |rate: &usize| planned(rig, rate * 1_000).choose(&rig.base.ctx.saving, Slot(1), 200) == Way::Inlined;
+    let is_inlined =
+        |rate: &usize| planned(rig, rate * 1_000).choose(&rig.base.ctx.saving, Slot(1), 200) == Way::Inlined;
     (0..300).step_by(10).filter(is_inlined).max()
 }
 

@@ -91,10 +91,7 @@ impl Outbox {
         if self.streams.values().any(|stream| stream.probes > MAX_PROBES) {
             self.start_streams_again();
         }
-        self.route.pooling.poll(
-            ctx,
-            |slot| self.streams.contains_key(&slot)
-        );
+        self.route.pooling.poll(ctx, |slot| self.streams.contains_key(&slot));
         self.next_flush = None;
         self.free_done();
         if self.is_idle() {
@@ -144,8 +141,7 @@ impl Outbox {
     /// What a leader gets before its slot runs: this gateway's traffic of a handoff's few trips. Whole windows from all gateways
     /// would crowd out the end of the log, which that leader needs before it can order any of them.
     fn opening_window(&self, ctx: &Context) -> usize {
-        let bytes =
-            u64::from(self.route.bytes_per_s(ctx.now)) * (3 * self.send_window.base_trip()) / (1_000 * MS);
+        let bytes = u64::from(self.route.bytes_per_s(ctx.now)) * (3 * self.send_window.base_trip()) / (1_000 * MS);
         (bytes as usize).clamp(LEAST_OPENING_BYTES, WINDOW_BYTES)
     }
 
