@@ -112,12 +112,7 @@ fn estimate_network(shared: &Shared) -> NetEstimate {
 
 fn round_trips(shared: &Shared) -> Vec<(GatewayId, Span)> {
     let schedule = shared.schedule();
-    let measure = |key| {
-        Some((
-            schedule.id_of(&key)?,
-            Span::from_micros(shared.network().link_stats(&key).filter(|link| link.up)?.round_trip.as_micros() as u64),
-        ))
-    };
+    let measure = |key| Some((schedule.id_of(&key)?, Span::from_micros(shared.links().least_round_trip(&key)?)));
     shared.peers.gateways().into_iter().filter_map(measure).collect()
 }
 

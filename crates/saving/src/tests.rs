@@ -7,6 +7,7 @@ mod coded;
 mod copies;
 mod dropping;
 mod fixtures;
+mod hubs;
 mod inlining;
 mod links;
 mod streams;

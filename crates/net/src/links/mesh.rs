@@ -111,6 +111,10 @@ impl Mesh {
         self.linked(key).map(|at| self.links[at].is_backed_up(now))
     }
 
+    pub fn least_round_trip(&self, key: &PublicKey) -> Option<Micros> {
+        self.links[self.linked(key)?].least_round_trip()
+    }
+
     pub fn send(&mut self, now: Micros, shared: &Shared, to: &[PublicKey], effort: Effort, message: Bytes) {
         if !(1..=MAX_MESSAGE_BYTES).contains(&message.len()) {
             tracing::error!(bytes = message.len(), "dropped a message that is empty or too large");
