@@ -30,7 +30,7 @@ The files never change and are named by rising numbers, so most of what a databa
 | How does a scan get past damage? | Each block that is no head begins with a zero | Users choose a piece's bytes, and could put a head there. A salt would do too, but would have to be stored somewhere. |
 | How is one file deleted? | A hole is punched, and the pack goes with its last file | It needs no room, and pruning still deletes just what it has read back. Without holes, room comes back a pack at a time. |
 | What if someone removes or cuts a pack meanwhile? | Each use opens it by its name, and scans again if it is another file or has another length | Old fault tests do that to a running replica. |
-| What may a start skip? | The blocks in the note `counted`, if each pack that it names is still the same file and no shorter | An earlier release [trusted a bare height](bugs/01-ready-without-its-batches.md), and was ready with an empty folder. |
+| What may a start skip? | The blocks in the note `counted`, if each pack that it names [still has them](bugs/ready-with-a-hole-and-lost-behind-a-link.md) | An earlier release [trusted a bare height](bugs/01-ready-without-its-batches.md), and was ready with an empty folder. |
 | When do packs begin? | Once rules 7 are published | Until then a replica may go back to 0.5.0. |
 | How do old files move? | One by one: append, read back, delete. Readers look for a loose file first. | There is no state to recover, and the replica is ready meanwhile. |
 
@@ -89,6 +89,6 @@ The first row shows that the others' noise was larger than these differences.
 
 ## What is left
 
-- Damage inside an old pack is found by a reader, the patrol or the scrub, and no longer by a start.
+- Damage inside an old pack that the file system does not see is found by a reader, the patrol or the scrub, and no longer by a start.
 - A head that could not be read in a scan stays unseen until the pack is scanned again, as after a restart. The file is fetched from elsewhere, and that pack is never deleted whole.
 - A chain that has not adopted rules 7 still makes loose files. `doctor`, a metric and an alert watch the inodes.

@@ -1,6 +1,6 @@
 # Ready with a hole in a pack, and history called lost behind a link
 
-The first is **open**, and the second [is fixed](history-called-lost-during-an-outage.md#what-a-tester-found-in-the-fix). A model found them on real processes: see [its trials](../second-reading-of-the-ledger.md#finds).
+Both are fixed, the second [here](history-called-lost-during-an-outage.md#what-a-tester-found-in-the-fix). A model found them on real processes: see [its trials](../second-reading-of-the-ledger.md#finds).
 
 ## A replica is ready while a pack lacks a piece
 
@@ -10,7 +10,18 @@ The first is **open**, and the second [is fixed](history-called-lost-during-an-o
 
 **Risk.** An operator waits for "ready" before discarding the next disk, which may hold one of the other copies.
 
-**Test.** `replica-is-ready-with-a-hole-in-a-pack`, which is expected to fail.
+**Fix.** The note checked a pack's length and its last file, which says nothing of the middle. It now lists the counted files of the packs that the replica itself can change: each kind's newest two, and its oldest two once pruning has begun.
+A start scans those. Every other pack must have the time of modification that it had when its heads were last read. Any mismatch has everything counted.
+
+So a start finds what 0.5.0's did: whatever went through the file system. Neither finds a sector that rots in silence, which is the scrub's job.
+
+| Also considered | Why not |
+| --- | --- |
+| Times of modification alone | The newest packs always differ, and the case's pack is one of them. |
+| A count of files for each pack | Pruning lowers it between two notes. |
+| Count again from the first changed pack | Pruning changes the oldest. |
+
+**Tests.** `replica-is-ready-with-a-hole-in-a-pack`, and `the_note_holds_for_no_pack_with_a_hole_be_it_open_or_closed`.
 
 ## A dangling link counts as the archive's word
 

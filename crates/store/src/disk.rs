@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::UNIX_EPOCH,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -69,6 +69,7 @@ pub trait DiskFile: Send + Sync {
     /// Frees the whole blocks within `bytes`, if the file system can. They then read as zeros.
     fn discard(&self, bytes: Range<u64>);
     fn identity(&self) -> io::Result<Identity>;
+    fn modified(&self) -> io::Result<SystemTime>;
 
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if self.read_at(offset, buffer)? == buffer.len() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
@@ -278,6 +279,10 @@ impl DiskFile for OsFile {
                 _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE | FallocateFlags::PUNCH_HOLE, start, length);
             }
         }
+    }
+
+    fn modified(&self) -> io::Result<SystemTime> {
+        self.file.metadata().and_then(|found| found.modified()).map_err(naming(&self.path))
     }
 
     fn identity(&self) -> io::Result<Identity> {

@@ -93,6 +93,10 @@ impl DiskFile for CountingFile {
         self.file.identity()
     }
 
+    fn modified(&self) -> io::Result<std::time::SystemTime> {
+        self.file.modified()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.file.read_at(offset, buffer)
     }

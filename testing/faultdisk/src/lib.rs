@@ -306,6 +306,10 @@ impl DiskFile for FaultFile {
         self.file.identity()
     }
 
+    fn modified(&self) -> io::Result<std::time::SystemTime> {
+        self.file.modified()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let held = self.held.lock();
         let stored = self.file.read_at(offset, buffer)?;

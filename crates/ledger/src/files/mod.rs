@@ -30,15 +30,9 @@ use tidewater_store::{Disk, Room};
 
 pub use self::{
     key::{Extent, Key, Piece, PieceId, Record},
-    pack::is_same_file,
-    packs::{PackId, Stamp},
+    packs::{Kind, PackId, Stamp},
 };
-use self::{
-    loose::Loose,
-    pace::Pace,
-    pack::Pack,
-    packs::{Kind, Packs},
-};
+use self::{loose::Loose, pace::Pace, pack::Pack, packs::Packs};
 
 #[derive(Clone)]
 pub struct Files {
@@ -108,23 +102,26 @@ impl Files {
 
     /// Whether the file is there in its whole length, and in no doubt. Only its start is read.
     pub fn holds(&self, key: Key) -> bool {
-        (self.loose.holds(key) || self.pack(key).is_some_and(|pack| pack.holds(key))) && !self.doubts(key)
+        (self.loose.holds(key) || self.is_packed(key)) && !self.doubts(key)
     }
 
     pub fn size(&self, key: Key) -> io::Result<u64> {
-        let packed = || self.pack(key)?.find(key).map(|(_, place)| place.end - place.start);
+        let packed = || self.pack(key)?.find(key).map(|place| place.end - place.start);
         self.loose.size(key).or_else(|error| packed().ok_or(error))
     }
 
-    /// What shows later that the file's pack still has it. `None` if it is in none.
-    pub fn stamp(&self, key: Key) -> Option<(PackId, Stamp)> {
-        let (pack, place) = self.pack(key)?.find(key)?;
-        Some((PackId::of(key)?, Stamp { pack, key, place }))
+    /// Whether the file is in a pack. Only its start is read.
+    pub fn is_packed(&self, key: Key) -> bool {
+        self.pack(key).is_some_and(|pack| pack.holds(key))
     }
 
-    /// With `looks_inside` it reads one block, and otherwise none.
-    pub fn still_has(&self, pack: PackId, stamp: &Stamp, looks_inside: bool) -> bool {
-        self.packs.still_has(pack, stamp) && (!looks_inside || self.packs.get(pack).has_at(stamp.key, &stamp.place))
+    /// In order, by a scan of the pack's heads.
+    pub fn keys_in(&self, pack: PackId) -> Vec<Key> {
+        self.packs.get(pack).keys()
+    }
+
+    pub fn stamp(&self, pack: PackId) -> Option<Stamp> {
+        self.packs.stamp(pack)
     }
 
     /// Whether a pack has been found cut short or replaced since the last call.

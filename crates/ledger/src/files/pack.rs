@@ -25,7 +25,7 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 const SCAN_BYTES: usize = 256 << 10;
 
 /// Whatever room it takes.
-pub fn is_same_file(one: Identity, other: Identity) -> bool {
+fn is_same_file(one: Identity, other: Identity) -> bool {
     one.survives_in(&other) || other.survives_in(&one)
 }
 
@@ -110,9 +110,9 @@ impl Pack {
     }
 
     /// Where a file lies, by the index alone.
-    pub fn find(&self, key: Key) -> Option<(Identity, Range<u64>)> {
+    pub fn find(&self, key: Key) -> Option<Range<u64>> {
         let (_, index) = self.open(Mode::ReadDirect).ok()?;
-        Some((index.stamp?.0, index.places.get(&key)?.clone()))
+        index.places.get(&key).cloned()
     }
 
     /// Up to `most` bytes of a record, if it begins with its head.
@@ -122,22 +122,17 @@ impl Pack {
         (record::head(&blocks, place.start)? == (key, place.clone())).then_some(blocks)
     }
 
-    /// It needs no scan.
-    pub fn has_at(&self, key: Key, place: &Range<u64>) -> bool {
-        self.read_place(key, place, BLOCK).is_some()
-    }
-
     pub fn holds(&self, key: Key) -> bool {
-        self.find(key).is_some_and(|(_, place)| self.has_at(key, &place))
+        self.find(key).is_some_and(|place| self.read_place(key, &place, BLOCK).is_some())
     }
 
     /// `None` if it has no such file, and `Some(None)` if that is damaged or unreadable.
     pub fn read(&self, key: Key) -> Option<Option<Bytes>> {
-        let mut place = self.find(key)?.1;
+        let mut place = self.find(key)?;
         loop {
             let payload = self.read_place(key, &place, u64::MAX).and_then(record::payload);
             // It may have been removed or replaced just now.
-            if payload.is_some() || std::mem::replace(&mut place, self.find(key)?.1) == place {
+            if payload.is_some() || std::mem::replace(&mut place, self.find(key)?) == place {
                 return Some(payload);
             }
         }

@@ -2,9 +2,9 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicBool},
+    time::UNIX_EPOCH,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,10 +12,7 @@ use parking_lot::Mutex;
 use tidewater_rules::{Hash, Position, Slot};
 use tidewater_store::{Disk, Identity, Mode};
 
-use super::{
-    Key, PieceId,
-    pack::{Pack, is_same_file},
-};
+use super::{Key, PieceId, pack::Pack};
 
 /// A pack has the files of this many blocks or epochs: over three hours of blocks, which a scan reads as 4 MiB.
 const NUMBERS_PER_PACK: u64 = 1_024;
@@ -73,12 +70,12 @@ impl PackId {
     }
 }
 
-/// What shows at little cost that a pack still has a file, and all before it.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// Any write to a pack changes this, and so does replacing it.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
-    pub pack: Identity,
-    pub key: Key,
-    pub place: Range<u64>,
+    identity: Identity,
+    size: u64,
+    modified_unix_ns: u128,
 }
 
 pub struct Packs {
@@ -124,8 +121,9 @@ impl Packs {
     }
 
     /// It reads nothing of the pack.
-    pub fn still_has(&self, id: PackId, stamp: &Stamp) -> bool {
-        let now = self.disk.open(&self.path(id), Mode::Read).and_then(|file| Ok((file.identity()?, file.size()?)));
-        now.is_ok_and(|now| is_same_file(stamp.pack, now.0) && stamp.place.end <= now.1)
+    pub fn stamp(&self, id: PackId) -> Option<Stamp> {
+        let file = self.disk.open(&self.path(id), Mode::Read).ok()?;
+        let modified_unix_ns = file.modified().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos();
+        Some(Stamp { identity: file.identity().ok()?, size: file.size().ok()?, modified_unix_ns })
     }
 }

@@ -45,7 +45,7 @@ fn one_pack() -> (TempDir, PathBuf, Vec<(Key, std::ops::Range<u64>)>) {
     let (files, path) = (packing(dir.path(), Arc::new(OsDisk)), dir.path().join("pieces/0.pack"));
     let write = |key| {
         files.write(key, &contents(key)).unwrap();
-        (key, files.pack(key).unwrap().find(key).unwrap().1)
+        (key, files.pack(key).unwrap().find(key).unwrap())
     };
     (dir, path, (1..=8).map(piece_at).map(write).collect())
 }

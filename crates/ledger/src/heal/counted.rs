@@ -1,8 +1,8 @@
 //! The note that spares a start from counting old files again.
 //!
-//! It says how far all files were found in packs, and names those packs with their lengths. A start believes it only if each is
-//! still the same file and no shorter, and if the newest still have their last counted files. So a lost, cut or copied pack has everything counted, and damage inside one is left to
-//! the patrol and the scrub.
+//! It says how far all files were found in packs, and a start believes it only if each of those packs still has them. The few
+//! that the replica itself changes are scanned, and the others must not have been written to. Damage that the file system
+//! does not see is left to the patrol and the scrub.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -11,7 +11,7 @@ use tidewater_rules::encode;
 
 use super::list_files;
 use crate::{
-    files::{Extent, Files, Key, PackId, Record, Stamp, blocking, is_same_file},
+    files::{Extent, Files, Key, Kind, PackId, Record, Stamp, blocking},
     replica::Shared,
 };
 
@@ -19,15 +19,22 @@ use crate::{
 const EVERY_BLOCKS: u64 = 64;
 /// The most that it advances at once, so that a replica can stop.
 const ROUND_BLOCKS: u64 = 4_096;
-/// Of each kind. One that is still appended to can have grown back after a cut.
-const NEWEST_PACKS: u64 = 16;
+/// How many of a kind's newest packs can still get files, and how many of its oldest can be pruned before the next note.
+const OPEN_PACKS: usize = 2;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Noted {
+    /// The files that were counted in a pack which may still change.
+    Open(Vec<Key>),
+    Closed(Stamp),
+}
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Counted {
     /// It says nothing of the files up to this block.
     floor: u64,
     pub extent: Extent,
-    packs: BTreeMap<PackId, Stamp>,
+    packs: BTreeMap<PackId, Noted>,
 }
 
 impl Counted {
@@ -35,10 +42,12 @@ impl Counted {
     pub fn read(files: &Files, floor: Extent) -> Option<Counted> {
         let mut counted = files.decode::<Counted>(Key::Counted).filter(|counted| counted.floor <= floor.height)?;
         counted.raise_floor(floor);
-        let holds = |(&PackId(kind, number), stamp): (&PackId, &Stamp)| {
-            let is_new =
-                counted.packs.range(PackId(kind, number + NEWEST_PACKS)..=PackId(kind, u64::MAX)).next().is_none();
-            files.still_has(PackId(kind, number), stamp, is_new && !floor.has(stamp.key))
+        let holds = |(pack, noted): (&PackId, &Noted)| match noted {
+            Noted::Open(keys) => {
+                let found = files.keys_in(*pack);
+                keys.iter().all(|key| floor.has(*key) || found.binary_search(key).is_ok())
+            }
+            Noted::Closed(stamp) => files.stamp(*pack).as_ref() == Some(stamp),
         };
         counted.packs.iter().all(holds).then_some(counted)
     }
@@ -55,18 +64,40 @@ impl Counted {
     fn advance(&mut self, files: &Files, floor: Extent, height: u64) -> Option<()> {
         for height in self.extent.height + 1..=height {
             for key in list_files(files, floor, height).ok()? {
-                let (pack, stamp) = files.stamp(key)?;
-                let known = self.packs.entry(pack).or_insert_with(|| stamp.clone());
-                // The pack has been made anew, so what was noted of it is void.
-                if !is_same_file(known.pack, stamp.pack) {
+                let pack = PackId::of(key).filter(|_| files.is_packed(key))?;
+                let Noted::Open(keys) = self.packs.entry(pack).or_insert(Noted::Open(Vec::new())) else {
                     *self = Counted::default();
                     return None;
-                }
-                if stamp.place.end > known.place.end {
-                    *known = stamp;
+                };
+                if !keys.contains(&key) {
+                    keys.push(key);
                 }
             }
             self.extent = Extent::of(&files.decode::<Record>(Key::Block(height))?);
+        }
+        Some(())
+    }
+
+    /// Opens the packs that pruning comes to, and closes those that are full. `None` if one has changed meanwhile.
+    fn open_and_close(&mut self, files: &Files, floor: Extent) -> Option<()> {
+        for kind in Kind::ALL {
+            let packs = Vec::from_iter(self.packs.range_mut(PackId(kind, 0)..=PackId(kind, u64::MAX)));
+            let closed = if floor.height > 0 { OPEN_PACKS } else { 0 }..packs.len().saturating_sub(OPEN_PACKS);
+            for (place, (&pack, noted)) in packs.into_iter().enumerate() {
+                match (&*noted, closed.contains(&place)) {
+                    (Noted::Open(keys), true) => {
+                        let stamp = files.stamp(pack)?;
+                        keys.iter().all(|key| files.is_packed(*key)).then_some(())?;
+                        *noted = Noted::Closed(stamp);
+                    }
+                    (Noted::Closed(stamp), false) => {
+                        let keys = files.keys_in(pack);
+                        (files.stamp(pack)? == *stamp).then_some(())?;
+                        *noted = Noted::Open(keys);
+                    }
+                    _ => {}
+                }
+            }
         }
         Some(())
     }
@@ -87,6 +118,9 @@ pub async fn keep(shared: Arc<Shared>, mut counted: Counted) {
             }
             counted.raise_floor(floor);
             counted.advance(&files, floor, whole.min(counted.extent.height + ROUND_BLOCKS));
+            if counted.open_and_close(&files, floor).is_none() {
+                counted = Counted::default();
+            }
             let height = counted.extent.height;
             // A full disk takes no new note, but lets go of one that is wrong.
             if height < saved && (files.remove(Key::Counted).is_ok() || !files.holds(Key::Counted)) {
@@ -132,14 +166,40 @@ mod tests {
         assert_eq!([start, floor].map(height), [Some(40); 2]);
         note(floor);
         assert_eq!([start, floor].map(height), [None, Some(40)]);
-        let (pack, copy) = (data.join("blocks/0.pack"), data.join("copy"));
-        let length = fs::copy(&pack, &copy).unwrap();
+        let pack = data.join("blocks/0.pack");
+        let length = fs::metadata(&pack).unwrap().len();
         fs::File::options().write(true).open(&pack).unwrap().set_len(39 * 4_096).unwrap();
-        assert_eq!(height(floor), None);
         assert!(!files.take_loss() && !files.holds(Key::Block(40)) && files.take_loss());
+        assert_eq!(height(floor), None);
         fs::File::options().write(true).open(&pack).unwrap().set_len(length).unwrap();
         assert_eq!(height(floor), None, "it has grown back");
-        fs::rename(&copy, &pack).unwrap();
-        assert_eq!(height(floor), None);
+    }
+
+    #[test]
+    fn the_note_holds_for_no_pack_with_a_hole_be_it_open_or_closed() {
+        for holed in 0..5 {
+            let dir = tempfile::tempdir().unwrap();
+            let open = || Files::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();
+            let (files, mut counted) = (open(), Counted::default());
+            let floor = Extent { height: 1, ..Extent::default() };
+            files.begin_packing();
+            for number in 0..5 {
+                let keys = Vec::from_iter((2..5).map(|n| Key::Block(number * 1_024 + n)));
+                keys.iter().for_each(|key| files.write(*key, b"a block").unwrap());
+                counted.packs.insert(PackId(Kind::Blocks, number), Noted::Open(keys));
+            }
+            counted.extent.height = 5_000;
+            // The second call opens the oldest two again, as when pruning begins.
+            [Extent::default(), floor].into_iter().for_each(|floor| counted.open_and_close(&files, floor).unwrap());
+            assert_eq!(counted.packs.values().filter(|noted| matches!(noted, Noted::Closed(_))).count(), 1);
+            files.write(Key::Counted, &encode(&counted)).unwrap();
+            assert!(Counted::read(&open(), floor).is_some());
+
+            // A file's times move only with the kernel's ticks.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            let pack = fs::File::options().write(true).open(dir.path().join(format!("blocks/{holed}.pack")));
+            std::os::unix::fs::FileExt::write_all_at(&pack.unwrap(), &[0; 4_096], 4_096).unwrap();
+            assert!(Counted::read(&open(), floor).is_none(), "pack {holed}");
+        }
     }
 }
