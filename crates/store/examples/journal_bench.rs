@@ -1,4 +1,4 @@
-//! Times the journal as witnesses use it, beside other nodes that append the same and wait for nothing.
+//! Times the journal as witnesses use it, beside other nodes that append the same and vote twice a second.
 //!
 //! Usage: `journal_bench DIR WITNESSES OTHERS ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS`
 
@@ -16,6 +16,7 @@ use tidewater_rules::{
 };
 use tidewater_store::{Disk, Notice, Options, Owner, Store};
 
+const VOTE_EVERY: Duration = Duration::from_millis(500);
 const SETTLING: Duration = Duration::from_millis(1200);
 /// The other nodes get this many fragments at a time, as from the relay.
 const BUNDLE: u32 = 10;
@@ -93,14 +94,14 @@ fn run_node(
             writer.append(Record::Fragment(fragment.clone()));
             writer.append(Record::Witnessed(fragment.id()));
             writer.append(Record::Certificate(certificate));
-            if votes {
+            if votes || number % (VOTE_EVERY.div_duration_f64(gap) as u32).max(1) == 0 {
                 writer.sync(number.into());
             }
         }));
     }
     drop(writer);
     let syncs = synced.lock().unwrap().iter().zip(asked).map(|(synced, asked)| *synced - asked).collect();
-    [appends, syncs]
+    [appends, if votes { syncs } else { Vec::new() }]
 }
 
 fn main() -> io::Result<()> {

@@ -86,6 +86,22 @@ fn a_small_sync_takes_one_flush_and_a_large_one_is_written_once() {
 }
 
 #[test]
+fn a_vote_between_stretches_of_the_log_adds_no_zeros() {
+    let (dir, disk, (told, notices)) = (initialised(), Arc::new(CountingDisk::default()), mpsc::channel());
+    let (model, mut rng) = (Model::new(), StdRng::seed_from_u64(1));
+    let (writer, ..) = Store::open(dir.path(), &owner(), Options::default(), disk.clone()).unwrap();
+    writer.on_notice(move |notice| _ = told.send(notice));
+    for number in 1..=5 {
+        writer.append(sized(&model, &mut rng, 1_500));
+        let before = disk.counts().written_bytes;
+        writer.sync(number);
+        assert_eq!(notices.recv(), Ok(Notice::Synced(number)));
+        let kib = (disk.counts().written_bytes - before) >> 10;
+        assert!(kib < 1_800, "{kib} KiB");
+    }
+}
+
+#[test]
 fn damage_to_either_copy_of_the_last_sync_is_mended_though_the_power_goes_again_meanwhile() {
     for seed in seeds() {
         let options = Options::default();
