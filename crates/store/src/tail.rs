@@ -111,10 +111,12 @@ impl Tail {
     /// Gives the end of what is synced. It writes that `twice` only if it is small.
     pub fn sync(&mut self, twice: bool) -> io::Result<Address> {
         if self.synced < self.offset {
-            let is_small = self.written == self.synced && self.buffer.len() <= MAX_COPIED_BYTES;
+            // A node off duty takes in much of the log between two votes, which would only overwrite the zeros.
+            let is_in_a_row = self.written == self.synced;
+            let is_small = is_in_a_row && self.buffer.len() <= MAX_COPIED_BYTES;
             let copy_at = (twice && is_small).then_some(self.synced + COPY_DISTANCE);
             self.write_with_copy(copy_at)?;
-            if twice {
+            if twice && is_in_a_row {
                 self.grow_ahead(self.offset + copy_at.map_or(0, |_| COPY_DISTANCE))?;
             }
             self.file().sync()?;

@@ -92,8 +92,8 @@ fn a_vote_between_stretches_of_the_log_adds_no_zeros() {
     let (writer, ..) = Store::open(dir.path(), &owner(), Options::default(), disk.clone()).unwrap();
     writer.on_notice(move |notice| _ = told.send(notice));
     for number in 1..=5 {
-        writer.append(sized(&model, &mut rng, 1_500));
         let before = disk.counts().written_bytes;
+        (0..6).for_each(|_| writer.append(sized(&model, &mut rng, 250)));
         writer.sync(number);
         assert_eq!(notices.recv(), Ok(Notice::Synced(number)));
         let kib = (disk.counts().written_bytes - before) >> 10;
