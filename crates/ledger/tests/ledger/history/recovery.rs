@@ -81,7 +81,10 @@ async fn archiving_goes_on_past_a_gap_which_stays_reported_across_a_restart() {
     cluster.settle().await;
     cluster.pruned().await;
     cluster.until_archives(|archive| archive.lacking_files >= 3 && archive.fault.is_none()).await;
-    until(|| cluster.data(1).join("lacking").exists()).await;
+    // The file can be there with an empty list, from a gap that was mended a moment earlier.
+    let archive = dir.path().to_str().unwrap();
+    let names_it = |saved: Vec<u8>| String::from_utf8_lossy(&saved).contains(archive);
+    until(|| fs::read(cluster.data(1).join("lacking")).is_ok_and(names_it)).await;
     cluster.stop(1).await;
     cluster.start(1).await;
     let ArchiveStatus { height, lacking_files, .. } = cluster.history(1).archives[0];
