@@ -79,6 +79,8 @@ pub struct Core {
     pub(crate) reporters: Vec<(GatewayId, Position)>,
     pub(crate) armed_slots: ArmedSlots,
     pub(crate) notes: Notes,
+    /// The first slot whose wishes are in `notes` and not yet on their way to the disk.
+    pub(crate) unkept_wishes: Option<Slot>,
     pub(crate) disk: Disk,
     effects: Vec<Effect>,
     /// The numbers of the last sync that a statement waits for, that was asked for, and that has ended.
@@ -101,6 +103,7 @@ impl Core {
             reporters,
             armed_slots: ArmedSlots::default(),
             notes,
+            unkept_wishes: None,
             disk,
             effects,
             awaited: 0,

@@ -65,10 +65,18 @@ impl Core {
 
     /// A peer whose run began at `first` has synced a wish for `slot` or a later one. That is noted for the run's first slot, and
     /// each time that its length has doubled, so a long run costs few writes.
+    ///
+    /// Runs that began together double together. So those wishes wait for a later slot's, and share one write.
     pub fn note_wish(&mut self, peer: GatewayId, first: Slot, slot: Slot) {
         let noted = self.noted_wish(peer);
+        let mut is_due = self.unkept_wishes.is_some_and(|unkept| slot > unkept);
         if slot > noted && slot >= first && (noted < first || slot.since(first) > 2 * noted.since(first)) {
             self.notes.wishes.insert(peer, slot);
+            self.unkept_wishes.get_or_insert(slot);
+            is_due |= noted < first;
+        }
+        if is_due {
+            self.unkept_wishes = None;
             self.notes.wishes.retain(|id, _| self.schedule.key(id & !ANSWER).is_ok());
             self.tell(Effect::Keep(self.notes.clone()));
         }

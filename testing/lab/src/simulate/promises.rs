@@ -130,6 +130,10 @@ impl DiskFile for Place {
         Ok(())
     }
 
+    fn modified(&self) -> io::Result<std::time::SystemTime> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     fn reserve(&self) {}
 
     fn discard(&self, _: Range<u64>) {}

@@ -190,3 +190,18 @@ fn a_generation_is_written_once_however_often_it_is_repeated() {
     let writes = rig.base.ctx.outputs().iter().filter(|output| matches!(output, Output::Errand(Errand::Keep(_))));
     assert_eq!(writes.count(), 2);
 }
+
+#[test]
+fn first_wishes_are_written_at_once_and_those_of_runs_that_double_together_share_a_write() {
+    let mut rig = Rig::voting();
+    let mut written_after = |slot| {
+        rig.base.ctx.outputs().clear();
+        (0..7).for_each(|peer| rig.base.ctx.note_wish(peer, Slot(100), Slot(slot)));
+        let kept = |output: &Output| match output {
+            Output::Errand(Errand::Keep(notes)) => Some(notes.wishes.values().filter(|at| **at > Slot(102)).count()),
+            _ => None,
+        };
+        Vec::from_iter(rig.base.ctx.outputs().iter().filter_map(kept))
+    };
+    assert_eq!([102, 105, 106, 107].map(&mut written_after), [vec![0; 7], vec![], vec![7], vec![]]);
+}
