@@ -97,6 +97,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [shared-disk](shared-disk.md) | Why are syncs slow when many nodes share a disk? | Its blame for the slowest waits: [tails](tails.md) |
 | [surroundings](surroundings.md) | What outside a node can block it? | |
 | [one-sync](one-sync.md) | How does a witness tell a torn write from damage, with one flush? | |
+| [writes-beside-the-sync](writes-beside-the-sync.md) | Which writes share the disk with a witness's sync for no gain? | |
 | [answer-before-the-sync](answer-before-the-sync.md) | May a gateway answer before its own record is synced? | |
 | [rolling-upgrades](rolling-upgrades.md) | How are nodes upgraded with no stop? | |
 | [join-and-doctor](join-and-doctor.md) | What does a new operator need to learn? | |
@@ -709,7 +710,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A bucket with Object Lock took no upload](bugs/no-upload-to-a-bucket-with-object-lock.md) | Fixed | |
 | [One round of answers could miss an entry](bugs/one-round-of-answers-can-be-stale.md) | Fixed | |
 | [Replicas pruned to one folder, which left one copy on one disk](bugs/pruned-to-one-folder.md) | Fixed | |
-| [Ready with a hole in a pack, and history called lost behind a link](bugs/ready-with-a-hole-and-lost-behind-a-link.md) | **Open in part** | |
+| [Ready with a hole in a pack, and history called lost behind a link](bugs/ready-with-a-hole-and-lost-behind-a-link.md) | Fixed | |
 | [Calls to a stopped replica used up a NAT's ports](bugs/redials-use-up-a-nat.md) | Fixed | |
 | [A set that shrank with a third of it down stopped for good](bugs/set-that-shrinks-with-a-third-down-halts.md) | Fixed | |
 | [Settings that were misread, and keys in containers](bugs/settings-that-were-misread.md) | Fixed | |
