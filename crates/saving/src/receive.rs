@@ -28,7 +28,6 @@ impl Saving {
         let is_open = slot >= chain.running();
         // The relay passes a witness by, so it needs its slot's last fragments even once the next slot runs.
         let is_filling = slot >= chain.held().header.slot && ctx.witnesses(slot);
-        let is_on_duty = ctx.me.is_some_and(|me| state.duty.involves(me));
         let (mut certificate, mut is_closing) = (None, false);
         match message {
             Message::Forward { stream, from: start, to, entries, relies_on, signed, copied, .. }
@@ -46,7 +45,7 @@ impl Saving {
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
                 state.copies.add(from, from, start..to, entries);
             }
-            Message::ToHub { batch, .. } if is_open && batch.origin == from && !is_on_duty => state.hub.add(ctx, batch),
+            Message::ToHub { batch, .. } if is_open && batch.origin == from => state.hub.add(ctx, &state.duty, batch),
             Message::Pooled { to, .. } => self.outbox.route.pooling.confirmed(from, slot, to),
             Message::Pool { batches, copied, .. } if is_open && ctx.leads(slot) => {
                 for batch in batches {

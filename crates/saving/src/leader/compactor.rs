@@ -95,6 +95,7 @@ impl Compactor {
                 note_lapse(&mut self.lapses, ctx.now, copier);
             }
         }
+        ctx.uplink.spend(ctx.now, entries.iter().map(|entry: &&Transaction| entry.bytes().len()).sum());
         ctx.send(
             [witness],
             Delivery::Urgent,

@@ -33,7 +33,9 @@ fn hash(shard: &[u8]) -> Hash {
 /// Sends a leader's message to its witnesses: whole if its line affords that, and else coded.
 pub(crate) fn send_to_witnesses(ctx: &mut Context, duty: &Duty, message: Message) {
     let bytes = borsh::object_length(&message).unwrap_or(0);
-    let is_affordable = ctx.uplink.affords_copies(ctx.now, bytes * duty.witnesses.len());
+    // Its copies count double in a set that is large enough for hubs, where it has much else to send.
+    let weight = if ctx.distance.has_hubs { 2 } else { 1 };
+    let is_affordable = ctx.uplink.affords_copies(ctx.now, weight * bytes * duty.witnesses.len());
     let is_coded = !is_affordable && (LEAST_BYTES..=MAX_BYTES).contains(&bytes);
     if is_coded {
         ctx.uplink.spend(ctx.now, bytes * LINE_BYTES_PER_BYTE);

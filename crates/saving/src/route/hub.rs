@@ -1,19 +1,26 @@
 //! A hub: a gateway off duty that pools its neighbours' batches, and sends those on duty one stream in place of many.
 //!
-//! It checks no signature and keeps nothing that it has sent. It confirms a batch once that has left, and refuses one by
-//! silence, since the origin [then takes another way](super::pooling).
-
-use std::collections::BTreeMap;
+//! It checks no signature and keeps nothing that it has sent. It confirms a batch once that has left, and the origin
+//! [takes another way](super::pooling) if it does not. What is beyond its capacity goes to the leader alone.
 
 use tidewater_messages::{Delivery, MAX_BATCH_BYTES, Message, PooledBatch};
-use tidewater_rules::{Duty, GatewayId, Slot};
+use tidewater_rules::{Duty, Slot};
 use tidewater_time::{Moment, RateLimiter, Span};
 
-use super::{HEAVY_BYTES_PER_S, MAX_POOLED_BYTES, send_to_duty};
-use crate::Context;
+use super::{affords_copies, send_to_duty};
+use crate::{Context, uplink::share_of_copies};
 
-/// A hub sends eleven times what it is given. So it takes twice what a light gateway sends, and this much of that at once.
-const BURST: Span = Span::from_ms(50);
+/// The most that a hub copies, whatever its line. Crowded machines that sent more dropped packets, and held up every fragment:
+/// see journal/hubs.md.
+const MAX_COPY_BYTES_PER_S: u64 = 40_000_000;
+/// It copies this much of its capacity at once.
+const BURST: Span = Span::from_ms(20);
+
+/// The rate of batches that a hub with this line copies.
+pub(crate) fn capacity(line_bytes_per_s: Option<u64>, duty: &Duty) -> u64 {
+    let copies = line_bytes_per_s.map_or(u64::MAX, share_of_copies).min(MAX_COPY_BYTES_PER_S);
+    (copies / duty.witnesses.len() as u64).max(1)
+}
 
 #[derive(Default)]
 pub(crate) struct Hub {
@@ -21,15 +28,13 @@ pub(crate) struct Hub {
     bytes: usize,
     /// When the next pool may leave. After a pause, a batch leaves at once.
     next_at: Moment,
-    origins: BTreeMap<GatewayId, RateLimiter>,
+    copied: RateLimiter,
 }
 
 impl Hub {
-    pub fn add(&mut self, ctx: &Context, batch: PooledBatch) {
-        let (bytes, used) = (batch.size(), self.origins.entry(batch.origin).or_default());
-        let has_room = bytes <= MAX_POOLED_BYTES && self.bytes + bytes <= MAX_BATCH_BYTES;
-        if has_room && used.debt(ctx.now) < BURST && ctx.trip_to_neighbour(batch.origin).is_some() {
-            used.charge(ctx.now, bytes as u64, 2 * HEAVY_BYTES_PER_S);
+    pub fn add(&mut self, ctx: &Context, duty: &Duty, batch: PooledBatch) {
+        let (bytes, is_off_duty) = (batch.size(), ctx.me.is_some_and(|me| !duty.involves(me)));
+        if is_off_duty && self.bytes + bytes <= MAX_BATCH_BYTES && ctx.trip_to_neighbour(batch.origin).is_some() {
             self.bytes += bytes;
             self.batches.push(batch);
         }
@@ -47,7 +52,13 @@ impl Hub {
         self.next_at = ctx.now + ctx.distance.pool_period();
         let (batches, bytes) = (std::mem::take(&mut self.batches), std::mem::take(&mut self.bytes));
         let ends = Vec::from_iter(batches.iter().map(|batch| (batch.origin, batch.to)));
-        send_to_duty(ctx, duty, bytes, |copied| Message::Pool { slot, batches, copied });
+        let mut after = self.copied;
+        after.charge(ctx.now, bytes as u64, capacity(ctx.uplink.limit_bytes_per_s, duty));
+        let copied = after.debt(ctx.now) <= BURST && affords_copies(ctx, duty, bytes);
+        if copied {
+            self.copied = after;
+        }
+        send_to_duty(ctx, duty, copied, Message::Pool { slot, batches, copied });
         for (origin, to) in ends {
             ctx.send([origin], Delivery::Redundant, Message::Pooled { slot, to });
         }

@@ -1,12 +1,12 @@
 //! The way of a gateway's batches to the leader and the witnesses.
 //!
-//! A message costs a machine as much as ten thousand bytes, and a leader's line cannot carry the log ten times over. So
-//! [`Route::choose`] goes by how much the gateway sends:
+//! A message costs a machine as much as ten thousand bytes, and no one machine should send much of the log ten times over. So
+//! [`Route::choose`] goes by how much the gateway sends, and by its neighbours:
 //!
 //! | Gateway | Way | Messages to those on duty |
 //! | --- | --- | --- |
 //! | Quiet | The leader inlines its batches, whole or [coded] | One for each batch |
-//! | Light, with many neighbours | A [hub] pools them, and copies the pool | Eleven for each pool |
+//! | With many neighbours | A [hub] pools them, and copies the pool | Eleven for each pool |
 //! | Any other | It copies them itself | Eleven for each batch |
 //!
 //! No wait enters into that, and where two gateways disagree it only costs messages.
@@ -22,10 +22,10 @@ use tidewater_time::{Moment, MovingAverage, RateLimiter, Span};
 use self::pooling::Pooling;
 use crate::{Context, Peers, distance::FEW_GATEWAYS};
 
-/// From this rate on, a gateway's batches fill several datagrams each. Pooling would gain little, and fill the hub's line.
+/// From this rate on, a gateway is no hub, and spreads its own batches over all hubs.
 const HEAVY_BYTES_PER_S: u64 = 1_000_000;
-/// The same for one batch.
-const MAX_POOLED_BYTES: usize = 16 << 10;
+/// A larger batch has a large transaction, which would hold up the rest of a pool.
+const MAX_POOLED_BYTES: usize = 40 << 10;
 
 /// What is assumed of a line while nobody has met a limit.
 const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
@@ -81,38 +81,52 @@ impl Route {
             self.inlined.charge(ctx.now, bytes as u64, 2 * allowance);
             return Way::Inlined;
         }
-        let is_light = rate < HEAVY_BYTES_PER_S && bytes <= MAX_POOLED_BYTES;
-        is_light.then(|| self.pooling.hub(ctx, slot)).flatten().map_or(Way::Copied, |hub| Way::Pooled { hub })
+        if bytes > MAX_POOLED_BYTES {
+            return Way::Copied;
+        }
+        let is_heavy = rate >= HEAVY_BYTES_PER_S;
+        match self.pooling.hub(ctx, slot, is_heavy) {
+            Some(hub) => Way::Pooled { hub },
+            // Its hubs are late, perhaps through its own strain, to which copies would add.
+            None if ctx.distance.has_hubs && (is_heavy || !self.pooling.is_steady) => Way::Inlined,
+            None => Way::Copied,
+        }
     }
 
     /// Sends a new batch that the witnesses will need.
     pub fn send(&mut self, ctx: &mut Context, slot: Slot, batch: PooledBatch) {
         match self.choose(ctx, slot, batch.size()) {
-            Way::Inlined => ctx.send(ctx.leader(slot), Delivery::Urgent, batch.into_forward(slot, false)),
+            Way::Inlined => inline(ctx, slot, batch),
             Way::Pooled { hub } => self.pooling.hand(ctx, hub, slot, batch),
-            Way::Copied => copy(ctx, slot, batch),
+            Way::Copied => {
+                if let Some(duty) = ctx.duty(slot) {
+                    let copied = affords_copies(ctx, &duty, batch.size());
+                    send_to_duty(ctx, &duty, copied, batch.into_forward(slot, copied));
+                }
+            }
         }
     }
 }
 
-fn copy(ctx: &mut Context, slot: Slot, batch: PooledBatch) {
-    if let Some(duty) = ctx.duty(slot) {
-        send_to_duty(ctx, &duty, batch.size(), |copied| batch.into_forward(slot, copied));
-    }
+fn inline(ctx: &mut Context, slot: Slot, batch: PooledBatch) {
+    ctx.send(ctx.leader(slot), Delivery::Urgent, batch.into_forward(slot, false));
 }
 
-/// Sends the leader a batch or a pool of `bytes`, and the witnesses too if the line affords that. The `message` says which.
-fn send_to_duty(ctx: &mut Context, duty: &Duty, bytes: usize, message: impl FnOnce(bool) -> Message) {
-    let copied = ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len());
-    let message = message(copied);
-    let copies = copied.then(|| message.clone());
-    ctx.send([duty.leader], Delivery::Urgent, message);
-    if let Some(copies) = copies {
+fn affords_copies(ctx: &mut Context, duty: &Duty, bytes: usize) -> bool {
+    ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len())
+}
+
+/// Sends the leader a batch or a pool, and the witnesses too if it says that it is `copied`.
+///
+/// The leader gets it last. Else a sender that stalls between two sends would hold up a whole fragment, and not just its own part.
+fn send_to_duty(ctx: &mut Context, duty: &Duty, copied: bool, message: Message) {
+    if copied {
         // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing. A hub's next pool
         // soon mends its last.
-        let is_lone = ctx.loss.is_heavy_in_runs() && matches!(copies, Message::Forward { .. });
-        ctx.send(duty.witnesses, if is_lone { Delivery::Urgent } else { Delivery::Redundant }, copies);
+        let is_lone = ctx.loss.is_heavy_in_runs() && matches!(message, Message::Forward { .. });
+        ctx.send(duty.witnesses, if is_lone { Delivery::Urgent } else { Delivery::Redundant }, message.clone());
     }
+    ctx.send([duty.leader], Delivery::Urgent, message);
 }
 
 /// The rate of a gateway's line. One that has not met a limit is taken to be like those that have, if liars alone cannot say so.

@@ -1,25 +1,26 @@
 //! A gateway's side of pooling: which neighbour is its hub, and what it does when that is late.
 //!
 //! Neighbours rank each other by a hash of the slot, so they mostly choose the same hub with no agreement. A hub that owes
-//! a confirmation is passed over until that comes, and the batch goes directly.
+//! a confirmation is passed over until that comes, and the batch goes to the leader alone.
 
 use std::collections::VecDeque;
 
-use tidewater_messages::{Delivery, Message, PooledBatch};
+use tidewater_messages::{Delivery, Message, PooledBatch, Presence};
 use tidewater_rules::{Duty, GatewayId, Hash, Slot};
 use tidewater_time::{Moment, Span};
 
-use super::{HEAVY_BYTES_PER_S, copy, line_of};
-use crate::{Context, Peers, distance::FEW_GATEWAYS, uplink::share_of_copies};
+use super::{HEAVY_BYTES_PER_S, hub::capacity, inline, line_of};
+use crate::{Context, Peers, distance::FEW_GATEWAYS};
 
 /// Nodes of release 0.5.0 cannot read pools, and take no part under these rules.
 const POOL_RULES: u32 = 7;
 /// A hub for fewer gateways saves too few messages for the leg that it adds.
 const LEAST_POOLED: usize = 8;
-/// A batch that has met so many late hubs goes directly. Their lateness is then likely the gateway's own.
-const HUBS_TRIED: usize = 2;
-/// A gateway whose timers are this much later than twice its neighbours' makes a poor hub.
+/// A gateway whose timers are this much later than its median neighbour's, and a quarter, makes a poor hub.
 const STUTTER: Span = Span::from_micros(500);
+
+/// A hub that never confirms a batch may only have missed it, and is tried again after this long.
+const RETRY_AFTER: Span = Span::from_ms(500);
 
 /// A batch that its hub has not confirmed.
 struct Handed {
@@ -27,7 +28,7 @@ struct Handed {
     slot: Slot,
     to: u64,
     due_at: Moment,
-    /// `None` once it has gone directly.
+    /// `None` once it has gone to the leader.
     batch: Option<PooledBatch>,
 }
 
@@ -35,9 +36,12 @@ struct Handed {
 pub(crate) struct Pooling {
     /// The neighbours that would make good hubs, which may include this gateway.
     candidates: Vec<GatewayId>,
-    /// How many hubs the neighbours need, so that each one's line has room for its copies.
+    /// This gateway's own timers and line are as good as theirs.
+    pub is_steady: bool,
+    /// How many hubs the neighbours' load needs, and which of those this gateway uses.
     hubs: usize,
-    /// The candidates that are off duty in a slot, in the order in which this gateway tries them.
+    turn: usize,
+    /// The candidates that are off duty in a slot: its hubs, and then their stand-ins.
     ranking: Option<(Slot, Vec<GatewayId>)>,
     handed: VecDeque<Handed>,
     /// It uses no hub for the slots up to this one.
@@ -60,17 +64,18 @@ impl Pooling {
         let is_large = peers.audience().len() > FEW_GATEWAYS;
         let mut near = Vec::from_iter(is_large.then(|| peers.presences(ctx.now)).into_iter().flatten());
         near.retain(|(id, _)| ctx.trip_to_neighbour(*id).is_some());
-        let neighbours = near.len();
-        near.retain(|(_, said)| u64::from(said.forwarded_bytes_per_s) < HEAVY_BYTES_PER_S);
-        let pooled: u64 = near.iter().map(|(_, said)| u64::from(said.forwarded_bytes_per_s)).sum();
-        let line = line_of(ctx, peers, None);
-        let hubs = (pooled * duty.witnesses.len() as u64).div_ceil(share_of_copies(line).max(1)).max(1) as usize;
-        let most_late_us = 2 * median(near.iter().map(|(_, said)| said.lateness_us.into())) + STUTTER.micros();
+        let rate = |said: &Presence| u64::from(said.forwarded_bytes_per_s);
+        let (line, neighbours) = (line_of(ctx, peers, None), near.len());
+        // A hub is planned for half of what it takes, since the rates show a surge late.
+        let load: u64 = near.iter().map(|(_, said)| 2 * rate(said)).sum();
+        let hubs = load.div_ceil(capacity(Some(line), duty)).max(1) as usize;
+        let most_late_us = median(near.iter().map(|(_, said)| said.lateness_us.into())) * 5 / 4 + STUTTER.micros();
         near.retain(|(_, said)| {
             let is_thin = (1..line / 2).contains(&said.line_bytes_per_s);
-            neighbours >= LEAST_POOLED * hubs.div_ceil(2)
-                && !(is_thin || said.declines || u64::from(said.lateness_us) > most_late_us)
+            !(is_thin || said.declines || u64::from(said.lateness_us) > most_late_us)
         });
+        self.is_steady = near.iter().any(|(id, _)| Some(*id) == ctx.me);
+        near.retain(|(_, said)| neighbours >= LEAST_POOLED.max(hubs) && rate(said) < HEAVY_BYTES_PER_S);
         let candidates = Vec::from_iter(near.into_iter().map(|(id, _)| id));
         ctx.distance.has_hubs = !candidates.is_empty() && has_pools(ctx, slot);
         if is_large && !ctx.neighbours.is_empty() {
@@ -81,24 +86,29 @@ impl Pooling {
         }
     }
 
-    /// The hub for its next batch, if any will do.
-    pub fn hub(&mut self, ctx: &Context, slot: Slot) -> Option<GatewayId> {
+    /// The hub for its next batch, if any will do. A gateway that `is_heavy` takes all in turn.
+    pub fn hub(&mut self, ctx: &Context, slot: Slot, is_heavy: bool) -> Option<GatewayId> {
         let (me, duty) = ctx.me.zip(ctx.duty(slot)).filter(|_| slot > self.avoided_through && has_pools(ctx, slot))?;
         self.ranking.take_if(|(of, _)| *of != slot);
         let (_, ranking) = self.ranking.get_or_insert_with(|| {
             let mut off_duty = Vec::from_iter(self.candidates.iter().copied().filter(|id| !duty.involves(*id)));
             off_duty.sort_by_cached_key(|id| Hash::tagged("hub", &(slot, id)));
-            // Each gateway takes one column of the ranking, so a late hub's gateways move to one that was idle.
-            let (hubs, draw) = (self.hubs.max(1), Hash::tagged("hub", &me).0[0]);
-            (slot, off_duty.into_iter().skip(usize::from(draw) % hubs).step_by(hubs).take(HUBS_TRIED).collect())
+            // Their places among the neighbours spread gateways evenly.
+            self.turn = ctx.neighbours.range(..me).count();
+            (slot, off_duty)
         });
+        self.turn += usize::from(is_heavy);
+        let hubs = self.hubs.min(ranking.len());
+        let first = self.turn.checked_rem(hubs)?;
+        // Its stand-in is idle if there are enough candidates, and else another hub.
+        let second = if first + hubs < ranking.len() { first + hubs } else { (first + 1) % hubs };
         let is_late = |hub: &GatewayId| self.handed.iter().any(|handed| handed.hub == *hub && handed.batch.is_none());
-        ranking.iter().copied().find(|hub| !is_late(hub))
+        [ranking[first], ranking[second]].into_iter().find(|hub| !is_late(hub))
     }
 
     pub fn hand(&mut self, ctx: &mut Context, hub: GatewayId, slot: Slot, mut batch: PooledBatch) {
         let Some(secret) = ctx.leader(slot).and_then(|leader| ctx.secret_with(leader)) else {
-            return copy(ctx, slot, batch);
+            return inline(ctx, slot, batch);
         };
         batch.tag = batch.tag_under(&secret, slot);
         let due_at = ctx.now + ctx.trip_to_neighbour(hub).unwrap_or_default() + ctx.distance.hub_patience();
@@ -115,14 +125,14 @@ impl Pooling {
         self.avoided_through = self.avoided_through.max(slot);
     }
 
-    /// Sends what is overdue directly, and forgets the slots that it no longer forwards to.
+    /// Sends what is overdue to the leader, and forgets the slots that it no longer forwards to.
     pub fn poll(&mut self, ctx: &mut Context, is_open: impl Fn(Slot) -> bool) {
-        self.handed.retain(|handed| is_open(handed.slot));
-        for handed in &mut self.handed {
-            if let Some(batch) = handed.batch.take_if(|_| ctx.now >= handed.due_at) {
-                copy(ctx, handed.slot, batch);
+        self.handed.retain_mut(|handed| {
+            if let Some(batch) = handed.batch.take_if(|_| ctx.now >= handed.due_at && is_open(handed.slot)) {
+                inline(ctx, handed.slot, batch);
             }
-        }
+            is_open(handed.slot) && ctx.since(handed.due_at) < RETRY_AFTER
+        });
     }
 
     pub fn deadline(&self) -> Moment {

@@ -83,26 +83,33 @@ fn neighbours_agree_on_a_hub_that_is_near_off_duty_and_steady() {
         |said| Presence { lateness_us: 2_000, ..said },
         |said| Presence { declines: true, ..said },
         |said| Presence { line_bytes_per_s: 10_000_000, ..said },
-        |said| Presence { forwarded_bytes_per_s: 2_000_000, ..said },
+        |said| Presence { forwarded_bytes_per_s: 1_000_000, ..said },
     ];
     for flaw in flaws {
         let hubs = hubs_with(&|id, said| if id == hub { flaw(said) } else { said });
-        assert!(hubs.len() == 1 && hubs != [hub], "{hubs:?}");
+        assert!(!hubs.contains(&hub), "{hubs:?}");
     }
-    // Ten copies of 6 MB/s take two hubs.
-    assert_eq!(hubs_with(&|_, said| Presence { forwarded_bytes_per_s: 300_000, ..said }).len(), 2);
+    // Each hub is planned for 2 MB/s.
+    assert_eq!(hubs_with(&|_, said| Presence { forwarded_bytes_per_s: 300_000, ..said }).len(), 3);
 }
 
 #[test]
-fn a_heavy_gateway_or_one_with_few_neighbours_copies_its_own_batches() {
-    let mut rig = member();
+fn a_heavy_gateway_takes_all_hubs_in_turn() {
+    let mut rig = gateway(member().me, |_, said| Presence { forwarded_bytes_per_s: 300_000, ..said });
+    assert_eq!(hub_of(&mut rig), hub_of(&mut rig));
     rig.saving.outbox.route.note(rig.base.ctx.now, 2_000_000);
-    assert_eq!(hub_of(&mut rig), None);
+    let [first, second, third, fourth] = [(); 4].map(|()| hub_of(&mut rig).unwrap());
+    assert!(first != second && second != third && third != first && fourth == first);
+}
 
+#[test]
+fn a_gateway_with_few_neighbours_copies_its_own_batches_and_the_leader_gets_them_last() {
     let mut rig = member();
     rig.base.ctx.saving.follow_round_trips((0..GATEWAYS).map(|id| (id, if id < 6 { MS } else { 12 * MS })).collect());
     rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
-    assert_eq!(hub_of(&mut rig), None);
+    let sent = forward(&mut rig, Span::ZERO, 0..1);
+    assert!(sent.iter().all(|(_, sent)| matches!(sent, Message::Forward { copied: true, .. })));
+    assert_eq!((sent[0].0.len(), &sent[1].0[..]), (10, &[rig.leader][..]));
 }
 
 #[test]
@@ -124,8 +131,9 @@ fn a_late_hub_costs_one_short_wait_and_is_used_again_once_it_confirms() {
     let wait = rig.saving.deadline().since(began);
     assert_eq!(wait, 7 * MS);
     let again = forward(&mut rig, wait, 0..0);
-    assert!(again.iter().all(|(_, sent)| matches!(sent, Message::Forward { from: 0, to: 1, copied: true, .. })));
-    assert_eq!(again.iter().map(|(to, _)| to.len()).sum::<usize>(), 11);
+    assert!(
+        matches!(&again[..], [(to, Message::Forward { from: 0, to: 1, copied: false, .. })] if *to == [rig.leader])
+    );
 
     let second = hub_of(&mut rig).unwrap();
     assert_ne!(second, hub);
@@ -150,26 +158,33 @@ fn a_hub_that_confirms_what_it_drops_is_left_once_the_leader_shows_the_gap() {
 }
 
 #[test]
-fn a_hub_pools_its_neighbours_own_batches_and_only_so_much_of_each() {
+fn a_hub_pools_its_neighbours_own_batches_and_copies_them_up_to_its_capacity() {
     let mut rig = member();
-    rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(1_000_000_000);
     let [flooder, light] = [2, 4].map(|step| (rig.me + step) % GATEWAYS);
     let (far, transaction) = (rig.me + 1, &rig.transactions(1, 10_000)[0]);
     let mut hand = |from, origin, offset| {
         let batch = tagged(&rig, origin, 0, offset, transaction);
         rig.hear(from, Message::ToHub { slot: SLOT, batch });
     };
-    (0..100).for_each(|offset| hand(flooder, flooder, offset));
-    hand(light, light, 0);
     hand(flooder, light, 1);
     hand(far, far, 0);
+    hand(light, light, 0);
+    (0..5).for_each(|offset| hand(flooder, flooder, offset));
     rig.poll();
     let sent = sends(&mut rig);
     let Message::Pool { batches, copied: true, .. } = &sent[0].1 else { panic!("no pool is copied") };
     let origins = Vec::from_iter(batches.iter().map(|batch| batch.origin));
-    assert_eq!(origins, [&[flooder; 10][..], &[light]].concat());
-    assert_eq!((&sent[0].0[..], sent[1].0.len()), (&[rig.leader][..], 10));
+    assert_eq!(origins, [&[light][..], &[flooder; 5]].concat());
+    assert_eq!((sent[0].0.len(), &sent[1].0[..]), (10, &[rig.leader][..]));
     assert_eq!(Vec::from_iter(sent[2..].iter().map(|(to, _)| to[0])), origins);
+
+    for offset in 5..10 {
+        let batch = tagged(&rig, flooder, 0, offset, transaction);
+        rig.hear(flooder, Message::ToHub { slot: SLOT, batch });
+    }
+    rig.base.ctx.now = rig.saving.deadline();
+    rig.poll();
+    assert!(matches!(&sends(&mut rig)[0], (to, Message::Pool { copied: false, .. }) if *to == [rig.leader]));
 }
 
 #[test]
