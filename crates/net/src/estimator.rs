@@ -1,6 +1,6 @@
 //! Sets what was sent against what the peer reports of it, and tells the path the round trip, the queueing and the loss.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use tidewater_rules::PublicKey;
 
@@ -17,10 +17,17 @@ use crate::{
 const STALE_AFTER: Micros = 50 * MS;
 const MAX_DEPARTURES: usize = 512;
 
+/// A send that no report has covered yet.
+struct Sent {
+    departure: Departure,
+    bytes_before: u32,
+    /// If it was segmented, the number after its last datagram's.
+    segmented_until: Option<u32>,
+}
+
 #[derive(Default)]
 pub struct Estimator {
-    /// Each with the bytes that had been sent before it.
-    departures: VecDeque<(Departure, u32)>,
+    departures: VecDeque<Sent>,
     /// Since the peer last reported new counts.
     sends: u32,
     datagrams: u32,
@@ -32,14 +39,21 @@ pub struct Estimator {
 }
 
 impl Estimator {
-    /// Notes a send whose first datagram has this `number`.
-    pub fn on_send(&mut self, now: Micros, number: u32, datagrams: usize, line_bytes: usize) {
+    /// Notes a send of the datagrams with these `numbers`. It `is_segmented` if the last shares a batch with the one before.
+    pub fn on_send(&mut self, step: &mut Step, numbers: Range<u32>, line_bytes: usize, is_segmented: bool) {
         if self.departures.len() == MAX_DEPARTURES {
             self.departures.pop_front();
         }
-        self.departures.push_back((Departure { at: now, number }, self.sent_bytes));
+        if is_segmented {
+            step.path.offload.on_segmented_send(step.now);
+        }
+        self.departures.push_back(Sent {
+            departure: Departure { at: step.now, number: numbers.start },
+            bytes_before: self.sent_bytes,
+            segmented_until: is_segmented.then_some(numbers.end),
+        });
         self.sends = self.sends.saturating_add(1);
-        self.datagrams = self.datagrams.saturating_add(datagrams as u32);
+        self.datagrams = self.datagrams.saturating_add(numbers.len() as u32);
         self.sent_bytes = self.sent_bytes.wrapping_add(line_bytes as u32);
     }
 
@@ -63,20 +77,26 @@ impl Estimator {
         report: &Report,
         waited: Micros,
     ) -> Option<Departure> {
-        let arrived = self.departures.partition_point(|(departure, _)| departure.number < report.seen);
+        let arrived = self.departures.partition_point(|sent| sent.departure.number < report.seen);
+        let segmented = self.departures.range(..arrived).filter(|sent| sent.segmented_until.is_some()).count();
         let newest = self.departures.drain(..arrived).next_back();
-        if let Some((newest, bytes_before)) = newest {
+        if let Some(Sent { departure: newest, bytes_before, segmented_until }) = newest {
             let held = Micros::from(report.held);
             if report.held < u32::MAX {
                 step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + held + waited));
             }
             let sample = self.sample(report, bytes_before);
+            if segmented_until == Some(report.seen) {
+                step.path.offload.confirm();
+            } else if sample.missing_bytes > 0 {
+                step.path.offload.doubt(segmented);
+            }
             if held <= STALE_AFTER {
                 step.path.on_queueing(step.now, step.shared, peer, report.queueing.into(), sample);
             }
         }
         self.count_losses(step, report);
-        newest.map(|(departure, _)| departure)
+        newest.map(|sent| sent.departure)
     }
 
     fn count_losses(&mut self, step: &mut Step, report: &Report) {

@@ -24,6 +24,7 @@ mod limits;
 mod links;
 mod message;
 mod network;
+mod offload;
 mod outbound;
 mod output;
 mod pacer;

@@ -42,17 +42,24 @@ impl Output {
         self.unrationed_bytes = self.wire.len().min(self.unrationed_bytes + bytes);
     }
 
-    /// Adds the datagram that `write` appends, to the last batch if it fits there.
+    /// Adds the datagram that `write` appends, to leave by itself.
     pub fn datagram(&mut self, to: Route, write: impl FnOnce(&mut Vec<u8>)) {
+        self.segment(to, false, write);
+    }
+
+    /// The same, but in the last batch if it `may_join` that and fits there. Returns whether it has.
+    pub fn segment(&mut self, to: Route, may_join: bool, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let start = self.wire.len();
         write(&mut self.wire);
         let (end, bytes) = (self.wire.len(), self.wire.len() - start);
-        match self.batches.last_mut() {
-            Some(last) if last.to == to && bytes <= last.segment && last.range.len().is_multiple_of(last.segment) => {
-                last.range.end = end;
-            }
-            _ => self.batches.push(Batch { to, range: start..end, segment: bytes }),
+        let fits =
+            |last: &Batch| last.to == to && bytes <= last.segment && last.range.len().is_multiple_of(last.segment);
+        if let Some(last) = self.batches.last_mut().filter(|last| may_join && fits(last)) {
+            last.range.end = end;
+            return true;
         }
+        self.batches.push(Batch { to, range: start..end, segment: bytes });
+        false
     }
 
     /// Calls `send(to, batch, segment)` for each batch, and forgets them.

@@ -11,6 +11,7 @@ use crate::{
     inbound::report_delay,
     limits::Bucket,
     message::Shape,
+    offload::Offload,
     pacer::{Evidence, QUEUED},
     plan::Plan,
     redundancy::{Loss, Tally},
@@ -89,6 +90,7 @@ pub struct Path {
     redundancy_share: f32,
     halve_at: Micros,
     pub pace: Bucket,
+    pub offload: Offload,
     pub throttle: Arc<Throttle>,
 }
 
@@ -119,6 +121,7 @@ impl Path {
             redundancy_share: 1.0,
             halve_at: 0,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
+            offload: Offload::default(),
             throttle: Arc::default(),
         }
     }

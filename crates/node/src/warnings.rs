@@ -20,15 +20,10 @@ pub async fn of_loss(loss: impl Fn() -> UsualLoss) {
     watch(|| loss_warning(loss()), "this node's datagrams arrive again").await
 }
 
-/// Some drivers send only the start of a segmented send, and report success. To the node that looks like a bad line.
 fn loss_warning(loss: UsualLoss) -> Option<String> {
-    (loss.datagrams >= NOTABLE_LOSS).then(|| {
-        format!(
-            "peers miss {:.0}% of this node's datagrams; if the line is not full and ping loses none, suspect the network \
-             card's segmentation offload, which `ethtool -K DEVICE tx-udp-segmentation off` turns off",
-            100.0 * loss.datagrams
-        )
-    })
+    let percent = 100.0 * loss.datagrams;
+    (loss.datagrams >= NOTABLE_LOSS)
+        .then(|| format!("peers miss {percent:.0}% of this node's datagrams; check its line"))
 }
 
 async fn watch(warning: impl Fn() -> Option<String>, all_clear: &str) {
@@ -56,9 +51,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn heavy_loss_points_to_the_offload_and_light_loss_to_nothing() {
+    fn only_heavy_loss_is_worth_a_warning() {
         let warning = |datagrams| loss_warning(UsualLoss { datagrams, run: 1.0 });
-        assert!(warning(0.4).is_some_and(|text| text.contains("40%") && text.contains("tx-udp-segmentation off")));
+        assert!(warning(0.4).is_some_and(|text| text.contains("40%")));
         assert_eq!(warning(0.02), None);
     }
 }

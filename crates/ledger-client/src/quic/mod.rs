@@ -4,6 +4,7 @@ mod congestion;
 mod dial;
 mod line;
 mod listen;
+mod offload;
 mod reorder;
 mod socket;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use tokio::{
 
 use self::{
     congestion::{Flow, PACKET_BYTES, Window},
+    offload::Offload,
     reorder::Registration,
 };
 use crate::link::Link;
@@ -105,7 +107,8 @@ impl Connection {
     fn new(quic: quinn::Connection, reordering: Registration) -> Connection {
         let window = quic.congestion_state().into_any().downcast::<Window>();
         let (flow, written) = (window.map(|window| window.flow).unwrap_or_default(), Arc::<Notify>::default());
-        let (probed, probes) = (quic.clone(), probe(quic.clone(), flow.clone(), written.clone()));
+        let (probed, probes) =
+            (quic.clone(), probe(quic.clone(), flow.clone(), written.clone(), reordering.offload.clone()));
         tokio::spawn(async move {
             tokio::select! {
                 () = probes => {}
@@ -213,8 +216,8 @@ impl Connection {
 }
 
 /// Asks for acknowledgements at a steady pace while they stay out. QUIC's own timeout doubles with each try, and a burst of
-/// eight lost packets would cost seconds.
-async fn probe(quic: quinn::Connection, flow: Arc<Flow>, written: Arc<Notify>) {
+/// eight lost packets would cost seconds. It also shows `offload` what has been lost.
+async fn probe(quic: quinn::Connection, flow: Arc<Flow>, written: Arc<Notify>, offload: Arc<Offload>) {
     loop {
         written.notified().await;
         let mut probes = 0;
@@ -222,6 +225,7 @@ async fn probe(quic: quinn::Connection, flow: Arc<Flow>, written: Arc<Notify>) {
             let (acks, trip) = (flow.acks.load(Relaxed), quic.rtt().max(flow.line.round_trip()));
             let wait = if probes == 0 { trip + trip / 4 + PROBE_EVERY } else { PROBE_EVERY.max(trip / 4) };
             _ = timeout(wait, flow.drained.notified()).await;
+            offload.judge(&quic.stats());
             probes = if flow.acks.load(Relaxed) == acks { probes + 1 } else { 0 };
             if probes > 0 && flow.line.admits_probe() {
                 flow.slack.fetch_add(PACKET_BYTES, Relaxed);

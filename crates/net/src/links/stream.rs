@@ -103,6 +103,8 @@ impl Stream {
         let (ask, calls_for_lull) = (plan.ask, step.shared.call_for_lull.is_out(now));
         let is_throttled = step.path.throttle.is_tight(now);
         self.was_throttled |= is_throttled;
+        // A probe must get through even if no segmented send does.
+        let (may_segment, mut is_segmented) = (step.path.offload.is_allowed(now) && !ask, false);
         for (number, content) in (self.next_number..).zip(&plan.contents) {
             let follows = number > self.next_number;
             let write = |body: &mut Vec<u8>| {
@@ -129,11 +131,12 @@ impl Stream {
                     window.add_parity(number, span.clone(), &mut body[start..]);
                 }
             };
-            step.out.datagram(*route, |wire| cipher.seal(Kind::Prompt, *id, number, wire, write));
+            let seal = |wire: &mut Vec<u8>| cipher.seal(Kind::Prompt, *id, number, wire, write);
+            is_segmented = step.out.segment(*route, follows && may_segment, seal);
         }
         let (count, datagram_bytes) = (plan.contents.len(), plan.payload_bytes + OVERHEAD_BYTES);
         let line_bytes = count * (datagram_bytes + UDP_IP_HEADER_BYTES);
-        self.estimator.on_send(now, self.next_number, count, line_bytes);
+        self.estimator.on_send(step, self.next_number..self.next_number + count as u32, line_bytes, is_segmented);
         self.next_number += count as u32;
         step.shared.pacer.lock().settle(now, line_bytes, plan.granted_bytes, true);
         let counters = &step.shared.counters;

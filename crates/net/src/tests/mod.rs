@@ -10,6 +10,7 @@ mod hiccups;
 mod limited;
 mod link_guards;
 mod links;
+mod offload;
 mod pacer;
 mod queues;
 mod routes;
@@ -119,6 +120,8 @@ struct World {
     jitter: Micros,
     /// A line that all of node 0's datagrams share, if set.
     line: Option<Line>,
+    /// If set, the driver passes only so many datagrams of each segmented send.
+    segments_passed: Option<usize>,
     /// For some nodes a bucket that lets datagrams in at once or drops them, and the time that each takes from it.
     packet_limits: HashMap<usize, (Line, Micros)>,
     /// By time of arrival and order of sending: from, to and the datagram.
@@ -147,6 +150,7 @@ impl World {
             distance: |_, _| 0,
             jitter: 0,
             line: None,
+            segments_passed: None,
             packet_limits: HashMap::new(),
             in_flight: BTreeMap::new(),
             sends: 0,
@@ -197,7 +201,8 @@ impl World {
             let due = self.now + self.delay + (self.distance)(node, to) + self.random.u64(..=self.jitter);
             self.sends += 1;
             *self.bytes.entry(node).or_default() += batch.len();
-            for (at, datagram) in batch.chunks(segment).enumerate() {
+            let passed = self.segments_passed.filter(|_| batch.len() > segment).unwrap_or(usize::MAX);
+            for (at, datagram) in batch.chunks(segment).take(passed).enumerate() {
                 self.datagrams += 1;
                 self.tape.iter_mut().for_each(|tape| tape.push((node, to, datagram.to_vec())));
                 let (losing, known_at) = self.losing.entry((node, to)).or_default();

@@ -26,6 +26,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 pub use self::numbers::Tapped;
 use self::{buffer::Buffer, numbers::NumberKey};
+use super::offload::Offload;
 
 /// The most that the kernel joins into one read.
 const READ_BYTES: usize = 64 << 10;
@@ -49,6 +50,7 @@ struct Peer {
     connection: usize,
     key: NumberKey,
     buffer: Buffer,
+    offload: Arc<Offload>,
     /// Of its latest packet.
     meta: RecvMeta,
 }
@@ -58,6 +60,7 @@ pub struct Registration {
     socket: Arc<Reordering>,
     address: SocketAddr,
     connection: usize,
+    pub offload: Arc<Offload>,
 }
 
 impl Reordering {
@@ -71,9 +74,10 @@ impl Reordering {
     /// For a connection whose handshake has proved its address.
     pub fn register(self: Arc<Self>, quic: &quinn::Connection, receive_window: u32) -> Registration {
         let (address, connection) = (quic.remote_address(), quic.stable_id());
-        let peer = Peer { connection, key: NumberKey::of(quic), buffer: Buffer::default(), meta: RecvMeta::default() };
+        let (buffer, meta, offload) = (Buffer::default(), RecvMeta::default(), Arc::<Offload>::default());
+        let peer = Peer { connection, key: NumberKey::of(quic), buffer, offload: offload.clone(), meta };
         self.state.lock().peers.insert(address, peer);
-        let registration = Registration { socket: self, address, connection };
+        let registration = Registration { socket: self, address, connection, offload };
         registration.fit(receive_window);
         registration
     }
@@ -170,8 +174,13 @@ impl AsyncUdpSocket for Reordering {
         self.inner.clone().create_io_poller()
     }
 
+    /// A handshake is never segmented, since its peer is not registered yet.
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        self.inner.try_send(transmit)
+        let may_segment =
+            || self.state.lock().peers.get(&transmit.destination).is_some_and(|peer| peer.offload.is_allowed());
+        let Some(size) = transmit.segment_size.filter(|_| !may_segment()) else { return self.inner.try_send(transmit) };
+        let send = |contents| self.inner.try_send(&Transmit { contents, segment_size: None, ..*transmit });
+        transmit.contents.chunks(size).try_for_each(send)
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -103,6 +103,17 @@ grid! {
     the_peak_passes_heavy_loss_and_100_ms_of_jitter: 100, 0.2;
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_peak_passes_a_driver_that_cuts_segmented_sends_in_silence() {
+    for (passed, delay_ms) in [(1, 1), (0, 1), (1, 8), (0, 8)] {
+        let rig = Rig::new(Conditions { delay_ms, ..Conditions::default() }, seed()).await;
+        rig.call(PIECE_BYTES).await.unwrap();
+        [&rig.end.outgoing, &rig.end.incoming].into_iter().for_each(|way| way.lock().segments_passed = Some(passed));
+        let late = timeout(2 * WAIT, rig.send_peak(229)).await;
+        assert!(matches!(late, Ok(Ok(late)) if late < BLOCK_TIME), "{passed} passed at {delay_ms} ms: {late:?}");
+    }
+}
+
 /// Expected to fail. For ten seconds the longer path looks like a queue, and the window is halved again and again.
 #[tokio::test(start_paused = true)]
 #[should_panic = "over a block late"]

@@ -38,6 +38,8 @@ pub struct Conditions {
 #[derive(Debug)]
 pub struct Way {
     pub conditions: Conditions,
+    /// If set, the driver passes only so many packets of each segmented send.
+    pub segments_passed: Option<usize>,
     pub sent_bytes: u64,
     /// How long each packet has waited at the bottleneck.
     pub waits: Vec<Duration>,
@@ -53,6 +55,7 @@ impl Way {
     fn new(conditions: Conditions, seed: u64) -> Arc<Mutex<Way>> {
         Arc::new(Mutex::new(Way {
             conditions,
+            segments_passed: None,
             sent_bytes: 0,
             waits: Vec::new(),
             random: StdRng::seed_from_u64(seed),
@@ -115,7 +118,8 @@ impl AsyncUdpSocket for End {
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
         let packets = transmit.contents.chunks(transmit.segment_size.unwrap_or(transmit.contents.len()));
-        packets.for_each(|packet| self.outgoing.lock().carry(packet));
+        let passed = self.outgoing.lock().segments_passed.filter(|_| packets.len() > 1);
+        packets.take(passed.unwrap_or(usize::MAX)).for_each(|packet| self.outgoing.lock().carry(packet));
         Ok(())
     }
 
