@@ -1,12 +1,13 @@
 //! Sets what was sent against what the peer reports of it, and tells the path the round trip, the queueing and the loss.
 
-use std::{collections::VecDeque, ops::Range};
+use std::collections::VecDeque;
 
 use tidewater_rules::PublicKey;
 
 use crate::{
     MS, Micros,
     distance::DeliverySample,
+    offload::Riders,
     outbound::Departure,
     redundancy::Tally,
     session::Step,
@@ -21,8 +22,7 @@ const MAX_DEPARTURES: usize = 512;
 struct Sent {
     departure: Departure,
     bytes_before: u32,
-    /// If it was segmented, the number after its last datagram's.
-    segmented_until: Option<u32>,
+    riders: Riders,
 }
 
 #[derive(Default)]
@@ -39,21 +39,18 @@ pub struct Estimator {
 }
 
 impl Estimator {
-    /// Notes a send of the datagrams with these `numbers`. It `is_segmented` if the last shares a batch with the one before.
-    pub fn on_send(&mut self, step: &mut Step, numbers: Range<u32>, line_bytes: usize, is_segmented: bool) {
+    /// Notes a send whose first datagram has this `number`.
+    pub fn on_send(&mut self, now: Micros, number: u32, datagrams: usize, line_bytes: usize, riders: Riders) {
         if self.departures.len() == MAX_DEPARTURES {
             self.departures.pop_front();
         }
-        if is_segmented {
-            step.path.offload.on_segmented_send(step.now);
-        }
         self.departures.push_back(Sent {
-            departure: Departure { at: step.now, number: numbers.start },
+            departure: Departure { at: now, number },
             bytes_before: self.sent_bytes,
-            segmented_until: is_segmented.then_some(numbers.end),
+            riders,
         });
         self.sends = self.sends.saturating_add(1);
-        self.datagrams = self.datagrams.saturating_add(numbers.len() as u32);
+        self.datagrams = self.datagrams.saturating_add(datagrams as u32);
         self.sent_bytes = self.sent_bytes.wrapping_add(line_bytes as u32);
     }
 
@@ -78,19 +75,15 @@ impl Estimator {
         waited: Micros,
     ) -> Option<Departure> {
         let arrived = self.departures.partition_point(|sent| sent.departure.number < report.seen);
-        let segmented = self.departures.range(..arrived).filter(|sent| sent.segmented_until.is_some()).count();
-        let newest = self.departures.drain(..arrived).next_back();
-        if let Some(Sent { departure: newest, bytes_before, segmented_until }) = newest {
+        let covered = self.departures.drain(..arrived);
+        let newest = covered.inspect(|sent| step.path.offload.on_covered(&sent.riders, report.seen - 1)).last();
+        if let Some(Sent { departure: newest, bytes_before, .. }) = newest {
             let held = Micros::from(report.held);
             if report.held < u32::MAX {
                 step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + held + waited));
             }
             let sample = self.sample(report, bytes_before);
-            if segmented_until == Some(report.seen) {
-                step.path.offload.confirm();
-            } else if sample.missing_bytes > 0 {
-                step.path.offload.doubt(segmented);
-            }
+            step.path.offload.on_missing(step.now, sample.missing_bytes);
             if held <= STALE_AFTER {
                 step.path.on_queueing(step.now, step.shared, peer, report.queueing.into(), sample);
             }

@@ -1,45 +1,78 @@
 //! Whether the datagrams of one send may leave in one system call, for the network card to cut apart.
 //!
-//! Some drivers pass only the first datagram of such a *segmented* send, or none, and report success. Then datagrams keep
-//! going missing, and no report ever names the last of a segmented send as its newest. Under any other loss most reports do.
+//! Some drivers pass only the first datagram of such a *segmented* send, or none, and report success. Then all the *riders*
+//! behind a first go missing, and no report names one as the newest that has come. Under any other loss most reports do.
 //! See journal/bugs/segmented-sends-cut-in-silence.md.
 
-use crate::{MS, Micros, SECOND};
+use std::ops::Range;
 
-/// Datagrams leave one by one after this many doubts in a row. One report adds so many at most, so that an outage is not enough.
-const DOUBTS_TO_BE_SURE: usize = 32;
-const DOUBTS_PER_REPORT: usize = 8;
-/// One send is then segmented now and again, after as long as that has lasted, within these bounds.
-const RETRY_AFTER: (Micros, Micros) = (10 * MS, 10 * SECOND);
+use crate::{MS, Micros, SECOND, output::Output, route::Route};
+
+/// It judges once reports have passed over this many riders and named none.
+const SAMPLE_RIDERS: usize = 32;
+/// Datagrams then leave one by one for a while, which doubles each time from the first of these to the second.
+const PAUSES: (Micros, Micros) = (250 * MS, 60 * SECOND);
+
+/// The riders of one send.
+#[derive(Default)]
+pub struct Riders {
+    /// The next datagram may be one.
+    may_ride: bool,
+    is_allowed: bool,
+    count: usize,
+    bytes: usize,
+    /// The numbers of those in its last batch.
+    numbers: Range<u32>,
+}
+
+impl Riders {
+    pub fn new(is_allowed: bool) -> Self {
+        Self { is_allowed, ..Self::default() }
+    }
+
+    /// Adds the datagram with this `number` to the send.
+    pub fn add(&mut self, out: &mut Output, to: Route, number: u32, write: impl FnOnce(&mut Vec<u8>)) {
+        match out.segment(to, std::mem::replace(&mut self.may_ride, self.is_allowed), write) {
+            Some(bytes) => (self.count, self.bytes) = (self.count + 1, self.bytes + bytes),
+            None => self.numbers.start = number + 1,
+        }
+        self.numbers.end = number + 1;
+    }
+}
 
 #[derive(Default)]
 pub struct Offload {
-    doubts: usize,
-    doubted_at: Micros,
-    retry_at: Micros,
+    /// Since a report last named a rider.
+    riders: usize,
+    rider_bytes: usize,
+    missing_bytes: usize,
+    pause: Micros,
+    paused_until: Micros,
 }
 
 impl Offload {
-    /// Whether the next send may be segmented.
     pub fn is_allowed(&self, now: Micros) -> bool {
-        self.doubts < DOUBTS_TO_BE_SURE || now >= self.retry_at
+        now >= self.paused_until
     }
 
-    pub fn on_segmented_send(&mut self, now: Micros) {
-        if self.doubts < DOUBTS_TO_BE_SURE {
-            self.doubted_at = now;
-        } else {
-            self.retry_at = now + now.saturating_sub(self.doubted_at).clamp(RETRY_AFTER.0, RETRY_AFTER.1);
+    /// Takes one of the sends that a report is the first to cover, and the newest datagram that it names.
+    pub fn on_covered(&mut self, riders: &Riders, newest: u32) {
+        (self.riders, self.rider_bytes) = (self.riders + riders.count, self.rider_bytes + riders.bytes);
+        if riders.numbers.contains(&newest) {
+            *self = Self::default();
         }
     }
 
-    /// A report has named the last datagram of a segmented send.
-    pub fn confirm(&mut self) {
-        *self = Self::default();
-    }
-
-    /// A report has passed over so many segmented sends, and says that bytes are missing.
-    pub fn doubt(&mut self, sends: usize) {
-        self.doubts = DOUBTS_TO_BE_SURE.min(self.doubts + sends.min(DOUBTS_PER_REPORT));
+    /// Then takes what that report adds to the bytes that are missing.
+    pub fn on_missing(&mut self, now: Micros, bytes: usize) {
+        self.missing_bytes += if self.riders > 0 { bytes } else { 0 };
+        if self.riders >= SAMPLE_RIDERS {
+            // What the newest send lacks shows only in the next report.
+            if 4 * self.missing_bytes >= 3 * self.rider_bytes && self.is_allowed(now) {
+                self.pause = (2 * self.pause).clamp(PAUSES.0, PAUSES.1);
+                self.paused_until = now + self.pause;
+            }
+            (self.riders, self.rider_bytes, self.missing_bytes) = (0, 0, 0);
+        }
     }
 }

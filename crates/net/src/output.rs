@@ -47,8 +47,8 @@ impl Output {
         self.segment(to, false, write);
     }
 
-    /// The same, but in the last batch if it `may_join` that and fits there. Returns whether it has.
-    pub fn segment(&mut self, to: Route, may_join: bool, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+    /// The same, but in the last batch if it `may_join` that and fits there. Returns its size if it has.
+    pub fn segment(&mut self, to: Route, may_join: bool, write: impl FnOnce(&mut Vec<u8>)) -> Option<usize> {
         let start = self.wire.len();
         write(&mut self.wire);
         let (end, bytes) = (self.wire.len(), self.wire.len() - start);
@@ -56,10 +56,10 @@ impl Output {
             |last: &Batch| last.to == to && bytes <= last.segment && last.range.len().is_multiple_of(last.segment);
         if let Some(last) = self.batches.last_mut().filter(|last| may_join && fits(last)) {
             last.range.end = end;
-            return true;
+            return Some(bytes);
         }
         self.batches.push(Batch { to, range: start..end, segment: bytes });
-        false
+        None
     }
 
     /// Calls `send(to, batch, segment)` for each batch, and forgets them.

@@ -14,6 +14,7 @@ use crate::{
     handshake::Keys,
     inbound::Inbound,
     message::SMALL_BYTES,
+    offload::Riders,
     on_tick,
     outbound::{Block, Departure, Outbound},
     output::Output,
@@ -270,19 +271,18 @@ impl Session {
             }
             let (first, offers_link, mut line_bytes) = (self.next_number, self.offers.own, 0);
             // A probe must get through even if no segmented send does.
-            let (may_segment, mut is_segmented) =
-                (step.path.offload.is_allowed(now) && !(ask && self.probes > 0), false);
+            let mut riders = Riders::new(step.path.offload.is_allowed(now) && !(ask && self.probes > 0));
             packer.drain(|frames, padding| {
                 let follows = line_bytes > 0;
                 line_bytes += frames.len() + padding + DATAGRAM_OVERHEAD_BYTES + UDP_IP_HEADER_BYTES;
-                is_segmented = self.seal(step.out, follows && may_segment, |body| {
+                self.seal(step.out, &mut riders, |body| {
                     Body::encode_header(body, [ask, follows, offers_link], Stamp::at(now));
                     body.extend_from_slice(frames);
                     body.resize(body.len() + padding, 0);
                 });
             });
             let datagrams = (self.next_number - first) as usize;
-            self.estimator.on_send(step, first..self.next_number, line_bytes, is_segmented);
+            self.estimator.on_send(now, first, datagrams, line_bytes, riders);
             self.free_at = step.path.throttle.pay_for_blocks(now, datagrams);
             shared.pacer.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
@@ -308,14 +308,15 @@ impl Session {
         }
     }
 
-    /// See [`Output::segment`].
-    fn seal(&mut self, out: &mut Output, may_join: bool, write_body: impl FnOnce(&mut Vec<u8>)) -> bool {
+    fn seal(&mut self, out: &mut Output, riders: &mut Riders, write_body: impl FnOnce(&mut Vec<u8>)) {
         let number = self.next_number;
         if number >= LAST_NUMBER {
-            return false;
+            return;
         }
         self.next_number += 1;
-        out.segment(self.route, may_join, |wire| self.keys.cipher.seal(Kind::Sealed, self.id, number, wire, write_body))
+        riders.add(out, self.route, number, |wire| {
+            self.keys.cipher.seal(Kind::Sealed, self.id, number, wire, write_body)
+        });
     }
 
     /// Asks the peer for a report.

@@ -105,7 +105,8 @@ impl Sender {
             let is_displacing = self.resume_at == now && step.path.throttle.spacing(now).is_some();
             self.plan_parity(step, span, if is_displacing { 0 } else { count }, plan);
         }
-        if repairs + new > 0 {
+        let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT);
+        if repairs + new > 0 && !is_stuck {
             self.sent_at = now;
         } else if now >= self.timeout_at(step.path.loss_delay()) {
             self.plan_probe(step, plan);
@@ -219,7 +220,7 @@ impl Sender {
         }
     }
 
-    /// While symbols keep leaving, each shows the peer its holes as well as a probe would.
+    /// While symbols keep leaving, each shows the peer its holes as well as a probe would, unless they have long gone unanswered.
     fn timeout_at(&self, loss_delay: Micros) -> Micros {
         let first = loss_delay + MAX_ACKNOWLEDGEMENT_DELAY + 5 * MS;
         let timeout = (first << self.timeouts.saturating_sub(1).min(8)).min(MAX_TIMEOUT.max(first));

@@ -14,6 +14,7 @@ use crate::{
     MS, Micros,
     cipher::{LAST_NUMBER, number_of},
     estimator::Estimator,
+    offload::Riders,
     redundancy::{Aim, MAX_FACTOR},
     session::Step,
     wire::{Kind, Report, Stamp, UDP_IP_HEADER_BYTES},
@@ -104,7 +105,7 @@ impl Stream {
         let is_throttled = step.path.throttle.is_tight(now);
         self.was_throttled |= is_throttled;
         // A probe must get through even if no segmented send does.
-        let (may_segment, mut is_segmented) = (step.path.offload.is_allowed(now) && !ask, false);
+        let mut riders = Riders::new(step.path.offload.is_allowed(now) && !ask);
         for (number, content) in (self.next_number..).zip(&plan.contents) {
             let follows = number > self.next_number;
             let write = |body: &mut Vec<u8>| {
@@ -131,12 +132,11 @@ impl Stream {
                     window.add_parity(number, span.clone(), &mut body[start..]);
                 }
             };
-            let seal = |wire: &mut Vec<u8>| cipher.seal(Kind::Prompt, *id, number, wire, write);
-            is_segmented = step.out.segment(*route, follows && may_segment, seal);
+            riders.add(step.out, *route, number, |wire| cipher.seal(Kind::Prompt, *id, number, wire, write));
         }
         let (count, datagram_bytes) = (plan.contents.len(), plan.payload_bytes + OVERHEAD_BYTES);
         let line_bytes = count * (datagram_bytes + UDP_IP_HEADER_BYTES);
-        self.estimator.on_send(step, self.next_number..self.next_number + count as u32, line_bytes, is_segmented);
+        self.estimator.on_send(now, self.next_number, count, line_bytes, riders);
         self.next_number += count as u32;
         step.shared.pacer.lock().settle(now, line_bytes, plan.granted_bytes, true);
         let counters = &step.shared.counters;

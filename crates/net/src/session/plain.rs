@@ -1,14 +1,17 @@
 //! Plain datagrams: sealed and paid for, and nothing more. See [`Network::send_plain`](crate::Network::send_plain).
 
 use super::{Session, Step};
-use crate::wire::{Body, PLAIN, PLAIN_OVERHEAD_BYTES, Stamp, UDP_IP_HEADER_BYTES};
+use crate::{
+    offload::Riders,
+    wire::{Body, PLAIN, PLAIN_OVERHEAD_BYTES, Stamp, UDP_IP_HEADER_BYTES},
+};
 
 impl Session {
     pub fn send_plain(&mut self, step: &mut Step, contents: &[u8], each_bytes: usize) {
         let (now, first, offers_link) = (step.now, self.next_number, self.offers.own);
-        let (may_segment, mut is_segmented) = (step.path.offload.is_allowed(now), false);
+        let mut riders = Riders::new(step.path.offload.is_allowed(now));
         for (place, content) in contents.chunks(each_bytes).enumerate() {
-            is_segmented = self.seal(step.out, place > 0 && may_segment, |body| {
+            self.seal(step.out, &mut riders, |body| {
                 Body::encode_header(body, [false, place > 0, offers_link], Stamp::at(now));
                 body.push(PLAIN);
                 body.extend_from_slice(content);
@@ -18,7 +21,7 @@ impl Session {
         let sealed_bytes = contents.len() + datagrams * PLAIN_OVERHEAD_BYTES;
         let line_bytes = sealed_bytes + datagrams * UDP_IP_HEADER_BYTES;
         step.shared.counters.payload_bytes_sent.add(contents.len());
-        self.estimator.on_send(step, first..self.next_number, line_bytes, is_segmented);
+        self.estimator.on_send(now, first, datagrams, line_bytes, riders);
         step.shared.pacer.lock().settle(now, line_bytes, 0, step.path.priority);
         step.out.exempt_from_ration(sealed_bytes);
     }
