@@ -29,7 +29,7 @@ pub struct Config {
     /// Shields the peers with priority from the rest. Those share this rate for all but long `Gossip`, which is never
     /// repaired and so is for the caller to limit. Their handshakes get a thread of low priority.
     pub ration_bytes_per_s: Option<u64>,
-    /// Sends `Bulk` and `Gossip` messages of over 32 KiB to one peer each millisecond, to keep the link free for `Urgent` ones.
+    /// Has no effect.
     pub spaced: bool,
 }
 

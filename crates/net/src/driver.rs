@@ -27,7 +27,6 @@ use crate::{
     gate::Hello,
     message::{Outgoing, SMALL_BYTES},
     output::Output,
-    spacer::Spacer,
 };
 
 /// Small messages to this many peers or fewer are sent by their caller, which costs no more than waking a worker.
@@ -36,8 +35,6 @@ const INLINE_PEERS: usize = 8;
 const INLINE_MESSAGES: usize = 256;
 /// A worker that has fallen behind takes this much at once, and sends each peer its share in one batch.
 const ROUND_BYTES: usize = 128 << 10;
-/// A longer message that is not `Urgent` waits its turn for each peer, where such sends are spaced.
-const UNSPACED_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_WAITING_HELLOS: usize = 512;
 /// A gigabit line brings one send's datagrams in this time.
@@ -66,7 +63,6 @@ impl Job {
 #[derive(Default)]
 struct Worker {
     jobs: Mutex<VecDeque<Job>>,
-    spaced: Mutex<Spacer<Job>>,
     /// The weight of the jobs that are not finished.
     backlog: AtomicUsize,
     thread: OnceLock<Arc<dyn Thread>>,
@@ -269,15 +265,8 @@ impl Driver {
             let worker = &self.workers[index];
             let mut jobs = worker.jobs.lock();
             for job in all.extract_if(.., |job| job.worker() == index) {
-                let is_large = index == BACKGROUND && job.message.shape.message_bytes > UNSPACED_BYTES;
                 if worker.backlog.load(Relaxed) > MAX_BACKLOG_BYTES {
                     self.endpoint.shared.counters.messages_dropped.add(job.to.len());
-                } else if is_large && self.endpoint.shared.config.spaced {
-                    for key in job.to {
-                        let job = Job { message: job.message.clone(), to: vec![key] };
-                        worker.backlog.fetch_add(job.weight(), Relaxed);
-                        worker.spaced.lock().push(self.now(), job);
-                    }
                 } else {
                     worker.backlog.fetch_add(job.weight(), Relaxed);
                     jobs.push_back(job);
@@ -307,7 +296,7 @@ impl Driver {
     fn send_round(&self, worker: &Worker, out: &mut Output) -> bool {
         let (mut round, mut weight, mut jobs) = (Vec::new(), 0, worker.jobs.lock());
         while weight < ROUND_BYTES
-            && let Some(job) = jobs.pop_front().or_else(|| worker.spaced.lock().pop(self.now()))
+            && let Some(job) = jobs.pop_front()
         {
             weight += job.weight();
             round.push(job);
@@ -340,7 +329,7 @@ impl Driver {
         let worker = &self.workers[index];
         let busy = self.send_round(worker, out);
         let timer = if index == BACKGROUND { self.run_timers(out) } else { NEVER };
-        match timer.min(worker.spaced.lock().deadline()) {
+        match timer {
             _ if busy => Next::Now,
             NEVER => Next::WhenWoken,
             next => Next::At(next),

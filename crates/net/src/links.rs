@@ -117,6 +117,11 @@ impl Links {
         self.mesh.shortest_tick
     }
 
+    /// The least round trip of late to one peer, in microseconds. `None` if it has no link, or is down.
+    pub fn least_round_trip(&self, key: &PublicKey) -> Option<u64> {
+        self.mesh.least_round_trip(key)
+    }
+
     /// The distance to the peers, in microseconds: two thirds of the links have had a round trip as short as this lately.
     pub fn usual_round_trip(&self) -> Option<u64> {
         self.mesh.usual_round_trip

@@ -10,15 +10,14 @@ use crate::{MS, Micros, SECOND, output::Output, route::Route};
 
 /// It judges once reports have passed over this many riders and named none.
 const SAMPLE_RIDERS: usize = 32;
-/// Datagrams then leave one by one for a while, which doubles each time from the first of these to the second.
+/// Datagrams then leave one by one for a while, which grows eightfold each time from the first of these to the second.
 const PAUSES: (Micros, Micros) = (250 * MS, 60 * SECOND);
 
 /// The riders of one send.
 #[derive(Default)]
 pub struct Riders {
-    /// The next datagram may be one.
-    may_ride: bool,
-    is_allowed: bool,
+    /// So many more datagrams must begin a batch.
+    leaders: usize,
     count: usize,
     bytes: usize,
     /// The numbers of those in its last batch.
@@ -26,13 +25,11 @@ pub struct Riders {
 }
 
 impl Riders {
-    pub fn new(is_allowed: bool) -> Self {
-        Self { is_allowed, ..Self::default() }
-    }
-
     /// Adds the datagram with this `number` to the send.
     pub fn add(&mut self, out: &mut Output, to: Route, number: u32, write: impl FnOnce(&mut Vec<u8>)) {
-        match out.segment(to, std::mem::replace(&mut self.may_ride, self.is_allowed), write) {
+        let may_ride = self.leaders == 0;
+        self.leaders = self.leaders.saturating_sub(1);
+        match out.segment(to, may_ride, write) {
             Some(bytes) => (self.count, self.bytes) = (self.count + 1, self.bytes + bytes),
             None => self.numbers.start = number + 1,
         }
@@ -51,8 +48,10 @@ pub struct Offload {
 }
 
 impl Offload {
-    pub fn is_allowed(&self, now: Micros) -> bool {
-        now >= self.paused_until
+    /// Begins a send. If it `is_check`, a probe or its answer, the first datagram leaves alone, to get past any driver.
+    pub fn begin_send(&self, now: Micros, is_check: bool) -> Riders {
+        let leaders = if now < self.paused_until { usize::MAX } else { 1 + usize::from(is_check) };
+        Riders { leaders, ..Riders::default() }
     }
 
     /// Takes one of the sends that a report is the first to cover, and the newest datagram that it names.
@@ -68,8 +67,8 @@ impl Offload {
         self.missing_bytes += if self.riders > 0 { bytes } else { 0 };
         if self.riders >= SAMPLE_RIDERS {
             // What the newest send lacks shows only in the next report.
-            if 4 * self.missing_bytes >= 3 * self.rider_bytes && self.is_allowed(now) {
-                self.pause = (2 * self.pause).clamp(PAUSES.0, PAUSES.1);
+            if 4 * self.missing_bytes >= 3 * self.rider_bytes && now >= self.paused_until {
+                self.pause = (8 * self.pause).clamp(PAUSES.0, PAUSES.1);
                 self.paused_until = now + self.pause;
             }
             (self.riders, self.rider_bytes, self.missing_bytes) = (0, 0, 0);

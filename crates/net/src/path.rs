@@ -1,21 +1,18 @@
 //! What is known of the way to one peer, and what may be sent on it. It outlives sessions.
 
-use std::sync::Arc;
-
 use tidewater_rules::PublicKey;
 
 use crate::{
     Class, Config, MS, Micros, SECOND,
-    distance::{DeliverySample, Lengthening},
     endpoint::Shared,
     inbound::report_delay,
+    knob,
     limits::Bucket,
     message::Shape,
     offload::Offload,
-    pacer::{Evidence, QUEUED},
+    pacer::{DeliverySample, QUEUED},
     plan::Plan,
     redundancy::{Loss, Tally},
-    throttle::Throttle,
 };
 
 /// For `Urgent` and `Bulk`.
@@ -28,15 +25,11 @@ const LASTING: Micros = 120 * MS;
 /// A line that drops most of a window has a queue too short for it, and perhaps too short to show as delay. For this
 /// long `Bulk` then goes a block at a time.
 const CHOKED_FOR: Micros = SECOND;
-/// How much longer a link may get after it was found to be longer. Growth without end is a queue that the cut was too small for.
-const MOST_GROWTH: Micros = 100 * MS;
 const LEAST_REORDERING: Micros = 3 * MS;
 /// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
 const SHARE_RECOVERY: Micros = SECOND;
 /// A message of one datagram keeps this share, which is one copy where the loss is heavy.
 const LEAST_WHOLE_SHARE: f32 = 0.3;
-/// A link is quiet if a report covers fewer datagrams than this.
-const QUIET_DATAGRAMS: f32 = 10.0;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -78,10 +71,6 @@ pub struct Path {
     queueing: Micros,
     /// Since when every report has shown one.
     queued_since: Option<Micros>,
-    /// The part of the reported delay that is taken for distance, and the budget's verdict that this follows.
-    added_length: Micros,
-    most_added_length: Micros,
-    lengthening: Option<Lengthening>,
     reported_at: Micros,
     /// By how much the `Bulk` bytes lost lately exceed those that have arrived.
     excess_lost_bytes: usize,
@@ -91,7 +80,6 @@ pub struct Path {
     halve_at: Micros,
     pub pace: Bucket,
     pub offload: Offload,
-    pub throttle: Arc<Throttle>,
 }
 
 impl Path {
@@ -112,9 +100,6 @@ impl Path {
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
             queued_since: None,
-            added_length: 0,
-            most_added_length: 0,
-            lengthening: None,
             reported_at: 0,
             excess_lost_bytes: 0,
             choked_until: None,
@@ -122,7 +107,6 @@ impl Path {
             halve_at: 0,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             offload: Offload::default(),
-            throttle: Arc::default(),
         }
     }
 
@@ -159,15 +143,12 @@ impl Path {
         if !self.priority {
             return;
         }
-        let carried_bytes = (sample.arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
-        let mut pacer = shared.pacer.lock();
-        let queueing = self.less_distance(delay, elapsed, pacer.lengthening());
-        pacer.hear(now, Evidence { peer, queueing, round_trip: self.round_trip, sample, carried_bytes });
-        self.queueing = queueing;
+        shared.pacer.lock().rate.on_report(now, peer, [delay, self.round_trip], sample);
+        let queueing = delay;
         self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
         if queueing < QUEUED {
             self.redundancy_share = (self.redundancy_share + elapsed as f32 / SHARE_RECOVERY as f32).min(1.0);
-        } else if now >= self.halve_at && self.has_lasting_queue() {
+        } else if knob!("share", 0.0) > 0.0 && now >= self.halve_at && self.has_lasting_queue() {
             self.redundancy_share /= 2.0;
             self.halve_at = now + self.timeout(Class::Urgent);
         }
@@ -175,21 +156,6 @@ impl Path {
 
     fn has_lasting_queue(&self) -> bool {
         self.queued_since.is_some_and(|since| self.reported_at >= since + LASTING)
-    }
-
-    /// The link's new length is the least delay that it has reported since the verdict, and the growth that this allows.
-    fn less_distance(&mut self, delay: Micros, elapsed: Micros, lengthening: Option<Lengthening>) -> Micros {
-        let is_new = std::mem::replace(&mut self.lengthening, lengthening) != lengthening;
-        if is_new {
-            self.most_added_length = delay + MOST_GROWTH;
-        }
-        let most = delay.min(self.most_added_length);
-        self.added_length = match lengthening {
-            None => 0,
-            Some(_) if is_new => delay,
-            Some(verdict) => most.min(self.added_length + (verdict.growth * elapsed as f64) as Micros),
-        };
-        delay - self.added_length
     }
 
     pub fn least_round_trip(&self) -> Option<Micros> {
@@ -262,7 +228,8 @@ impl Path {
     /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
     /// So both together halve it, and only `Bulk` gives way to delay.
     pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
-        let gives_way = class == Class::Bulk || !self.priority || self.has_lasting_queue();
+        let gives_way =
+            class == Class::Bulk || !self.priority || knob!("shrink", 0.0) > 0.0 && self.has_lasting_queue();
         let (lane, queued) = (class as usize, gives_way && self.queueing >= QUEUEING);
         let (full, delayed) = (lost && queued, class == Class::Bulk && queued);
         let (window, shrink_at) = &mut self.windows[lane];
@@ -275,21 +242,8 @@ impl Path {
         *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);
     }
 
-    /// A receiver leaves out what a queue has dropped, by the delay of the datagrams around it. On a quiet link those are
-    /// too far apart to show it, so its counts are left out here if this node's line has been full.
-    pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
-        let was_full = shared.pacer.lock().was_full(new.at);
-        if new.datagrams < QUIET_DATAGRAMS && was_full {
-            return;
-        }
+    pub fn on_counts(&mut self, new: Tally) {
         self.estimate_at = 0;
-        // Drops beside a queue are the budget's and the windows' to answer.
-        let may_be_limited = self.priority && !was_full && self.queueing < QUEUED;
-        // What a higher rate has lost would bring back the redundancy that has caused it.
-        if may_be_limited && self.throttle.on_counts(new, self.round_trip, &shared.call_for_lull) {
-            (self.own, self.unshared) = Default::default();
-            return;
-        }
         self.own.add(new);
         self.unshared.add(new);
     }
@@ -306,7 +260,7 @@ impl Path {
         if now >= self.estimate_at {
             let prior = *shared.prior_loss.lock();
             let own = self.own.aged(now);
-            self.loss = Loss::estimate(own, prior.aged(now)).at_most(self.throttle.most_loss().unwrap_or(1.0));
+            self.loss = Loss::estimate(own, prior.aged(now)).at_most(shared.pacer.lock().rate.most_loss());
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss

@@ -38,7 +38,9 @@ pub struct Reporter {
     lull_at: Micros,
     holes_at: Micros,
     answer_at: Micros,
-    /// The next report answers an ask, or covers a long message.
+    /// The next report answers an ask.
+    pub is_asked: bool,
+    /// It covers a long message.
     is_expected: bool,
 }
 
@@ -60,6 +62,7 @@ impl Reporter {
             lull_at: NEVER,
             holes_at: NEVER,
             answer_at: 0,
+            is_asked: false,
             is_expected: false,
         }
     }
@@ -98,7 +101,7 @@ impl Reporter {
         if now >= self.answer_at {
             self.report_at = now;
             self.answer_at = now + ASK_COPIES_WITHIN;
-            self.is_expected = true;
+            self.is_asked = true;
         }
     }
 
@@ -134,7 +137,7 @@ impl Reporter {
 
     /// Whether the peer waits for this report. A mere acknowledgement that is lost is made good by the next.
     pub fn is_awaited(&self, now: Micros) -> bool {
-        self.is_expected || now >= self.holes_at
+        self.is_asked || self.is_expected || now >= self.holes_at
     }
 
     /// Whether a report is worth its room in a send that leaves anyway.
@@ -149,7 +152,7 @@ impl Reporter {
         self.report_at = NEVER;
         self.lull_at = NEVER;
         self.unreported_bytes = [0; 2];
-        self.is_expected = false;
+        (self.is_asked, self.is_expected) = (false, false);
         if now >= self.holes_at {
             self.holes_at = NEVER;
         }

@@ -14,7 +14,6 @@ use crate::{
     MS, Micros,
     cipher::{LAST_NUMBER, number_of},
     estimator::Estimator,
-    offload::Riders,
     redundancy::{Aim, MAX_FACTOR},
     session::Step,
     wire::{Kind, Report, Stamp, UDP_IP_HEADER_BYTES},
@@ -41,8 +40,8 @@ pub struct Stream {
     pub next_number: u32,
     estimator: Estimator,
     measure_at: Micros,
-    /// In either direction, since this was last cleared.
-    pub was_throttled: bool,
+    /// The next send answers a probe.
+    is_asked: bool,
 }
 
 impl Stream {
@@ -55,7 +54,7 @@ impl Stream {
             next_number: 0,
             estimator: Estimator::default(),
             measure_at: 0,
-            was_throttled: false,
+            is_asked: false,
         }
     }
 
@@ -63,8 +62,8 @@ impl Stream {
         self.sender.deadline(loss_delay).min(self.receiver.holes_due_at()).min(self.receiver.acknowledge_at())
     }
 
-    /// Makes one send of all that is due, and of what it may take from the `backlog`. Returns its datagrams.
-    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) -> usize {
+    /// Makes one send of all that is due, and of what it may take from the `backlog`.
+    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) {
         let Scratch { plan, holes, loose, lone_acknowledgements } = scratch;
         let (now, room) = (step.now, step.shared.config.datagram_bytes - OVERHEAD_BYTES);
         let loss = step.path.loss(now, step.shared);
@@ -81,45 +80,28 @@ impl Stream {
         holes.clear();
         self.receiver.report_holes(now, holes);
         if !holes.is_empty() {
-            let least = if step.path.throttle.spacing(now).is_some() { 1 } else { 2 };
-            plan.add(repeat_n(Content::Holes, copies().max(least)), holes.len());
+            plan.add(repeat_n(Content::Holes, copies().max(2)), holes.len());
         } else if plan.contents.is_empty() && now >= self.receiver.acknowledge_at() {
             let Some(left) = lone_acknowledgements.checked_sub(1) else {
-                self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
-                return 0;
+                return self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
             };
             *lone_acknowledgements = left;
             plan.add(repeat_n(Content::Holes, copies()), 0);
         }
-        if plan.contents.is_empty() || self.next_number >= LAST_NUMBER {
-            return 0;
+        if !plan.contents.is_empty() && self.next_number < LAST_NUMBER {
+            self.send(step, scratch);
         }
-        self.send(step, scratch);
-        scratch.plan.contents.len()
     }
 
     fn send(&mut self, step: &mut Step, Scratch { plan, holes, loose, .. }: &Scratch) {
         let (now, window, Lease { id, route, cipher, .. }) = (step.now, &mut self.sender.window, &self.lease);
         let (acknowledgement, floor, stamp) = (self.receiver.acknowledge(now), window.span().start, Stamp::at(now));
-        let (ask, calls_for_lull) = (plan.ask, step.shared.call_for_lull.is_out(now));
-        let is_throttled = step.path.throttle.is_tight(now);
-        self.was_throttled |= is_throttled;
-        // A probe must get through even if no segmented send does.
-        let mut riders = Riders::new(step.path.offload.is_allowed(now) && !ask);
+        let ask = plan.ask;
+        let mut riders = step.path.offload.begin_send(now, ask | std::mem::take(&mut self.is_asked));
         for (number, content) in (self.next_number..).zip(&plan.contents) {
             let follows = number > self.next_number;
             let write = |body: &mut Vec<u8>| {
-                Header {
-                    ask,
-                    follows,
-                    calls_for_lull,
-                    is_throttled,
-                    stamp,
-                    acknowledgement,
-                    floor,
-                    content: content.clone(),
-                }
-                .encode(body);
+                Header { ask, follows, stamp, acknowledgement, floor, content: content.clone() }.encode(body);
                 let start = body.len();
                 body.extend_from_slice(match content {
                     Content::Holes => holes,
@@ -176,11 +158,8 @@ impl Stream {
             });
             has_symbols |= matches!(header.content, Content::Symbol(_) | Content::Parity(_));
             is_asked |= header.ask;
-            self.was_throttled |= header.is_throttled;
-            if header.calls_for_lull {
-                step.shared.call_for_lull.raise(now);
-            }
         }
+        self.is_asked |= is_asked;
         if has_symbols {
             self.receiver.after_symbols(now, is_asked, step.path.round_trip);
         }

@@ -1,15 +1,12 @@
 //! Plain datagrams: sealed and paid for, and nothing more. See [`Network::send_plain`](crate::Network::send_plain).
 
 use super::{Session, Step};
-use crate::{
-    offload::Riders,
-    wire::{Body, PLAIN, PLAIN_OVERHEAD_BYTES, Stamp, UDP_IP_HEADER_BYTES},
-};
+use crate::wire::{Body, PLAIN, PLAIN_OVERHEAD_BYTES, Stamp, UDP_IP_HEADER_BYTES};
 
 impl Session {
     pub fn send_plain(&mut self, step: &mut Step, contents: &[u8], each_bytes: usize) {
         let (now, first, offers_link) = (step.now, self.next_number, self.offers.own);
-        let mut riders = Riders::new(step.path.offload.is_allowed(now));
+        let mut riders = step.path.offload.begin_send(now, false);
         for (place, content) in contents.chunks(each_bytes).enumerate() {
             self.seal(step.out, &mut riders, |body| {
                 Body::encode_header(body, [false, place > 0, offers_link], Stamp::at(now));

@@ -12,7 +12,7 @@ fn light(world: &mut World, round: u64) {
 }
 
 fn is_limited(world: &World) -> bool {
-    world.nodes[0].endpoint.shared.pacer.lock().limit_bytes_per_s(world.now).is_some()
+    world.nodes[0].endpoint.shared.pacer.lock().rate.limit_bytes_per_s(world.now).is_some()
 }
 
 /// Adds the delay that `added` gives for the time since the change. Returns for how long the node limits itself in 12 s.

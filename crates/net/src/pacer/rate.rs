@@ -1,0 +1,299 @@
+//! The rate of the node's line, from what its peers report.
+//!
+//! It starts as the operator's, or else as a gigabit. It is cut to what arrives when most peers keep missing datagrams: over a
+//! third, or more than usual beside a queue. Delay alone never cuts it, since a longer route or a host that pauses looks the same.
+//! Once it has been cut, delay keeps it near the line's, and the cut is forgotten unless the line keeps proving full.
+
+use std::collections::BTreeMap;
+
+use tidewater_rules::{MAX_LIARS, PublicKey};
+
+use crate::{MS, Micros, SECOND, knob};
+
+/// A link with a standing queue of this much counts as queued. No tier but the first builds as much.
+pub const QUEUED: Micros = 8 * MS;
+/// From this much on, the rate is not raised. Reports lag, so a later stop would overshoot by tens of milliseconds.
+const QUEUE_BEGINS: Micros = MS / 2;
+/// The line is judged once in a period, by the reports of at least this many peers.
+const PERIOD: Micros = 50 * MS;
+const LEAST_PEERS: usize = 3;
+/// Few working lines lose more than this by themselves.
+const SUSPECT_SHARE: f64 = 0.35;
+/// More than usual is half as much again, and this share of the bytes.
+const MARGIN: f64 = 0.04;
+/// The rate is set so that the queue drains in this time, but to no less than three quarters of the line.
+const DRAIN_WITHIN: Micros = 150 * MS;
+const MAX_DRAIN_SHARE: f64 = 0.25;
+/// The nth calm period in which most of the rate was used raises it by n times this share.
+const GROWTH_STEP: f64 = 0.005;
+const MAX_RAISES: u32 = 50;
+const USED_UP: f64 = 0.8;
+const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
+const LEAST_BYTES_PER_S: f64 = 125_000.0;
+/// A cut is forgotten once the rate has grown to this multiple of it.
+const OUTGROWN: f64 = 2.0;
+const LONGEST_MEMORY: Micros = 60 * SECOND;
+/// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
+/// might else never find that it has widened.
+const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
+
+/// What has become of the bytes that reports cover.
+#[derive(Clone, Copy, Default)]
+pub struct DeliverySample {
+    pub arrived_bytes: usize,
+    pub missing_bytes: usize,
+}
+
+impl DeliverySample {
+    fn plus(self, other: Self) -> Self {
+        Self {
+            arrived_bytes: self.arrived_bytes + other.arrived_bytes,
+            missing_bytes: self.missing_bytes + other.missing_bytes,
+        }
+    }
+
+    fn missing_share(&self) -> f64 {
+        self.missing_bytes as f64 / (self.arrived_bytes + self.missing_bytes).max(1) as f64
+    }
+}
+
+#[derive(Default)]
+struct Period {
+    started_at: Micros,
+    /// For each peer, the standing queue that it reported last, and the sum of its samples.
+    reports: BTreeMap<PublicKey, (Micros, DeliverySample)>,
+    round_trips: Vec<Micros>,
+    /// All that was sent, and the part of it that went to peers that report.
+    sent_bytes: usize,
+    watched_bytes: usize,
+}
+
+/// What most peers have reported in a period. The worst are left out, since the node's own line treats all alike.
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    queueing: Micros,
+    round_trip: Micros,
+    missing_share: f64,
+    sent_bytes_per_s: f64,
+    arrived_bytes_per_s: f64,
+}
+
+impl Period {
+    fn read(self, now: Micros) -> Reading {
+        let (mut queues, mut samples): (Vec<_>, Vec<_>) = self.reports.into_values().unzip();
+        queues.sort_unstable();
+        samples.sort_by(|one, other| other.missing_share().total_cmp(&one.missing_share()));
+        let sum =
+            |samples: &[DeliverySample]| samples.iter().copied().fold(DeliverySample::default(), DeliverySample::plus);
+        let sent_bytes_per_s = self.sent_bytes as f64 * SECOND as f64 / (now - self.started_at) as f64;
+        Reading {
+            // The rest may have had nothing since the queue formed.
+            queueing: queues[(queues.len() - 1) / 4],
+            missing_share: sum(&samples[MAX_LIARS.min(samples.len() / 2)..]).missing_share(),
+            round_trip: self.round_trips.into_iter().min().unwrap_or(0),
+            sent_bytes_per_s,
+            arrived_bytes_per_s: sent_bytes_per_s * sum(&samples).arrived_bytes as f64
+                / self.watched_bytes.max(1) as f64,
+        }
+    }
+}
+
+pub struct Rate {
+    stated_bytes_per_s: Option<f64>,
+    /// The rate at which the node sends.
+    pub bytes_per_s: f64,
+    /// What the line carried when it last dropped, until that is forgotten.
+    measured_bytes_per_s: Option<f64>,
+    /// How often it has lately proved full, and when it last did.
+    proofs: u32,
+    proved_at: Micros,
+    period: Period,
+    previous: Reading,
+    /// A moving average of the share that goes missing whatever the rate.
+    usual_share: f64,
+    /// How many periods in a row have had drops, and have raised the rate.
+    drops: u32,
+    raises: u32,
+    /// The share that went missing at the first cut, and how many cuts there have been, while the drops go on.
+    cuts: Option<(f64, u32)>,
+    /// Until then, reports tell of the rate before a cut.
+    deaf_until: Micros,
+    is_draining: bool,
+}
+
+impl Rate {
+    pub fn new(stated_bytes_per_s: Option<u64>) -> Self {
+        let stated_bytes_per_s = stated_bytes_per_s.map(|rate| rate as f64);
+        Self {
+            stated_bytes_per_s,
+            bytes_per_s: stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S),
+            measured_bytes_per_s: None,
+            proofs: 0,
+            proved_at: 0,
+            period: Period::default(),
+            previous: Reading::default(),
+            usual_share: 0.0,
+            drops: 0,
+            raises: 0,
+            cuts: None,
+            deaf_until: 0,
+            is_draining: false,
+        }
+    }
+
+    pub fn is_assumed(&self) -> bool {
+        self.measured_bytes_per_s.or(self.stated_bytes_per_s).is_none()
+    }
+
+    /// The line's rate, if it was stated or the line has often been full.
+    pub fn line_bytes_per_s(&self) -> Option<u64> {
+        let sure = self.measured_bytes_per_s.filter(|_| self.proofs >= knob!("sure", 2.0) as u32);
+        sure.into_iter().chain(self.stated_bytes_per_s).map(|rate| rate as u64).min()
+    }
+
+    /// The stated rate, or the present one after a cut, loosened by the time since the line was full.
+    pub fn limit_bytes_per_s(&self, now: Micros) -> Option<u64> {
+        let doublings = now.saturating_sub(self.proved_at) as f64 / LIMIT_DOUBLES_IN as f64;
+        let loosened = self.measured_bytes_per_s.map(|_| self.bytes_per_s * doublings.exp2());
+        loosened.into_iter().chain(self.stated_bytes_per_s).map(|rate| rate as u64).min()
+    }
+
+    /// The most loss that redundancy should make up for. On a line that has run full, more would feed on its own drops.
+    pub fn most_loss(&self) -> f32 {
+        self.measured_bytes_per_s.map_or(1.0, |_| knob!("cap", 1.3) as f32 * self.usual_share as f32)
+    }
+
+    /// A `watched` peer is one whose reports are heard.
+    pub fn on_sent(&mut self, now: Micros, bytes: usize, watched: bool) {
+        self.end_period_if_over(now);
+        self.period.sent_bytes += bytes;
+        self.period.watched_bytes += if watched { bytes } else { 0 };
+    }
+
+    pub fn on_report(
+        &mut self,
+        now: Micros,
+        peer: PublicKey,
+        [queueing, round_trip]: [Micros; 2],
+        sample: DeliverySample,
+    ) {
+        self.end_period_if_over(now);
+        self.period.round_trips.push(round_trip);
+        let report = self.period.reports.entry(peer).or_default();
+        *report = (queueing, report.1.plus(sample));
+    }
+
+    fn end_period_if_over(&mut self, now: Micros) {
+        if now < self.period.started_at + PERIOD {
+            return;
+        }
+        let period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
+        if period.reports.len() >= LEAST_PEERS {
+            self.judge(now, period.read(now));
+        }
+        let memory = LONGEST_MEMORY
+            .min((knob!("mem", 250.0) as u64 * MS) << (knob!("memstep", 2.0) as u32 * self.proofs).min(10));
+        if self
+            .measured_bytes_per_s
+            .is_some_and(|rate| now > self.proved_at + memory || self.bytes_per_s > OUTGROWN * rate)
+        {
+            self.forget();
+        }
+    }
+
+    fn judge(&mut self, now: Micros, reading: Reading) {
+        let Reading { queueing, missing_share, .. } = reading;
+        let previous = std::mem::replace(&mut self.previous, reading);
+        let is_queued = queueing >= QUEUED;
+        // What one period has sent shows only in the next one's reports.
+        let sent_bytes_per_s = reading.sent_bytes_per_s.min(previous.sent_bytes_per_s);
+        let is_used_up = sent_bytes_per_s >= USED_UP * self.bytes_per_s;
+        let arrived_bytes_per_s = reading.arrived_bytes_per_s.midpoint(previous.arrived_bytes_per_s);
+        let carried_bytes_per_s = arrived_bytes_per_s / (1.0 - self.usual_share);
+        let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
+
+        let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
+        let is_dropping = is_unusual && (is_queued || missing_share > SUSPECT_SHARE);
+        if knob!("trace", 0.0) > 0.0 {
+            eprintln!(
+                "{:x} {} q={} m={:.2} u={:.2} sent={:.0} arr={:.0} rate={:.0} meas={:?} p={}",
+                self as *const _ as usize & 0xffffff,
+                now / 1000,
+                queueing,
+                missing_share,
+                self.usual_share,
+                reading.sent_bytes_per_s,
+                reading.arrived_bytes_per_s,
+                self.bytes_per_s,
+                self.measured_bytes_per_s.map(|x| x as u64),
+                self.proofs
+            );
+        }
+        let is_deep = is_queued
+            && knob!("delay", 0.0) > 0.0
+            && queueing >= knob!("delay", 0.0) as u64 * MS
+            && sent_bytes_per_s > 1.2 * carried_bytes_per_s;
+        if now < self.deaf_until {
+            return;
+        } else if is_dropping || is_deep {
+            (self.drops, self.raises) = (self.drops + 1, 0);
+            if self.drops >= if is_queued { knob!("nq", 5.0) } else { knob!("nd", 6.0) } as u32 {
+                self.cut(now, reading, carried_bytes_per_s, drained(carried_bytes_per_s));
+            }
+            return;
+        }
+        (self.drops, self.cuts) = (0, None);
+        if is_queued {
+            self.raises = 0;
+            if let Some(measured) = self.measured_bytes_per_s {
+                self.set(self.bytes_per_s.min(drained(measured)));
+                self.is_draining |= is_used_up;
+            }
+            return;
+        }
+        if self.measured_bytes_per_s.is_none() || !is_unusual {
+            self.usual_share += (missing_share - self.usual_share) / 16.0;
+        }
+        if std::mem::take(&mut self.is_draining) {
+            self.prove(now);
+        }
+        if !is_used_up {
+            self.raises = 0;
+        } else if queueing < QUEUE_BEGINS {
+            self.raises = MAX_RAISES.min(self.raises + 1);
+            let raised = self.bytes_per_s * (1.0 + GROWTH_STEP * f64::from(self.raises));
+            self.set(if self.is_assumed() { raised.max(sent_bytes_per_s.min(carried_bytes_per_s)) } else { raised });
+        }
+    }
+
+    fn cut(&mut self, now: Micros, reading: Reading, carried_bytes_per_s: f64, to_bytes_per_s: f64) {
+        (self.drops, self.deaf_until) = (0, now + reading.round_trip);
+        let (first_share, cuts) = self.cuts.get_or_insert((reading.missing_share, 0));
+        *cuts += 1;
+        let has_helped = reading.missing_share < *first_share - 0.2 * first_share.min(1.0 - *first_share);
+        if *cuts >= 3 && !has_helped && (reading.queueing < QUEUED || reading.missing_share < SUSPECT_SHARE) {
+            // The line loses that by itself.
+            (self.usual_share, self.cuts) = (reading.missing_share.min(0.9), None);
+            return self.forget();
+        }
+        // Reports come in lumps, which can make it seem that more was carried than was sent.
+        self.measured_bytes_per_s =
+            Some(carried_bytes_per_s.clamp(LEAST_BYTES_PER_S, self.bytes_per_s.max(LEAST_BYTES_PER_S)));
+        self.set(to_bytes_per_s.max(LEAST_BYTES_PER_S).min(self.bytes_per_s));
+        self.prove(now);
+    }
+
+    fn prove(&mut self, now: Micros) {
+        let is_recent = self.measured_bytes_per_s.is_some() && now < self.proved_at + LONGEST_MEMORY;
+        (self.proofs, self.proved_at) = (if is_recent { (self.proofs + 1).min(10) } else { 1 }, now);
+    }
+
+    fn forget(&mut self) {
+        (self.measured_bytes_per_s, self.is_draining) = (None, false);
+        self.bytes_per_s = self.stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S.max(self.bytes_per_s));
+    }
+
+    fn set(&mut self, bytes_per_s: f64) {
+        self.bytes_per_s = bytes_per_s.min(self.stated_bytes_per_s.unwrap_or(f64::MAX));
+    }
+}
