@@ -6,11 +6,10 @@ use crate::{
     Class, Config, MS, Micros, SECOND,
     endpoint::Shared,
     inbound::report_delay,
-    knob,
     limits::Bucket,
     message::Shape,
     offload::Offload,
-    pacer::{DeliverySample, QUEUED},
+    pacer::DeliverySample,
     plan::Plan,
     redundancy::{Loss, Tally},
 };
@@ -20,16 +19,10 @@ const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
 const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 /// The queueing delay at which windows shrink.
 const QUEUEING: Micros = 25 * MS;
-/// A link gives way only to a queue that has stood for this long. A machine that stalls leaves one that is gone sooner.
-const LASTING: Micros = 120 * MS;
 /// A line that drops most of a window has a queue too short for it, and perhaps too short to show as delay. For this
 /// long `Bulk` then goes a block at a time.
 const CHOKED_FOR: Micros = SECOND;
 const LEAST_REORDERING: Micros = 3 * MS;
-/// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
-const SHARE_RECOVERY: Micros = SECOND;
-/// A message of one datagram keeps this share, which is one copy where the loss is heavy.
-const LEAST_WHOLE_SHARE: f32 = 0.3;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -69,15 +62,9 @@ pub struct Path {
     windows: [(usize, Micros); 2],
     /// The standing queue on the way to the peer, by its last report.
     queueing: Micros,
-    /// Since when every report has shown one.
-    queued_since: Option<Micros>,
-    reported_at: Micros,
     /// By how much the `Bulk` bytes lost lately exceed those that have arrived.
     excess_lost_bytes: usize,
     choked_until: Option<Micros>,
-    /// How much of the redundancy that the loss calls for is sent, and when that may next be halved.
-    redundancy_share: f32,
-    halve_at: Micros,
     pub pace: Bucket,
     pub offload: Offload,
 }
@@ -99,12 +86,8 @@ impl Path {
             share_at: 0,
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
-            queued_since: None,
-            reported_at: 0,
             excess_lost_bytes: 0,
             choked_until: None,
-            redundancy_share: 1.0,
-            halve_at: 0,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             offload: Offload::default(),
         }
@@ -127,9 +110,6 @@ impl Path {
     }
 
     /// Takes a report's word on the standing queue, and on the bytes that it covers since the last one.
-    ///
-    /// The queue may be on the peer's line, which many senders share, so each halves its redundancy and regains it slowly.
-    /// A peer without priority is often just short of processor time, and lives on `Gossip`, so it keeps its redundancy.
     pub fn on_queueing(
         &mut self,
         now: Micros,
@@ -139,23 +119,9 @@ impl Path {
         sample: DeliverySample,
     ) {
         self.queueing = delay;
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
-        if !self.priority {
-            return;
+        if self.priority {
+            shared.pacer.lock().rate.on_report(now, peer, [delay, self.round_trip], sample);
         }
-        shared.pacer.lock().rate.on_report(now, peer, [delay, self.round_trip], sample);
-        let queueing = delay;
-        self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
-        if queueing < QUEUED {
-            self.redundancy_share = (self.redundancy_share + elapsed as f32 / SHARE_RECOVERY as f32).min(1.0);
-        } else if knob!("share", 0.0) > 0.0 && now >= self.halve_at && self.has_lasting_queue() {
-            self.redundancy_share /= 2.0;
-            self.halve_at = now + self.timeout(Class::Urgent);
-        }
-    }
-
-    fn has_lasting_queue(&self) -> bool {
-        self.queued_since.is_some_and(|since| self.reported_at >= since + LASTING)
     }
 
     pub fn least_round_trip(&self) -> Option<Micros> {
@@ -164,11 +130,6 @@ impl Path {
 
     pub fn present_round_trip(&self) -> Option<Micros> {
         self.present.get()
-    }
-
-    /// How many of the redundant datagrams that the loss calls for are sent.
-    pub fn thin(&self, wanted: usize, is_small: bool) -> usize {
-        (wanted as f32 * self.redundancy_share.max(if is_small { LEAST_WHOLE_SHARE } else { 0.0 })).round() as usize
     }
 
     fn jitter(&self) -> Micros {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{MAX_LIARS, PublicKey};
 
-use crate::{MS, Micros, SECOND, knob};
+use crate::{MS, Micros, SECOND};
 
 /// A link with a standing queue of this much counts as queued. No tier but the first builds as much.
 pub const QUEUED: Micros = 8 * MS;
@@ -19,8 +19,12 @@ const PERIOD: Micros = 50 * MS;
 const LEAST_PEERS: usize = 3;
 /// Few working lines lose more than this by themselves.
 const SUSPECT_SHARE: f64 = 0.35;
-/// More than usual is half as much again, and this share of the bytes.
+/// More than usual is a third more, and this share of the bytes.
 const MARGIN: f64 = 0.04;
+/// Drops cut the rate once they have gone on for this many periods. A host that pauses has recovered by then.
+const PERIODS_OF_DROPS: u32 = 5;
+/// If so many cuts have not helped, the line loses that much by itself.
+const CUTS_IN_VAIN: u32 = 3;
 /// The rate is set so that the queue drains in this time, but to no less than three quarters of the line.
 const DRAIN_WITHIN: Micros = 150 * MS;
 const MAX_DRAIN_SHARE: f64 = 0.25;
@@ -32,7 +36,8 @@ const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// A cut is forgotten once the rate has grown to this multiple of it.
 const OUTGROWN: f64 = 2.0;
-const LONGEST_MEMORY: Micros = 60 * SECOND;
+/// Or else when the line has not proved full for this long: after its first proof, and after further ones.
+const MEMORY: (Micros, Micros) = (8 * SECOND, 60 * SECOND);
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
 const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
@@ -104,14 +109,14 @@ pub struct Rate {
     pub bytes_per_s: f64,
     /// What the line carried when it last dropped, until that is forgotten.
     measured_bytes_per_s: Option<f64>,
-    /// How often it has lately proved full, and when it last did.
-    proofs: u32,
+    /// When it last proved full, and for how long that counts.
     proved_at: Micros,
+    memory: Micros,
     period: Period,
     previous: Reading,
     /// A moving average of the share that goes missing whatever the rate.
     usual_share: f64,
-    /// How many periods in a row have had drops, and have raised the rate.
+    /// How many periods have lately had drops, and how many in a row have raised the rate.
     drops: u32,
     raises: u32,
     /// The share that went missing at the first cut, and how many cuts there have been, while the drops go on.
@@ -128,7 +133,7 @@ impl Rate {
             stated_bytes_per_s,
             bytes_per_s: stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S),
             measured_bytes_per_s: None,
-            proofs: 0,
+            memory: 0,
             proved_at: 0,
             period: Period::default(),
             previous: Reading::default(),
@@ -145,10 +150,9 @@ impl Rate {
         self.measured_bytes_per_s.or(self.stated_bytes_per_s).is_none()
     }
 
-    /// The line's rate, if it was stated or the line has often been full.
+    /// The line's rate, if it was stated or the line has lately been full.
     pub fn line_bytes_per_s(&self) -> Option<u64> {
-        let sure = self.measured_bytes_per_s.filter(|_| self.proofs >= knob!("sure", 2.0) as u32);
-        sure.into_iter().chain(self.stated_bytes_per_s).map(|rate| rate as u64).min()
+        self.measured_bytes_per_s.into_iter().chain(self.stated_bytes_per_s).map(|rate| rate as u64).min()
     }
 
     /// The stated rate, or the present one after a cut, loosened by the time since the line was full.
@@ -160,7 +164,7 @@ impl Rate {
 
     /// The most loss that redundancy should make up for. On a line that has run full, more would feed on its own drops.
     pub fn most_loss(&self) -> f32 {
-        self.measured_bytes_per_s.map_or(1.0, |_| knob!("cap", 1.3) as f32 * self.usual_share as f32)
+        self.measured_bytes_per_s.map_or(1.0, |_| (self.usual_share * 4.0 / 3.0) as f32)
     }
 
     /// A `watched` peer is one whose reports are heard.
@@ -191,11 +195,9 @@ impl Rate {
         if period.reports.len() >= LEAST_PEERS {
             self.judge(now, period.read(now));
         }
-        let memory = LONGEST_MEMORY
-            .min((knob!("mem", 250.0) as u64 * MS) << (knob!("memstep", 2.0) as u32 * self.proofs).min(10));
         if self
             .measured_bytes_per_s
-            .is_some_and(|rate| now > self.proved_at + memory || self.bytes_per_s > OUTGROWN * rate)
+            .is_some_and(|rate| now > self.proved_at + self.memory || self.bytes_per_s > OUTGROWN * rate)
         {
             self.forget();
         }
@@ -214,35 +216,17 @@ impl Rate {
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
         let is_dropping = is_unusual && (is_queued || missing_share > SUSPECT_SHARE);
-        if knob!("trace", 0.0) > 0.0 {
-            eprintln!(
-                "{:x} {} q={} m={:.2} u={:.2} sent={:.0} arr={:.0} rate={:.0} meas={:?} p={}",
-                self as *const _ as usize & 0xffffff,
-                now / 1000,
-                queueing,
-                missing_share,
-                self.usual_share,
-                reading.sent_bytes_per_s,
-                reading.arrived_bytes_per_s,
-                self.bytes_per_s,
-                self.measured_bytes_per_s.map(|x| x as u64),
-                self.proofs
-            );
-        }
-        let is_deep = is_queued
-            && knob!("delay", 0.0) > 0.0
-            && queueing >= knob!("delay", 0.0) as u64 * MS
-            && sent_bytes_per_s > 1.2 * carried_bytes_per_s;
         if now < self.deaf_until {
             return;
-        } else if is_dropping || is_deep {
+        } else if is_dropping {
             (self.drops, self.raises) = (self.drops + 1, 0);
-            if self.drops >= if is_queued { knob!("nq", 5.0) } else { knob!("nd", 6.0) } as u32 {
+            if self.drops >= PERIODS_OF_DROPS {
                 self.cut(now, reading, carried_bytes_per_s, drained(carried_bytes_per_s));
             }
             return;
         }
-        (self.drops, self.cuts) = (0, None);
+        self.drops = self.drops.saturating_sub(2);
+        self.cuts.take_if(|(first_share, _)| missing_share < *first_share / 2.0);
         if is_queued {
             self.raises = 0;
             if let Some(measured) = self.measured_bytes_per_s {
@@ -251,9 +235,7 @@ impl Rate {
             }
             return;
         }
-        if self.measured_bytes_per_s.is_none() || !is_unusual {
-            self.usual_share += (missing_share - self.usual_share) / 16.0;
-        }
+        self.usual_share += (missing_share - self.usual_share) / 16.0;
         if std::mem::take(&mut self.is_draining) {
             self.prove(now);
         }
@@ -271,8 +253,8 @@ impl Rate {
         let (first_share, cuts) = self.cuts.get_or_insert((reading.missing_share, 0));
         *cuts += 1;
         let has_helped = reading.missing_share < *first_share - 0.2 * first_share.min(1.0 - *first_share);
-        if *cuts >= 3 && !has_helped && (reading.queueing < QUEUED || reading.missing_share < SUSPECT_SHARE) {
-            // The line loses that by itself.
+        if *cuts >= CUTS_IN_VAIN && !has_helped && (reading.queueing < QUEUED || reading.missing_share < SUSPECT_SHARE)
+        {
             (self.usual_share, self.cuts) = (reading.missing_share.min(0.9), None);
             return self.forget();
         }
@@ -284,8 +266,8 @@ impl Rate {
     }
 
     fn prove(&mut self, now: Micros) {
-        let is_recent = self.measured_bytes_per_s.is_some() && now < self.proved_at + LONGEST_MEMORY;
-        (self.proofs, self.proved_at) = (if is_recent { (self.proofs + 1).min(10) } else { 1 }, now);
+        let is_first = self.memory == 0 || now > self.proved_at + MEMORY.1;
+        (self.proved_at, self.memory) = (now, if is_first { MEMORY.0 } else { MEMORY.1 });
     }
 
     fn forget(&mut self) {
