@@ -57,7 +57,8 @@ impl Loss {
     /// which any two will do.
     pub fn plan_unhurried(self, class: Class, needed: usize) -> Plan {
         if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_by_datagram {
-            return Plan::at_once(needed, self.shards(aim_of(class), needed));
+            let aim = if class == Class::Bulk && needed >= 8 { Aim::Leanest } else { aim_of(class) };
+            return Plan::at_once(needed, self.shards(aim, needed));
         }
         let half = needed.div_ceil(2);
         let widening = self.apart(Class::Urgent, 1, false).widening;

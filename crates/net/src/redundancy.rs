@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use crate::{
     Micros, SECOND,
     code::{MAX_DATA_SHARDS, MAX_SHARDS},
+    knob,
 };
 
 /// Estimates are rounded up to these steps, which adds a margin and lets all links share a few tables.
@@ -108,6 +109,10 @@ pub enum Aim {
     /// Once in 100, and three times in 100, for the symbols of a stream. Its later sends mend most of the rest.
     FirstSend,
     LightFirstSend,
+    /// Once in 10, where a failure is soon mended.
+    Lean,
+    /// Once in 4.
+    Leanest,
 }
 
 impl Loss {
@@ -138,7 +143,7 @@ impl Loss {
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.
     pub fn shards(self, aim: Aim, needed: usize) -> usize {
         type Table = OnceLock<Box<[u16; MAX_DATA_SHARDS + 1]>>;
-        static TABLES: [[[Table; 5]; STAY_STEPS + 1]; RATES.len()] =
+        static TABLES: [[[Table; 7]; STAY_STEPS + 1]; RATES.len()] =
             [const { [const { [const { OnceLock::new() }; _] }; _] }; _];
 
         if self.rate < 0.0002 {
@@ -163,6 +168,8 @@ impl Loss {
                     .unwrap_or(needed),
                 Aim::Likely => within(1.0 / 50.0, 2 * needed + 2),
                 Aim::Cheap => within(1.0 / 20.0, 2 * needed + 2),
+                Aim::Lean => within(knob!("leanaim", 0.1), 3 * needed + 5),
+                Aim::Leanest => within(knob!("bulkaim", 0.05), 2 * needed + 2),
                 Aim::FirstSend => within(0.01, 3 * needed + 9),
                 Aim::LightFirstSend => within(0.03, 3 * needed + 5),
             };

@@ -97,7 +97,8 @@ impl Sender {
         let new = backlog.map_or(0, |backlog| self.plan_news(step, backlog, plan));
         if new > 0 || now >= self.protection.top_up_at(self.window.span().start) {
             let loss = step.path.loss(now, step.shared);
-            let (span, mut count) = self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new);
+            let (span, mut count) =
+                self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new, step.path.round_trip);
             if loss.is_by_datagram && !plan.cut.is_sure {
                 count = count.min(most_light_parity(new, plan.payload_bytes));
             }
