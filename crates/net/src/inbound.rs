@@ -15,7 +15,7 @@ const MAX_ASSEMBLY_BYTES: usize = 24 << 20;
 /// Longer than a sender keeps repairing a block.
 const ASSEMBLY_IDLE: Micros = 4 * SECOND;
 /// See [`Network::is_arriving`](crate::Network::is_arriving). On a slow line, repairs come up to this far apart.
-const LONG_BYTES: usize = 128 << 10;
+const LONG_BYTES: usize = 16 << 10;
 const ARRIVING_WITHIN: Micros = SECOND;
 
 /// The longest that a receiver waits for a datagram to carry its report on a block.

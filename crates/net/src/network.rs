@@ -142,7 +142,7 @@ impl Network {
         self.driver.endpoint.is_backed_up(self.driver.now(), key, class)
     }
 
-    /// Whether a `Bulk` message of over 128 KiB from a peer has begun to arrive, and more of it has come within a second.
+    /// Whether a `Bulk` message of over 16 KiB from a peer has begun to arrive, and more of it has come within a second.
     pub fn is_arriving(&self, key: &PublicKey) -> bool {
         self.driver.endpoint.is_arriving(self.driver.now(), key)
     }

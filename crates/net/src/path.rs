@@ -187,10 +187,9 @@ impl Path {
     }
 
     /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
-    /// So both together halve it, and only `Bulk` gives way to delay.
+    /// So both together halve it, and only `Bulk` gives way to delay. What gateways wait for has the protocol's windows.
     pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
-        let gives_way =
-            class == Class::Bulk || !self.priority || knob!("shrink", 0.0) > 0.0 && self.has_lasting_queue();
+        let gives_way = class == Class::Bulk || !self.priority;
         let (lane, queued) = (class as usize, gives_way && self.queueing >= QUEUEING);
         let (full, delayed) = (lost && queued, class == Class::Bulk && queued);
         let (window, shrink_at) = &mut self.windows[lane];
@@ -230,13 +229,10 @@ impl Path {
     /// Plans the shards of a block of which `needed` must arrive, as reliably as for `class`.
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
-        let plan = if class == Class::Urgent || (self.priority && is_whole) {
+        if class == Class::Urgent || (self.priority && is_whole) {
             loss.plan_prompt(class, needed, is_whole)
         } else {
             loss.plan_unhurried(class, needed)
-        };
-        let thinned = plan.thinned(self.redundancy_share.max(if is_whole { LEAST_WHOLE_SHARE } else { 0.0 }));
-        shared.counters.blocks_capped.add(usize::from(thinned.shards < plan.shards));
-        thinned
+        }
     }
 }

@@ -10,6 +10,7 @@ use crate::{
     MS, Micros, NEVER,
     arrivals::Arrivals,
     code::sliding::Decoder,
+    knob,
     pacer::QUEUED,
     transit::Transit,
     wire::{LossCounts, UDP_IP_HEADER_BYTES},
@@ -35,6 +36,8 @@ pub struct Receiver {
     unacknowledged_bytes: usize,
     loose_sends: usize,
     acknowledge_at: Micros,
+    lull_at: Micros,
+    patience: Micros,
     /// What is missing below this symbol is lost, and not merely overtaken.
     ripe: u32,
     /// The same will hold for that symbol at that time.
@@ -54,6 +57,8 @@ impl Receiver {
             unacknowledged_bytes: 0,
             loose_sends: 0,
             acknowledge_at: NEVER,
+            lull_at: NEVER,
+            patience: 0,
             ripe: 0,
             ripening: None,
             report_holes_at: NEVER,
@@ -115,7 +120,10 @@ impl Receiver {
         let least_delay = if self.transit.standing >= QUEUED { 1 } else { ACKNOWLEDGEMENT_GRID };
         let is_pressing = is_asked || self.unacknowledged_bytes >= ACKNOWLEDGE_AFTER_BYTES;
         let due = if is_pressing { now } else { (now + least_delay).next_multiple_of(ACKNOWLEDGEMENT_GRID) };
-        self.acknowledge_at = self.acknowledge_at.min(due);
+        self.lull_at = due;
+        let more = if is_pressing || least_delay == 1 { 0 } else { knob!("defer", 0.0) as u64 * MS };
+        self.acknowledge_at = self.acknowledge_at.min(due + more);
+        self.patience = (round_trip as f64 * knob!("patience", 0.0)) as Micros;
 
         let known = self.decoder.known();
         let again_at = if is_asked { now } else { self.reported_holes_at + round_trip + 2 * self.reordering() };
@@ -130,7 +138,7 @@ impl Receiver {
 
     fn watch_new_holes(&mut self, now: Micros) {
         if self.ripening.is_none() && self.decoder.end() > self.ripe.max(self.decoder.known()) {
-            self.ripening = Some((self.decoder.end(), now + self.reordering()));
+            self.ripening = Some((self.decoder.end(), now + self.reordering().max(self.patience.min(REORDERING.1))));
         }
     }
 
@@ -155,16 +163,17 @@ impl Receiver {
 
     /// When an acknowledgement has to leave, alone if need be.
     pub fn acknowledge_at(&self) -> Micros {
-        self.acknowledge_at
+        self.acknowledge_at.min(self.lull_at)
     }
 
     pub fn put_off_acknowledging(&mut self, until: Micros) {
-        self.acknowledge_at = until;
+        (self.acknowledge_at, self.lull_at) = (until, NEVER);
     }
 
     /// For a send that leaves now.
     pub fn acknowledge(&mut self, now: Micros) -> Acknowledgement {
         (self.acknowledge_at, self.unacknowledged_bytes, self.loose_sends) = (NEVER, 0, 0);
+        self.lull_at = NEVER;
         let steps = |time: Micros| (time / TIME_STEP).try_into().unwrap_or(u16::MAX);
         let LossCounts { datagrams, lost, bursts, ended_inside } = self.arrivals.counts;
         Acknowledgement {

@@ -10,8 +10,9 @@ use super::{
     window::Window,
 };
 use crate::{
-    Class, MS, Micros, NEVER,
+    MS, Micros, NEVER,
     code::sliding::{MAX_SPAN, WINDOW_BYTES, WINDOW_SYMBOLS},
+    knob,
     message::SMALL_BYTES,
     pacer::Tier,
     session::{Step, persistence},
@@ -21,6 +22,8 @@ use crate::{
 /// The most new symbols and the most repairs in one send, and the bytes of each. More would make the caller's turn long.
 const SEND_SYMBOLS: usize = 48;
 const SEND_BYTES: usize = 128 << 10;
+/// Only short messages are sent while this much is unacknowledged.
+const LONG_WINDOW_BYTES: usize = 4 << 20;
 /// How soon what the budget has held up tries again.
 const BUDGET_WAIT: Micros = MS;
 /// While the budget holds up repairs, symbols are given up after this long and two round trips. What flooded a line before its
@@ -38,6 +41,8 @@ pub struct Sender {
     /// When symbols last left, and how many timeouts have passed since the peer last acknowledged any.
     sent_at: Micros,
     pub timeouts: u32,
+    /// The peer has shown that it lacks the whole last send.
+    is_tail_lost: bool,
     are_repairs_held_up: bool,
 }
 
@@ -81,7 +86,15 @@ impl Plan {
 impl Sender {
     pub fn new() -> Self {
         let (window, protection) = Default::default();
-        Self { window, protection, resume_at: NEVER, sent_at: 0, timeouts: 0, are_repairs_held_up: false }
+        Self {
+            window,
+            protection,
+            resume_at: NEVER,
+            sent_at: 0,
+            timeouts: 0,
+            is_tail_lost: false,
+            are_repairs_held_up: false,
+        }
     }
 
     /// Plans repairs, then new symbols from the `backlog` if this stream is the one to take them, then what is due.
@@ -106,7 +119,7 @@ impl Sender {
         }
         let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT / 2 + step.path.loss_delay());
         if repairs + new > 0 && !is_stuck {
-            self.sent_at = now;
+            (self.sent_at, self.is_tail_lost) = (now, false);
         } else if now >= self.timeout_at(step.path.loss_delay()) {
             self.plan_probe(step, plan);
         }
@@ -174,7 +187,7 @@ impl Sender {
 
     /// Leaves out the lanes for which the window has no room. Each keeps some from the longer ones.
     fn admissible(&self, step: &Step, lane_bytes: [usize; 3]) -> [usize; 3] {
-        let (window, symbols) = (step.path.window(Class::Urgent), WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
+        let (window, symbols) = (LONG_WINDOW_BYTES, WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
         let limits =
             [(WINDOW_BYTES - 2 * SEND_BYTES, symbols), (window, symbols * 3 / 4), (window * 3 / 4, symbols / 2)];
         let has_room = limits.map(|(bytes, symbols)| self.window.bytes() < bytes && self.window.span().len() < symbols);
@@ -186,7 +199,7 @@ impl Sender {
             let bytes = self.window.longest(span.clone());
             let is_small = plan.granted_bytes == 0 && wanted * bytes <= SMALL_BYTES;
             let tier = if is_small && !step.shared.pacer.lock().is_scarce() { Tier::Small } else { Tier::Redundancy };
-            let count = plan.pay(step, tier, 0, step.path.thin(wanted, is_small), bytes);
+            let count = plan.pay(step, tier, 0, wanted, bytes);
             step.shared.counters.blocks_capped.add(usize::from(count < wanted));
             plan.add(repeat_n(Content::Parity(span), count), bytes);
             plan.redundant += count;
@@ -201,18 +214,32 @@ impl Sender {
         let copies = persistence(self.timeouts as usize).min(2 * SMALL_BYTES / bytes).max(1);
         plan.add(repeat_n(Content::Symbol(end - 1), copies), bytes);
         (plan.ask, self.sent_at, self.timeouts) = (true, step.now, self.timeouts + 1);
+        self.is_tail_lost = false;
         step.shared.counters.probes.add(1);
     }
 
     /// Takes an acknowledgement, and the list of holes that came with it.
-    pub fn on_acknowledgement(&mut self, step: &mut Step, acknowledgement: &Acknowledgement, holes: &[u8]) {
+    pub fn on_acknowledgement(
+        &mut self,
+        step: &mut Step,
+        acknowledgement: &Acknowledgement,
+        holes: &[u8],
+        waited: Micros,
+    ) {
         let Acknowledgement { known, seen, .. } = *acknowledgement;
         let freed = self.window.advance(known);
         decode_holes(known, holes).for_each(|hole| self.window.on_hole(hole, seen));
         let has_lost = !holes.is_empty() && !self.window.lost.is_empty();
         if freed > 0 || has_lost {
             self.timeouts = 0;
-            step.path.on_report(step.now, Class::Urgent, freed, self.window.bytes(), has_lost);
+        }
+        // The peer has written this after the last send should have come, and has had nothing of it.
+        if knob!("rack", 0.0) > 0.0
+            && self.timeouts == 0
+            && step.now > self.sent_at + step.path.loss_delay() + waited
+            && self.window.is_tail_unseen(seen)
+        {
+            self.is_tail_lost = true;
         }
         if has_lost {
             self.resume_at = step.now;
@@ -223,7 +250,7 @@ impl Sender {
     fn timeout_at(&self, loss_delay: Micros) -> Micros {
         let first = loss_delay + MAX_ACKNOWLEDGEMENT_DELAY + 5 * MS;
         let timeout = (first << self.timeouts.saturating_sub(1).min(8)).min(MAX_TIMEOUT.max(first));
-        if self.window.span().is_empty() { NEVER } else { self.sent_at + timeout }
+        if self.window.span().is_empty() { NEVER } else { self.sent_at + if self.is_tail_lost { 0 } else { timeout } }
     }
 
     pub fn deadline(&self, loss_delay: Micros) -> Micros {

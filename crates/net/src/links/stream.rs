@@ -72,7 +72,7 @@ impl Stream {
         if let Some(backlog) = backlog.take_if(|backlog| !needs_echoes(loss) && backlog.is_loose(room)) {
             loose.clear();
             backlog.cut(now, 0, room, loose, &mut plan.cut);
-            plan.redundant = step.path.thin(parity_beside(loss, Aim::Sure, 1).min(MAX_FACTOR - 1), true);
+            plan.redundant = parity_beside(loss, Aim::Sure, 1).min(MAX_FACTOR - 1);
             let copies = 1 + plan.redundant as u8;
             plan.add((0..copies).map(|copy| Content::Loose { copy, copies }), loose.len());
         }
@@ -150,7 +150,7 @@ impl Stream {
                 }
             }
             let holes = if header.content == Content::Holes { payload } else { &[] };
-            self.sender.on_acknowledgement(step, &header.acknowledgement, holes);
+            self.sender.on_acknowledgement(step, &header.acknowledgement, holes, waited);
             self.receiver.take((now, waited), number, &header, payload, &mut |message| {
                 counters.messages_received.add(1);
                 counters.payload_bytes_received.add(message.len());

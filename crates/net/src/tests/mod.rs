@@ -12,6 +12,7 @@ mod link_guards;
 mod links;
 mod offload;
 mod pacer;
+mod parity;
 mod queues;
 mod routes;
 mod saving;

@@ -36,7 +36,14 @@ fn measure(burst: f64, one_way: Micros, interval: Micros, send: impl Fn(&mut Wor
 #[ignore = "a benchmark"]
 fn one_link() {
     println!("| Traffic | Singly, 2 ms away | 14 ms | In runs of 4, 2 ms | 14 ms |");
-    for (name, bytes, every_ms) in [("Link", 800, 3), ("Link", 800, 12), ("Link", 8_800, 3), ("Link", 8_800, 12), ("Bulk", 33_000, 20), ("Bulk", 100_000, 20)] {
+    for (name, bytes, every_ms) in [
+        ("Link", 800, 3),
+        ("Link", 800, 12),
+        ("Link", 8_800, 3),
+        ("Link", 8_800, 12),
+        ("Bulk", 33_000, 20),
+        ("Bulk", 100_000, 20),
+    ] {
         let send = |world: &mut World| match name {
             "Link" => world.post_stamped(0, &[1], Effort::Sure, bytes),
             _ => world.send_stamped(0, 1, Class::Bulk, bytes),

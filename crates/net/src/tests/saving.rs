@@ -4,7 +4,7 @@
 //! cargo test --release -p tidewater-net saving_path -- --ignored --nocapture
 //! ```
 //!
-//! `ROWS=singly` runs only the rows with that text.
+//! `ROWS=singly` runs only the rows with that text, or with any of several between commas.
 
 mod traffic;
 
@@ -113,9 +113,9 @@ impl Run {
         }
     }
 
-    /// Sends, bytes of all nodes, and bytes of the leader.
-    fn totals(&self) -> [usize; 3] {
-        [self.world.sends, self.world.bytes.values().sum(), self.world.bytes[&LEADER]]
+    /// Sends, bytes of all nodes, bytes of the leader, and datagrams.
+    fn totals(&self) -> [usize; 4] {
+        [self.world.sends, self.world.bytes.values().sum(), self.world.bytes[&LEADER], self.world.datagrams]
     }
 }
 
@@ -128,22 +128,25 @@ fn measure(has_links: bool, (unit, rate, burst): (LossUnit, f64, f64)) -> String
     (run.spent, run.traffic.waits) = ([Duration::ZERO; _], Vec::new());
     run.run(MEASURED);
     let seconds = (MEASURED / SECOND) as f64;
-    let [sends, bytes, leaders] = std::array::from_fn(|at| (run.totals()[at] - before[at]) as f64 / seconds);
+    let [sends, bytes, leaders, datagrams] = std::array::from_fn(|at| (run.totals()[at] - before[at]) as f64 / seconds);
     let waits = &mut run.traffic.waits;
     waits.sort_unstable();
     assert!(waits.len() as f64 > 39_000.0 * seconds, "only {} transactions were answered", waits.len());
     let [p50, p99, p999] = [500, 990, 999].map(|per_mille| waits[waits.len() * per_mille / 1000] as f64 / MS as f64);
     let [leader, witness] = [LEADER, 1].map(|node| run.spent[node].as_secs_f64() / seconds * 1e3);
     let (sends, [all_mbit, leaders_mbit]) = (sends / 1e3, [bytes, leaders].map(|bytes| bytes * 8e-6));
+    let datagrams = datagrams / 1e3;
     format!(
-        "{p50:.1} | {p99:.1} | {p999:.1} | {sends:.0} | {all_mbit:.0} | {leaders_mbit:.0} | {leader:.0} | {witness:.0}"
+        "{p50:.1} | {p99:.1} | {p999:.1} | {sends:.0} | {all_mbit:.0} | {datagrams:.0} | {leaders_mbit:.0} | {leader:.0} | {witness:.0}"
     )
 }
 
 #[test]
 #[ignore = "a benchmark"]
 fn saving_path() {
-    println!("| Loss | In | p50, ms | p99 | p99.9 | 1,000 sends/s | Mbit/s | the leader's | its ms/s | a witness's |");
+    println!(
+        "| Loss | In | p50, ms | p99 | p99.9 | 1,000 sends/s | Mbit/s | 1,000 datagrams/s | the leader's | its ms/s | a witness's |"
+    );
     let kinds = [
         ("None", (LossUnit::Datagram, 0.0, 1.0)),
         ("1% in runs of 4", (LossUnit::Datagram, 0.01, 4.0)),
@@ -158,7 +161,7 @@ fn saving_path() {
     for (kind, loss) in kinds {
         for (way, has_links) in [("blocks", false), ("streams", true)] {
             let name = format!("{kind} | {way}");
-            if name.contains(&only) {
+            if only.split(',').any(|text| name.contains(text)) {
                 println!("| {name} | {} |", measure(has_links, loss));
             }
         }
