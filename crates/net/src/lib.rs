@@ -68,15 +68,3 @@ const NEVER: Micros = Micros::MAX;
 fn on_tick(time: Micros) -> Micros {
     time.checked_next_multiple_of(10 * MS).unwrap_or(NEVER)
 }
-
-/// A trial's switch, from the variable `K`.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            let all = std::env::var("K").unwrap_or_default();
-            all.split(',').find_map(|one| one.strip_prefix(concat!($name, "="))?.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-pub(crate) use knob;

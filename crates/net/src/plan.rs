@@ -13,6 +13,8 @@ use crate::{
 const MAX_EXTRA_PER_LOST: f32 = 50.0;
 /// A block of this many shards would seldom arrive whole.
 const CODED_AT_ONCE: usize = 4;
+/// One of this many is seldom lost whole, so its receiver can say at once what it lacks.
+const LARGE_SHARDS: usize = 8;
 /// One send holds at most three times an `Urgent` block and this many shards, which outlast a run of losses.
 const RUN_SHARDS: usize = 7;
 
@@ -51,7 +53,7 @@ impl Loss {
     /// which any two will do.
     pub fn plan_unhurried(self, class: Class, needed: usize) -> Plan {
         if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_by_datagram {
-            let aim = if class == Class::Bulk && needed >= 8 { Aim::Leanest } else { aim_of(class) };
+            let aim = if class == Class::Bulk && needed >= LARGE_SHARDS { Aim::Leanest } else { aim_of(class) };
             return Plan::at_once(needed, self.shards(aim, needed));
         }
         let half = needed.div_ceil(2);

@@ -8,7 +8,6 @@ use std::sync::OnceLock;
 use crate::{
     Micros, SECOND,
     code::{MAX_DATA_SHARDS, MAX_SHARDS},
-    knob,
 };
 
 /// Estimates are rounded up to these steps, which adds a margin and lets all links share a few tables.
@@ -106,12 +105,12 @@ pub enum Aim {
     Likely,
     /// Once in 20.
     Cheap,
-    /// Once in 100, and three times in 100, for the symbols of a stream. Its later sends mend most of the rest.
+    /// About once in 100, and three times in 100, for the symbols of a stream. Its later sends mend most of the rest.
     FirstSend,
     LightFirstSend,
-    /// Once in 10, where a failure is soon mended.
+    /// Once in 10, where the next send soon mends it.
     Lean,
-    /// Once in 4.
+    /// Once in 5, for a large block that nobody waits for. Its repair needs only the few shards that it lacks.
     Leanest,
 }
 
@@ -128,7 +127,6 @@ impl Loss {
         let (rate, stay) = (all.lost / all.datagrams, 1.0 - all.bursts / all.lost);
         // One standard error on top, which matters only while there is little evidence.
         let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
-        let stay = stay + (stay.max(0.0) * (1.0 - stay) / all.lost).sqrt();
         let send_stay = 1.0 - all.bursts / all.lost_sends;
         let is_by_datagram = all.ended_inside > SPARING_SHARE * all.inside_by_chance;
         Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_by_datagram }
@@ -150,7 +148,7 @@ impl Loss {
             return needed;
         }
         let rate = RATES.partition_point(|step| *step < self.rate).min(RATES.len() - 1);
-        let stay = ((self.stay / STAY_STEP).ceil() as usize).min(STAY_STEPS);
+        let stay = ((self.stay / STAY_STEP).round() as usize).min(STAY_STEPS);
         let table = TABLES[rate][stay][aim as usize]
             .get_or_init(|| Box::new(Self { rate: RATES[rate], stay: stay as f32 * STAY_STEP, ..self }.table(aim)));
         table[needed].into()
@@ -168,9 +166,9 @@ impl Loss {
                     .unwrap_or(needed),
                 Aim::Likely => within(1.0 / 50.0, 2 * needed + 2),
                 Aim::Cheap => within(1.0 / 20.0, 2 * needed + 2),
-                Aim::Lean => within(knob!("leanaim", 0.1), 3 * needed + 5),
-                Aim::Leanest => within(knob!("bulkaim", 0.05), 2 * needed + 2),
-                Aim::FirstSend => within(0.01, 3 * needed + 9),
+                Aim::Lean => within(0.1, 3 * needed + 5),
+                Aim::Leanest => within(0.2, 2 * needed + 2),
+                Aim::FirstSend => within(0.012, 3 * needed + 9),
                 Aim::LightFirstSend => within(0.03, 3 * needed + 5),
             };
             sent as u16

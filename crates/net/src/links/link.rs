@@ -7,7 +7,7 @@ use tidewater_rules::PublicKey;
 use super::{
     backlog::Backlog,
     handover::{Standing, Way},
-    receiver::MAX_ACKNOWLEDGEMENT_DELAY,
+    receiver::{MAX_ACKNOWLEDGEMENT_DELAY, STREAMING_DELAY},
     stream::{Scratch, Stream},
 };
 use crate::{
@@ -88,7 +88,7 @@ impl Link {
 
     pub fn is_backed_up(&self, now: Micros) -> bool {
         let since = self.current().and_then(|stream| stream.sender.window.since());
-        let patience = self.path.calm_timeout(Class::Urgent) + MAX_ACKNOWLEDGEMENT_DELAY;
+        let patience = self.path.calm_timeout(Class::Urgent) + MAX_ACKNOWLEDGEMENT_DELAY + STREAMING_DELAY;
         self.is_held_up || self.way == Way::Down || since.is_some_and(|since| now > since + patience)
     }
 

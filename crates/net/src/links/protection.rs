@@ -2,14 +2,13 @@
 //!
 //! A send costs far more than a datagram. So where datagrams are lost one by one, even in runs, parity leaves with the
 //! symbols. Where a loss takes a whole send, each of the next few sends *echoes* it with enough parity to stand in for it.
-//! journal/streams.md has the figures for these constants.
+//! journal/streams.md and journal/least-parity.md have the figures for these constants.
 
 use std::ops::Range;
 
 use crate::{
     MS, Micros, NEVER,
     code::sliding::MAX_SPAN,
-    knob,
     redundancy::{Aim, Loss},
 };
 
@@ -17,6 +16,8 @@ use crate::{
 const COVERED_SENDS: (usize, usize) = (2, 8);
 /// From this loss on, every send has some parity.
 const NOTABLE_RATE: f32 = 0.001;
+/// Losses come in runs if one follows another this often.
+const RUNS_STAY: f32 = 0.5;
 const CHEAP_PARITY_BYTES: usize = 1 << 10;
 /// A send is echoed until it and its echoes would all be lost this rarely, but no more often than that.
 const ECHO_AIM: f32 = 0.002;
@@ -69,15 +70,7 @@ pub fn needs_echoes(loss: Loss) -> bool {
 
 impl Protection {
     /// Plans a send whose `new` symbols end the `window`, or a top-up if there are none. Returns its parity's span and count.
-    pub fn plan(
-        &mut self,
-        now: Micros,
-        loss: Loss,
-        aim: Aim,
-        window: Range<u32>,
-        new: usize,
-        round_trip: Micros,
-    ) -> (Range<u32>, usize) {
+    pub fn plan(&mut self, now: Micros, loss: Loss, aim: Aim, window: Range<u32>, new: usize) -> (Range<u32>, usize) {
         let covered = if loss.is_by_datagram { COVERED_SENDS.0 } else { COVERED_SENDS.1 };
         let start = self.recent[covered - 1].symbols.start.max(window.start).max(window.end.saturating_sub(MAX_SPAN));
         let echoed = self.recent.iter().filter(|sent| sent.echoes_left > 0).take(MAX_ECHOED_SENDS);
@@ -85,23 +78,19 @@ impl Protection {
         self.recent.iter_mut().for_each(|sent| sent.echoes_left = sent.echoes_left.saturating_sub(1));
         self.sent_at = now;
         if new > 0 {
-            let earlier_gap = self.gap;
-            self.gap = now.saturating_sub(std::mem::replace(&mut self.news_at, now));
+            let gap = now.saturating_sub(std::mem::replace(&mut self.news_at, now));
+            let is_steady = std::mem::replace(&mut self.gap, gap).max(gap) <= STEADY_GAP;
             let mut echoes_left = 0;
             if loss.is_by_datagram {
-                // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
-                let is_lone = self.gap > PAUSE && matches!(aim, Aim::FirstSend);
-                let least = if is_lone { parity_beside(loss, Aim::Sure, new) } else { 0 };
-                count = parity_beside(loss, aim, new).max(least).max(usize::from(loss.rate > NOTABLE_RATE));
-                let may = loss.stay >= knob!("leanstay", 0.0) as f32;
-                let lean = parity_beside(loss, Aim::Lean, new).max(usize::from(loss.rate > NOTABLE_RATE));
-                let heard = (1 + parity_beside(loss, aim, 1)).saturating_sub(new);
-                if may && self.gap.max(earlier_gap) < knob!("steady", 0.0) as u64 * MS {
-                    count = count.min(if knob!("heard", 0.0) > 0.0 { lean.max(heard) } else { lean });
-                    echoes_left = usize::from(knob!("top", 0.0) > 0.0 && count < heard);
-                } else if may && round_trip < knob!("short", 0.0) as u64 * MS {
-                    count = count.min(lean.max(heard));
-                }
+                let parity = |aim| parity_beside(loss, aim, new);
+                count = match aim {
+                    // To outlast a run by itself, one send would need three to twelve times its size. The next ones share that.
+                    _ if is_steady && loss.stay >= RUNS_STAY => parity(Aim::Lean),
+                    // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
+                    Aim::FirstSend if gap > PAUSE => parity(aim).max(parity(Aim::Sure)),
+                    _ => parity(aim),
+                };
+                count = count.max(usize::from(loss.rate > NOTABLE_RATE));
             } else {
                 let is_needed = |echoes: &i32| loss.rate * loss.send_stay.powi(*echoes) > ECHO_AIM;
                 echoes_left = (0..MAX_ECHOES).take_while(is_needed).count();

@@ -10,7 +10,6 @@ use crate::{
     MS, Micros, NEVER,
     arrivals::Arrivals,
     code::sliding::Decoder,
-    knob,
     pacer::QUEUED,
     transit::Transit,
     wire::{LossCounts, UDP_IP_HEADER_BYTES},
@@ -19,6 +18,8 @@ use crate::{
 /// An acknowledgement that finds no ride leaves on this grid, after one to two of its steps.
 const ACKNOWLEDGEMENT_GRID: Micros = 20 * MS;
 pub const MAX_ACKNOWLEDGEMENT_DELAY: Micros = 2 * ACKNOWLEDGEMENT_GRID;
+/// While symbols keep coming, their sender does not probe, and it waits up to this much longer.
+pub const STREAMING_DELAY: Micros = 3 * ACKNOWLEDGEMENT_GRID;
 /// It leaves at once after this many bytes, to keep the sender's window open.
 const ACKNOWLEDGE_AFTER_BYTES: usize = 256 << 10;
 /// Frames outside the stream need none. But after this many sends of them it leaves on that grid, to tell of their loss.
@@ -35,9 +36,9 @@ pub struct Receiver {
     received_bytes: u32,
     unacknowledged_bytes: usize,
     loose_sends: usize,
+    /// When an acknowledgement leaves at the latest, and when it does if no more symbols come.
     acknowledge_at: Micros,
-    lull_at: Micros,
-    patience: Micros,
+    pause_at: Micros,
     /// What is missing below this symbol is lost, and not merely overtaken.
     ripe: u32,
     /// The same will hold for that symbol at that time.
@@ -57,8 +58,7 @@ impl Receiver {
             unacknowledged_bytes: 0,
             loose_sends: 0,
             acknowledge_at: NEVER,
-            lull_at: NEVER,
-            patience: 0,
+            pause_at: NEVER,
             ripe: 0,
             ripening: None,
             report_holes_at: NEVER,
@@ -116,14 +116,15 @@ impl Receiver {
 
     /// Sets the times to answer, after a batch with symbols or parity.
     pub fn after_symbols(&mut self, now: Micros, is_asked: bool, round_trip: Micros) {
-        // The sender's budget must soon hear of a queue.
-        let least_delay = if self.transit.standing >= QUEUED { 1 } else { ACKNOWLEDGEMENT_GRID };
-        let is_pressing = is_asked || self.unacknowledged_bytes >= ACKNOWLEDGE_AFTER_BYTES;
-        let due = if is_pressing { now } else { (now + least_delay).next_multiple_of(ACKNOWLEDGEMENT_GRID) };
-        self.lull_at = due;
-        let more = if is_pressing || least_delay == 1 { 0 } else { knob!("defer", 0.0) as u64 * MS };
-        self.acknowledge_at = self.acknowledge_at.min(due + more);
-        self.patience = (round_trip as f64 * knob!("patience", 0.0)) as Micros;
+        let (due, put_off) = if is_asked || self.unacknowledged_bytes >= ACKNOWLEDGE_AFTER_BYTES {
+            (now, 0)
+        } else if self.transit.standing >= QUEUED {
+            // The sender's pacer must soon hear of a queue.
+            ((now + 1).next_multiple_of(ACKNOWLEDGEMENT_GRID), 0)
+        } else {
+            ((now + ACKNOWLEDGEMENT_GRID).next_multiple_of(ACKNOWLEDGEMENT_GRID), STREAMING_DELAY)
+        };
+        (self.pause_at, self.acknowledge_at) = (due, self.acknowledge_at.min(due + put_off));
 
         let known = self.decoder.known();
         let again_at = if is_asked { now } else { self.reported_holes_at + round_trip + 2 * self.reordering() };
@@ -138,7 +139,7 @@ impl Receiver {
 
     fn watch_new_holes(&mut self, now: Micros) {
         if self.ripening.is_none() && self.decoder.end() > self.ripe.max(self.decoder.known()) {
-            self.ripening = Some((self.decoder.end(), now + self.reordering().max(self.patience.min(REORDERING.1))));
+            self.ripening = Some((self.decoder.end(), now + self.reordering()));
         }
     }
 
@@ -163,17 +164,17 @@ impl Receiver {
 
     /// When an acknowledgement has to leave, alone if need be.
     pub fn acknowledge_at(&self) -> Micros {
-        self.acknowledge_at.min(self.lull_at)
+        self.acknowledge_at.min(self.pause_at)
     }
 
     pub fn put_off_acknowledging(&mut self, until: Micros) {
-        (self.acknowledge_at, self.lull_at) = (until, NEVER);
+        (self.acknowledge_at, self.pause_at) = (until, NEVER);
     }
 
     /// For a send that leaves now.
     pub fn acknowledge(&mut self, now: Micros) -> Acknowledgement {
         (self.acknowledge_at, self.unacknowledged_bytes, self.loose_sends) = (NEVER, 0, 0);
-        self.lull_at = NEVER;
+        self.pause_at = NEVER;
         let steps = |time: Micros| (time / TIME_STEP).try_into().unwrap_or(u16::MAX);
         let LossCounts { datagrams, lost, bursts, ended_inside } = self.arrivals.counts;
         Acknowledgement {

@@ -12,7 +12,6 @@ use super::{
 use crate::{
     MS, Micros, NEVER,
     code::sliding::{MAX_SPAN, WINDOW_BYTES, WINDOW_SYMBOLS},
-    knob,
     message::SMALL_BYTES,
     pacer::Tier,
     session::{Step, persistence},
@@ -41,8 +40,6 @@ pub struct Sender {
     /// When symbols last left, and how many timeouts have passed since the peer last acknowledged any.
     sent_at: Micros,
     pub timeouts: u32,
-    /// The peer has shown that it lacks the whole last send.
-    is_tail_lost: bool,
     are_repairs_held_up: bool,
 }
 
@@ -86,15 +83,7 @@ impl Plan {
 impl Sender {
     pub fn new() -> Self {
         let (window, protection) = Default::default();
-        Self {
-            window,
-            protection,
-            resume_at: NEVER,
-            sent_at: 0,
-            timeouts: 0,
-            is_tail_lost: false,
-            are_repairs_held_up: false,
-        }
+        Self { window, protection, resume_at: NEVER, sent_at: 0, timeouts: 0, are_repairs_held_up: false }
     }
 
     /// Plans repairs, then new symbols from the `backlog` if this stream is the one to take them, then what is due.
@@ -110,8 +99,7 @@ impl Sender {
         let new = backlog.map_or(0, |backlog| self.plan_news(step, backlog, plan));
         if new > 0 || now >= self.protection.top_up_at(self.window.span().start) {
             let loss = step.path.loss(now, step.shared);
-            let (span, mut count) =
-                self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new, step.path.round_trip);
+            let (span, mut count) = self.protection.plan(now, loss, aim(plan.cut.is_sure), self.window.span(), new);
             if loss.is_by_datagram && !plan.cut.is_sure {
                 count = count.min(most_light_parity(new, plan.payload_bytes));
             }
@@ -119,7 +107,7 @@ impl Sender {
         }
         let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT / 2 + step.path.loss_delay());
         if repairs + new > 0 && !is_stuck {
-            (self.sent_at, self.is_tail_lost) = (now, false);
+            self.sent_at = now;
         } else if now >= self.timeout_at(step.path.loss_delay()) {
             self.plan_probe(step, plan);
         }
@@ -157,7 +145,7 @@ impl Sender {
     fn plan_news(&mut self, step: &mut Step, backlog: &mut Backlog, plan: &mut Plan) -> usize {
         let Some(since) = backlog.since() else { return 0 };
         let (now, first) = (step.now, self.window.span().end);
-        let [small, medium, long] = self.admissible(step, backlog.frame_bytes());
+        let [small, medium, long] = self.admissible(backlog.frame_bytes());
         let waiting = small + medium + long;
         let room = step.shared.datagram_bytes(now, waiting) - OVERHEAD_BYTES - PART_HEADER_BYTES;
         let most = SEND_BYTES.min(SEND_SYMBOLS * room + PART_HEADER_BYTES);
@@ -186,7 +174,7 @@ impl Sender {
     }
 
     /// Leaves out the lanes for which the window has no room. Each keeps some from the longer ones.
-    fn admissible(&self, step: &Step, lane_bytes: [usize; 3]) -> [usize; 3] {
+    fn admissible(&self, lane_bytes: [usize; 3]) -> [usize; 3] {
         let (window, symbols) = (LONG_WINDOW_BYTES, WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
         let limits =
             [(WINDOW_BYTES - 2 * SEND_BYTES, symbols), (window, symbols * 3 / 4), (window * 3 / 4, symbols / 2)];
@@ -214,32 +202,17 @@ impl Sender {
         let copies = persistence(self.timeouts as usize).min(2 * SMALL_BYTES / bytes).max(1);
         plan.add(repeat_n(Content::Symbol(end - 1), copies), bytes);
         (plan.ask, self.sent_at, self.timeouts) = (true, step.now, self.timeouts + 1);
-        self.is_tail_lost = false;
         step.shared.counters.probes.add(1);
     }
 
     /// Takes an acknowledgement, and the list of holes that came with it.
-    pub fn on_acknowledgement(
-        &mut self,
-        step: &mut Step,
-        acknowledgement: &Acknowledgement,
-        holes: &[u8],
-        waited: Micros,
-    ) {
+    pub fn on_acknowledgement(&mut self, step: &mut Step, acknowledgement: &Acknowledgement, holes: &[u8]) {
         let Acknowledgement { known, seen, .. } = *acknowledgement;
         let freed = self.window.advance(known);
         decode_holes(known, holes).for_each(|hole| self.window.on_hole(hole, seen));
         let has_lost = !holes.is_empty() && !self.window.lost.is_empty();
         if freed > 0 || has_lost {
             self.timeouts = 0;
-        }
-        // The peer has written this after the last send should have come, and has had nothing of it.
-        if knob!("rack", 0.0) > 0.0
-            && self.timeouts == 0
-            && step.now > self.sent_at + step.path.loss_delay() + waited
-            && self.window.is_tail_unseen(seen)
-        {
-            self.is_tail_lost = true;
         }
         if has_lost {
             self.resume_at = step.now;
@@ -250,7 +223,7 @@ impl Sender {
     fn timeout_at(&self, loss_delay: Micros) -> Micros {
         let first = loss_delay + MAX_ACKNOWLEDGEMENT_DELAY + 5 * MS;
         let timeout = (first << self.timeouts.saturating_sub(1).min(8)).min(MAX_TIMEOUT.max(first));
-        if self.window.span().is_empty() { NEVER } else { self.sent_at + if self.is_tail_lost { 0 } else { timeout } }
+        if self.window.span().is_empty() { NEVER } else { self.sent_at + timeout }
     }
 
     pub fn deadline(&self, loss_delay: Micros) -> Micros {

@@ -150,7 +150,7 @@ impl Stream {
                 }
             }
             let holes = if header.content == Content::Holes { payload } else { &[] };
-            self.sender.on_acknowledgement(step, &header.acknowledgement, holes, waited);
+            self.sender.on_acknowledgement(step, &header.acknowledgement, holes);
             self.receiver.take((now, waited), number, &header, payload, &mut |message| {
                 counters.messages_received.add(1);
                 counters.payload_bytes_received.add(message.len());

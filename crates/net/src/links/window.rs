@@ -97,11 +97,6 @@ impl Window {
         old > 0
     }
 
-    /// Whether the newest symbol has left since the datagrams that the peer has `seen`.
-    pub fn is_tail_unseen(&self, seen: u32) -> bool {
-        self.symbols.back().is_some_and(|newest| newest.number >= seen)
-    }
-
     /// Takes a hole that the peer had when it had `seen` so many datagrams. Later ones may still fill it.
     pub fn on_hole(&mut self, hole: Range<u32>, seen: u32) {
         for index in hole.start.max(self.floor)..hole.end.min(self.span().end) {

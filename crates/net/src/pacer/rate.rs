@@ -2,7 +2,7 @@
 //!
 //! It starts as the operator's, or else as a gigabit. It is cut to what arrives when most peers keep missing datagrams: over a
 //! third, or more than usual beside a queue. Delay alone never cuts it, since a longer route or a host that pauses looks the same.
-//! Once it has been cut, delay keeps it near the line's, and the cut is forgotten unless the line keeps proving full.
+//! Once it has been cut, delay and lesser drops keep it near the line's, and the cut is forgotten unless the line keeps proving full.
 
 use std::collections::BTreeMap;
 
@@ -206,7 +206,7 @@ impl Rate {
     fn judge(&mut self, now: Micros, reading: Reading) {
         let Reading { queueing, missing_share, .. } = reading;
         let previous = std::mem::replace(&mut self.previous, reading);
-        let is_queued = queueing >= QUEUED;
+        let (is_queued, is_cut) = (queueing >= QUEUED, self.measured_bytes_per_s.is_some());
         // What one period has sent shows only in the next one's reports.
         let sent_bytes_per_s = reading.sent_bytes_per_s.min(previous.sent_bytes_per_s);
         let is_used_up = sent_bytes_per_s >= USED_UP * self.bytes_per_s;
@@ -215,7 +215,7 @@ impl Rate {
         let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
-        let is_dropping = is_unusual && (is_queued || missing_share > SUSPECT_SHARE);
+        let is_dropping = is_unusual && (is_queued || is_cut || missing_share > SUSPECT_SHARE);
         if now < self.deaf_until {
             return;
         } else if is_dropping {
@@ -235,7 +235,9 @@ impl Rate {
             }
             return;
         }
-        self.usual_share += (missing_share - self.usual_share) / 16.0;
+        if !is_cut {
+            self.usual_share += (missing_share - self.usual_share) / 16.0;
+        }
         if std::mem::take(&mut self.is_draining) {
             self.prove(now);
         }

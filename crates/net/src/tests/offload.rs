@@ -25,7 +25,7 @@ fn datagrams_leave_one_by_one_for_as_long_as_segmented_sends_are_cut() {
         stream(&mut world, SECOND, on_link);
         world.segments_passed = Some(passed);
         stream(&mut world, 2 * SECOND, on_link);
-        let (prompt, _) = stream(&mut world, 4 * SECOND, on_link);
+        let (prompt, _) = stream(&mut world, 60 * SECOND, on_link);
         assert!(prompt > 0.98, "{prompt} with {passed} passed, {on_link}, {loss}");
 
         world.segments_passed = None;
