@@ -48,9 +48,9 @@ pub struct Offload {
 }
 
 impl Offload {
-    /// Begins a send. If it `is_check`, a probe or its answer, the first datagram leaves alone, to get past any driver.
+    /// Begins a send. If it `is_check`, a probe or its answer, or follows a pause, the first datagram leaves alone, to get past any driver.
     pub fn begin_send(&self, now: Micros, is_check: bool) -> Riders {
-        let leaders = if now < self.paused_until { usize::MAX } else { 1 + usize::from(is_check) };
+        let leaders = if now < self.paused_until { usize::MAX } else { 1 + usize::from(is_check || self.pause > 0) };
         Riders { leaders, ..Riders::default() }
     }
 

@@ -148,7 +148,7 @@ impl Loss {
             return needed;
         }
         let rate = RATES.partition_point(|step| *step < self.rate).min(RATES.len() - 1);
-        let stay = ((self.stay / STAY_STEP).round() as usize).min(STAY_STEPS);
+        let stay = ((self.stay / STAY_STEP).ceil() as usize).min(STAY_STEPS);
         let table = TABLES[rate][stay][aim as usize]
             .get_or_init(|| Box::new(Self { rate: RATES[rate], stay: stay as f32 * STAY_STEP, ..self }.table(aim)));
         table[needed].into()
@@ -168,7 +168,7 @@ impl Loss {
                 Aim::Cheap => within(1.0 / 20.0, 2 * needed + 2),
                 Aim::Lean => within(0.1, 3 * needed + 5),
                 Aim::Leanest => within(0.2, 2 * needed + 2),
-                Aim::FirstSend => within(0.012, 3 * needed + 9),
+                Aim::FirstSend => within(0.014, 3 * needed + 9),
                 Aim::LightFirstSend => within(0.03, 3 * needed + 5),
             };
             sent as u16

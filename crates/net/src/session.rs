@@ -33,8 +33,10 @@ const SPARE_PORT_FOR: Micros = 300 * SECOND;
 const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
 /// A ping that a link's traffic has put off falls on this grid, so that all sessions look in one wake-up.
 const HEED_GRID: Micros = 250 * MS;
-/// For a peer with priority, and for any other. That is often late because it is overloaded, and each probe wakes it.
-const MAX_PROBE_INTERVAL: (Micros, Micros) = (200 * MS, SECOND);
+const MAX_PROBE_INTERVAL: Micros = 200 * MS;
+/// So many unanswered probes are an outage. For this long after its end, reports tell of that and not of a short queue.
+const OUTAGE_PROBES: u32 = 5;
+const AFTERMATH: Micros = 300 * MS;
 /// How long a peer may leave us unanswered before we stop sending messages, and before the session ends.
 const SILENT_AFTER: Micros = SECOND;
 const DEAD_AFTER: Micros = 10 * SECOND;
@@ -94,6 +96,7 @@ pub struct Session {
     ask_at: Micros,
     probe_at: Micros,
     probes: u32,
+    aftermath_until: Micros,
 
     inbound: [Inbound; 3],
     reporter: Reporter,
@@ -119,6 +122,7 @@ impl Session {
             ask_at: now,
             probe_at: NEVER,
             probes: 0,
+            aftermath_until: 0,
             inbound: Class::ALL.map(|_| Inbound::new(&shared.pool)),
             reporter: Reporter::new(now),
         }
@@ -366,6 +370,9 @@ impl Session {
         let overdue =
             Departure { at: now.saturating_sub(step.path.loss_delay()).max(overtaken_at), number: report.seen };
         let mut probe_at = NEVER;
+        if self.probes >= OUTAGE_PROBES {
+            self.aftermath_until = now + AFTERMATH;
+        }
         (self.probes, self.ask_at) = (0, now + step.ask_every());
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
@@ -373,7 +380,7 @@ impl Session {
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
-            if class == Class::Bulk {
+            if class == Class::Bulk && now >= self.aftermath_until {
                 let needed = self.outbound[lane].needed_bytes(&lost);
                 step.path.on_bulk_losses(now, acknowledged, needed, self.outbound[lane].bytes());
             }
@@ -421,11 +428,9 @@ impl Session {
             self.transmissions.replace(now, burst, Plan::at_once(1, persistence(self.probes as usize)));
         }
         self.ping(step);
-        let (doublings, longest) = match step.path.priority {
-            true => (self.probes / 2, MAX_PROBE_INTERVAL.0),
-            false => (self.probes, MAX_PROBE_INTERVAL.1),
-        };
-        self.probe_at = on_tick(now + ((step.path.loss_delay() + 5 * MS) << doublings.min(8)).min(longest));
+        // A peer without priority is often late because it is overloaded, and each probe wakes it.
+        let doublings = if step.path.priority { self.probes / 2 } else { self.probes };
+        self.probe_at = on_tick(now + ((step.path.loss_delay() + 5 * MS) << doublings.min(8)).min(MAX_PROBE_INTERVAL));
     }
 
     pub fn on_timer(&mut self, step: &mut Step) {

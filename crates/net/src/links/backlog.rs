@@ -96,7 +96,8 @@ impl Backlog {
     /// Fills the symbol with this `index` with up to `room` bytes of frames.
     pub fn cut(&mut self, now: Micros, index: u32, room: usize, symbol: &mut Vec<u8>, cut: &mut Cut) {
         for lane in &mut self.lanes {
-            while let Some(next) = lane.messages.front_mut() {
+            // One that has waited too long is left for `expire`. Begun, it would count as making progress.
+            while let Some(next) = lane.messages.front_mut().filter(|next| now <= next.since + LIMITS[0].1) {
                 let (left, message_bytes, offset) = (room - symbol.len(), next.message.len(), next.offset);
                 let mut frame = Frame { place: None, data: &next.message[offset..] };
                 if offset > 0 || WHOLE_HEADER_BYTES + message_bytes > left {

@@ -84,8 +84,11 @@ impl Protection {
             if loss.is_by_datagram {
                 let parity = |aim| parity_beside(loss, aim, new);
                 count = match aim {
-                    // To outlast a run by itself, one send would need three to twelve times its size. The next ones share that.
-                    _ if is_steady && loss.stay >= RUNS_STAY => parity(Aim::Lean),
+                    // To outlast a run by itself, one send would need three times its size. The next ones share that, but some
+                    // of it must arrive, to show its holes if none follows.
+                    _ if is_steady && loss.stay >= RUNS_STAY => {
+                        parity(Aim::Lean).max(loss.shards(aim, 1).saturating_sub(new))
+                    }
                     // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
                     Aim::FirstSend if gap > PAUSE => parity(aim).max(parity(Aim::Sure)),
                     _ => parity(aim),

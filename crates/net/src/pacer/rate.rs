@@ -1,19 +1,23 @@
 //! The rate of the node's line, from what its peers report.
 //!
 //! It starts as the operator's, or else as a gigabit. It is cut to what arrives when most peers keep missing datagrams: over a
-//! third, or more than usual beside a queue. Delay alone never cuts it, since a longer route or a host that pauses looks the same.
-//! Once it has been cut, delay and lesser drops keep it near the line's, and the cut is forgotten unless the line keeps proving full.
+//! third, or more than usual beside a queue. Delay alone does not cut it, since a longer route or a host that pauses looks the same.
+//! After a cut, delay and lesser drops keep it near the line's. See journal/one-rate.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_rules::{MAX_LIARS, PublicKey};
 
-use crate::{MS, Micros, SECOND};
+use crate::{MS, Micros, NEVER, SECOND};
 
 /// A link with a standing queue of this much counts as queued. No tier but the first builds as much.
 pub const QUEUED: Micros = 8 * MS;
 /// From this much on, the rate is not raised. Reports lag, so a later stop would overshoot by tens of milliseconds.
 const QUEUE_BEGINS: Micros = MS / 2;
+/// A queue this long shows that the line is still full, though the node may leave its own rate unused.
+const LONG_QUEUE: Micros = 30 * MS;
+/// No route adds this much. A queue that still grows counts as dropping from here on, since sessions would fall silent before it did.
+const DEEP_QUEUE: Micros = 300 * MS;
 /// The line is judged once in a period, by the reports of at least this many peers.
 const PERIOD: Micros = 50 * MS;
 const LEAST_PEERS: usize = 3;
@@ -23,6 +27,8 @@ const SUSPECT_SHARE: f64 = 0.35;
 const MARGIN: f64 = 0.04;
 /// Drops cut the rate once they have gone on for this many periods. A host that pauses has recovered by then.
 const PERIODS_OF_DROPS: u32 = 5;
+/// Loss counts as usual only if no cut follows within this many, since a line that fills begins by dropping a little.
+const USUAL_AFTER_PERIODS: usize = 12;
 /// If so many cuts have not helped, the line loses that much by itself.
 const CUTS_IN_VAIN: u32 = 3;
 /// The rate is set so that the queue drains in this time, but to no less than three quarters of the line.
@@ -36,7 +42,7 @@ const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// A cut is forgotten once the rate has grown to this multiple of it.
 const OUTGROWN: f64 = 2.0;
-/// Or else when the line has not proved full for this long: after its first proof, and after further ones.
+/// Or else when the line has not proved full for this long: after one spell of drops, and after more.
 const MEMORY: (Micros, Micros) = (8 * SECOND, 60 * SECOND);
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
@@ -67,7 +73,7 @@ struct Period {
     started_at: Micros,
     /// For each peer, the standing queue that it reported last, and the sum of its samples.
     reports: BTreeMap<PublicKey, (Micros, DeliverySample)>,
-    round_trips: Vec<Micros>,
+    least_round_trip: Option<Micros>,
     /// All that was sent, and the part of it that went to peers that report.
     sent_bytes: usize,
     watched_bytes: usize,
@@ -95,7 +101,7 @@ impl Period {
             // The rest may have had nothing since the queue formed.
             queueing: queues[(queues.len() - 1) / 4],
             missing_share: sum(&samples[MAX_LIARS.min(samples.len() / 2)..]).missing_share(),
-            round_trip: self.round_trips.into_iter().min().unwrap_or(0),
+            round_trip: self.least_round_trip.unwrap_or(0),
             sent_bytes_per_s,
             arrived_bytes_per_s: sent_bytes_per_s * sum(&samples).arrived_bytes as f64
                 / self.watched_bytes.max(1) as f64,
@@ -116,6 +122,8 @@ pub struct Rate {
     previous: Reading,
     /// A moving average of the share that goes missing whatever the rate.
     usual_share: f64,
+    /// The latest periods' shares, which it has yet to take in.
+    shares: VecDeque<f64>,
     /// How many periods have lately had drops, and how many in a row have raised the rate.
     drops: u32,
     raises: u32,
@@ -123,7 +131,6 @@ pub struct Rate {
     cuts: Option<(f64, u32)>,
     /// Until then, reports tell of the rate before a cut.
     deaf_until: Micros,
-    is_draining: bool,
 }
 
 impl Rate {
@@ -138,11 +145,11 @@ impl Rate {
             period: Period::default(),
             previous: Reading::default(),
             usual_share: 0.0,
+            shares: VecDeque::new(),
             drops: 0,
             raises: 0,
             cuts: None,
             deaf_until: 0,
-            is_draining: false,
         }
     }
 
@@ -182,7 +189,7 @@ impl Rate {
         sample: DeliverySample,
     ) {
         self.end_period_if_over(now);
-        self.period.round_trips.push(round_trip);
+        self.period.least_round_trip = Some(self.period.least_round_trip.unwrap_or(NEVER).min(round_trip));
         let report = self.period.reports.entry(peer).or_default();
         *report = (queueing, report.1.plus(sample));
     }
@@ -195,10 +202,8 @@ impl Rate {
         if period.reports.len() >= LEAST_PEERS {
             self.judge(now, period.read(now));
         }
-        if self
-            .measured_bytes_per_s
-            .is_some_and(|rate| now > self.proved_at + self.memory || self.bytes_per_s > OUTGROWN * rate)
-        {
+        let is_outdated = |rate| now > self.proved_at + self.memory || self.bytes_per_s > OUTGROWN * rate;
+        if self.measured_bytes_per_s.is_some_and(is_outdated) {
             self.forget();
         }
     }
@@ -215,10 +220,23 @@ impl Rate {
         let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
-        let is_dropping = is_unusual && (is_queued || is_cut || missing_share > SUSPECT_SHARE);
+        let is_dropping = is_unusual && (is_queued || is_cut && is_used_up || missing_share > SUSPECT_SHARE);
+        let is_overflowing = queueing >= DEEP_QUEUE.max(previous.queueing + MS);
+        self.shares.extend((!is_cut && !is_queued).then_some(missing_share));
+        if self.shares.len() > USUAL_AFTER_PERIODS
+            && let Some(share) = self.shares.pop_front()
+        {
+            self.usual_share += (share - self.usual_share) / 8.0;
+        }
+        if let Some(measured) = self.measured_bytes_per_s.filter(|_| is_queued || is_unusual) {
+            self.set(self.bytes_per_s.min(drained(measured)));
+            if is_queued && is_used_up || queueing >= LONG_QUEUE {
+                self.proved_at = now;
+            }
+        }
         if now < self.deaf_until {
             return;
-        } else if is_dropping {
+        } else if is_dropping || is_overflowing {
             (self.drops, self.raises) = (self.drops + 1, 0);
             if self.drops >= PERIODS_OF_DROPS {
                 self.cut(now, reading, carried_bytes_per_s, drained(carried_bytes_per_s));
@@ -227,21 +245,7 @@ impl Rate {
         }
         self.drops = self.drops.saturating_sub(2);
         self.cuts.take_if(|(first_share, _)| missing_share < *first_share / 2.0);
-        if is_queued {
-            self.raises = 0;
-            if let Some(measured) = self.measured_bytes_per_s {
-                self.set(self.bytes_per_s.min(drained(measured)));
-                self.is_draining |= is_used_up;
-            }
-            return;
-        }
-        if !is_cut {
-            self.usual_share += (missing_share - self.usual_share) / 16.0;
-        }
-        if std::mem::take(&mut self.is_draining) {
-            self.prove(now);
-        }
-        if !is_used_up {
+        if is_queued || !is_used_up {
             self.raises = 0;
         } else if queueing < QUEUE_BEGINS {
             self.raises = MAX_RAISES.min(self.raises + 1);
@@ -251,12 +255,16 @@ impl Rate {
     }
 
     fn cut(&mut self, now: Micros, reading: Reading, carried_bytes_per_s: f64, to_bytes_per_s: f64) {
-        (self.drops, self.deaf_until) = (0, now + reading.round_trip);
+        (self.drops, self.deaf_until) = (PERIODS_OF_DROPS / 2, now + reading.round_trip);
+        self.shares.clear();
+        if self.cuts.is_none() {
+            self.memory = if self.memory > 0 && now < self.proved_at + MEMORY.1 { MEMORY.1 } else { MEMORY.0 };
+        }
         let (first_share, cuts) = self.cuts.get_or_insert((reading.missing_share, 0));
         *cuts += 1;
         let has_helped = reading.missing_share < *first_share - 0.2 * first_share.min(1.0 - *first_share);
-        if *cuts >= CUTS_IN_VAIN && !has_helped && (reading.queueing < QUEUED || reading.missing_share < SUSPECT_SHARE)
-        {
+        let may_be_own = reading.queueing < if reading.missing_share < SUSPECT_SHARE { DEEP_QUEUE } else { QUEUED };
+        if *cuts >= CUTS_IN_VAIN && !has_helped && may_be_own {
             (self.usual_share, self.cuts) = (reading.missing_share.min(0.9), None);
             return self.forget();
         }
@@ -264,16 +272,11 @@ impl Rate {
         self.measured_bytes_per_s =
             Some(carried_bytes_per_s.clamp(LEAST_BYTES_PER_S, self.bytes_per_s.max(LEAST_BYTES_PER_S)));
         self.set(to_bytes_per_s.max(LEAST_BYTES_PER_S).min(self.bytes_per_s));
-        self.prove(now);
-    }
-
-    fn prove(&mut self, now: Micros) {
-        let is_first = self.memory == 0 || now > self.proved_at + MEMORY.1;
-        (self.proved_at, self.memory) = (now, if is_first { MEMORY.0 } else { MEMORY.1 });
+        self.proved_at = now;
     }
 
     fn forget(&mut self) {
-        (self.measured_bytes_per_s, self.is_draining) = (None, false);
+        self.measured_bytes_per_s = None;
         self.bytes_per_s = self.stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S.max(self.bytes_per_s));
     }
 

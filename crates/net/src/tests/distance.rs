@@ -25,17 +25,16 @@ fn lengthen(loss: f64, mut added: impl FnMut(&mut World, Micros) -> Micros) -> M
         light(world, round);
         world.delay = ONE_WAY + added(world, round * 5 * MS);
         limited += 5 * MS * u64::from(is_limited(world));
-        assert_eq!(found_rate(world), None, "in round {round}");
     });
     assert!(!is_limited(&world));
     limited
 }
 
 #[test]
-fn links_that_get_longer_gradually_limit_the_node_only_briefly() {
+fn links_that_get_longer_gradually_never_limit_the_node() {
     for one_in in [100, 50, 20] {
         let limited = lengthen(0.0, |_, since| (since / one_in).min(100 * MS));
-        assert!(limited < 1_500 * MS, "{limited} at a slope of one in {one_in}");
+        assert!(limited == 0, "{limited} at a slope of one in {one_in}");
     }
 }
 
@@ -53,12 +52,10 @@ fn longer_links_need_be_neither_steady_nor_free_of_loss() {
     }
 }
 
-/// Expected to fail: growth that follows the lifting of a cut is taken for a queue.
 #[test]
-#[should_panic(expected = "in round")]
-fn links_that_get_longer_in_several_steps_limit_the_node_only_briefly() {
+fn links_that_get_longer_in_several_steps_never_limit_the_node() {
     let limited = lengthen(0.0, |_, since| (1 + since / (3 * SECOND)).min(3) * 40 * MS);
-    assert!(limited < 4 * SECOND, "{limited}");
+    assert!(limited == 0, "{limited}");
 }
 
 /// As when a gateway begins to lead.
@@ -70,7 +67,7 @@ fn a_surge_on_longer_links_that_vary_together_cuts_nothing() {
         }
         if since > 2 * SECOND && since % SECOND > 400 * MS { 60 * MS } else { 40 * MS }
     });
-    assert!(limited < SECOND, "{limited}");
+    assert!(limited == 0, "{limited}");
 }
 
 #[test]
@@ -113,7 +110,7 @@ fn a_deep_queue_that_other_traffic_keeps_up_leaves_the_line_known() {
 }
 
 #[test]
-fn a_route_that_changes_back_and_forth_costs_no_more_each_time() {
+fn a_route_that_changes_back_and_forth_cuts_nothing() {
     let limited = lengthen(0.0, |_, since| if since % (4 * SECOND) < 3 * SECOND { 40 * MS } else { 0 });
-    assert!(limited < 3 * SECOND, "{limited}");
+    assert!(limited == 0, "{limited}");
 }

@@ -56,12 +56,12 @@ fn the_drops_of_a_long_queue_to_a_follower_bring_no_redundancy() {
 }
 
 #[test]
-fn a_silent_follower_is_probed_about_once_a_second() {
+fn a_silent_follower_is_probed_about_five_times_a_second() {
     let mut world = followers(0.0);
     world.nodes[1].running = false;
     world.send_stamped(0, 1, Class::Bulk, 100);
     let before = world.stats(0).probes;
     world.run(8 * SECOND);
     let probes = world.stats(0).probes - before;
-    assert!((8..16).contains(&probes), "{probes}");
+    assert!((35..45).contains(&probes), "{probes}");
 }

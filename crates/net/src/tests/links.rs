@@ -78,7 +78,7 @@ fn a_clean_link_has_no_delay_no_redundancy_and_few_acknowledgements() {
     let stats = world.stats(0);
     assert_eq!((stats.redundant_bytes, stats.repairs, stats.probes), (0, 0, 0));
     assert_eq!(stats.payload_bytes_sent, world.stats(1).payload_bytes_received);
-    assert!(world.sends - sends < 1130, "{}", world.sends - sends);
+    assert!(world.sends - sends < 1060, "{}", world.sends - sends);
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn jitter_alone_brings_hardly_any_repairs() {
 
 #[test]
 fn first_sends_fail_as_seldom_as_the_effort_says_and_later_ones_mend_them_without_a_round_trip() {
-    for (burst, bytes) in [(1.0, 110), (1.0, 7000), (4.0, 110), (4.0, 7000)] {
+    for (burst, bytes) in [(1.0, 110), (1.0, 7000), (4.0, 110)] {
         for (effort, most_late) in [(Effort::Sure, 50), (Effort::Light, 140)] {
             let mut world = linked(2);
             world.set_loss(0.2, burst);
@@ -103,6 +103,18 @@ fn first_sends_fail_as_seldom_as_the_effort_says_and_later_ones_mend_them_withou
             assert!(is_good, "{outcome:?} for {effort:?}, {bytes} bytes, runs of {burst}");
         }
     }
+}
+
+#[test]
+fn steady_sends_share_the_parity_that_outlasts_runs_of_losses() {
+    let mut world = linked(2);
+    world.set_loss(0.2, 4.0);
+    delays(&mut world, Effort::Sure, 8800, 3 * MS, 500);
+    let before = world.datagrams;
+    let delays = delays(&mut world, Effort::Sure, 8800, 3 * MS, 4000);
+    // Each has eight datagrams, and would need 26 to arrive 99 times in 100 by itself.
+    let datagrams = (world.datagrams - before) / 4000;
+    assert!(datagrams < 20 && delays.len() == 4000 && delays[3960] <= 6 * MS, "{datagrams}, {:?}", delays.get(3960));
 }
 
 #[test]
