@@ -83,9 +83,6 @@ impl Probe {
 
     /// `needed_bytes_per_s` is what a leader's line must carry.
     pub fn poll(&mut self, ctx: &mut Context, outlook: &Outlook, needed_bytes_per_s: u64) {
-        if std::env::var("K").is_ok_and(|k| k == "noprobe") {
-            return;
-        }
         if self.trial.is_none() && self.tried_in < outlook.running && outlook.age >= START_AFTER {
             self.tried_in = outlook.running;
             self.trial = Trial::before_turn(ctx, outlook, needed_bytes_per_s);
