@@ -208,10 +208,15 @@ impl Rate {
         }
     }
 
+    /// A line that has lately been full is likely to fill again, even if its cut has lapsed.
+    fn was_full(&self, now: Micros) -> bool {
+        self.memory > 0 && now < self.proved_at + MEMORY.1
+    }
+
     fn judge(&mut self, now: Micros, reading: Reading) {
         let Reading { queueing, missing_share, .. } = reading;
         let previous = std::mem::replace(&mut self.previous, reading);
-        let (is_queued, is_cut) = (queueing >= QUEUED, self.measured_bytes_per_s.is_some());
+        let (is_queued, was_full) = (queueing >= QUEUED, self.was_full(now));
         // What one period has sent shows only in the next one's reports.
         let sent_bytes_per_s = reading.sent_bytes_per_s.min(previous.sent_bytes_per_s);
         let is_used_up = sent_bytes_per_s >= USED_UP * self.bytes_per_s;
@@ -220,9 +225,9 @@ impl Rate {
         let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
-        let is_dropping = is_unusual && (is_queued || is_cut && is_used_up || missing_share > SUSPECT_SHARE);
+        let is_dropping = is_unusual && (is_queued || was_full || missing_share > SUSPECT_SHARE);
         let is_overflowing = queueing >= DEEP_QUEUE.max(previous.queueing + MS);
-        self.shares.extend((!is_cut && !is_queued).then_some(missing_share));
+        self.shares.extend((!was_full && !is_queued).then_some(missing_share));
         if self.shares.len() > USUAL_AFTER_PERIODS
             && let Some(share) = self.shares.pop_front()
         {
@@ -258,14 +263,14 @@ impl Rate {
         (self.drops, self.deaf_until) = (PERIODS_OF_DROPS / 2, now + reading.round_trip);
         self.shares.clear();
         if self.cuts.is_none() {
-            self.memory = if self.memory > 0 && now < self.proved_at + MEMORY.1 { MEMORY.1 } else { MEMORY.0 };
+            self.memory = if self.was_full(now) { MEMORY.1 } else { MEMORY.0 };
         }
         let (first_share, cuts) = self.cuts.get_or_insert((reading.missing_share, 0));
         *cuts += 1;
         let has_helped = reading.missing_share < *first_share - 0.2 * first_share.min(1.0 - *first_share);
         let may_be_own = reading.queueing < if reading.missing_share < SUSPECT_SHARE { DEEP_QUEUE } else { QUEUED };
         if *cuts >= CUTS_IN_VAIN && !has_helped && may_be_own {
-            (self.usual_share, self.cuts) = (reading.missing_share.min(0.9), None);
+            (self.usual_share, self.cuts, self.memory) = (reading.missing_share.min(0.9), None, 0);
             return self.forget();
         }
         // Reports come in lumps, which can make it seem that more was carried than was sent.
