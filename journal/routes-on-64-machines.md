@@ -3,3 +3,29 @@
 ## The question
 
 Should the leader send the bodies, or a hub in each zone pool them? One machine has no limit on a leader's line and no slow hosts, and those are what the two designs trade. So this needs a machine for each gateway, with loss.
+
+## The first build
+
+`cb046166` chooses its route by a variable. It ran on 67 virtual machines of four cores with IFMA, as in [where the time goes](where-the-time-goes.md), with blocks of 2 s. The routes took turns, and no run had a violation.
+Other guests took 3 to 23% of the median machine's time, which changed from run to run and matters as much as the route. So only large gaps count. Waits are p50 / p99 in ms.
+
+| 40,000 a second at 20% loss, 16 s | The wait | The floor | Median machine's time taken | Datagrams a second at the busiest on duty |
+| --- | --- | --- | --: | --: |
+| Each gateway copies to all on duty, as before | 50 / 317 | 27 / 72 | 8% | 72,000 |
+| | 65 / 175 | 23 / 46 | 13% | 67,000 |
+| **Hubs** | **40 / 126** | 24 / 60 | 8% | 67,000 |
+| | **46 / 168** | 25 / 58 | 10% | 62,000 |
+| Hubs, with batches every 6 ms and not 3.5 | 55 / 220 | 24 / 57 | 23% | 65,000 |
+| | 59 / 702 | 23 / 121 | 16% | 60,000 |
+| The leader sends the bodies whole | 99 / 4,227 | 22 / 64 | 9% | 175,000 |
+| | 895, and 14% refused | 27 / 130 | 4% | 237,000 |
+| Hubs pool for the leader, which sends them whole | 134 / 4,833 | 27 / 57 | 7% | 157,000 |
+
+| 120,000 a second, no loss, 10 s | | | | |
+| --- | --- | --- | --: | --: |
+| As before | 130 / 3,146 | 23 / 56 | 17% | 78,000 |
+| Hubs | 760 / 9,568, and 1% refused | 22 / 73 | 3% | 101,000 |
+| **The leader sends the bodies coded** | **77 / 444** | 24 / 112 | 10% | 78,000 |
+
+The leader that sends whole bodies was the best on one machine, and is by far the worst here. These machines drop packets once one of them sends about 100,000 datagrams a second, whatever its line is said to carry.
+At three times the peak, one hub for each zone probably meets that limit too: it sends a quarter of the log eleven times. So no single machine may do the fanning out.
