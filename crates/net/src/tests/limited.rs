@@ -89,9 +89,7 @@ fn ticks_that_are_too_short_for_the_limit_are_lengthened() {
     assert_ticks_fit_the_limit(0.0);
 }
 
-/// Expected to fail. Drops of up to a third more than usual pass for the line's own.
 #[test]
-#[should_panic(expected = "the limit keeps dropping")]
 fn ticks_are_lengthened_for_a_limit_on_a_line_that_also_loses_a_fifth() {
     assert_ticks_fit_the_limit(0.2);
 }
