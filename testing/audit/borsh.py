@@ -116,6 +116,23 @@ def marked(added: str, codec: Codec, **fields: Codec) -> Codec:
     return Codec(lambda v: mark + long.encode(v) if added in v else short.encode(v), read)
 
 
+def prefixed(added: str, codec: Codec, rest: Codec) -> Codec:
+    """A structure that may have one more field, which then stands in front of it behind eight bytes fe."""
+    mark = b"\xfe" * 8
+
+    def encode(value: Json) -> bytes:
+        front = mark + codec.encode(value[added]) if added in value else b""
+        return front + rest.encode({name: field for name, field in value.items() if name != added})
+
+    def read(cursor: Cursor) -> Json:
+        if not cursor.data.startswith(mark, cursor.at):
+            return rest.read(cursor)
+        cursor.take(len(mark))
+        return {added: codec.read(cursor)} | rest.read(cursor)
+
+    return Codec(encode, read)
+
+
 def variant(value: Json) -> tuple[str, Json]:
     """The name and contents of an enum's value."""
     if isinstance(value, str):

@@ -21,6 +21,7 @@ from .borsh import (
     fixed,
     marked,
     optional,
+    prefixed,
     require,
     row,
     struct,
@@ -36,13 +37,16 @@ SIG = fixed(64)
 PATH = array(HASH)
 SIGNATURES = array(row(U32, SIG))
 MEMBER = struct(id=U32, name=STRING, key=KEY, zone=STRING, address=STRING, api=STRING)
-GENESIS = marked(
+_WITHOUT_MONEY = marked(
     "owners", array(row(U32, KEY)),
     version=U32, name=STRING, time_ms=U64, block_ms=U64, epoch_slots=U64, lookahead_slots=U64,
     grace_ms=U64, claim_blocks=U64, stake=U64,
     ledger=array(struct(name=STRING, key=KEY, address=STRING)),
     gateways=array(MEMBER), balances=array(row(KEY, U64)),
 )  # fmt: skip
+ATTESTERS = struct(keys=array(KEY), delay_blocks=U64, round=U32)
+MONEY = struct(attesters=optional(ATTESTERS))
+GENESIS = prefixed("money", MONEY, _WITHOUT_MONEY)
 TERMS = struct(rules=U32, stake=U64, lookahead_slots=U64, claim_blocks=U64, extension=BYTES)
 EPOCH = marked(
     "terms", TERMS, number=U64, first_slot=U64, end_slot=U64, seed=HASH, members=array(MEMBER)
@@ -99,6 +103,7 @@ ANSWER = enum(
     refused=struct(tag=U64, refusal=REFUSAL),
     unknown=struct(tag=U64),
 )
+RESULT = struct(slot=U64, state_root=HASH, count=U64, withdrawals_root=HASH)
 ITEM = enum(
     totals=struct(supply=U64, balances=U64, stakes=U64, pools=U64, burnt=U64),
     gateway=struct(
@@ -118,6 +123,13 @@ ITEM = enum(
         witnesses=array(struct(gateway=U32, paid=U64)), pool=U64, paid=U64, claims=U64, rate=U64,
         closes_height=optional(U64), closed=BOOL,
     ),
+    bridge=struct(
+        mandate=U64, attesters=ATTESTERS, deposited=U64,
+        stopped=optional(enum(dispute=struct(attester=KEY, slot=U64), vote=None)),
+        holds=array(struct(attester=KEY, slot=U64, is_lifted=BOOL)),
+        payable=optional(RESULT), waiting=array(struct(result=RESULT, ripe_height=U64)),
+    ),
+    paid=struct(page=U64, bits=BYTES),
 )  # fmt: skip
 BENCH = U16
 REPORT = struct(ancestors=array(HEADER), tip=SIGNED_HEADER)

@@ -4,7 +4,7 @@ from . import formats as f
 from .borsh import U64, Json, require, row, variant
 from .chain import Chain
 
-KINDS = ("totals", "gateway", "slashing", "charge", "account", "claim")
+KINDS = ("totals", "gateway", "slashing", "charge", "account", "claim", "bridge", "paid")
 MAX_CLAIMS, FULL_POOL_RULES = 250_000, 5
 PENALTIES = {"first": {"slashing": 0}, "last": {"charge": 2**53 - 1}}
 LAST_KEY = {"claim": ["ff" * 32, 2**53 - 1]}
@@ -33,6 +33,8 @@ def key_of(item: Json) -> Json:
             return {kind: body["key"]}
         case "claim":
             return {kind: [body["id"], body["slot"]]}
+        case "paid":
+            return {kind: body["page"]}
     return kind
 
 

@@ -10,7 +10,7 @@ import { Client } from "@tidewater/client";
 
 import { ROOT, until } from "./support.js";
 
-const BINARY = process.env.TIDEWATER ?? `${ROOT}target/release/tidewater`;
+export const BINARY = process.env.TIDEWATER ?? `${ROOT}target/release/tidewater`;
 
 export interface DevnetNode {
   name: string;

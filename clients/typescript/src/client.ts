@@ -1,13 +1,15 @@
 import { isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
+import { Teller, type Ticket, type Withdrawal } from "./bridge.js";
 import { Clock, EXPIRY_SLOTS, TOLERANCE_SLOTS } from "./clock.js";
-import { bool, bytes32, option, plainHex, u64 } from "./codec.js";
+import { amount, bool, bytes32, option, plainHex, u64 } from "./codec.js";
 import { type Key, toHex } from "./crypto.js";
 import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
 import { type FeedOptions, FeedReader } from "./feed/reader.js";
 import type { FeedEvent } from "./feed/track.js";
 import {
   type Block,
+  type Bridge,
   Evidence,
   type Item,
   Judgement,
@@ -69,6 +71,13 @@ export interface SendOptions extends CallOptions {
   after?: Uint8Array;
 }
 
+export interface EnqueueOptions extends CallOptions {
+  /** What to deposit with it, beside the fee. */
+  amount?: bigint | number;
+  /** That of an `UnqueuedError`, to send the same message again. */
+  ticket?: Ticket;
+}
+
 function patience({ timeoutMs = TIMEOUT_MS.call, signal }: CallOptions): Patience {
   return { timeoutMs, hedgeMs: HEDGE_MS, signal };
 }
@@ -104,6 +113,7 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #clock: Clock;
   readonly #recency: Recency;
+  readonly #teller: Teller;
   readonly #pipelines = { signed: new Map<string, Pipeline>(), saved: new Map<string, Pipeline>() };
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
@@ -114,6 +124,10 @@ export class Client {
       : Nodes.ofGateways(this.verifier.genesis.gateways, this.verifier);
     this.#clock = new Clock(this.#nodes, this.verifier);
     this.#recency = new Recency(this.#nodes, this.verifier.genesis);
+    this.#teller = new Teller(this.#nodes.fork(), this.verifier, async (key, patience) => {
+      const { block, answer } = await this.#query({ first: key, last: key }, patience);
+      return { block, item: answer.items[0] };
+    });
   }
 
   /** Signs a transaction that expires in about 40 s. Text is sent as UTF-8. */
@@ -424,6 +438,29 @@ export class Client {
     }
     const [item] = found.answer.items;
     return item && "account" in item ? item.account.balance : 0n;
+  }
+
+  /** Queues a message on the ledger, and gives its number once a block proves it. Throws `UnqueuedError` if none does. */
+  async enqueue(key: Key, payload: Uint8Array | string, options: EnqueueOptions = {}): Promise<number> {
+    const bytes = typeof payload === "string" ? utf8ToBytes(payload) : copy(payload);
+    const message = { amount: amount.read(options.amount ?? 0), payload: bytes };
+    const left = shared(patience({ ...options, timeoutMs: options.timeoutMs ?? TIMEOUT_MS.wait }));
+    return this.#teller.enqueue(key, options.ticket ?? (await this.#teller.ticket(key.public, left())), message, left);
+  }
+
+  /** Has a withdrawal paid by its proof, and resolves once a block proves that. It refuses one that an earlier block has paid. */
+  withdraw(proof: unknown, { timeoutMs = TIMEOUT_MS.wait, signal }: CallOptions = {}): Promise<Withdrawal> {
+    return this.#teller.withdraw(proof, shared(patience({ timeoutMs, signal })));
+  }
+
+  /** Whether the ledger's latest block has paid the withdrawal with this number. */
+  isWithdrawn(number: number, options: CallOptions = {}): Promise<boolean> {
+    return this.#teller.isWithdrawn(number, patience(options));
+  }
+
+  /** The attesters and their results, as of the ledger's latest block. Null if the chain has no attesters. */
+  bridge(options: CallOptions = {}): Promise<Bridge | null> {
+    return this.#teller.bridge(patience(options));
   }
 
   /** Those that the signed schedule names for the block's time. */

@@ -38,9 +38,9 @@ export class Input {
   }
 
   /** Skips the mark of a longer layout, if that comes next. */
-  skipMark(): boolean {
-    const isMarked = MARK.every((byte, place) => this.all[this.#at + place] === byte);
-    if (isMarked) this.#at += MARK.length;
+  skipMark(mark = MARK): boolean {
+    const isMarked = mark.every((byte, place) => this.all[this.#at + place] === byte);
+    if (isMarked) this.#at += mark.length;
     return isMarked;
   }
 }
@@ -110,6 +110,7 @@ function integer(bytes: number, max: number): Codec<number> {
   };
 }
 
+export const u8 = integer(1, 0xff);
 export const u32 = integer(4, 0xffff_ffff);
 /** A `u64` that counts slots, entries or blocks, and so fits a double. */
 export const u64 = integer(8, Number.MAX_SAFE_INTEGER);

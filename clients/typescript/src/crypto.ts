@@ -9,7 +9,7 @@ import { builtin } from "./platform.js";
 
 export { isSignedBy } from "./ed25519.js";
 
-export type Purpose = "transaction" | "header" | "receipt" | "checkpoint" | "epoch" | "block";
+export type Purpose = "transaction" | "header" | "receipt" | "checkpoint" | "epoch" | "block" | "ledger";
 
 const [nativeHash, buffers] = [builtin("node:crypto")?.hash, builtin("node:buffer")];
 const pair = buffers?.Buffer.from(new ArrayBuffer(64));

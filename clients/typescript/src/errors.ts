@@ -1,4 +1,5 @@
 import { withoutPassword, withoutSecrets } from "./address.js";
+import type { Ticket } from "./bridge.js";
 import type { Preconfirmation } from "./preconfirmation.js";
 
 /** Something does not decode or does not verify. */
@@ -87,6 +88,17 @@ export class BrokenPromiseError extends Error {
     super(
       `the promise of index ${preconfirmation.index} has lost; its transaction may be ordered again, so ask for its outcome`,
     );
+  }
+}
+
+/** No block proves that a message is queued, though it may be. Try again with this ticket, which cannot deposit twice. */
+export class UnqueuedError extends Error {
+  override name = "UnqueuedError";
+  constructor(
+    readonly ticket: Ticket,
+    cause: unknown,
+  ) {
+    super(`the message is not confirmed; ${String(cause)}`, { cause });
   }
 }
 

@@ -31,22 +31,38 @@ export type Level = Value<typeof Level>;
 const Member = struct({ id: u32, name: text, key: bytes32, zone: text, address: text, api: text });
 export type Member = Value<typeof Member>;
 
-export const Genesis = marked(
-  {
-    version: u32,
-    name: text,
-    time_ms: u64,
-    block_ms: u64,
-    epoch_slots: u64,
-    lookahead_slots: u64,
-    grace_ms: defaulted(u64, 0),
-    claim_blocks: u64,
-    stake: amount,
-    ledger: list(struct({ name: text, key: bytes32, address: text })),
-    gateways: list(Member),
-    balances: list(pair(bytes32, amount)),
+const Attesters = struct({ keys: list(bytes32), delay_blocks: u64, round: u32 });
+const Money = struct({ attesters: option(Attesters) });
+const MONEY_MARK = Array<number>(8).fill(0xfe);
+
+const founding = {
+  version: u32,
+  name: text,
+  time_ms: u64,
+  block_ms: u64,
+  epoch_slots: u64,
+  lookahead_slots: u64,
+  grace_ms: defaulted(u64, 0),
+  claim_blocks: u64,
+  stake: amount,
+  ledger: list(struct({ name: text, key: bytes32, address: text })),
+  gateways: list(Member),
+  balances: list(pair(bytes32, amount)),
+};
+const owners = list(pair(u32, bytes32));
+const WithoutMoney = marked(founding, { owners });
+
+export const Genesis = extended(
+  founding,
+  { owners, money: Money },
+  (genesis, out) => {
+    if (genesis.money) {
+      out.push(...MONEY_MARK);
+      Money.write(genesis.money, out);
+    }
+    WithoutMoney.write(genesis, out);
   },
-  { owners: list(pair(u32, bytes32)) },
+  (input) => ({ ...(input.skipMark(MONEY_MARK) && { money: Money.take(input) }), ...WithoutMoney.take(input) }),
 );
 export type Genesis = Value<typeof Genesis>;
 
@@ -156,6 +172,18 @@ export const Page = struct({
 });
 export type Page = Value<typeof Page>;
 
+const EngineResult = struct({ slot: u64, state_root: bytes32, count: u64, withdrawals_root: bytes32 });
+const Bridge = struct({
+  mandate: u64,
+  attesters: Attesters,
+  deposited: amount,
+  stopped: option(variants({ dispute: struct({ attester: bytes32, slot: u64 }), vote: null })),
+  holds: list(struct({ attester: bytes32, slot: u64, is_lifted: bool })),
+  payable: option(EngineResult),
+  waiting: list(struct({ result: EngineResult, ripe_height: u64 })),
+});
+export type Bridge = Value<typeof Bridge>;
+
 export const Item = variants({
   totals: struct({ supply: amount, balances: amount, stakes: amount, pools: amount, burnt: amount }),
   gateway: struct({
@@ -202,6 +230,8 @@ export const Item = variants({
     closes_height: option(u64),
     closed: bool,
   }),
+  bridge: Bridge,
+  paid: struct({ page: u64, bits: hex }),
 });
 export type Item = Value<typeof Item>;
 
@@ -212,6 +242,8 @@ const ItemKey = variants({
   account: bytes32,
   claim: pair(bytes32, u64),
   charge: u64,
+  bridge: null,
+  paid: u64,
 });
 export type ItemKey = Value<typeof ItemKey>;
 export const Query = struct({ first: ItemKey, last: ItemKey });

@@ -1,4 +1,5 @@
-export { type CallOptions, Client, type SendOptions } from "./client.js";
+export { isPayable, proveWithdrawal, type Ticket, type Withdrawal, type WithdrawalProof } from "./bridge.js";
+export { type CallOptions, Client, type EnqueueOptions, type SendOptions } from "./client.js";
 export { Key } from "./crypto.js";
 export {
   BrokenPromiseError,
@@ -8,13 +9,15 @@ export {
   NodeError,
   UnconfirmedError,
   UnknownRulesError,
+  UnqueuedError,
 } from "./errors.js";
 export { verifyEthereumPreconfirmation } from "./ethereum.js";
 export { LostCursorError } from "./feed/lost.js";
 export type { FeedOptions } from "./feed/reader.js";
 export type { FeedEvent } from "./feed/track.js";
-export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, StageTime, Status } from "./formats.js";
+export type { Bridge, Evidence, Genesis, Item, ItemKey, Level, Member, Query, StageTime, Status } from "./formats.js";
 export type { Fate } from "./ledger.js";
+export { Run as MerkleRun } from "./merkle.js";
 export type { OrderedSender } from "./ordered.js";
 export type { Outcome } from "./outcome.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";

@@ -37,6 +37,8 @@ function keyOf(item: Item): ItemKey {
   if ("slashing" in item) return { slashing: item.slashing.gateway };
   if ("charge" in item) return { charge: item.charge.slot };
   if ("account" in item) return { account: item.account.key };
+  if ("bridge" in item) return "bridge";
+  if ("paid" in item) return { paid: item.paid.page };
   return { claim: [item.claim.id, item.claim.slot] };
 }
 
@@ -44,6 +46,8 @@ function keyOf(item: Item): ItemKey {
 function rank(key: ItemKey): string {
   const digits = (number: number) => String(number).padStart(16, "0");
   if (key === "totals") return "0";
+  if (key === "bridge") return "6";
+  if ("paid" in key) return `7${digits(key.paid)}`;
   if ("gateway" in key) return `1${digits(key.gateway)}`;
   if ("slashing" in key) return `2${digits(key.slashing)}`;
   if ("charge" in key) return `3${digits(key.charge)}`;

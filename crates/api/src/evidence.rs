@@ -10,7 +10,10 @@ use tidewater_rules::{
 };
 use tidewater_store::Log;
 
-use crate::{ledger::rejected, listener::Peer};
+use crate::{
+    ledger::{failed, rejected},
+    listener::Peer,
+};
 
 /// How much of the log around a reported header is compared with it.
 const COMPARED_BYTES: usize = 64 * 1024;
@@ -89,7 +92,13 @@ impl Peer {
 
     /// Gives the ledger a proof, and returns whether it was news there.
     async fn hand_in(&self, offence: Arc<Offence>) -> Result<bool, RpcError> {
-        match self.backend.ledger().request(Request::Report { offence, reporter: self.identity.key }).await {
+        match self
+            .backend
+            .ledger()
+            .request(Request::Report { offence, reporter: self.identity.key })
+            .await
+            .map_err(failed)
+        {
             Err(error) if error.data.cause != Cause::LedgerRejected => Err(error),
             outcome => Ok(outcome.is_ok()),
         }
@@ -198,7 +207,7 @@ impl Peer {
     }
 
     async fn verdict(&self, claim: &Claim) -> Result<Result<GatewayId, Rejection>, RpcError> {
-        let verdict = match self.backend.ledger().request(Request::Claims(vec![claim.clone()])).await? {
+        let verdict = match self.backend.ledger().request(Request::Claims(vec![claim.clone()])).await.map_err(failed)? {
             Outcome::Claims(mut verdicts) => verdicts.pop(),
             _ => None,
         };

@@ -21,7 +21,7 @@ pub trait Ledger: Send + Sync {
     async fn epoch(&self, slot: Slot) -> Result<Option<Arc<SignedEpoch>>, RpcError>;
     /// The state after the latest block.
     async fn query(&self, query: Query) -> Result<LedgerState, RpcError>;
-    async fn request(&self, request: Request) -> Result<Outcome, RpcError>;
+    async fn request(&self, request: Request) -> Result<Outcome, Error>;
     /// About `max_bytes` of the settled log, starting with the fragment that holds entry `index`.
     async fn page(&self, index: u64, max_bytes: usize) -> Result<Option<Page>, RpcError>;
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError>;
@@ -46,7 +46,7 @@ pub(crate) fn rejected(rejection: Rejection) -> RpcError {
     error
 }
 
-fn failed(error: Error) -> RpcError {
+pub(crate) fn failed(error: Error) -> RpcError {
     match error {
         Error::Rejected(rejection) => rejected(rejection),
         Error::Unavailable(_) => RpcError::new(Cause::LedgerUnavailable, error),
@@ -73,8 +73,8 @@ impl Ledger for PageCache {
         state.ok_or_else(|| RpcError::new(Cause::NoBlockYet, "the ledger has not made its first block yet"))
     }
 
-    async fn request(&self, request: Request) -> Result<Outcome, RpcError> {
-        self.client().submit(&request).await.map_err(failed)
+    async fn request(&self, request: Request) -> Result<Outcome, Error> {
+        self.client().submit(&request).await
     }
 
     async fn page(&self, index: u64, max_bytes: usize) -> Result<Option<Page>, RpcError> {

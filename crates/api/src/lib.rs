@@ -7,6 +7,7 @@ mod addresses;
 pub mod admission;
 mod answers;
 mod backend;
+mod bridge;
 mod buffer;
 mod connections;
 mod evidence;

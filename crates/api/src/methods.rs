@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_client::wire::{
-    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, MessagesFrom, OutcomeOf, Read, Report,
-    RpcError, Slots, Submit, Subscribe, Unsubscribe,
+    At, BlockAt, Cause, ClaimFor, Enqueue, EpochOf, FateOf, LedgerQuery, Lookup, MessagesFrom, OutcomeOf, Read, Report,
+    RpcError, Slots, Submit, Subscribe, Unsubscribe, Withdraw,
 };
 use tidewater_inbox::Query;
 
@@ -61,6 +61,8 @@ methods! {
     "tw_block" => Block(BlockAt),
     "tw_messages" => Messages(MessagesFrom),
     "tw_ledger" => Ledger(Box<LedgerQuery>),
+    "tw_enqueue" => Enqueue(Enqueue),
+    "tw_withdraw" => Withdraw(Withdraw),
     "tw_fate" => Fate(Box<FateOf>),
     "tw_claim" => Claim(Box<ClaimFor>),
     "tw_report" => Report(Report),
@@ -94,9 +96,12 @@ impl Call {
             _ => peer.quota.admit_read(HEAVY_CALL_BYTES)?,
         }
         let _place = match &self {
-            Call::Block(_) | Call::Ledger(_) | Call::Fate(_) | Call::Claim(_) => {
-                peer.quota.ledger_calls.acquire().await.ok()
-            }
+            Call::Block(_)
+            | Call::Ledger(_)
+            | Call::Enqueue(_)
+            | Call::Withdraw(_)
+            | Call::Fate(_)
+            | Call::Claim(_) => peer.quota.ledger_calls.acquire().await.ok(),
             Call::Epoch(EpochOf { slot }) => peer.place_for_epoch(*slot).await,
             Call::Report(_) => peer.quota.reports.acquire().await.ok(),
             _ => None,
@@ -113,6 +118,8 @@ impl Call {
             Call::Block(BlockAt { height }) => json(peer, ledger.block(height).await?),
             Call::Messages(asked) => json(peer, peer.queued_messages(asked).await?),
             Call::Ledger(asked) => json(peer, ledger.query(asked.query.unwrap_or(Query::OVERVIEW)).await?),
+            Call::Enqueue(order) => json(peer, peer.enqueue(order).await?),
+            Call::Withdraw(proof) => json(peer, peer.withdraw(proof).await?),
             Call::Fate(asked) => json(peer, peer.judge(asked.promise).await?),
             Call::Claim(claim) => json(peer, peer.claim(*claim).await?),
             Call::Report(Report { evidence }) => json(peer, peer.report(evidence).await?),

@@ -23,8 +23,8 @@ use crate::{
 };
 
 /// A node that asks the ledger on the client's behalf may have to wait for it several times.
-const LEDGER_TIME: Duration = CALL_TIME.saturating_mul(4);
-const POLL: Duration = Duration::from_millis(500);
+pub(crate) const LEDGER_TIME: Duration = CALL_TIME.saturating_mul(4);
+pub(crate) const POLL: Duration = Duration::from_millis(500);
 /// The latest block is at most one block time old. This is room for its signing, and for the clocks.
 const LATENESS_MS: u64 = 5_000;
 /// A report that finds a culprit shows within this many blocks.

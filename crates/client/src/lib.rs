@@ -20,6 +20,7 @@
 mod address;
 mod allowance;
 mod audit;
+mod bridge;
 mod claims;
 mod client;
 mod clock;
@@ -47,6 +48,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 #[doc(hidden)]
 pub use address::root_cause;
+pub use bridge::Ticket;
 pub use claims::hand_in;
 pub use client::Client;
 pub use error::Error;
@@ -58,8 +60,10 @@ pub use preconfirmation::Preconfirmation;
 pub use range::Range;
 pub use rpc::Rpc;
 pub use subscription::Subscription;
-pub use tidewater_inbox::{Fate, Query};
-pub use tidewater_rules::{Genesis, Level, Predecessor, Promise, SecretKey, Transaction};
+pub use tidewater_inbox::{Bridge, Fate, Query};
+pub use tidewater_rules::{
+    Genesis, Level, Predecessor, Promise, SecretKey, Transaction, Withdrawal, WithdrawalList, WithdrawalProof,
+};
 pub use trail::Update;
 pub use verifier::Verifier;
 

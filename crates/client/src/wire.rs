@@ -14,7 +14,9 @@ pub use attendance::{LostTurn, PeerState, PeerStatus, Registration};
 use bytes::Bytes;
 pub use error::{Cause, ErrorData, RpcError};
 pub use feed::{FeedPage, FeedRead, Messages, MessagesFrom};
-pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState, fits_a_claim, link_count};
+pub use ledger::{
+    ClaimFor, Enqueue, Enqueued, FateOf, Judgement, LedgerQuery, LedgerState, Withdraw, fits_a_claim, link_count,
+};
 pub use outcome::{Finding, OutcomeOf, Progress, Stage, StageTime};
 pub use page::{Entry, Page, PageFragment};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, Epoch, GatewayId, Hash, Incarnation, Offence, PublicKey, QueuedMessage, Slot};
 
 use crate::{
-    BatchSummary, Consent, IncarnationRequest, Loss, NamedOrder, Order, OwnerOrder, Readiness, Rejection, StallRequest,
+    Attestation, BatchSummary, Consent, IncarnationRequest, Loss, NamedOrder, Order, OwnerOrder, Payout, Readiness,
+    Rejection, StallRequest,
 };
 
 /// One entry of the replicated log. Its signatures have been checked.
@@ -65,6 +66,8 @@ pub enum Command {
     Incarnation(IncarnationRequest),
     OwnerOrder(OwnerOrder),
     Consent(Consent),
+    Attest(Attestation),
+    Withdraw(Payout),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

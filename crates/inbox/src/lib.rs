@@ -6,7 +6,10 @@
 
 mod accounts;
 mod adoption;
+mod attestation;
+mod attester;
 mod batch;
+mod bridge;
 mod charge;
 mod claim;
 mod command;
@@ -37,11 +40,15 @@ mod stall;
 mod state;
 mod trial;
 mod vote;
+mod withdrawals;
 mod zones;
 
 pub use accounts::Account;
 pub use adoption::{AdoptionStatus, NodeReadiness, Ordered, Program, Readiness};
+pub use attestation::{Attestation, Finding};
+pub use attester::{Attester, EngineReport};
 pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, Posting, check_batch};
+pub use bridge::{Bridge, Hold, Stop, Waiting};
 pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};
@@ -64,3 +71,4 @@ pub use slashing::Slashing;
 pub use stall::{GRACE_MS, MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES, StallRequest};
 pub use state::State;
 pub use vote::{VOTE_RULES, Vote};
+pub use withdrawals::{Paid, Payout};

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, GatewayId, Hash, Invalid, PublicKey, Slot, merkle::Tree};
 
-use crate::{Account, Charge, ClaimRecord, Gateway, Slashing};
+use crate::{Account, Bridge, Charge, ClaimRecord, Gateway, Paid, Slashing};
 
 /// The most items in one answer.
 pub const MAX_ANSWER_ITEMS: usize = 4096;
@@ -33,6 +33,8 @@ pub enum Item {
     Account(Account),
     Claim(ClaimRecord),
     Charge(Box<Charge>),
+    Bridge(Box<Bridge>),
+    Paid(Paid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -44,6 +46,9 @@ pub enum Key {
     Account(PublicKey),
     Claim(Hash, Slot),
     Charge(Slot),
+    Bridge,
+    /// A [`Paid::page`].
+    Paid(u64),
 }
 
 impl Key {
@@ -56,6 +61,8 @@ impl Key {
             Key::Charge(slot) => (3, [0; 32], slot.0),
             Key::Account(key) => (4, key.0, 0),
             Key::Claim(id, slot) => (5, id.0, slot.0),
+            Key::Bridge => (6, [0; 32], 0),
+            Key::Paid(page) => (7, [0; 32], page),
         }
     }
 }
@@ -81,6 +88,8 @@ impl Item {
             Item::Charge(charge) => Key::Charge(charge.slot),
             Item::Account(account) => Key::Account(account.key),
             Item::Claim(claim) => Key::Claim(claim.id, claim.slot),
+            Item::Bridge(_) => Key::Bridge,
+            Item::Paid(paid) => Key::Paid(paid.page),
         }
     }
 }
@@ -111,6 +120,12 @@ impl Query {
         Query { first: Key::Account(PublicKey([0; 32])), last: Key::Account(PublicKey([255; 32])) };
     pub const CLAIMS: Query =
         Query { first: Key::Claim(Hash::ZERO, Slot(0)), last: Key::Claim(Hash([255; 32]), Slot::MAX) };
+    pub const BRIDGE: Query = Query { first: Key::Bridge, last: Key::Bridge };
+
+    /// The page that says whether withdrawal `number` has been paid.
+    pub fn paid(number: u64) -> Query {
+        Query { first: Key::Paid(Paid::page_of(number)), last: Key::Paid(Paid::page_of(number)) }
+    }
 
     pub fn account(key: PublicKey) -> Query {
         Query { first: Key::Account(key), last: Key::Account(key) }
@@ -144,6 +159,10 @@ pub struct Page {
     pub charges: Vec<Charge>,
     pub accounts: Vec<Account>,
     pub claims: Vec<ClaimRecord>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bridge: Option<Bridge>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub paid: Vec<Paid>,
     /// Asks for the rest, if they did not all fit.
     pub next: Option<Query>,
 }
@@ -175,6 +194,8 @@ impl Answer {
                 Item::Charge(charge) => page.charges.push(*charge),
                 Item::Account(account) => page.accounts.push(account),
                 Item::Claim(claim) => page.claims.push(claim),
+                Item::Bridge(bridge) => page.bridge = Some(*bridge),
+                Item::Paid(paid) => page.paid.push(paid),
             }
         }
         Ok(page)

@@ -56,6 +56,10 @@ pub enum Rejection {
     NothingNew,
     #[error("only the gateway's owner can order that; see `tidewater owner draft`")]
     NeedsOwner,
+    #[error("withdrawal {0} has been paid already")]
+    AlreadyPaid(u64),
+    #[error("the proof does not lead to the result that is payable now, which has the first {count} withdrawals")]
+    WrongProof { count: u64 },
 }
 
 impl From<Invalid> for Rejection {

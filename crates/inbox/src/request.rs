@@ -5,14 +5,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{
-    ChainId, Hash, Invalid, LATEST_RULES, MAX_MESSAGE_BYTES, Offence, PROVIDER_RULES, PublicKey, Purpose, Schedule,
-    SecretKey, Signature, Terms, Verify,
+    ChainId, Hash, Invalid, LATEST_RULES, MAX_MESSAGE_BYTES, MONEY_RULES, Offence, PROVIDER_RULES, PublicKey, Purpose,
+    Schedule, SecretKey, Signature, Terms, Verify, WithdrawalProof,
     naming::{check_address, check_api, check_label, check_zone, zone_and_provider},
 };
 
 use crate::{
-    Claim, Command, Consent, IncarnationRequest, NamedOrder, OrderId, OwnerAction, OwnerOrder, Readiness, Rejection,
-    Release, StallRequest, VOTE_RULES, Vote, claim,
+    Attestation, Claim, Command, Consent, IncarnationRequest, NamedOrder, OrderId, OwnerAction, OwnerOrder, Payout,
+    Readiness, Rejection, Release, StallRequest, VOTE_RULES, Vote, claim,
     consent::CONSENT_RULES,
     places,
     rejection::{ensure, valid},
@@ -89,10 +89,15 @@ impl Action {
             Action::Enqueue { payload, .. } => {
                 valid(payload.len() <= MAX_MESSAGE_BYTES, &format!("a message has at most {MAX_MESSAGE_BYTES} bytes"))
             }
-            Action::Adopt(terms) | Action::Vote(Vote { to: terms, .. }) => valid(
-                terms.rules <= LATEST_RULES,
-                &format!("the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"),
-            ),
+            Action::Adopt(terms) | Action::Vote(Vote { to: terms, .. }) => {
+                valid(
+                    terms.rules <= LATEST_RULES,
+                    &format!(
+                        "the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"
+                    ),
+                )?;
+                Ok(terms.money().map(drop)?)
+            }
             Action::Leave | Action::Rejoin | Action::Withdraw | Action::NameOwner(_) | Action::NameProvider(None) => {
                 Ok(())
             }
@@ -185,6 +190,12 @@ pub enum Request {
         consent: Consent,
         signature: Signature,
     },
+    Attest {
+        attestation: Attestation,
+        signature: Signature,
+    },
+    /// Anyone may bring it, since it names who is paid.
+    Withdraw(WithdrawalProof),
 }
 
 impl Request {
@@ -219,6 +230,7 @@ impl Request {
             }
             Request::OwnerOrder { order, .. } if matches!(order.action, OwnerAction::Vote(_)) => VOTE_RULES,
             Request::Consent { .. } => CONSENT_RULES,
+            Request::Attest { .. } | Request::Withdraw(_) => MONEY_RULES,
             _ => 1,
         }
     }
@@ -243,6 +255,10 @@ impl Request {
             Request::Consent { consent, signature } => {
                 consent.check(schedule.chain(), &signature).map(|()| Command::Consent(consent))
             }
+            Request::Attest { attestation, signature } => {
+                attestation.check(schedule.chain(), &signature).map(|()| Command::Attest(attestation))
+            }
+            Request::Withdraw(proof) => Payout::of(&proof).map(Command::Withdraw),
             Request::Report { offence, reporter } => {
                 check_key("reporter's", &reporter)?;
                 offence.verify(schedule)?;

@@ -1,19 +1,19 @@
 //! The state machine that every replica runs.
 
 mod acting;
+mod snapshot;
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    Block, Board, Epoch, Fragment, GatewayId, Genesis, Hash, Header, Incarnation, LedgerStatement, Offence, PublicKey,
+    Block, Board, Fragment, GatewayId, Genesis, Hash, Header, Incarnation, LedgerStatement, Offence, PublicKey,
     Schedule, Scheme, Slot, merkle,
 };
 
 use crate::{
-    Account, Action, AdoptionStatus, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, IncarnationRequest,
-    Item, Loss, NamedOrder, Order, Outcome, Posting, Query, Readiness, Rejection, Sealed, Slashing, StallRequest,
-    Totals,
+    Account, Action, AdoptionStatus, Answer, Attestation, BatchSummary, Charge, ClaimRecord, Command, DEPOSITS,
+    Gateway, IncarnationRequest, Item, Loss, NamedOrder, Order, Outcome, Payout, Posting, Query, Readiness, Rejection,
+    Sealed, Slashing, StallRequest, Totals,
     accounts::Accounts,
     adoption::Adoption,
     batch::Inbox,
@@ -29,11 +29,8 @@ use crate::{
     rejection::ensure,
     replacement::RETIRING_RULES,
     stall::Stall,
+    withdrawals::Withdrawals,
 };
-
-/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 5 before the board. No release
-/// has written 3 or 4.
-const VERSION: u8 = 6;
 
 /// The ledger's state. Its Borsh encoding is a snapshot.
 ///
@@ -51,6 +48,7 @@ pub struct State {
     verdicts: Verdicts,
     stall: Stall,
     incarnations: Incarnations,
+    withdrawals: Withdrawals,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
     period: u64,
     /// How many slots the chain was ahead of the clock at the genesis time. The schedule follows it that far ahead, and no further.
@@ -67,6 +65,7 @@ impl State {
         let inbox = Inbox { tip: Header::genesis(&genesis.chain()), unsealed: Vec::new() };
         State {
             registry: Registry::new(&genesis),
+            withdrawals: Withdrawals::new(genesis.terms().attesters()),
             schedule: Schedule::new(genesis),
             inbox,
             accounts,
@@ -139,6 +138,14 @@ impl State {
                 Ok(Outcome::Done { gateway: None })
             }
             Command::Consent(consent) => self.consent(&consent),
+            Command::Attest(attestation) => {
+                self.withdrawals.attest(&attestation, self.settled_slot(), self.height() + 1)?;
+                Ok(Outcome::Done { gateway: None })
+            }
+            Command::Withdraw(payout) => {
+                let least = self.least_balance();
+                self.withdrawals.pay(&payout, &mut self.accounts, least).map(|()| Outcome::Done { gateway: None })
+            }
             Command::Claims(losses) => Ok(self.claim(losses, None, Raising::Any)),
             Command::GatewayClaims { gateway, losses } => Ok(self.claim(losses, Some(gateway), Raising::Any)),
             Command::ClaimsRaisingUnpaid(losses) => Ok(self.claim(losses, None, Raising::Unpaid)),
@@ -191,6 +198,21 @@ impl State {
     /// Whether a verified word tells the ledger anything new.
     pub fn screen_readiness(&self, word: &Readiness) -> Result<bool, Rejection> {
         self.adoption.screen(self.genesis(), &self.registry, self.height(), word)
+    }
+
+    /// Refuses a verified attestation that would change nothing.
+    pub fn screen_attestation(&self, attestation: &Attestation) -> Result<(), Rejection> {
+        self.withdrawals.screen_attestation(attestation, self.settled_slot())
+    }
+
+    /// Refuses a withdrawal that would not be paid.
+    pub fn screen_payout(&self, payout: &Payout) -> Result<(), Rejection> {
+        self.withdrawals.screen_payout(payout, &self.accounts, self.least_balance())
+    }
+
+    /// The slot in which the last block's log ends.
+    fn settled_slot(&self) -> Slot {
+        self.block().map_or(Slot(0), |block| block.tip.position.slot)
     }
 
     /// A block can be sealed between a request's check and its turn, and forget the records that prevent a repeat.
@@ -261,7 +283,7 @@ impl State {
     /// The schedule's lookahead counts from `reached`.
     fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer, reached: Slot) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
-        let slots = self.block().map_or(Slot(0), |block| block.tip.position.slot)..=tip.slot;
+        let slots = self.settled_slot()..=tip.slot;
         let progress = Progress { now, slots, has_batch: !self.inbox.unsealed.is_empty() };
         self.adoption.note_block(&self.schedule, &mut self.registry, height);
         let State { schedule, registry, adoption, .. } = self;
@@ -275,6 +297,8 @@ impl State {
         self.horizon.advance(sealing);
         self.registry.release_former_keys(height, |id| self.penalties.locks(id));
         self.registry.owners.note_block(&self.registry.gateways, height);
+        let (newest, coming) = (self.schedule.newest_terms(), self.adoption.coming_terms(&self.schedule));
+        self.withdrawals.note_block(height, newest.attesters(), coming.attesters(), self.balance(&DEPOSITS));
         self.forget_old(height);
         if sealer == Sealer::Current {
             self.accounts.note_block();
@@ -320,6 +344,7 @@ impl State {
         items.extend(self.charges().map(|charge| Item::Charge(Box::new(charge.clone()))));
         items.extend(self.accounts.iter().copied().map(Item::Account));
         items.extend(self.claims().copied().map(Item::Claim));
+        items.extend(self.withdrawals.items());
         items
     }
 
@@ -464,74 +489,4 @@ fn outcome_of(verdict: Verdict) -> Outcome {
         Ok(Effect::Message(number)) => Outcome::Queued(number),
         Err(rejection) => Outcome::Refused(rejection),
     }
-}
-
-impl BorshSerialize for State {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (VERSION, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
-        (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
-        (&self.penalties.v2, self.horizon).serialize(writer)?;
-        (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
-        (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)?;
-        (&self.stall, &self.incarnations, &self.adoption, &self.registry.lagging, &self.messages).serialize(writer)?;
-        let Registry { owners, stakers, unproven, .. } = &self.registry;
-        (&self.penalties.v6, owners, stakers, unproven).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for State {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
-        let version = u8::deserialize_reader(reader)?;
-        if !matches!(version, 1 | 2 | 5..=VERSION) {
-            return Err(io::Error::new(io::ErrorKind::Unsupported, "the ledger snapshot has an unknown version"));
-        }
-        let schedule = read_schedule(reader)?;
-        let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;
-        let (horizon, adoption, verdicts, stall, lead_slots) = Default::default();
-        let mut state = State {
-            schedule,
-            inbox,
-            registry,
-            accounts,
-            penalties,
-            horizon,
-            adoption,
-            messages: Messages::default(),
-            verdicts,
-            stall,
-            incarnations: Incarnations::default(),
-            period,
-            lead_slots,
-            last,
-        };
-        if version > 1 {
-            (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
-        }
-        if version > 2 {
-            (state.penalties.advances, state.verdicts, state.registry.doubt) =
-                BorshDeserialize::deserialize_reader(reader)?;
-            (state.registry.doubt.dates, state.accounts.floors) = BorshDeserialize::deserialize_reader(reader)?;
-            state.lead_slots = u64::deserialize_reader(reader)?;
-        }
-        if version > 5 {
-            (state.stall, state.incarnations, state.adoption, state.registry.lagging, state.messages) =
-                BorshDeserialize::deserialize_reader(reader)?;
-            let Registry { owners, stakers, unproven, .. } = &mut state.registry;
-            (state.penalties.v6, *owners, *stakers, *unproven) = BorshDeserialize::deserialize_reader(reader)?;
-        }
-        Ok(state)
-    }
-}
-
-/// After its version, a snapshot has the genesis and the epochs that are still kept.
-fn read_schedule<R: io::Read>(reader: &mut R) -> io::Result<Schedule> {
-    let (genesis, epochs): (Genesis, Vec<Epoch>) = BorshDeserialize::deserialize_reader(reader)?;
-    genesis.validate()?;
-    let (mut schedule, oldest) = (Schedule::new(genesis), epochs.first().map_or(Slot(0), |epoch| epoch.first_slot));
-    for epoch in epochs {
-        epoch.validate()?;
-        schedule.insert(epoch);
-    }
-    schedule.forget_before(oldest);
-    Ok(schedule)
 }

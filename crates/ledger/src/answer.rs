@@ -186,7 +186,7 @@ impl Shared {
 
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
         use tidewater_inbox::Command::{
-            Charge, Claims, Consent, GatewayClaims, NamedOrder, Order, Readiness, Slash, Stall,
+            Attest, Charge, Claims, Consent, GatewayClaims, NamedOrder, Order, Readiness, Slash, Stall, Withdraw,
         };
         self.leading()?;
         let command = self.check_request(body).await?;
@@ -220,6 +220,8 @@ impl Shared {
                 return Ok(Response::Outcome(Outcome::Done { gateway: None }));
             }
             (Consent(consent), state) => state.screen_consent(consent).map(|()| None)?,
+            (Attest(attestation), state) => state.screen_attestation(attestation).map(|()| None)?,
+            (Withdraw(payout), state) => state.screen_payout(payout).map(|()| None)?,
             (Stall(request), state) => state.screen_stall(request).map(|()| None)?,
             (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
             (Claims(losses) | GatewayClaims { losses, .. }, _) => {

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, Epoch, GatewayId, Hash, Invalid, LATEST_RULES, Member, PublicKey, SLOT_MS, Slot, Terms, error::require,
-    layout::is_zero, naming,
+    ChainId, Epoch, GatewayId, Hash, Invalid, LATEST_RULES, Member, Money, PublicKey, SLOT_MS, Slot, Terms,
+    error::require, layout::is_zero, naming,
 };
 
 /// The first version of the file whose founders' names are checked.
@@ -52,6 +52,8 @@ pub struct Genesis {
     /// The keys that decide about the founders' stakes from the first block, in the order of the gateways' ids.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owners: Option<Vec<(GatewayId, PublicKey)>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub money: Option<Money>,
 }
 
 impl Genesis {
@@ -71,6 +73,7 @@ impl Genesis {
             gateways,
             balances: Vec::new(),
             owners: None,
+            money: None,
         }
     }
 
@@ -120,6 +123,8 @@ impl Genesis {
         require(!weak, "a key has small order, so anyone can sign for it")?;
         require((100..=600_000).contains(&self.block_ms), "block_ms must be from 100 to 600000")?;
         require((1..=10_000).contains(&self.epoch_slots), "epoch_slots must be from 1 to 10000")?;
+        require(self.money != Some(Money::default()), "`money` sets nothing; leave it out")?;
+        self.terms().money()?;
         self.terms().validate(self.block_ms)?;
         require(self.supply().is_some(), "the stakes and balances add up to more than 64 bits hold")?;
         self.validate_owners()?;
@@ -157,7 +162,8 @@ impl Genesis {
     /// The terms of every epoch that names none.
     pub fn terms(&self) -> Terms {
         let Genesis { version: rules, stake, lookahead_slots, claim_blocks, .. } = *self;
-        Terms { rules, stake, lookahead_slots, claim_blocks, extension: Vec::new() }
+        let extension = self.money.as_ref().map(Money::to_extension).unwrap_or_default();
+        Terms { rules, stake, lookahead_slots, claim_blocks, extension }
     }
 
     /// The epoch that needs no word from the ledger.

@@ -74,22 +74,6 @@ macro_rules! marked_layout {
     };
 }
 
-marked_layout!(
-    Genesis {
-        version,
-        name,
-        time_ms,
-        block_ms,
-        epoch_slots,
-        lookahead_slots,
-        grace_ms,
-        claim_blocks,
-        stake,
-        ledger,
-        gateways,
-        balances
-    } + owners
-);
 marked_layout!(Epoch { number, first_slot, end_slot, seed, members } + terms);
 marked_layout!(Block { height, time_ms, parent, tip, settled, fragment_count, fragments_root, state_root } + queue);
 marked_layout!(Opening { votes, basis } + block);
@@ -98,6 +82,51 @@ marked_layout!(
     Seal { slot, signer, covers_from, restarted_below, late_below, signed_off_below, floor, armed, reports, passed_on }
         + benched
 );
+
+/// Stands in front of a genesis's money. The genesis then follows as it would be without that.
+const MONEY_MARK: [u8; 8] = [0xfe; 8];
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.money.iter().try_for_each(|money| (MONEY_MARK, money).serialize(writer))?;
+        self.owners.iter().try_for_each(|_| LAYOUT_MARK.serialize(writer))?;
+        (self.version, &self.name, self.time_ms, self.block_ms, self.epoch_slots).serialize(writer)?;
+        (self.lookahead_slots, self.grace_ms, self.claim_blocks, self.stake).serialize(writer)?;
+        (&self.ledger, &self.gateways, &self.balances).serialize(writer)?;
+        self.owners.iter().try_for_each(|owners| owners.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Genesis> {
+        let (money, start) = match <[u8; 8]>::deserialize_reader(reader)? {
+            MONEY_MARK => <(_, [u8; 8])>::deserialize_reader(reader).map(|(money, start)| (Some(money), start))?,
+            start => (None, start),
+        };
+        let has_owners = start == LAYOUT_MARK;
+        let reader = &mut (if has_owners { &[] } else { &start[..] }).chain(reader);
+        let (version, name, time_ms, block_ms, epoch_slots) = BorshDeserialize::deserialize_reader(reader)?;
+        let (lookahead_slots, grace_ms, claim_blocks, stake) = BorshDeserialize::deserialize_reader(reader)?;
+        let (ledger, gateways, balances) = BorshDeserialize::deserialize_reader(reader)?;
+        let owners = has_owners.then(|| Vec::deserialize_reader(reader)).transpose()?;
+        Ok(Genesis {
+            version,
+            name,
+            time_ms,
+            block_ms,
+            epoch_slots,
+            lookahead_slots,
+            grace_ms,
+            claim_blocks,
+            stake,
+            ledger,
+            gateways,
+            balances,
+            owners,
+            money,
+        })
+    }
+}
 
 /// A header is sent with every answer, so its mark is a bit of the byte that held `closing` alone.
 const CLOSING: u8 = 1;

@@ -25,6 +25,7 @@ mod lengths;
 mod loss;
 mod margin;
 pub mod merkle;
+mod money;
 pub mod naming;
 mod offence;
 mod opening;
@@ -41,6 +42,7 @@ mod transaction;
 mod verified;
 pub mod walk;
 mod wide;
+mod withdrawal;
 
 pub use arming::ArmVote;
 pub use bench::{BENCH_RULES, Bench};
@@ -61,6 +63,7 @@ pub use layout::LAYOUT_MARK;
 pub use lengths::Lengths;
 pub use loss::{FinalOpening, HiddenSlot, LostPromise, MAX_PROOF_EPOCHS, Scene, Unkept};
 pub use margin::{Margin, Voters};
+pub use money::{Attesters, MONEY_RULES, Money};
 pub use offence::{Fork, Offence, Statement};
 pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};
@@ -78,6 +81,7 @@ pub use transaction::{
 };
 pub use verified::remember_valid_signatures;
 pub use wide::{ArmedSlots, MAX_LISTED_SLOTS, Narrow, WIDE_RULES};
+pub use withdrawal::{EngineResult, Withdrawal, WithdrawalList, WithdrawalProof};
 
 /// Length of a slot.
 pub const SLOT_MS: u64 = 2_000;

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Invalid, SLOT_MS, error::require};
+use crate::{Invalid, MONEY_RULES, SLOT_MS, error::require};
 
 /// The highest version of the rules that this program knows. New chains start on it.
 pub const LATEST_RULES: u32 = 7;
@@ -27,19 +27,20 @@ pub struct Terms {
     pub lookahead_slots: u64,
     /// How many blocks victims have for their claims.
     pub claim_blocks: u64,
-    /// The settings that later versions add. Empty so far.
+    /// The settings that later versions have added, which [`Terms::money`] reads.
     #[serde(with = "hex")]
     pub extension: Vec<u8>,
 }
 
 impl Terms {
-    /// Checks the settings, for a ledger with blocks of `block_ms`.
+    /// Checks the settings, for a ledger with blocks of `block_ms`. It does not read the extension, since replicas that
+    /// lack its version must come to the same verdict.
     pub fn validate(&self, block_ms: u64) -> Result<(), Invalid> {
         require((1..=100_000).contains(&self.lookahead_slots), "lookahead_slots must be from 1 to 100000")?;
         require(self.lookahead_slots * SLOT_MS > block_ms, "lookahead_slots must cover more than one block")?;
         require((1..=1_000_000).contains(&self.claim_blocks), "claim_blocks must be from 1 to 1000000")?;
         // Epochs are part of a printed preconfirmation, which must pass through programs whose numbers are doubles.
         require(self.rules < FIRST_NAMED_RULES || self.stake < 1 << 53, "stake must be below 2^53")?;
-        require(self.extension.is_empty() || self.rules > LATEST_RULES, "those rules have no further settings")
+        require(self.extension.is_empty() || self.rules >= MONEY_RULES, "those rules have no further settings")
     }
 }

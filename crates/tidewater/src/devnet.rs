@@ -10,12 +10,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tidewater_client::unix_ms;
+use tidewater_client::{keys, unix_ms};
 use tidewater_node::{
     Config, Role,
     cluster::{Cluster, Plan, Ports, Shape},
     read_toml, write_atomically,
 };
+use tidewater_rules::{Attesters, Money, SecretKey};
 
 use crate::{
     funding::write_funded,
@@ -137,8 +138,12 @@ impl Drop for Devnet {
 
 async fn create(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {
     let (placements, ports) = args.shape().on_loopback()?;
-    let plan = Plan::new("devnet", unix_ms(), rand::random(), placements);
+    let (mut plan, seed) = (Plan::new("devnet", unix_ms(), rand::random(), placements), rand::random());
+    // One attester and the shortest delay, so that a withdrawal can be tried within a minute.
+    let attesters = Attesters { keys: vec![SecretKey::from_seed(seed).public()], delay_blocks: 1, round: 0 };
+    plan.genesis.money = Some(Money { attesters: Some(attesters) });
     let cluster = write_funded(plan, dir, dir, &std::env::current_exe()?)?;
+    keys::create_from_seed(&dir.join("attester.key"), seed)?;
     first_boots::mark_nodes(&cluster.nodes).await?;
     cluster.write(&dir.join(LAYOUT))?;
     Ok((cluster, ports))

@@ -150,7 +150,7 @@ fn level_name(level: Level) -> String {
 }
 
 /// Reads a file, or standard input for `-`.
-fn read_text(path: &Path) -> Result<String> {
+pub fn read_text(path: &Path) -> Result<String> {
     if path == Path::new("-") {
         return io::read_to_string(io::stdin()).context("cannot read standard input");
     }

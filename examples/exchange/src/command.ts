@@ -7,6 +7,7 @@ export type Command =
   | { op: "issue"; to: string; amount: number }
   | { op: "pay"; to: string; asset: Asset; amount: number }
   | { op: Side; price: number; quantity: number; expiresMs: number }
+  | { op: "withdraw"; amount: number }
   | { op: "cancel"; order: string };
 
 const decoder = new TextDecoder("utf-8", { fatal: true });
@@ -38,5 +39,6 @@ export function parseCommand(payload: Uint8Array): Command | undefined {
     return { op, to, asset, amount };
   if ((op === "buy" || op === "sell") && isCount(price) && isCount(quantity) && isCount(expiresMs))
     return { op, price, quantity, expiresMs };
+  if (op === "withdraw" && isCount(amount)) return { op, amount };
   return op === "cancel" && isHash(order) ? { op, order } : undefined;
 }

@@ -1,5 +1,7 @@
 /** The exchange's rules. Its state is a function of the feed alone: no clock, no randomness, no rounding. */
 
+import { isPayable } from "@tidewater/client";
+
 import { add, type Amount } from "./amount.js";
 import { Book, type Order } from "./book.js";
 import type { Asset, Command } from "./command.js";
@@ -7,6 +9,8 @@ import { type Change, Table } from "./journal.js";
 
 /** Blocks under earlier rules of the chain hold less than 2^53 TIDE in all, and their hashes must not change. */
 const WIDE_SUPPLY_RULES = 6;
+/** Under earlier rules the ledger pays nothing out, and a withdrawal is no command. */
+const WITHDRAWAL_RULES = 7;
 
 /** What an order keeps out of its owner's balance. */
 export function held({ side, price, quantity }: Pick<Order, "side" | "price" | "quantity">): [Asset, number] {
@@ -18,14 +22,16 @@ export class Exchange {
   /** What each account is free to spend. Open orders hold the rest. */
   readonly balances = { TIDE: new Table<Amount>(this.journal), USD: new Table<Amount>(this.journal) };
   readonly book = new Book(this.journal);
-  /** Each asset's supply, `orders`, `trades` and `timeMs`. */
+  /** Each asset's supply, `orders`, `trades`, `withdrawals` and `timeMs`. */
   readonly totals = new Table<Amount>(this.journal);
   readonly hashed: Table<unknown>[] = [this.balances.TIDE, this.balances.USD, this.book, this.totals];
   /** Deposits that wait for rules under which the supply has room for them. */
   readonly owed = new Table<Amount>(this.journal);
   /** The version of the running block's `rules`. */
   readonly #terms = new Table<number>(this.journal);
-  readonly tables: Table<unknown>[] = [...this.hashed, this.owed, this.#terms];
+  /** By number. Only TIDE can leave, since USD was never deposited and would be paid with other people's money. */
+  readonly #withdrawals = new Table<{ to: string; amount: number }>(this.journal);
+  readonly tables: Table<unknown>[] = [...this.hashed, this.owed, this.#terms, this.#withdrawals];
 
   constructor(readonly issuer: string) {}
 
@@ -37,8 +43,15 @@ export class Exchange {
     return this.totals.get(asset) ?? 0;
   }
 
-  total(name: "orders" | "trades" | "timeMs"): number {
+  total(name: "orders" | "trades" | "withdrawals" | "timeMs"): number {
     return Number(this.totals.get(name) ?? 0);
+  }
+
+  withdrawalsBetween(first: number, end: number): { number: number; to: string; amount: number }[] {
+    return Array.from({ length: end - first }, (_, place) => first + place).flatMap((number) => {
+      const withdrawal = this.#withdrawals.get(String(number));
+      return withdrawal ? { number, ...withdrawal } : [];
+    });
   }
 
   /** Why a command would change nothing now, if so. */
@@ -52,6 +65,12 @@ export class Exchange {
         return this.#fits("USD", command.amount) ? undefined : "the supply of USD must stay below 2^53";
       case "pay":
         return lacks(command.asset, command.amount);
+      case "withdraw":
+        if ((this.#terms.get("rules") ?? 0) < WITHDRAWAL_RULES) return "the chain's rules have no withdrawals";
+        return (
+          lacks("TIDE", command.amount) ??
+          (isPayable({ to: sender, amount: BigInt(command.amount) }) ? undefined : "the ledger does not pay that key")
+        );
       case "cancel":
         return this.book.get(command.order)?.owner === sender ? undefined : "no such order of yours";
       default:
@@ -68,6 +87,10 @@ export class Exchange {
       case "pay":
         this.#credit(sender, command.asset, -command.amount);
         return this.#credit(command.to, command.asset, command.amount);
+      case "withdraw":
+        this.#withdrawals.set(String(this.total("withdrawals")), { to: sender, amount: command.amount });
+        this.totals.set("withdrawals", this.total("withdrawals") + 1);
+        return this.#mint(sender, "TIDE", -command.amount);
       case "cancel":
         return this.#remove(this.book.get(command.order));
       default: {

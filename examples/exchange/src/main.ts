@@ -1,4 +1,4 @@
-/** Executes the feed, and prints a line of JSON for each block and each rewind. */
+/** Executes the feed, and prints a line of JSON for each block and each rewind, or else reports for an attester. */
 
 import { existsSync, readFileSync } from "node:fs";
 import { rename, writeFile } from "node:fs/promises";
@@ -10,9 +10,12 @@ import { Client } from "@tidewater/client";
 import { admissionServer } from "./admission.js";
 import { Judge } from "./judge.js";
 import { Lag } from "./lag.js";
+import { proofServer } from "./proofs.js";
 import { isComplete, Replica, type Snapshot } from "./replica.js";
+import { Reports } from "./reports.js";
 
-const USAGE = "usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]... [--state FILE] [--admit PORT]";
+const USAGE =
+  "usage: node main.js --genesis FILE --issuer PUBLIC_KEY [--node URL]... [--state FILE] [--admit PORT | --reports --proofs PORT]";
 
 type State = Snapshot & { chain: string; executed?: string[] };
 
@@ -32,9 +35,19 @@ function fail(why: string): never {
 }
 
 const text = { type: "string" } as const;
-const options = { genesis: text, issuer: text, state: text, admit: text, node: { ...text, multiple: true } } as const;
-const { genesis, issuer = "", node, state, admit } = parseArgs({ options }).values;
+const options = {
+  genesis: text,
+  issuer: text,
+  state: text,
+  admit: text,
+  reports: { type: "boolean" },
+  proofs: text,
+  node: { ...text, multiple: true },
+} as const;
+const { genesis, issuer = "", node, state, admit, reports, proofs } = parseArgs({ options }).values;
 if (!genesis || !/^[0-9a-f]{64}$/.test(issuer)) fail(USAGE);
+const level = reports || proofs ? "settled" : "saved";
+if (admit && level === "settled") fail("a copy that reads only what has settled is too late to admit; run another");
 
 const genesisText = readFileSync(genesis, "utf8");
 const client = new Client(genesisText, node);
@@ -63,8 +76,11 @@ if (admit) {
   void Promise.all((node?.map((url) => new Client(genesisText, [url])) ?? [client]).map(watchEnd));
 }
 
+const reporter = level === "settled" ? new Reports(replica) : undefined;
+if (proofs && reporter) proofServer(client, exchange, reporter).listen(Number(proofs), "127.0.0.1");
+
 let saveAt = 0;
-for await (const event of client.feed({ after: resumed?.cursor, onError })) {
+for await (const event of client.feed({ after: resumed?.cursor, level, onError })) {
   const before = replica.at.entries;
   replica.apply(event);
   if (event.event === "fragment") {
@@ -73,7 +89,9 @@ for await (const event of client.feed({ after: resumed?.cursor, onError })) {
   } else if (event.event === "slot_closed") {
     const [{ entries, hash }, time_ms, trades] = [replica.at, exchange.total("timeMs"), exchange.total("trades")];
     const [bid, ask] = [exchange.book.best("buy")?.price ?? null, exchange.book.best("sell")?.price ?? null];
-    console.log(JSON.stringify({ slot: event.slot, time_ms, entries, hash, trades, bid, ask }));
+    const report = reporter?.after(event.slot);
+    if (!reports) console.log(JSON.stringify({ slot: event.slot, time_ms, entries, hash, trades, bid, ask }));
+    else if (report) console.log(report);
   } else if (event.event === "rewind") {
     judge.noteUndone(before - event.length);
     console.log(JSON.stringify({ rewind: event.length }));

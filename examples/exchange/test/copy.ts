@@ -1,10 +1,26 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { once } from "node:events";
+import { createServer } from "node:net";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 
 import { until } from "@tidewater/testing";
+
+/** It stays free, since it lies below the ports that the kernel hands out and those that devnets claim. */
+export async function freePort(): Promise<string> {
+  const port = randomInt(13_000, 16_000);
+  const server = createServer().listen(port, "127.0.0.1");
+  try {
+    await once(server, "listening");
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code === "EADDRINUSE") return freePort();
+    throw error;
+  }
+  await once(server.close(), "close");
+  return String(port);
+}
 
 export interface Block {
   slot: number;

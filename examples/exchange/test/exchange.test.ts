@@ -8,14 +8,15 @@ import { held } from "../src/exchange.js";
 import { Judge } from "../src/judge.js";
 import { Lag } from "../src/lag.js";
 import { isComplete, Replica, type Snapshot } from "../src/replica.js";
+import { Reports } from "../src/reports.js";
 import { funding, traffic } from "./traffic.js";
 
 const hash = (number: number) => number.toString(16).padStart(64, "f");
 const [issuer, ann, bob] = [hash(0xa0), hash(0xa1), hash(0xa2)];
 type Step = [sender: string, command: object | string];
 const bytes = (command: Step[1]) => Buffer.from(typeof command === "string" ? command : JSON.stringify(command));
-const ADOPTED = 100;
-const rulesOf = (slot: number) => (slot >= ADOPTED ? 6 : 5);
+const [ADOPTED, BRIDGED] = [100, 200];
+const rulesOf = (slot: number) => (slot >= BRIDGED ? 7 : slot >= ADOPTED ? 6 : 5);
 let cursors = 0;
 
 /** A replica in which Ann and Bob have money. The next entry's index is 4, and an entry's id is made from its index. */
@@ -220,6 +221,30 @@ test("under earlier rules a deposit past 2^53 leaves the hashes of 0.4.0, and is
   const first = adopt();
   bench.replica.apply({ event: "rewind", cursor, length: 4 });
   assert.equal(adopt(), first);
+});
+
+test("only deposited money is withdrawn, under rules that pay it, and a copy that resumes reports it all again", () => {
+  const [bench, weak] = [new Bench(), "0".repeat(64)];
+  const withdraw = (amount: number) => ({ op: "withdraw", amount });
+  bench.give({ event: "slot", slot: BRIDGED - 1, timeMs: 2 });
+  bench.fragment(2, [ann, withdraw(1)], [ann, { op: "pay", to: weak, asset: "TIDE", amount: 5 }]);
+  bench.give({ event: "slot", slot: BRIDGED, timeMs: 3 });
+  bench.fragment(3, [ann, withdraw(996)], [weak, withdraw(5)], [ann, withdraw(995)], [bob, withdraw(0)]);
+  const { cursor } = bench.give({ event: "slot_closed" });
+  bench.fragment(4, [bob, withdraw(1)]);
+  bench.replica.apply({ event: "final", cursor, length: 10 });
+
+  const resumed = new Replica(issuer, rulesOf, JSON.parse(JSON.stringify(bench.replica.snapshot())) as Snapshot);
+  const reports = new Reports(resumed);
+  const lines = [201, 204, 206, 207, 210].map((slot) => reports.after(slot));
+  const state_root = reports.commitments.get(206)?.stateRoot;
+  assert.deepEqual(
+    lines.flatMap((line) => (line ? (JSON.parse(line) as object) : [])),
+    [
+      { slot: 206, state_root, count: 1, withdrawals: [{ number: 0, to: ann, amount: 995 }], supply: 1005 },
+      { slot: 210, state_root, count: 1, withdrawals: [], supply: 1005 },
+    ],
+  );
 });
 
 test("a state of 0.4.0 is resumed unless it may have dropped a deposit", () => {

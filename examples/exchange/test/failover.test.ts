@@ -1,8 +1,5 @@
 import assert from "node:assert/strict";
-import { randomInt } from "node:crypto";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -10,22 +7,8 @@ import { Client, Key, type Preconfirmation } from "@tidewater/client";
 import { Devnet, until } from "@tidewater/testing";
 
 import { Replica } from "../src/replica.js";
-import { Copy } from "./copy.js";
+import { Copy, freePort } from "./copy.js";
 import { funding, traffic } from "./traffic.js";
-
-/** It stays free, since it lies below the ports that the kernel hands out and those that devnets claim. */
-async function freePort(): Promise<string> {
-  const port = randomInt(13_000, 16_000);
-  const server = createServer().listen(port, "127.0.0.1");
-  try {
-    await once(server, "listening");
-  } catch (error) {
-    if ((error as NodeJS.ErrnoException).code === "EADDRINUSE") return freePort();
-    throw error;
-  }
-  await once(server.close(), "close");
-  return String(port);
-}
 
 test("copies on different followers agree on every block, through killed leaders and their own restarts", async (context) => {
   const [port, issuer, traders, copies] = [

@@ -66,13 +66,20 @@ export async function readPage(peer: Peer, read: Read, waitMs = 0): Promise<Answ
   return verifyPage(peer, read, await fetchPage(peer, read, waitMs));
 }
 
-/** The message `number`, which the block at `height` or an earlier one has queued, and the rest of that block's. */
-export async function readMessages(peer: Peer, number: number, height: number): Promise<Message[]> {
-  const answer = await peer.call("tw_messages", { number, height }, option(Messages));
+/** The message `number` and the rest of its block's, if the node shows that a block up to `height` has queued it. */
+export async function queuedFrom(peer: Peer, number: number, height: number, direct = false): Promise<Message[]> {
+  const answer = await peer.call("tw_messages", { number, height, ...(direct && { direct }) }, option(Messages));
   const first = answer?.messages.findIndex((message) => message.number === number) ?? -1;
-  check(answer && first >= 0, `the node withholds the ledger's message ${number}`);
+  if (!answer || first < 0) return [];
   const { block, before, messages } = answer;
   const hash = messages.reduce((hash, message) => tagged("message", pair(bytes32, Message), [hash, message]), before);
   check(peer.verifier.block(block).queue?.hash === hash, "the block has queued other messages");
   return messages.slice(first);
+}
+
+/** The same, of a message that is known to be there. */
+export async function readMessages(peer: Peer, number: number, height: number): Promise<Message[]> {
+  const messages = await queuedFrom(peer, number, height);
+  check(messages.length > 0, `the node withholds the ledger's message ${number}`);
+  return messages;
 }

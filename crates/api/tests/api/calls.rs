@@ -6,7 +6,7 @@ use futures_util::{SinkExt, StreamExt};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tidewater_protocol::Event;
-use tidewater_rules::{Refusal, Slot, Transaction};
+use tidewater_rules::{Genesis, Refusal, Slot, Transaction};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -14,6 +14,7 @@ use tokio::{
 use tokio_tungstenite::{WebSocketStream, client_async, tungstenite::Message};
 
 use crate::{
+    bridge::bridged_genesis,
     damage::{Calls, Pages, call, examples},
     node::{Conduct, Node},
     world::{World, genesis},
@@ -129,14 +130,14 @@ async fn health_metrics_and_cors() {
 
 #[tokio::test]
 async fn the_server_does_what_its_openrpc_document_says() {
-    for version in [1, 5] {
-        does_what_its_openrpc_document_says(version).await;
+    let older = |version, grace_ms| Genesis { version, grace_ms, ..genesis() };
+    for genesis in [older(1, 2_000), older(5, 0), bridged_genesis()] {
+        does_what_its_openrpc_document_says(genesis).await;
     }
 }
 
-async fn does_what_its_openrpc_document_says(version: u32) {
-    let world =
-        World::of(tidewater_rules::Genesis { version, grace_ms: if version == 1 { 2_000 } else { 0 }, ..genesis() });
+async fn does_what_its_openrpc_document_says(genesis: Genesis) {
+    let (version, world) = (genesis.version, World::of(genesis));
     let (node, examples) = (Node::start(&world), examples(&world));
     let document = post(&node, call("rpc.discover", json!([])).to_string().as_bytes()).await["result"].take();
     let check = |schema: &Value, value: &Value| {
@@ -163,6 +164,10 @@ async fn does_what_its_openrpc_document_says(version: u32) {
         assert_ne!(answer["error"]["code"], -32602, "{answer}");
         socket.send(example).await;
         let answer = socket.next().await;
+        if version < 5 && method["name"] == "tw_enqueue" || version < 7 && method["name"] == "tw_withdraw" {
+            assert_eq!(answer["error"]["data"]["cause"], "ledger_rejected", "{answer}");
+            continue;
+        }
         let has_none = version < 5 && method["name"] == "tw_messages";
         assert_eq!(answer["result"].is_null(), has_none, "{answer}");
         check(&method["result"]["schema"], &answer["result"]);

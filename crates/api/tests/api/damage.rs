@@ -11,12 +11,12 @@ use tidewater_client::{
     Verifier,
     wire::{FeedPage, Page, RpcError},
 };
-use tidewater_inbox::{Action, Request};
-use tidewater_rules::{Level, SignedEpoch, encode};
+use tidewater_inbox::{Action, Finding, OrderId, Request};
+use tidewater_rules::{EngineResult, Hash, Level, SignedEpoch, Slot, Withdrawal, WithdrawalList, encode};
 
 use crate::{
     node::Node,
-    world::{World, user, vector_genesis},
+    world::{World, attester, user, vector_genesis},
 };
 
 pub fn call(method: &str, params: Value) -> Value {
@@ -33,6 +33,18 @@ pub fn examples(world: &World) -> Vec<Value> {
     // Only a chain of version 5 takes it.
     _ = world.apply(Request::order(&world.chain, &user(), 0, Action::Enqueue { amount: 5, payload: vec![1] }));
     world.leave_genesis_epoch();
+    // Only a chain with attesters pays it.
+    let mut owed = WithdrawalList::default();
+    owed.extend(&[Withdrawal { number: 0, to: user().public(), amount: 5 }]).unwrap();
+    let result =
+        EngineResult { slot: Slot(1), state_root: Hash::ZERO, count: 1, withdrawals_root: owed.root(1).unwrap() };
+    if world.apply(Request::attest(&world.chain, &attester(), 0, Finding::Result(result))).is_ok() {
+        (0..2).for_each(|_| drop(world.settle()));
+    }
+    let (id, message) = (OrderId { since: 1, random: 0 }, Action::Enqueue { amount: 0, payload: Vec::new() });
+    let Request::NamedOrder { order, signature } = Request::named_order(&world.chain, &user(), id, 1, message) else {
+        unreachable!()
+    };
     let at = json!({ "index": 1, "level": "final", "timeout_ms": 5 });
     let fresh = hex::encode(world.transactions(1, 1)[0].bytes());
     vec![
@@ -46,7 +58,9 @@ pub fn examples(world: &World) -> Vec<Value> {
         call("tw_epoch", json!({ "slot": 8 })),
         call("tw_block", json!({ "height": 1 })),
         call("tw_messages", json!({ "number": 0, "height": 1, "direct": true })),
-        call("tw_ledger", json!({ "query": { "first": "totals", "last": { "account": user().public() } } })),
+        call("tw_ledger", json!({ "query": { "first": "totals", "last": { "paid": 0 } } })),
+        call("tw_enqueue", json!({ "order": hex::encode(encode(&order)), "signature": signature })),
+        call("tw_withdraw", json!({ "proof": hex::encode(encode(&owed.prove(0, 1).unwrap())) })),
         call("tw_fate", json!({ "promise": lost })),
         call("tw_report", json!({ "evidence": { "promise": lost } })),
         call("tw_claim", json!({ "promise": lost, "transaction": hex::encode(victim[0].bytes()) })),

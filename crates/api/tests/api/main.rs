@@ -1,6 +1,7 @@
 //! The server and the client together, over real sockets, a real store and the ledger's real state.
 
 mod benches;
+mod bridge;
 mod calls;
 mod chains;
 mod charges;

@@ -22,6 +22,10 @@ pub fn user() -> SecretKey {
     key(2, 0)
 }
 
+pub fn attester() -> SecretKey {
+    key(3, 0)
+}
+
 /// The chain of the test vectors. Epoch 0 ends at slot 8. One zone is large, so that the draw has to raise its cap.
 pub fn vector_genesis() -> Genesis {
     let replica = |n| Replica {
@@ -80,6 +84,8 @@ struct Inner {
 pub struct Quirks {
     /// It says once that it has no block at this height, as if that were sealed a moment later.
     pub unsealed: Option<u64>,
+    /// It drops the next request, and says that it has queued message 0.
+    pub drops_request: bool,
     pub gives_no_block: bool,
     pub lost_blocks: Vec<u64>,
     pub gives_no_stretch: bool,
@@ -354,8 +360,9 @@ impl Ledger for World {
         state.map(|(block, answer)| LedgerState { block, answer }).ok_or(RpcError::new(Cause::NoBlockYet, "no block"))
     }
 
-    async fn request(&self, request: Request) -> Result<Outcome, RpcError> {
-        self.apply(request).map_err(|rejection| RpcError::new(Cause::LedgerRejected, rejection))
+    async fn request(&self, request: Request) -> Result<Outcome, tidewater_ledger_client::Error> {
+        let drops = std::mem::take(&mut self.quirks.lock().unwrap().drops_request);
+        Ok(if drops { Outcome::Queued(0) } else { self.apply(request)? })
     }
 
     fn must_fetch(&self, _: tidewater_ledger_client::Cursor) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::{Answer, Fate, Query};
-use tidewater_rules::{Backing, Invalid, Level, Promise, Schedule, SignedBlock, Verify};
+use tidewater_rules::{Backing, Invalid, Level, Promise, Schedule, Signature, SignedBlock, Verify};
 
 use super::Hex;
 
@@ -36,6 +36,32 @@ pub struct FateOf {
 pub struct ClaimFor {
     pub promise: Promise,
     pub transaction: Hex,
+}
+
+/// `tw_enqueue`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Enqueue {
+    /// A [`tidewater_inbox::NamedOrder`] in Borsh, which keeps its amounts exact in any language.
+    pub order: Hex,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Enqueued {
+    /// The message has this number.
+    Number(u64),
+    /// The order has not run, and has to be signed with this nonce.
+    Nonce(u64),
+}
+
+/// `tw_withdraw`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Withdraw {
+    /// A [`tidewater_rules::WithdrawalProof`] in Borsh.
+    pub proof: Hex,
 }
 
 /// What became of a promise as of one block, with the evidence.

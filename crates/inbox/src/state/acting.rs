@@ -9,10 +9,12 @@ use crate::{
     rejection::{ensure, valid},
 };
 
-/// The least balance that a transfer may leave is one part in this many of the stake.
-const DUST_PARTS: u64 = 10_000;
-
 impl State {
+    /// The least balance above zero that a payment may leave, which is also a message's fee.
+    pub(super) fn least_balance(&self) -> u64 {
+        self.schedule.newest_terms().stake / 10_000
+    }
+
     /// The id that has this gateway's stake, and who decides about that.
     pub fn ownership(&self, gateway: GatewayId) -> (GatewayId, Ownership) {
         let staker = self.registry.staker(gateway);
@@ -58,7 +60,7 @@ impl State {
 
     /// An action of the account of `key`.
     pub(super) fn act(&mut self, key: PublicKey, action: Action) -> Result<(), Rejection> {
-        let (least, height) = (self.schedule.newest_terms().stake, self.height() + 1);
+        let (least, dust, height) = (self.schedule.newest_terms().stake, self.least_balance(), self.height() + 1);
         match action {
             Action::Register { stake, name, zone, address, api } => {
                 ensure(stake >= least, Rejection::SmallStake { least })?;
@@ -111,10 +113,10 @@ impl State {
                     settled.rules >= QUEUE_RULES,
                     "the chain takes messages once it runs under version 5 of the rules",
                 )?;
-                self.messages.add(&mut self.accounts, key, amount, payload, least / DUST_PARTS)?;
-                self.penalties.burnt += least / DUST_PARTS;
+                self.messages.add(&mut self.accounts, key, amount, payload, dust)?;
+                self.penalties.burnt += dust;
             }
-            Action::Transfer { to, amount } => self.accounts.transfer(key, to, amount, least / DUST_PARTS)?,
+            Action::Transfer { to, amount } => self.accounts.transfer(key, to, amount, dust)?,
         }
         Ok(())
     }

@@ -24,12 +24,12 @@ impl World {
     }
 
     /// These operators vote, and a block counts the votes.
-    fn vote_for(&mut self, voters: Range<u32>, terms: &Terms) {
+    pub fn vote_for(&mut self, voters: Range<u32>, terms: &Terms) {
         voters.for_each(|voter| _ = self.order(voter, Action::Adopt(terms.clone())).unwrap());
         self.run(2);
     }
 
-    fn say(&mut self, nodes: impl IntoIterator<Item = u32>, rules: u32) {
+    pub fn say(&mut self, nodes: impl IntoIterator<Item = u32>, rules: u32) {
         for node in nodes {
             self.request(Request::readiness(&self.chain, &key(node), rules, self.state.height())).unwrap();
         }
@@ -110,7 +110,7 @@ fn terms_that_cannot_work_are_refused() {
         (Terms { claim_blocks: 0, ..good.clone() }, "claim_blocks"),
         (Terms { claim_blocks: DAY_BLOCKS / 10 + 1, ..good.clone() }, "at most 2160"),
         (Terms { stake: 1 << 53, ..good.clone() }, "stake"),
-        (Terms { extension: vec![0], ..good.clone() }, "no further settings"),
+        (Terms { extension: vec![0], ..good.clone() }, "further settings are malformed"),
     ] {
         let refusal = world.order(0, Action::Adopt(terms)).unwrap_err().to_string();
         assert!(refusal.contains(why), "{refusal}");

@@ -20,7 +20,13 @@ mod queue;
 mod retiring;
 mod slashing;
 mod votes;
+mod withdrawals;
 mod world;
 mod zones;
 
 const GENESIS_VERSION: u32 = tidewater_rules::LATEST_RULES;
+
+/// How many seeds a random test runs.
+fn seeds(usual: u64) -> u64 {
+    std::env::var("SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
+}

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::{keys, unix_ms};
 use tidewater_node::{Config, Role, read_json, write_json};
 use tidewater_rules::{
-    GatewayId, Genesis, Member, PublicKey, Replica,
+    Attesters, GatewayId, Genesis, Member, Money, PublicKey, Replica,
     naming::{check_address, check_api, check_label, check_time, check_zone, zone_among},
 };
 
@@ -68,6 +68,9 @@ pub struct GenesisArgs {
     /// An opening balance on the ledger. May be repeated.
     #[arg(long, value_name = "KEY=AMOUNT", value_parser = balance)]
     fund: Vec<(PublicKey, u64)>,
+    /// The public key of an attester, who is trusted with the deposits. May be repeated. With none, nothing can be withdrawn.
+    #[arg(long, value_name = "KEY")]
+    attester: Vec<PublicKey>,
     /// What `describe` printed for each ledger replica and gateway. Their order does not matter.
     #[arg(value_name = "DESCRIPTOR", required = true)]
     descriptors: Vec<PathBuf>,
@@ -134,6 +137,9 @@ pub fn genesis(args: GenesisArgs) -> Result<()> {
     }
     let mut genesis = Genesis::new(&args.name, args.time_ms.unwrap_or_else(unix_ms), Vec::new(), Vec::new());
     genesis.balances = args.fund;
+    if !args.attester.is_empty() {
+        genesis.money = Some(Money { attesters: Some(Attesters::new(args.attester, genesis.block_ms)) });
+    }
     for (descriptor, path) in descriptors {
         descriptor.add_to(&mut genesis).with_context(|| format!("bad file {}", path.display()))?;
     }

@@ -1,5 +1,6 @@
 //! The commands of those who run nodes.
 
+mod attest;
 mod check;
 mod doctor;
 mod enqueue;
@@ -14,6 +15,7 @@ mod owner;
 mod rejoin;
 mod rules;
 mod sign_off;
+mod withdraw;
 
 use std::path::{Path, PathBuf};
 
@@ -63,6 +65,12 @@ pub enum Command {
     Rules(rules::Command),
     /// Queue a paid message for the chain on the ledger, perhaps with a deposit. It needs no gateway.
     Enqueue(enqueue::Args),
+    /// Have the ledger pay a withdrawal out of the deposits, by its proof. It needs no key and no gateway.
+    Withdraw(withdraw::Args),
+    /// Show the deposits, the attesters, and the engine's results that they have signed.
+    Bridge(withdraw::LedgerArgs),
+    /// Sign the results that an engine reports on standard input, and object to any others.
+    Attest(attest::Args),
     /// Pay from one key's balance on the ledger to another's.
     Transfer(membership::TransferArgs),
     /// Vote for the chain to go on without a slot's witnesses that are gone for good.
@@ -119,6 +127,9 @@ impl Command {
             Command::Owner(command) => block_on(owner::run(command)),
             Command::Rules(command) => block_on(rules::run(command)),
             Command::Enqueue(args) => block_on(enqueue::run(args)),
+            Command::Withdraw(args) => block_on(withdraw::run(args)),
+            Command::Bridge(args) => block_on(withdraw::show(args)),
+            Command::Attest(args) => block_on(attest::run(args)),
             Command::Transfer(args) => block_on(membership::transfer(args)),
             Command::Rejoin(args) => block_on(rejoin::run(args)),
             Command::SignOff(args) => block_on(sign_off::run(args)),

@@ -138,7 +138,7 @@ async fn draft(target: &Target, out: &Path, days: u64, order: Order) -> Result<(
         Order::Leave => OwnerAction::Leave,
         Order::Rejoin => OwnerAction::Rejoin,
         Order::Withdraw { to } => OwnerAction::Withdraw { to },
-        Order::Adopt(changes) => OwnerAction::Vote(changes.vote(&status)),
+        Order::Adopt(changes) => OwnerAction::Vote(changes.vote(&status, ledger.genesis().block_ms)?),
         Order::Keep => OwnerAction::Vote(keep(&status)),
         Order::ReplaceKey { key, addresses } => {
             addresses.check()?;

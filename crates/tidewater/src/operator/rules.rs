@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, AdoptionStatus, VOTE_RULES, Vote};
 use tidewater_ledger_client::Client;
-use tidewater_rules::Terms;
+use tidewater_rules::{Attesters, Money, PublicKey, Terms};
 
 use super::{
     NodeArgs,
@@ -68,18 +68,43 @@ pub struct Changes {
     /// How many blocks a first window for claims lasts.
     #[arg(long, value_name = "N")]
     claim_blocks: Option<u64>,
+    /// The public key of an attester, who is trusted with the deposits. Repeat it to name them all.
+    #[arg(long, value_name = "KEY")]
+    attester: Vec<PublicKey>,
+    /// How many blocks the attesters' results wait before withdrawals are paid by them [at first: a day's]
+    #[arg(long, value_name = "N")]
+    delay_blocks: Option<u64>,
+    /// A new number voids the attesters' results and ends a dispute, as any other change of theirs does.
+    #[arg(long, value_name = "N")]
+    attester_round: Option<u32>,
 }
 
 impl Changes {
-    pub fn vote(&self, status: &AdoptionStatus) -> Vote {
-        let terms = status.coming_terms().clone();
-        status.vote_for(Terms {
-            rules: self.version.unwrap_or(terms.rules),
-            stake: self.stake.unwrap_or(terms.stake),
-            lookahead_slots: self.lookahead_slots.unwrap_or(terms.lookahead_slots),
-            claim_blocks: self.claim_blocks.unwrap_or(terms.claim_blocks),
-            ..terms
-        })
+    pub fn vote(&self, status: &AdoptionStatus, block_ms: u64) -> Result<Vote> {
+        let coming = status.coming_terms();
+        let money = Money { attesters: self.attesters(coming.money()?.attesters, block_ms)? };
+        let terms = Terms {
+            rules: self.version.unwrap_or(coming.rules),
+            stake: self.stake.unwrap_or(coming.stake),
+            lookahead_slots: self.lookahead_slots.unwrap_or(coming.lookahead_slots),
+            claim_blocks: self.claim_blocks.unwrap_or(coming.claim_blocks),
+            extension: money.to_extension(),
+        };
+        terms.money()?;
+        Ok(status.vote_for(terms))
+    }
+
+    fn attesters(&self, coming: Option<Attesters>, block_ms: u64) -> Result<Option<Attesters>> {
+        let named = (!self.attester.is_empty()).then(|| Attesters::new(self.attester.clone(), block_ms));
+        let Some(old) = coming.or(named.clone()) else {
+            ensure!(self.delay_blocks.is_none() && self.attester_round.is_none(), "name the attesters with --attester");
+            return Ok(None);
+        };
+        Ok(Some(Attesters {
+            keys: named.map_or(old.keys, |named| named.keys),
+            delay_blocks: self.delay_blocks.unwrap_or(old.delay_blocks),
+            round: self.attester_round.unwrap_or(old.round),
+        }))
     }
 }
 
@@ -94,20 +119,22 @@ pub async fn run(command: Command) -> Result<()> {
             show!("{}", if json { serde_json::to_string(&status)? } else { describe(&status) })?;
             Ok(())
         }
-        Command::Adopt { node, changes, retry } => cast(&node, retry, |status| changes.vote(status)).await,
-        Command::Keep { node, retry } => cast(&node, retry, keep).await,
+        Command::Adopt { node, changes, retry } => {
+            cast(&node, retry, |status, block_ms| changes.vote(status, block_ms)).await
+        }
+        Command::Keep { node, retry } => cast(&node, retry, |status, _| Ok(keep(status))).await,
     }
 }
 
 async fn cast(
     node: &NodeArgs,
     VoteRetry { retry, vote }: VoteRetry,
-    make: impl FnOnce(&AdoptionStatus) -> Vote,
+    make: impl FnOnce(&AdoptionStatus, u64) -> Result<Vote>,
 ) -> Result<()> {
     let config = node.gateway()?;
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
     let status = ledger.latest_adoption().await?;
-    let vote = vote.unwrap_or_else(|| make(&status));
+    let vote = vote.map_or_else(|| make(&status, ledger.genesis().block_ms), Ok)?;
     let (repeat, bare) =
         (Repeat::as_typed().with("--vote", serde_json::to_string(&vote)?), Action::Adopt(vote.to.clone()));
     if status.terms.rules >= VOTE_RULES {
@@ -121,8 +148,20 @@ async fn cast(
     Ok(())
 }
 
-pub fn words(Terms { rules, stake, lookahead_slots, claim_blocks, .. }: &Terms) -> String {
-    format!("version {rules}, stake {stake}, lookahead_slots {lookahead_slots}, claim_blocks {claim_blocks}")
+/// Says all that the terms hold, since an owner signs a vote on the strength of it.
+pub fn words(terms @ Terms { rules, stake, lookahead_slots, claim_blocks, extension }: &Terms) -> String {
+    let further = match terms.money() {
+        Ok(Money { attesters }) => {
+            attesters.iter().map(|attesters| format!(", {}", attester_words(attesters))).collect()
+        }
+        Err(_) => format!(", further settings that this program cannot read: {}", hex::encode(extension)),
+    };
+    format!("version {rules}, stake {stake}, lookahead_slots {lookahead_slots}, claim_blocks {claim_blocks}{further}")
+}
+
+pub fn attester_words(Attesters { keys, delay_blocks, round }: &Attesters) -> String {
+    let keys = Vec::from_iter(keys.iter().map(PublicKey::to_string)).join(" ");
+    format!("attesters {keys}, delay_blocks {delay_blocks}, attester_round {round}")
 }
 
 fn describe(status: &AdoptionStatus) -> String {

@@ -22,3 +22,4 @@ mod typing;
 mod users;
 mod victims;
 mod waiting;
+mod withdrawals;
