@@ -6,8 +6,9 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     MS, Micros,
-    distance::DeliverySample,
+    offload::Riders,
     outbound::Departure,
+    pacer::DeliverySample,
     redundancy::Tally,
     session::Step,
     wire::{LossCounts, Report},
@@ -17,10 +18,16 @@ use crate::{
 const STALE_AFTER: Micros = 50 * MS;
 const MAX_DEPARTURES: usize = 512;
 
+/// A send that no report has covered yet.
+struct Sent {
+    departure: Departure,
+    bytes_before: u32,
+    riders: Riders,
+}
+
 #[derive(Default)]
 pub struct Estimator {
-    /// Each with the bytes that had been sent before it.
-    departures: VecDeque<(Departure, u32)>,
+    departures: VecDeque<Sent>,
     /// Since the peer last reported new counts.
     sends: u32,
     datagrams: u32,
@@ -33,11 +40,15 @@ pub struct Estimator {
 
 impl Estimator {
     /// Notes a send whose first datagram has this `number`.
-    pub fn on_send(&mut self, now: Micros, number: u32, datagrams: usize, line_bytes: usize) {
+    pub fn on_send(&mut self, now: Micros, number: u32, datagrams: usize, line_bytes: usize, riders: Riders) {
         if self.departures.len() == MAX_DEPARTURES {
             self.departures.pop_front();
         }
-        self.departures.push_back((Departure { at: now, number }, self.sent_bytes));
+        self.departures.push_back(Sent {
+            departure: Departure { at: now, number },
+            bytes_before: self.sent_bytes,
+            riders,
+        });
         self.sends = self.sends.saturating_add(1);
         self.datagrams = self.datagrams.saturating_add(datagrams as u32);
         self.sent_bytes = self.sent_bytes.wrapping_add(line_bytes as u32);
@@ -63,20 +74,22 @@ impl Estimator {
         report: &Report,
         waited: Micros,
     ) -> Option<Departure> {
-        let arrived = self.departures.partition_point(|(departure, _)| departure.number < report.seen);
-        let newest = self.departures.drain(..arrived).next_back();
-        if let Some((newest, bytes_before)) = newest {
+        let arrived = self.departures.partition_point(|sent| sent.departure.number < report.seen);
+        let covered = self.departures.drain(..arrived);
+        let newest = covered.inspect(|sent| step.path.offload.on_covered(&sent.riders, report.seen - 1)).last();
+        if let Some(Sent { departure: newest, bytes_before, .. }) = newest {
             let held = Micros::from(report.held);
             if report.held < u32::MAX {
                 step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + held + waited));
             }
             let sample = self.sample(report, bytes_before);
+            step.path.offload.on_missing(step.now, sample.missing_bytes);
             if held <= STALE_AFTER {
                 step.path.on_queueing(step.now, step.shared, peer, report.queueing.into(), sample);
             }
         }
         self.count_losses(step, report);
-        newest.map(|(departure, _)| departure)
+        newest.map(|sent| sent.departure)
     }
 
     fn count_losses(&mut self, step: &mut Step, report: &Report) {
@@ -93,7 +106,7 @@ impl Estimator {
             let lost_sends = (bursts / 2.0).max(lost * sends_per_datagram);
             let inside_by_chance = bursts * (1.0 - sends_per_datagram).max(0.0);
             let tally = Tally { datagrams, lost, bursts, lost_sends, ended_inside, inside_by_chance, at: step.now };
-            step.path.on_counts(step.shared, tally);
+            step.path.on_counts(tally);
             self.reported_counts = new;
         }
     }

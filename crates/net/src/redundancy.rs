@@ -105,9 +105,13 @@ pub enum Aim {
     Likely,
     /// Once in 20.
     Cheap,
-    /// Once in 100, and three times in 100, for the symbols of a stream. Its later sends mend most of the rest.
+    /// About once in 100, and three times in 100, for the symbols of a stream. Its later sends mend most of the rest.
     FirstSend,
     LightFirstSend,
+    /// Once in 10, where the next send soon mends it.
+    Lean,
+    /// Once in 5, for a large block that nobody waits for. Its repair needs only the few shards that it lacks.
+    Leanest,
 }
 
 impl Loss {
@@ -123,7 +127,6 @@ impl Loss {
         let (rate, stay) = (all.lost / all.datagrams, 1.0 - all.bursts / all.lost);
         // One standard error on top, which matters only while there is little evidence.
         let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
-        let stay = stay + (stay.max(0.0) * (1.0 - stay) / all.lost).sqrt();
         let send_stay = 1.0 - all.bursts / all.lost_sends;
         let is_by_datagram = all.ended_inside > SPARING_SHARE * all.inside_by_chance;
         Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_by_datagram }
@@ -138,7 +141,7 @@ impl Loss {
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.
     pub fn shards(self, aim: Aim, needed: usize) -> usize {
         type Table = OnceLock<Box<[u16; MAX_DATA_SHARDS + 1]>>;
-        static TABLES: [[[Table; 5]; STAY_STEPS + 1]; RATES.len()] =
+        static TABLES: [[[Table; 7]; STAY_STEPS + 1]; RATES.len()] =
             [const { [const { [const { OnceLock::new() }; _] }; _] }; _];
 
         if self.rate < 0.0002 {
@@ -163,7 +166,9 @@ impl Loss {
                     .unwrap_or(needed),
                 Aim::Likely => within(1.0 / 50.0, 2 * needed + 2),
                 Aim::Cheap => within(1.0 / 20.0, 2 * needed + 2),
-                Aim::FirstSend => within(0.01, 3 * needed + 9),
+                Aim::Lean => within(0.1, 3 * needed + 5),
+                Aim::Leanest => within(0.2, 2 * needed + 2),
+                Aim::FirstSend => within(0.014, 3 * needed + 9),
                 Aim::LightFirstSend => within(0.03, 3 * needed + 5),
             };
             sent as u16
