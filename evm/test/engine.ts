@@ -17,6 +17,8 @@ export interface Block {
   number: Hex;
 }
 
+const ORIGIN = { extraData: "0x", parentBeaconBlockRoot: zeroHash, mixHash: zeroHash };
+
 /** An engine whose blocks the test makes, so that it can age and undo them at will. Calls to `url` need no secret. */
 export class Engine {
   url = "";
@@ -29,6 +31,8 @@ export class Engine {
   });
 
   private program!: Program;
+  /** Of the open block. */
+  private id = 0;
 
   private constructor(private readonly dir: string) {}
 
@@ -49,17 +53,24 @@ export class Engine {
   }
 
   async add(...raws: Hex[]): Promise<Block> {
-    const attributes = {
-      timestamp: toHex(++this.time),
-      prevRandao: zeroHash,
-      suggestedFeeRecipient: zeroAddress,
-      withdrawals: [],
-      parentBeaconBlockRoot: zeroHash,
-    };
-    const order = [(await this.head()).hash, attributes, raws, "0x"];
-    const built = await call<{ executionPayload: { blockHash: Hex } }>(this.url, "testing_buildBlockV1", ...order);
-    await call(this.url, "engine_newPayloadV4", built.executionPayload, [], zeroHash, []);
-    await this.choose(built.executionPayload.blockHash);
+    await this.open();
+    await this.extend(...raws);
+    return this.close();
+  }
+
+  async open(): Promise<void> {
+    const [parent, timestamp] = [(await this.head()).hash, ++this.time];
+    const opening = { parent, timestamp, coinbase: zeroAddress, rules: 7, origin: ORIGIN, credits: [] };
+    this.id = await call(this.url, "tw_openBlock", opening);
+  }
+
+  async extend(...raws: Hex[]): Promise<void> {
+    const offers = raws.map((raw) => ({ raw }));
+    await call(this.url, "tw_extendBlock", this.id, offers);
+  }
+
+  async close(): Promise<Block> {
+    await this.choose((await call<Block>(this.url, "tw_closeBlock", this.id, ORIGIN)).hash);
     return this.head();
   }
 

@@ -17,7 +17,7 @@ import {
 } from "viem";
 
 import { Copy } from "./copy.js";
-import { Engine } from "./engine.js";
+import { type Block, Engine } from "./engine.js";
 import { PATIENCE_MS } from "./programs.js";
 import { CONTRACT, FIRST, type Kind, misreads, SENDER, type Verdict } from "./reads.js";
 import { call, payment, range, unfunded } from "./wallet.js";
@@ -166,8 +166,8 @@ test("reads through an adapter that is not at the log's end", async (t) => {
   const copy = await Copy.start(devnet, "copy", follower.api);
   t.after(() => copy.stop().then(() => devnet.stop()));
   await copy.ready();
-  const receipt = await call<{ blockHash: Hex; blockNumber: Hex }>(copy.url, "eth_sendRawTransactionSync", FIRST);
-  const block = { hash: receipt.blockHash, number: receipt.blockNumber };
+  const { blockNumber } = await call<{ blockNumber: Hex }>(copy.url, "eth_sendRawTransactionSync", FIRST);
+  const block = await call<Block>(copy.url, "eth_getBlockByNumber", blockNumber, false);
   const isPast = async () => Number(await call(copy.url, "eth_blockNumber")) > Number(block.number) + 1;
   await until("two more blocks", isPast, PATIENCE_MS);
 

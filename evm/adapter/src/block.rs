@@ -2,8 +2,12 @@
 
 use alloy_eips::eip1559::{BaseFeeParams, calc_next_block_base_fee};
 use alloy_primitives::{Address, B256, Bytes};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewater_client::{Cursor, Error};
+
+/// From these rules on, a transaction can read nothing that depends on how its slot ends, so its result is known at once.
+/// An early nonce also runs as soon as its turn comes, and a block's size counts towards the base fee.
+pub const OPEN_RULES: u32 = 7;
 
 /// The part of a header that the adapter needs.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -26,7 +30,7 @@ pub struct Block {
 }
 
 impl Block {
-    /// The cursor to read on from. The genesis block has none.
+    /// The cursor to read on from. The genesis block has none. After a takeover, the first event can be this block's close.
     pub fn closed(&self) -> Result<Option<Cursor>, Error> {
         (self.number > 0).then(|| self.origin.cursor().ok_or(Error::LostCursor)).transpose()
     }
@@ -47,10 +51,10 @@ impl Block {
     }
 }
 
-/// The cursor at which a block's slot closed, in the three fields of a header that the Engine API leaves to its caller.
+/// The cursor at which a block's slot ended, in the three fields of a header that the Engine API leaves to its caller.
 ///
 /// So a block's hash commits to the log, and the engine stores the cursor in the same write as the state.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Origin {
     pub extra_data: Bytes,

@@ -4,7 +4,6 @@ mod deposits;
 mod waiting;
 
 use alloy_eips::eip4895::Withdrawal;
-use alloy_primitives::Bytes;
 
 pub use self::{
     deposits::Deposits,
@@ -19,10 +18,8 @@ pub struct Carry {
 }
 
 impl Carry {
-    /// Moves on by one block. Gives the transactions that it is offered, and its credits.
-    pub fn advance(&mut self, draft: &Draft, chain_id: u64) -> (Vec<Bytes>, Vec<Withdrawal>) {
-        let offered = draft.offers.iter().map(|offer| offer.raw.clone()).chain(self.waiting.advance(draft));
-        let credits = draft.messages.iter().filter_map(|message| self.deposits.take(message, draft.rules, chain_id));
-        (offered.collect(), credits.collect())
+    /// Takes the next block's messages, and gives its credits.
+    pub fn credit(&mut self, draft: &Draft, chain_id: u64) -> Vec<Withdrawal> {
+        draft.messages.iter().filter_map(|message| self.deposits.take(message, draft.rules, chain_id)).collect()
     }
 }

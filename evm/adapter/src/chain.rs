@@ -1,6 +1,9 @@
 //! The feed's events as blocks: what the next one is made of, how firm each is, and what a rewind leaves. It does no I/O.
 
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{HashSet, VecDeque},
+    mem,
+};
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{B256, Bytes};
@@ -9,7 +12,7 @@ use tidewater_client::{Cursor, Event, Transaction};
 use tidewater_rules::{QueuedMessage, Slot};
 
 use crate::{
-    block::Block,
+    block::{Block, OPEN_RULES, Origin},
     carry::{Carry, is_waiting},
     transaction::decode,
 };
@@ -26,13 +29,23 @@ pub struct Draft {
     pub rules: u32,
     pub messages: Vec<QueuedMessage>,
     pub offers: Vec<Offer>,
+    /// The cursors of its first and its last fragment so far. Its messages come before those.
+    pub fragments: Option<(Cursor, Cursor)>,
 }
 
 impl Draft {
     /// Takes the transactions of the block that it has become.
-    pub fn mark(&mut self, ran: &[Bytes]) {
-        let mut ran = ran.iter().peekable();
-        self.offers.iter_mut().for_each(|offer| offer.has_run = ran.next_if(|raw| **raw == offer.raw).is_some());
+    pub fn mark(&mut self, ran: Vec<B256>) {
+        let ran = HashSet::<B256>::from_iter(ran);
+        self.offers.iter_mut().for_each(|offer| offer.has_run = ran.contains(&offer.hash));
+    }
+
+    /// A takeover's cursor lies in the next slot, and would change the `prevrandao` that transactions have seen.
+    pub fn origin(&self, closed: Cursor) -> Origin {
+        match self.fragments {
+            Some((_, last)) if self.rules >= OPEN_RULES && closed.position().slot != self.slot => last.into(),
+            _ => closed.into(),
+        }
     }
 }
 
@@ -148,6 +161,7 @@ impl Chain {
             self.draft = undone.draft;
         }
         self.draft.offers.retain(|offer| offer.cursor <= to);
+        self.draft.fragments = self.draft.fragments.filter(|(first, _)| *first <= to).map(|(first, _)| (first, to));
     }
 }
 
@@ -164,7 +178,8 @@ mod tests {
         let mut chain = Chain::new(B256::ZERO, Block::default(), Carry::default());
         for slot in 1..=3 {
             let offers = (0..2).map(|sequence| Offer::at(at(slot, sequence)));
-            chain.draft = Draft { slot: Slot(slot.into()), offers: offers.collect(), ..Draft::default() };
+            let fragments = Some((at(slot, 0), at(slot, 2)));
+            chain.draft = Draft { slot: Slot(slot.into()), offers: offers.collect(), fragments, ..Draft::default() };
             chain.extend(at(slot, 2), Block { hash: B256::with_last_byte(slot), ..Block::default() }, Carry::default());
         }
         chain
@@ -193,12 +208,19 @@ mod tests {
         chain.rewind(at(2, 0));
         assert_eq!((numbers(&chain), chain.draft.slot), ([0, 1, 1], Slot(2)));
         assert_eq!(Vec::from_iter(chain.draft.offers.iter().map(|offer| offer.cursor)), [at(2, 0)]);
+        assert_eq!(chain.draft.fragments, Some((at(2, 0), at(2, 0))));
     }
 
     #[test]
     fn a_rewind_to_a_blocks_end_keeps_it() {
         let mut chain = three_blocks();
         chain.rewind(at(2, 2));
-        assert_eq!((numbers(&chain)[2], chain.draft.offers.len()), (2, 0));
+        assert_eq!((numbers(&chain)[2], chain.draft.offers.len(), chain.draft.fragments), (2, 0, None));
+    }
+
+    #[test]
+    fn from_version_7_on_a_slot_that_is_taken_over_ends_at_its_own_last_fragment() {
+        let draft = |rules| Draft { slot: Slot(1), rules, fragments: Some((at(1, 0), at(1, 4))), ..Draft::default() };
+        assert_eq!([6, 7].map(|rules| draft(rules).origin(at(2, 0))), [at(2, 0), at(1, 4)].map(Origin::from));
     }
 }

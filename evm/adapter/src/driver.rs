@@ -4,6 +4,7 @@
 
 mod ahead;
 mod earlier;
+mod open;
 mod resume;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -13,13 +14,15 @@ use anyhow::{Result, bail};
 use tidewater_client::{Client, Cursor, Error, Event, FeedOptions, Level};
 use tidewater_rules::{Position, Slot};
 use tokio::time::sleep;
-use tracing::{debug, info, warn};
+use tracing::{info, warn};
 
-use self::ahead::Ahead;
+use self::{
+    ahead::{Ahead, Read},
+    open::Open,
+};
 use crate::{
-    block::Origin,
     chain::{Chain, Draft, Offer},
-    engine::Engine,
+    engine::{Engine, Progress},
     head::Head,
     pool::Pool,
 };
@@ -68,6 +71,8 @@ impl Driver {
     }
 
     async fn follow(&self) -> Result<Infallible> {
+        self.engine.drop_open().await?;
+        self.head.note_rewind();
         let finalized = self.engine.block(BlockNumberOrTag::Finalized).await?;
         let safe = self.engine.block(BlockNumberOrTag::Safe).await?;
         let stored = self.engine.block(BlockNumberOrTag::Latest).await?.number;
@@ -75,12 +80,20 @@ impl Driver {
         self.refill_pool(&safe).await?;
         let awaited = Some(self.end().await?.slot);
         let feed = self.client.feed(FeedOptions { after: safe.closed()?, ..FeedOptions::default() });
-        let mut ahead = Ahead::start(feed, self.pool.clone(), self.chain_id);
+        let mut ahead = Ahead::start(feed, self.pool.clone(), self.chain_id, self.head.batches_read.clone());
         info!("executing from block {}", safe.number + 1);
-        let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe, carry), stored, awaited };
+        let mut run = Run { driver: self, chain: Chain::new(finalized.hash, safe, carry), open: None, stored, awaited };
         loop {
-            let (cursor, event, offers) = ahead.next().await?;
+            let Read { cursor, event, offers, batches } = ahead.next().await?;
             run.apply(cursor, event, offers).await?;
+            // What has piled up goes to the engine in one call.
+            if !ahead.has_ready() {
+                run.extend().await?;
+                run.announce();
+                self.head.note_done(batches);
+            } else if run.chain.draft.offers.is_empty() {
+                self.head.note_done(batches);
+            }
         }
     }
 
@@ -89,12 +102,17 @@ impl Driver {
     }
 
     /// Adds what an event brings to its slot's draft.
-    async fn add(&self, draft: &mut Draft, event: Event, offers: Vec<Offer>) -> Result<()> {
+    async fn add(&self, draft: &mut Draft, cursor: Cursor, event: Event, offers: Vec<Offer>) -> Result<()> {
         match event {
             Event::Slot { slot, time_ms, .. } => {
                 *draft = Draft { slot, time_ms, rules: self.rules(slot).await?, ..Draft::default() };
             }
             Event::Message(message) => draft.messages.push(message),
+            // Only a sign-off can have a slot go on after its final block.
+            Event::Fragment { slot, .. } if slot != draft.slot => bail!(Error::LostCursor),
+            Event::Fragment { .. } => {
+                draft.fragments = Some((draft.fragments.map_or(cursor, |(first, _)| first), cursor))
+            }
             _ => {}
         }
         draft.offers.extend(offers);
@@ -106,6 +124,7 @@ impl Driver {
 struct Run<'a> {
     driver: &'a Driver,
     chain: Chain,
+    open: Option<Open>,
     /// The engine has blocks up to this number from an earlier run. Its head stays there, unless one of them has lost.
     stored: u64,
     /// The slot in which the log ended when this run began, until its block is final. A branch that loses may close it early.
@@ -116,6 +135,8 @@ impl Run<'_> {
     async fn apply(&mut self, cursor: Cursor, event: Event, offers: Vec<Offer>) -> Result<()> {
         let (before, mut made_final) = (self.chain.fork_choice(), Vec::new());
         match event {
+            // The feed has begun at the last fragment of a slot that was taken over.
+            Event::SlotClosed { .. } if self.chain.draft.fragments.is_none() => {}
             Event::SlotClosed { .. } => self.close(cursor).await?,
             Event::Final { .. } => made_final = self.chain.finalize(cursor),
             Event::Settled { .. } => self.chain.settle(cursor),
@@ -123,10 +144,13 @@ impl Run<'_> {
             Event::Rewind { .. } if self.chain.is_before_safe(cursor) => bail!(Error::LostCursor),
             Event::Rewind { .. } => {
                 let head = self.chain.head().number;
+                self.open = None;
+                self.driver.engine.drop_open().await?;
+                self.driver.head.note_rewind();
                 self.chain.rewind(cursor);
                 warn!(undone_blocks = head - self.chain.head().number, "saved entries have lost");
             }
-            content => self.driver.add(&mut self.chain.draft, content, offers).await?,
+            content => self.driver.add(&mut self.chain.draft, cursor, content, offers).await?,
         }
         let (fork, head) = (self.chain.fork_choice(), self.chain.head());
         if fork != before && head.number >= self.stored {
@@ -136,7 +160,7 @@ impl Run<'_> {
         if made_final.last().map(|(_, draft)| draft.slot) >= self.awaited {
             self.awaited = None;
         }
-        self.driver.head.set(self.awaited.is_none().then_some(head));
+        self.announce();
         self.driver.head.pass(cursor.position());
         for (number, draft) in &made_final {
             self.driver.pool.finalize(*number, draft).await?;
@@ -147,25 +171,9 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn close(&mut self, closed: Cursor) -> Result<()> {
-        let (engine, parent, origin) = (&self.driver.engine, self.chain.head(), Origin::from(closed));
-        self.driver.pool.make_room(self.chain.draft.slot);
-        let mut carry = self.chain.carry().clone();
-        let (offered, credits) = carry.advance(&self.chain.draft, self.driver.chain_id);
-        if parent.number < self.stored {
-            let block = engine.block((parent.number + 1).into()).await?;
-            if block.origin == origin {
-                self.chain.extend(closed, block, carry);
-                return Ok(());
-            }
-            self.stored = 0;
-        }
-        let Draft { slot, time_ms, offers, .. } = &self.chain.draft;
-        let senders = self.driver.pool.senders(offers);
-        let (block, ran) = engine.execute(parent, *time_ms, origin, &offered, &senders, &credits).await?;
-        debug!(number = block.number, %slot, ran = ran.len(), skipped = offered.len() - ran.len(), "executed a block");
-        self.chain.draft.mark(&ran);
-        self.chain.extend(closed, block, carry);
-        Ok(())
+    fn announce(&self) {
+        let head = self.chain.head();
+        self.driver.head.note_progress(Progress { head: head.number, shown: self.shown() });
+        self.driver.head.set(self.awaited.is_none().then_some(head));
     }
 }

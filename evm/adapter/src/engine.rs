@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use alloy_eips::{BlockNumberOrTag, eip4895::Withdrawal};
-use alloy_primitives::{Address, B256, Bytes, U64};
-use alloy_rpc_types_engine::{
-    Claims, ExecutionPayloadEnvelopeV4, ForkchoiceState, ForkchoiceUpdated, JwtSecret, PayloadStatus,
-};
+use alloy_primitives::{Address, B256, Bytes};
+use alloy_rpc_types_engine::{Claims, ForkchoiceState, ForkchoiceUpdated, JwtSecret};
 use anyhow::{Context, Result, ensure};
 use reqwest::{StatusCode, Url, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::{json, value::RawValue};
+use serde_json::value::RawValue;
 
 use crate::{
     block::{Block, Origin},
@@ -20,6 +18,53 @@ use crate::{
 /// Far more than a full block takes.
 const CALL_TIME: Duration = Duration::from_secs(600);
 pub const NO_PARAMS: [(); 0] = [];
+/// The error for a read that needs the open block's hash. Its data is, as JSON text, that block's number and the parameters to
+/// ask with once it has closed.
+pub const STILL_OPEN: i32 = -32090;
+
+/// All that a block's transactions can see of it.
+#[derive(Serialize, Deserialize)]
+pub struct Opening {
+    pub parent: B256,
+    pub timestamp: u64,
+    pub coinbase: Address,
+    pub rules: u32,
+    /// From [`OPEN_RULES`](crate::block::OPEN_RULES) on, the close may change all of it but `mix_hash` and its size.
+    pub origin: Origin,
+    pub credits: Vec<Withdrawal>,
+}
+
+impl Opening {
+    pub fn new(parent: &Block, time_ms: u64, rules: u32, origin: Origin, credits: Vec<Withdrawal>) -> Opening {
+        let timestamp = parent.next_timestamp(time_ms);
+        Opening { parent: parent.hash, timestamp, coinbase: parent.miner, rules, origin, credits }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Offered {
+    pub raw: Bytes,
+    /// Knowing it saves the engine work, and changes no block.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sender: Option<Address>,
+    /// If its nonce is early, it is tried again when its turn comes in this block.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waits: bool,
+}
+
+impl From<Bytes> for Offered {
+    fn from(raw: Bytes) -> Offered {
+        Offered { raw, sender: None, waits: false }
+    }
+}
+
+/// How far an engine has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    pub head: u64,
+    /// How many transactions it shows of the open block.
+    pub shown: usize,
+}
 
 #[derive(Clone)]
 pub struct Engine {
@@ -70,18 +115,17 @@ impl Engine {
         self.post(calls).await.map_err(no_answer)?.into_iter().map(Answer::result).collect()
     }
 
-    /// Calls `method` with each of `params`. Gives a number that the engine's head had reached before, and the results or
+    /// Calls `method` with each of `params`. Gives how far the engine had come before, and the results or
     /// the first error. It is one request, so the engine cannot restart in between.
-    pub async fn numbered<T: DeserializeOwned>(
+    pub async fn with_progress<T: DeserializeOwned>(
         &self,
         method: &str,
         params: impl IntoIterator<Item = impl Serialize>,
-    ) -> Result<(u64, Result<Vec<T>, RpcError>), RpcError> {
-        let mut calls = vec![("eth_blockNumber", None)];
+    ) -> Result<(Progress, Result<Vec<T>, RpcError>), RpcError> {
+        let mut calls = vec![("tw_progress", None)];
         calls.extend(params.into_iter().map(|params| (method, Some(params))));
         let mut answers = self.post(calls).await.map_err(no_answer)?;
-        let number: U64 = answers.remove(0).result()?;
-        Ok((number.to(), answers.into_iter().map(Answer::result).collect()))
+        Ok((answers.remove(0).result()?, answers.into_iter().map(Answer::result).collect()))
     }
 
     /// The answers, in the order of the calls.
@@ -113,44 +157,23 @@ impl Engine {
         block.with_context(|| format!("the engine lacks block {which}"))
     }
 
-    /// Builds and stores the next block from the valid ones of `offered`. Returns it, and those.
-    ///
-    /// `senders` are those of the first of `offered`, where known. They save the engine work, and change no block.
-    pub async fn execute(
-        &self,
-        parent: &Block,
-        time_ms: u64,
-        origin: Origin,
-        offered: &[Bytes],
-        senders: &[Option<Address>],
-        credits: &[Withdrawal],
-    ) -> Result<(Block, Vec<Bytes>)> {
-        let attributes = json!({
-            "timestamp": U64::from(parent.next_timestamp(time_ms)),
-            "prevRandao": origin.mix_hash,
-            "suggestedFeeRecipient": parent.miner,
-            "withdrawals": credits,
-            "parentBeaconBlockRoot": origin.parent_beacon_block_root,
-        });
-        let built: ExecutionPayloadEnvelopeV4 =
-            self.call("testing_buildBlockV1", (parent.hash, attributes, offered, &origin.extra_data, senders)).await?;
-        let (payload, blobs) = (&built.execution_payload, [B256::ZERO; 0]);
-        let params = (payload, blobs, origin.parent_beacon_block_root, &built.execution_requests);
-        let PayloadStatus { status, .. } = self.call("engine_newPayloadV4", params).await?;
-        ensure!(status.is_valid(), "the engine calls its own block {} {status}", parent.number + 1);
+    /// Replaces the open block, and gives the new one's id. An engine that has restarted knows no id.
+    pub async fn open(&self, opening: &Opening) -> Result<u64, RpcError> {
+        self.call("tw_openBlock", [opening]).await
+    }
 
-        let payload = built.envelope_inner.execution_payload.payload_inner.payload_inner;
-        let block = Block {
-            hash: payload.block_hash,
-            number: payload.block_number,
-            timestamp: payload.timestamp,
-            gas_limit: payload.gas_limit,
-            gas_used: payload.gas_used,
-            base_fee_per_gas: payload.base_fee_per_gas.saturating_to(),
-            miner: payload.fee_recipient,
-            origin,
-        };
-        Ok((block, payload.transactions))
+    /// Runs the valid ones of `offers` in the open block. Gives the hashes of all that ran, with the gas that they used.
+    pub async fn extend(&self, id: u64, offers: &[Offered]) -> Result<Vec<(B256, u64)>, RpcError> {
+        self.call("tw_extendBlock", (id, offers)).await
+    }
+
+    /// Stores the open block. It is the head only once it is chosen.
+    pub async fn close(&self, id: u64, origin: &Origin) -> Result<Block, RpcError> {
+        self.call("tw_closeBlock", (id, origin)).await
+    }
+
+    pub async fn drop_open(&self) -> Result<(), RpcError> {
+        self.call("tw_dropBlock", NO_PARAMS).await
     }
 
     pub async fn choose(&self, fork: ForkchoiceState) -> Result<()> {

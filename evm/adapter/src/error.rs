@@ -17,6 +17,7 @@ pub struct RpcError {
 
 impl RpcError {
     pub const REFUSED: i64 = -32000;
+    pub const UNAVAILABLE: i64 = -32002;
     pub const NONCE_GAP: i64 = 6;
 
     fn new(code: i64, message: impl Display) -> RpcError {
@@ -48,7 +49,7 @@ impl RpcError {
     }
 
     pub fn unavailable(why: impl Display) -> RpcError {
-        RpcError::new(-32002, why)
+        RpcError::new(RpcError::UNAVAILABLE, why)
     }
 
     pub fn behind() -> RpcError {

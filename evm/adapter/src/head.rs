@@ -1,6 +1,14 @@
 //! Whether the engine is at the log's end. Readiness, reads and sends all go by this.
 
-use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidewater_rules::Position;
@@ -10,7 +18,7 @@ use tokio::{
 };
 use tracing::warn;
 
-use crate::block::Block;
+use crate::{block::Block, engine::Progress};
 
 /// How far the driver may trail the log, and how long it may stand still. Even an idle log grows many times a second, but a
 /// full block takes the engine up to 4 s.
@@ -18,9 +26,20 @@ const MAX_LAG: Duration = Duration::from_secs(10);
 /// Between two questions to all gateways, while all is well.
 const CHECK_PAUSE: Duration = Duration::from_secs(4);
 
+/// What the driver has had the engine do. An engine that has done less has crashed, and the driver has yet to notice.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Executed {
+    pub progress: Progress,
+    /// Counts the times that the progress may have gone back.
+    pub rewinds: u64,
+}
+
 #[derive(Clone)]
 pub struct Heads {
     shown: watch::Receiver<Option<Block>>,
+    executed: watch::Receiver<Executed>,
+    batches_read: Arc<AtomicU64>,
+    batches_done: watch::Receiver<u64>,
     moved: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -42,6 +61,25 @@ impl Heads {
             pending().await
         }
     }
+
+    pub fn executed(&mut self) -> Executed {
+        *self.executed.borrow_and_update()
+    }
+
+    /// Waits for a change of the head or of the open block.
+    pub async fn moved(&mut self) {
+        tokio::select! {
+            Ok(()) = self.executed.changed() => {}
+            Ok(()) = self.shown.changed() => {}
+            else => pending().await,
+        }
+    }
+
+    /// Waits until the engine has been offered all that this adapter has read, and so all that it has given a hash.
+    pub async fn drained(&self) {
+        let read = self.batches_read.load(SeqCst);
+        _ = self.batches_done.clone().wait_for(|done| *done >= read).await;
+    }
 }
 
 fn is_recent(moved: Option<Instant>, now: Instant) -> bool {
@@ -52,6 +90,10 @@ fn is_recent(moved: Option<Instant>, now: Instant) -> bool {
 pub struct Head {
     state: Mutex<State>,
     shown: watch::Sender<Option<Block>>,
+    executed: watch::Sender<Executed>,
+    /// These count the events that bring transactions.
+    pub batches_read: Arc<AtomicU64>,
+    batches_done: watch::Sender<u64>,
     position: watch::Sender<Position>,
     /// When the driver was last seen to move. Once that is too long ago, it stays so until the head is withdrawn.
     moved: Arc<Mutex<Option<Instant>>>,
@@ -65,7 +107,25 @@ struct State {
 
 impl Head {
     pub fn subscribe(&self) -> Heads {
-        Heads { shown: self.shown.subscribe(), moved: self.moved.clone() }
+        Heads {
+            shown: self.shown.subscribe(),
+            executed: self.executed.subscribe(),
+            batches_read: self.batches_read.clone(),
+            batches_done: self.batches_done.subscribe(),
+            moved: self.moved.clone(),
+        }
+    }
+
+    pub fn note_progress(&self, progress: Progress) {
+        self.executed.send_if_modified(|last| std::mem::replace(&mut last.progress, progress) != progress);
+    }
+
+    pub fn note_rewind(&self) {
+        self.executed.send_modify(|executed| executed.rewinds += 1);
+    }
+
+    pub fn note_done(&self, batch: u64) {
+        self.batches_done.send_if_modified(|last| std::mem::replace(last, batch) != batch);
     }
 
     pub fn set(&self, executed: Option<&Block>) {

@@ -1,12 +1,13 @@
 //! Ethereum on top of Tidewater.
 //!
 //! Wallets call `rpc`, whose `pool` puts their transactions into the log. The `driver` reads the log back, and has the
-//! [`engine`] execute each slot as a [`block`]. The pool too learns from the log what is pending, so the engine's
-//! store is the only state on disk.
+//! [`engine`] execute each slot as a [`block`], fragment by fragment. The pool too learns from the log what is pending, so
+//! the engine's store is the only state on disk.
 
 pub mod block;
 mod carry;
 mod chain;
+pub mod criteria;
 pub mod devnet;
 mod driver;
 pub mod engine;
@@ -15,7 +16,7 @@ pub mod genesis;
 mod head;
 mod pool;
 mod reader;
-pub mod room;
+mod room;
 mod rpc;
 pub mod service;
 pub mod transaction;

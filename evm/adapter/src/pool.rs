@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use alloy_consensus::TxEnvelope;
+use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::Mutex;
 use tidewater_client::{Client, Error, OrderedSender, SecretKey, unix_ms};
@@ -35,7 +35,7 @@ use crate::{
     carry::{WAITING_BYTES, WAITING_RULES, waiting_nonce},
     engine::Engine,
     error::RpcError,
-    head::Heads,
+    head::{Executed, Heads},
     reader::PATIENCE,
     room::{Room, Share},
     transaction::{Signed, check_limits, decode},
@@ -79,8 +79,8 @@ pub struct Account {
 #[derive(Default)]
 struct Turn {
     sender: Option<OrderedSender>,
-    /// With the hash of the head at which it was read.
-    state: Option<(B256, State)>,
+    /// With what had been executed when it was read.
+    state: Option<(Executed, State)>,
 }
 
 impl Account {
@@ -98,7 +98,7 @@ impl Account {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, (backlog, log_time_ms, accounts)) = (Room::new(engine.clone()), Default::default());
+        let (room, backlog, log_time_ms, accounts) = Default::default();
         let (states, ahead_room) = (States::new(engine), Arc::new(Semaphore::new(WAITING_BYTES)));
         Pool { client, key, chain_id, head, states, room, backlog, log_time_ms, accounts, ahead_room }
     }
@@ -170,14 +170,14 @@ impl Pool {
                 if *is_resend && !backlog.get(&hash).is_some_and(Held::is_kept) {
                     return Err(RpcError::refused("it is kept no longer"));
                 }
-                backlog.judge(signed, state).map(|verdict| (verdict, head.number, head.gas_limit))
+                backlog.judge(signed, state).map(|verdict| (verdict, head.gas_limit))
             };
             // A sound engine is not to blame for the time that the turn and the room have taken.
             let read_by = || self.head.clone().current().map_or(deadline, |_| Instant::now() + PATIENCE);
             match self.at_head(from, &mut heads, &mut turn.state, read_by(), judge).await?? {
-                (Verdict::Next, head_number, block_gas) => {
-                    let room = timeout_at(deadline, self.room.take(transaction, head_number, block_gas)).await;
-                    let room = room.map_err(|_| no_room())?;
+                (Verdict::Next, block_gas) => {
+                    let room = self.room.take(transaction.gas_limit(), signed.raw.len() as u64, block_gas);
+                    let room = timeout_at(deadline, room).await.map_err(|_| no_room())?;
                     // Blocks have come meanwhile, and full ones raise the base fee.
                     let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, read_by(), judge).await??;
                     if verdict == Verdict::Next && self.sent_in_turn(&hash).is_none() {
@@ -263,27 +263,27 @@ impl Pool {
         &self,
         address: Address,
         heads: &mut Heads,
-        known: &mut Option<(B256, State)>,
+        known: &mut Option<(Executed, State)>,
         deadline: Instant,
         look: impl Fn(&Block, &State) -> T,
     ) -> Result<T, RpcError> {
         let looking = async {
             loop {
                 if let Some(head) = heads.current() {
+                    let executed = heads.executed();
                     let state = match *known {
-                        Some((hash, state)) if hash == head.hash => state,
+                        Some((then, state)) if then == executed => state,
                         _ => self.states.read(address).await?,
                     };
-                    // An engine that has crashed can be behind, until the driver notices.
-                    if state.block >= head.number {
-                        *known = Some((head.hash, state));
+                    if state.progress >= executed.progress {
+                        *known = Some((executed, state));
                         let seen = look(&head, &state);
                         if !heads.has_changed() {
                             return Ok(seen);
                         }
                     }
                 }
-                heads.changed().await;
+                heads.moved().await;
             }
         };
         timeout_at(deadline, looking).await.map_err(|_| RpcError::behind())?

@@ -8,13 +8,18 @@ use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, U64};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::Value;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep_until, timeout_at},
 };
 
 use self::polls::LeftPolls;
-use crate::{engine::Engine, error::RpcError, head::Heads};
+use crate::{
+    engine::{Engine, STILL_OPEN},
+    error::RpcError,
+    head::Heads,
+};
 
 /// How long a call waits for the engine, for earlier nonces and for room. Viem gives up after 10 s.
 pub const PATIENCE: Duration = Duration::from_secs(8);
@@ -39,20 +44,39 @@ impl Reader {
         Reader { engine, heads, turns: Arc::new(Semaphore::new(MAX_READS)), left_polls: LeftPolls::default() }
     }
 
+    /// A read that needs the open block's hash waits for it here, where it holds up no other.
     pub async fn read<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
-        let (mut heads, deadline) = (self.heads.clone(), Instant::now() + PATIENCE);
+        let deadline = Instant::now() + PATIENCE;
+        let open = match self.ask(method, params, 0, deadline).await {
+            Err(open) if open.code == i64::from(STILL_OPEN) => open.data,
+            answer => return answer,
+        };
+        let (number, params): (u64, Value) =
+            serde_json::from_str(open.as_str().unwrap_or_default()).map_err(RpcError::unavailable)?;
+        self.ask(method, params, number, deadline).await
+    }
+
+    /// Asks once the head has reached `least`.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl Serialize,
+        least: u64,
+        deadline: Instant,
+    ) -> Result<T, RpcError> {
+        let mut heads = self.heads.clone();
         loop {
-            let head = self.head(&mut heads, deadline).await?;
+            self.reach(&mut heads, least, deadline).await?;
+            let executed = heads.executed();
             let asking = async {
                 let _turn = self.turns.acquire().await;
-                self.engine.numbered(method, [&params]).await
+                self.engine.with_progress(method, [&params]).await
             };
-            let (number, answer) = self.unless_hung(deadline, asking).await?;
-            // An engine that has crashed can be behind, until the driver notices.
-            if number >= head {
+            let (progress, answer) = self.unless_hung(deadline, asking).await?;
+            if progress >= executed.progress {
                 return Ok(answer?.remove(0));
             }
-            timeout_at(deadline, heads.changed()).await.map_err(|_| RpcError::behind())?;
+            timeout_at(deadline, heads.moved()).await.map_err(|_| RpcError::behind())?;
         }
     }
 
@@ -99,12 +123,10 @@ impl Reader {
         Ok(found.map(|number| number.to()))
     }
 
-    async fn head(&self, heads: &mut Heads, deadline: Instant) -> Result<u64, RpcError> {
-        loop {
-            if let Some(head) = heads.current() {
-                return Ok(head.number);
-            }
+    async fn reach(&self, heads: &mut Heads, number: u64, deadline: Instant) -> Result<(), RpcError> {
+        while heads.current().is_none_or(|head| head.number < number) {
             timeout_at(deadline, heads.changed()).await.map_err(|_| RpcError::behind())?;
         }
+        Ok(())
     }
 }

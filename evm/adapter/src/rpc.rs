@@ -1,14 +1,16 @@
-//! JSON-RPC over HTTP, for wallets.
+//! JSON-RPC over HTTP and WebSocket, for wallets.
 
 mod methods;
+mod notices;
 mod preconfirmation;
+mod socket;
 
 use std::sync::Arc;
 
 use axum::{
     Json, Router,
     body::Bytes,
-    extract::{DefaultBodyLimit, State},
+    extract::{DefaultBodyLimit, State, WebSocketUpgrade},
     http::StatusCode,
     response::{IntoResponse, Response},
     routing,
@@ -18,6 +20,7 @@ use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
+use self::notices::Notices;
 pub use self::{methods::Methods, preconfirmation::Preconfirmations};
 use crate::error::RpcError;
 
@@ -26,13 +29,18 @@ const MAX_BATCH: usize = 1_000;
 /// For all calls under way. Each counts as its size and [`CALL_BYTES`].
 const ROOM_BYTES: usize = 256 << 20;
 const CALL_BYTES: usize = 4 << 10;
+/// For all WebSockets and their subscriptions. Each socket counts as two buffers, and each subscription as a call.
+const SOCKET_ROOM_BYTES: usize = 128 << 20;
+const BUFFER_BYTES: usize = 8 << 10;
 
 type Raw = Box<RawValue>;
 
 #[derive(Clone)]
 struct Server {
     methods: Arc<Methods>,
+    notices: Arc<Notices>,
     room: Arc<Semaphore>,
+    socket_room: Arc<Semaphore>,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +61,13 @@ struct Answer {
     error: Option<RpcError>,
 }
 
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Answers {
+    One(Answer),
+    Batch(Vec<Answer>),
+}
+
 impl Answer {
     fn new(id: Raw, result: Result<Raw, RpcError>) -> Answer {
         let (result, error) = result.map_or_else(|error| (None, Some(error)), |result| (Some(result), None));
@@ -61,10 +76,12 @@ impl Answer {
 }
 
 pub fn router(methods: Methods) -> Router {
+    let notices = Arc::new(Notices::new(methods.reader.clone()));
+    let [room, socket_room] = [ROOM_BYTES, SOCKET_ROOM_BYTES].map(|bytes| Arc::new(Semaphore::new(bytes)));
     Router::new()
-        .route("/", routing::post(serve))
+        .route("/", routing::post(serve).get(upgrade))
         .route("/readyz", routing::get(readiness))
-        .with_state(Server { methods: Arc::new(methods), room: Arc::new(Semaphore::new(ROOM_BYTES)) })
+        .with_state(Server { methods: Arc::new(methods), notices, room, socket_room })
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .layer(CorsLayer::permissive())
 }
@@ -76,27 +93,42 @@ async fn readiness(State(server): State<Server>) -> (StatusCode, &'static str) {
     }
 }
 
-async fn serve(State(server): State<Server>, body: Bytes) -> Response {
-    let refuse = |error| Json(Answer::new(Raw::default(), Err(error))).into_response();
-    let request: &RawValue = match serde_json::from_slice(&body) {
-        Ok(request) => request,
-        Err(why) => return refuse(RpcError::not_json(why)),
+async fn serve(State(server): State<Server>, body: Bytes) -> Json<Answers> {
+    Json(server.answer(body).await)
+}
+
+async fn upgrade(State(server): State<Server>, request: WebSocketUpgrade) -> Response {
+    let Ok(room) = server.socket_room.clone().try_acquire_many_owned(2 * BUFFER_BYTES as u32) else {
+        return (StatusCode::SERVICE_UNAVAILABLE, "too many WebSockets are open\n").into_response();
     };
-    let Ok(calls) = serde_json::from_str::<Vec<&RawValue>>(request.get()) else {
-        return Json(server.start(request, false).await).into_response();
-    };
-    if !(1..=MAX_BATCH).contains(&calls.len()) {
-        return refuse(RpcError::invalid_request(format_args!("a batch has 1 to {MAX_BATCH} calls")));
-    }
-    let has_reads = calls.iter().any(|call| !call.get().contains("eth_sendRawTransaction"));
-    let (started, mut answers) = (Vec::from_iter(calls.iter().map(|call| server.start(call, has_reads))), Vec::new());
-    for answer in started {
-        answers.push(answer.await);
-    }
-    Json(answers).into_response()
+    let request = request.read_buffer_size(BUFFER_BYTES).write_buffer_size(BUFFER_BYTES);
+    request.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async move |socket| {
+        socket::serve(server, socket).await;
+        drop(room);
+    })
 }
 
 impl Server {
+    async fn answer(self, body: Bytes) -> Answers {
+        let refuse = |error| Answers::One(Answer::new(Raw::default(), Err(error)));
+        let request: &RawValue = match serde_json::from_slice(&body) {
+            Ok(request) => request,
+            Err(why) => return refuse(RpcError::not_json(why)),
+        };
+        let Ok(calls) = serde_json::from_str::<Vec<&RawValue>>(request.get()) else {
+            return Answers::One(self.start(request, false).await);
+        };
+        if !(1..=MAX_BATCH).contains(&calls.len()) {
+            return refuse(RpcError::invalid_request(format_args!("a batch has 1 to {MAX_BATCH} calls")));
+        }
+        let has_reads = calls.iter().any(|call| !call.get().contains("eth_sendRawTransaction"));
+        let (started, mut answers) = (Vec::from_iter(calls.iter().map(|call| self.start(call, has_reads))), Vec::new());
+        for answer in started {
+            answers.push(answer.await);
+        }
+        Answers::Batch(answers)
+    }
+
     /// Each call is a task, since one of a batch may wait for a later one's nonce, and so that signatures use all cores.
     fn start(&self, raw: &RawValue, holds_up_reads: bool) -> impl Future<Output = Answer> + use<> {
         let mut id = Raw::default();

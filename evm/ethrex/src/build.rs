@@ -1,7 +1,10 @@
-//! `testing_buildBlockV1`, which here skips each transaction that is invalid at its place.
-//!
-//! Ethrex's own handler gives up at the first, and does not say which it was. This one also takes a fifth parameter: the senders
-//! of the first transactions, as far as the adapter knows them. They only spare the engine the signatures of empty accounts.
+//! Builds a block, and skips each transaction that is invalid at its place. All engines must agree on this, so a change to it
+//! is a fork. How the transactions are divided among calls changes nothing.
+
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    mem,
+};
 
 use ethrex_blockchain::{
     Blockchain, BlockchainType,
@@ -9,124 +12,196 @@ use ethrex_blockchain::{
     payload::{BuildPayloadArgs, HeadTransaction, PayloadBuildContext, create_payload},
 };
 use ethrex_common::{
-    Address,
+    Address, Bytes, H256,
     constants::MAX_RLP_BLOCK_SIZE,
-    types::{ELASTICITY_MULTIPLIER, MempoolTransaction, Transaction},
-    utils::decode_hex,
+    types::{
+        BlockHeader, ELASTICITY_MULTIPLIER, MempoolTransaction, Transaction, Withdrawal,
+        compute_receipts_root_and_logs_bloom, compute_transactions_root, requests::compute_requests_hash,
+    },
+    validate_block_pre_execution,
 };
 use ethrex_crypto::NativeCrypto;
-use ethrex_rpc::{
-    RpcApiContext, RpcErr, RpcHandler,
-    testing::BuildBlockV1Request,
-    types::payload::{ExecutionPayload, ExecutionPayloadResponse},
-};
-use ethrex_vm::EvmError;
+use ethrex_levm::vm::VMType;
+use ethrex_storage::api::tables::INVALID_CHAINS;
+use ethrex_vm::{BlockExecutionResult, EvmError, backends::levm::LEVM};
 use rayon::prelude::*;
-use serde_json::Value;
+use tidewater_evm::block::OPEN_RULES;
 
-use crate::notes::note_skipped;
+use crate::notes::{note_rules, note_skipped};
 
 /// More than RLP adds to a transaction in a block, and to the block's two outer lists as they grow.
 const TRANSACTION_FRAMING: u64 = 4;
 const BLOCK_FRAMING: u64 = 1_024;
 
-struct Offered {
-    transaction: Transaction,
-    /// On the adapter's word.
-    sender: Option<Address>,
+pub struct Offer {
+    pub transaction: Transaction,
+    /// On the adapter's word. It only spares the signatures of empty accounts.
+    pub sender: Option<Address>,
+    pub waits: bool,
 }
 
-pub fn build_block(mut params: Option<Vec<Value>>, context: &RpcApiContext) -> Result<Value, RpcErr> {
-    let Some(Value::Array(offered)) = params.as_mut().and_then(|params| params.get_mut(2)).map(Value::take) else {
-        return Err(RpcErr::BadParams("expected a list of transactions".into()));
-    };
-    let senders: Vec<Option<Address>> = match params.as_mut().filter(|params| params.len() == 5).and_then(Vec::pop) {
-        Some(senders) => serde_json::from_value(senders)?,
-        None => Vec::new(),
-    };
-    let request = BuildBlockV1Request::parse(&params)?;
-    let decode = |(place, raw): (usize, &Value)| {
-        let transaction = Transaction::decode_canonical(&decode_hex(raw.as_str()?).ok()?).ok()?;
-        Some(Offered { transaction, sender: senders.get(place).copied().flatten() })
-    };
-    let offered = offered.par_iter().enumerate().filter_map(decode).collect();
-    let built = build(request, offered, context).map_err(|error| RpcErr::Internal(error.to_string()))?;
-    Ok(serde_json::to_value(ExecutionPayloadResponse {
-        execution_payload: ExecutionPayload::from_block(built.payload, None),
-        block_value: built.block_value,
-        blobs_bundle: Some(built.blobs_bundle),
-        should_override_builder: Some(false),
-        execution_requests: built.requests.map(|all| all.into_iter().filter(|kind| !kind.is_empty()).collect()),
-    })?)
+pub struct Builder {
+    pub parent: BlockHeader,
+    pub block: PayloadBuildContext,
+    /// The accounts that may have changed since this was last emptied.
+    pub touched: HashSet<Address>,
+    rules: u32,
+    /// By the sender and the nonce that they wait for.
+    waiting: HashMap<(Address, u64), Vec<MempoolTransaction>>,
+    skipped: Vec<H256>,
 }
 
-/// Whether its sender has nothing at this point of the block, and it costs something.
-fn is_unfunded(offered: &Offered, block: &mut PayloadBuildContext) -> Result<bool, ChainError> {
-    let Some(sender) = offered.sender.filter(|_| block.payload.header.base_fee_per_gas > Some(0)) else {
-        return Ok(false);
-    };
-    Ok(block.vm.db.get_account(sender).map_err(EvmError::from)?.info.balance.is_zero())
-}
+impl Builder {
+    /// Takes from `given` the fields that do not follow from the parent or from the transactions.
+    pub fn open(
+        given: BlockHeader,
+        withdrawals: Vec<Withdrawal>,
+        rules: u32,
+        blockchain: &Blockchain,
+    ) -> Result<Builder, ChainError> {
+        let store = blockchain.store();
+        let parent = store.get_block_header_by_hash(given.parent_hash)?.ok_or(ChainError::ParentNotFound)?;
+        let args = BuildPayloadArgs {
+            parent: given.parent_hash,
+            timestamp: given.timestamp,
+            fee_recipient: given.coinbase,
+            random: given.prev_randao,
+            withdrawals: Some(withdrawals),
+            beacon_root: given.parent_beacon_block_root,
+            slot_number: None,
+            version: 3,
+            elasticity_multiplier: ELASTICITY_MULTIPLIER,
+            gas_ceil: parent.gas_limit,
+        };
+        let empty = create_payload(&args, store, given.extra_data)?;
+        let mut block = PayloadBuildContext::new(empty, store, &BlockchainType::L1)?;
+        block.vm.db.accessed_accounts = Some(Default::default());
+        // The root is the hash of the slot's last fragment. So it is stored at the close, where no transaction can read it.
+        let mut known = block.payload.header.clone();
+        known.parent_beacon_block_root.take_if(|_| rules >= OPEN_RULES);
+        block.vm.apply_system_calls(&known)?;
+        let (touched, waiting, skipped) = Default::default();
+        Ok(Builder { parent, block, touched, rules, waiting, skipped })
+    }
 
-fn build(
-    request: BuildBlockV1Request,
-    offered: Vec<Offered>,
-    RpcApiContext { storage, blockchain, .. }: &RpcApiContext,
-) -> Result<PayloadBuildContext, ChainError> {
-    let parent = storage.get_block_header_by_hash(request.parent_block_hash)?.ok_or(ChainError::ParentNotFound)?;
-    let args = BuildPayloadArgs {
-        parent: request.parent_block_hash,
-        timestamp: request.attributes.timestamp,
-        fee_recipient: request.attributes.suggested_fee_recipient,
-        random: request.attributes.prev_randao,
-        withdrawals: request.attributes.withdrawals,
-        beacon_root: request.attributes.parent_beacon_block_root,
-        slot_number: None,
-        version: 3,
-        elasticity_multiplier: ELASTICITY_MULTIPLIER,
-        gas_ceil: parent.gas_limit,
-    };
-    let empty = create_payload(&args, storage, request.extra_data)?;
-    let mut block = PayloadBuildContext::new(empty, storage, &BlockchainType::L1)?;
-    blockchain.apply_system_operations(&mut block)?;
-    // Signatures are checked on all cores, except those that are needed only if this block funds their sender.
-    let unfunded: Vec<bool> = offered.iter().map(|each| is_unfunded(each, &mut block)).collect::<Result<_, _>>()?;
-    let recover = |offered: &Offered| offered.transaction.sender(&NativeCrypto).ok();
-    let senders: Vec<_> =
-        offered.par_iter().zip(unfunded).map(|(each, waits)| (!waits).then(|| recover(each))).collect();
-    let mut skipped = Vec::new();
-    for (offered, sender) in offered.into_iter().zip(senders) {
-        let hash = offered.transaction.hash(&NativeCrypto);
-        if sender.is_none() && is_unfunded(&offered, &mut block)? {
-            skipped.push(hash);
-        } else if let Some(sender) = sender.unwrap_or_else(|| recover(&offered))
-            && !run_or_skip(MempoolTransaction::new(offered.transaction, sender), &mut block, blockchain)?
-        {
-            skipped.push(hash);
+    pub fn offer(&mut self, offers: Vec<Offer>, blockchain: &Blockchain) -> Result<(), ChainError> {
+        // Signatures are checked on all cores, except those that are needed only if this block funds their sender.
+        let unfunded: Vec<bool> = offers.iter().map(|offer| self.is_unfunded(offer)).collect::<Result<_, _>>()?;
+        let recover = |offer: &Offer| offer.transaction.sender(&NativeCrypto).ok();
+        let senders: Vec<_> =
+            offers.par_iter().zip(unfunded).map(|(offer, is_put_off)| (!is_put_off).then(|| recover(offer))).collect();
+        for (offer, sender) in offers.into_iter().zip(senders) {
+            if sender.is_none() && self.is_unfunded(&offer)? {
+                self.skipped.push(offer.transaction.hash(&NativeCrypto));
+            } else if let Some(sender) = sender.unwrap_or_else(|| recover(&offer)) {
+                let transaction = MempoolTransaction::new(offer.transaction, sender);
+                if offer.waits && transaction.nonce() > self.nonce(sender)? {
+                    self.waiting.entry((sender, transaction.nonce())).or_default().push(transaction);
+                } else {
+                    self.run_with_those_due(transaction, blockchain)?;
+                }
+            }
         }
+        Ok(())
     }
-    note_skipped(&skipped, parent.number + 1, storage)?;
-    blockchain.extract_requests(&mut block)?;
-    blockchain.apply_withdrawals(&mut block)?;
-    blockchain.finalize_payload(&mut block)?;
-    Ok(block)
-}
 
-/// Whether it ran. A failure that another engine might not have, such as the disk's, must fail the block and skip nothing.
-fn run_or_skip(
-    tx: MempoolTransaction,
-    block: &mut PayloadBuildContext,
-    blockchain: &Blockchain,
-) -> Result<bool, ChainError> {
-    let size = block.payload_size + tx.encode_canonical_len() as u64 + TRANSACTION_FRAMING;
-    if tx.gas_limit() > block.remaining_gas || size + BLOCK_FRAMING > MAX_RLP_BLOCK_SIZE {
-        return Ok(false);
+    /// Whether its sender has nothing at this point of the block, it costs something, and this is its only try.
+    fn is_unfunded(&mut self, offer: &Offer) -> Result<bool, ChainError> {
+        let can_be = !offer.waits && self.block.payload.header.base_fee_per_gas > Some(0);
+        let Some(sender) = offer.sender.filter(|_| can_be) else { return Ok(false) };
+        Ok(self.block.vm.db.get_account(sender).map_err(EvmError::from)?.info.balance.is_zero())
     }
-    let tip = tx.effective_gas_tip(block.payload.header.base_fee_per_gas).unwrap_or_default();
-    match blockchain.apply_tx_to_payload(HeadTransaction { tx, tip }, block) {
-        Ok(()) => block.payload_size = size,
-        Err(ChainError::InvalidBlock(InvalidBlockError::InvalidTransaction(_))) => return Ok(false),
-        Err(error) => return Err(error),
+
+    fn nonce(&mut self, account: Address) -> Result<u64, ChainError> {
+        Ok(self.block.vm.db.get_account(account).map_err(EvmError::from)?.info.nonce)
     }
-    Ok(true)
+
+    /// A transaction can bring the turn of several accounts, through its authorizations. Those go by their addresses.
+    fn run_with_those_due(&mut self, first: MempoolTransaction, blockchain: &Blockchain) -> Result<(), ChainError> {
+        let mut due = VecDeque::from([first]);
+        while let Some(transaction) = due.pop_front() {
+            let hash = transaction.hash(&NativeCrypto);
+            if !self.run_or_skip(transaction, blockchain)? {
+                self.skipped.push(hash);
+                continue;
+            }
+            let mut touched = Vec::from_iter(self.block.vm.db.accessed_accounts.iter_mut().flat_map(|all| all.drain()));
+            touched.sort_unstable();
+            for &account in &touched {
+                let nonce = self.block.vm.db.current_accounts_state.get(&account).map(|state| state.info.nonce);
+                due.extend(nonce.and_then(|nonce| self.waiting.remove(&(account, nonce))).into_iter().flatten());
+            }
+            self.touched.extend(touched);
+        }
+        Ok(())
+    }
+
+    /// Whether it ran. A failure that another engine might not have, such as the disk's, must fail the block and skip nothing.
+    fn run_or_skip(&mut self, tx: MempoolTransaction, blockchain: &Blockchain) -> Result<bool, ChainError> {
+        let block = &mut self.block;
+        let size = block.payload_size + tx.encode_canonical_len() as u64 + TRANSACTION_FRAMING;
+        if tx.gas_limit() > block.remaining_gas || size + BLOCK_FRAMING > MAX_RLP_BLOCK_SIZE {
+            return Ok(false);
+        }
+        let tip = tx.effective_gas_tip(block.payload.header.base_fee_per_gas).unwrap_or_default();
+        match blockchain.apply_tx_to_payload(HeadTransaction { tx, tip }, block) {
+            Ok(()) => block.payload_size = size,
+            Err(ChainError::InvalidBlock(InvalidBlockError::InvalidTransaction(_))) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    /// The base fee follows this. A block that is over half full by size counts as having used that share of its gas.
+    fn gas_used(&self) -> u64 {
+        let (size, limit) = (self.block.payload_size, self.block.payload.header.gas_limit);
+        let by_size = (u128::from(limit) * u128::from(size) / u128::from(MAX_RLP_BLOCK_SIZE)) as u64;
+        self.block.gas_used().max(if self.rules >= OPEN_RULES && by_size > limit / 2 { by_size } else { 0 })
+    }
+
+    /// Stores the block. The next one waits for this, so nothing is executed again, and the roots are made side by side.
+    pub fn close(mut self, extra_data: Bytes, root: H256, blockchain: &Blockchain) -> Result<BlockHeader, ChainError> {
+        let (store, gas_used, block) = (blockchain.store(), self.gas_used(), &mut self.block);
+        (block.payload.header.extra_data, block.payload.header.parent_beacon_block_root) = (extra_data, Some(root));
+        if self.rules >= OPEN_RULES {
+            LEVM::beacon_root_contract_call(&block.payload.header, &mut block.vm.db, VMType::L1, &NativeCrypto)?;
+        }
+        blockchain.extract_requests(block)?;
+        blockchain.apply_withdrawals(block)?;
+        let (changes, receipts) = (block.vm.get_state_transitions()?, mem::take(&mut block.receipts));
+        let PayloadBuildContext { payload: mut block, requests, .. } = self.block;
+        let (tries, (transactions_root, (receipts_root, logs_bloom))) = rayon::join(
+            || store.apply_account_updates_batch(block.header.parent_hash, &changes),
+            || {
+                rayon::join(
+                    || compute_transactions_root(&block.body.transactions, &NativeCrypto),
+                    || compute_receipts_root_and_logs_bloom(&receipts, &NativeCrypto),
+                )
+            },
+        );
+        let tries = tries?.ok_or(ChainError::ParentStateNotFound)?;
+        block.header = BlockHeader {
+            state_root: tries.state_trie_hash,
+            transactions_root,
+            receipts_root,
+            logs_bloom,
+            gas_used,
+            requests_hash: requests.map(|requests| compute_requests_hash(&requests)),
+            ..block.header
+        };
+        validate_block_pre_execution(&block, &self.parent, &store.get_chain_config(), ELASTICITY_MULTIPLIER)?;
+
+        let (hash, header) = (block.hash(), block.header.clone());
+        self.skipped.extend(self.waiting.into_values().flatten().map(|left| left.hash(&NativeCrypto)));
+        note_skipped(&self.skipped, header.number, store)?;
+        note_rules(hash, self.rules, store)?;
+        // Earlier releases marked a block so after any error, even a failed read, and ethrex would refuse it as its head.
+        store.delete(INVALID_CHAINS, hash.as_bytes().to_vec())?;
+        if store.get_block_header_by_hash(hash)?.is_none() || !store.has_state_root(header.state_root)? {
+            let (requests, tx_gas_breakdowns) = Default::default();
+            let result = BlockExecutionResult { receipts, requests, block_gas_used: gas_used, tx_gas_breakdowns };
+            blockchain.store_block(block, tries, result)?;
+        }
+        Ok(header)
+    }
 }

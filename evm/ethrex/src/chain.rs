@@ -4,10 +4,14 @@ use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ethrex_blockchain::{Blockchain, BlockchainOptions};
-use ethrex_common::types::{BlockHeader, Genesis};
+use ethrex_common::types::{Block, BlockHeader, Genesis};
 use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store, api::tables::MISC_VALUES};
 
-use crate::{notes, secret::remove_if_empty};
+use crate::{
+    build::{Builder, Offer},
+    notes,
+    secret::remove_if_empty,
+};
 
 pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain>)> {
     ensure!(
@@ -52,8 +56,15 @@ async fn regenerate_state(store: &Store, blockchain: &Blockchain, head: u64) -> 
         stored = stored.checked_sub(1).context("it has the state of no block; delete it to execute the log anew")?;
     }
     for number in stored + 1..=head {
-        let block = store.get_block_by_number(number).await?.with_context(|| format!("it lacks block {number}"))?;
-        blockchain.add_block_pipeline(block, None)?;
+        let Block { header, body } =
+            store.get_block_by_number(number).await?.with_context(|| format!("it lacks block {number}"))?;
+        let (rules, root) =
+            (notes::rules_of(header.hash(), store)?, header.parent_beacon_block_root.unwrap_or_default());
+        let mut builder = Builder::open(header.clone(), body.withdrawals.unwrap_or_default(), rules, blockchain)?;
+        let offer = |transaction| Offer { transaction, sender: None, waits: false };
+        builder.offer(body.transactions.into_iter().map(offer).collect(), blockchain)?;
+        let again = builder.close(header.extra_data.clone(), root, blockchain)?;
+        ensure!(again.hash() == header.hash(), "block {number} comes out otherwise; delete it to execute the log anew");
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Corrects the fields in which ethrex departs from Ethereum's specification.
 
+use ethrex_common::types::BlockHeader;
 use ethrex_rpc::{
     RpcApiContext, RpcErr, map_http_requests,
     utils::{RpcRequest, parse_json_hex},
@@ -14,9 +15,13 @@ use crate::{
 
 /// Takes a transaction or a block. The `gasPrice` of one that has run is what it paid, and ethrex gives its cap. One
 /// that names no chain has no `chainId`, and ethrex gives 0.
-pub fn transactions(mut answer: Value, store: &Store) -> Result<Value, RpcErr> {
+pub fn transactions(answer: Value, store: &Store) -> Result<Value, RpcErr> {
     let Some(hash) = answer.get("blockHash").or(answer.get("hash")) else { return Ok(answer) };
     let block = store.get_block_header_by_hash(serde_json::from_value(hash.clone())?)?.ok_or_else(lost_block)?;
+    in_block(answer, &block)
+}
+
+pub fn in_block(mut answer: Value, block: &BlockHeader) -> Result<Value, RpcErr> {
     let transactions = match answer.get_mut("transactions") {
         Some(Value::Array(transactions)) => transactions.as_mut_slice(),
         _ => std::slice::from_mut(&mut answer),
@@ -64,6 +69,6 @@ async fn rewards(number: u64, percentiles: &[f64], store: &Store) -> Result<Valu
     Ok(percentiles.iter().map(at).collect())
 }
 
-fn number(quantity: &Value) -> Result<u64, RpcErr> {
+pub fn number(quantity: &Value) -> Result<u64, RpcErr> {
     parse_json_hex(quantity).map_err(RpcErr::Internal)
 }

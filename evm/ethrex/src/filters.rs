@@ -1,4 +1,5 @@
-//! Log filters, which give each log once, and again as `removed` if a rewind undoes its block.
+//! Filters. One for logs gives each once, and again as `removed` if a rewind undoes its block. One for blocks gives the hash of
+//! each that becomes part of the chain.
 //!
 //! Ethrex's own remember a number, read that block again at each poll, and see no rewind.
 
@@ -7,6 +8,7 @@ mod folder;
 use std::{
     collections::HashMap,
     io,
+    ops::RangeInclusive,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -36,6 +38,8 @@ const ROOM_BYTES: usize = 32 << 20;
 const FILTER_BYTES: usize = 2 << 10;
 /// A filter that finds no logs is stored once in so many blocks, which it reads again after a restart.
 const QUIET_BLOCKS: u64 = 1_000;
+/// For one poll.
+const MAX_HASHES: u64 = 10_000;
 
 pub struct Filters {
     all: Mutex<HashMap<U256, Installed>>,
@@ -50,7 +54,8 @@ struct Installed {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Filter {
-    criteria: Criteria,
+    /// A filter for blocks has none.
+    criteria: Option<Criteria>,
     first: u64,
     /// A block's number or tag.
     last: Value,
@@ -76,7 +81,9 @@ impl Filters {
     }
 
     pub async fn install(&self, call: &RpcRequest, view: &View, context: &RpcApiContext) -> Result<Value, RpcErr> {
-        let [criteria]: [Criteria; 1] = serde_json::from_value(json!(call.params))?;
+        let given =
+            (call.method == "eth_newFilter").then(|| serde_json::from_value::<[Criteria; 1]>(json!(call.params)));
+        let criteria = given.transpose()?.map(|[criteria]| criteria);
         let filter = view.read(|| Filter::new(criteria.clone(), context)).await?;
         let (installed, mut all) = (Installed::new(filter.clone()), self.all.lock().await);
         all.extract_if(|_, each| each.polled.elapsed() >= IDLE_TIME).for_each(|(id, _)| self.folder.remove(id));
@@ -132,18 +139,22 @@ fn id(call: &RpcRequest) -> Result<U256, RpcErr> {
 
 impl Filter {
     /// From `latest` it gives what changes from now on, at any height. From another block it gives that block's logs too.
-    async fn new(mut criteria: Criteria, context: &RpcApiContext) -> Result<Filter, RpcErr> {
-        let mut bound = |field| criteria.remove(field).filter(|name| !name.is_null()).unwrap_or(json!("latest"));
+    async fn new(mut criteria: Option<Criteria>, context: &RpcApiContext) -> Result<Filter, RpcErr> {
+        let mut bound = |field| {
+            let given = criteria.as_mut().and_then(|criteria| criteria.remove(field));
+            given.filter(|name| !name.is_null()).unwrap_or(json!("latest"))
+        };
         let (from, last, store) = (BlockIdentifier::parse(bound("fromBlock"), 0)?, bound("toBlock"), &context.storage);
         let (first, seen) = match from {
             BlockIdentifier::Tag(BlockTag::Latest | BlockTag::Pending) => (0, u64::MAX),
             _ => from.resolve_block_number(store).await?.map_or((0, 0), |first| (first, first.saturating_sub(1))),
         };
         let seen = store.get_block_header(seen.min(reached(&last, store).await?))?.ok_or_else(lost_block)?;
-        let filter = Filter { criteria, first, last, seen: (seen.number, seen.hash()), is_restored: false };
-        // This has ethrex check the criteria.
-        logs::page(&filter.criteria, 0..=0, context).await?;
-        Ok(filter)
+        if let Some(criteria) = &criteria {
+            // This has ethrex check them.
+            logs::page(criteria, 0..=0, context).await?;
+        }
+        Ok(Filter { criteria, first, last, seen: (seen.number, seen.hash()), is_restored: false })
     }
 
     /// What was undone, newest first, and then a page of what is new, with the block that this leads to.
@@ -151,8 +162,8 @@ impl Filter {
         let (store, mut changes) = (&context.storage, Vec::new());
         let mut seen = store.get_block_header_by_hash(self.seen.1)?.ok_or_else(lost_block)?;
         while !store.is_canonical_sync(seen.hash())? {
-            if seen.number >= self.first {
-                let undone = logs::of_block(&self.criteria, json!({ "blockHash": seen.hash() }), context).await?;
+            if let Some(criteria) = self.criteria.as_ref().filter(|_| seen.number >= self.first) {
+                let undone = logs::of_block(criteria, json!({ "blockHash": seen.hash() }), context).await?;
                 for mut log in undone.into_iter().rev() {
                     log["removed"] = json!(true);
                     changes.push(log);
@@ -162,12 +173,21 @@ impl Filter {
         }
         let (from, to) = (self.first.max(seen.number + 1), reached(&self.last, store).await?);
         if from <= to {
-            let (new, last) = logs::page(&self.criteria, from..=to, context).await?;
+            let (new, last) = match &self.criteria {
+                Some(criteria) => logs::page(criteria, from..=to, context).await?,
+                None => hashes(from..=to.min(from + MAX_HASHES - 1), store)?,
+            };
             changes.extend(new);
             seen = store.get_block_header(last)?.ok_or_else(lost_block)?;
         }
         Ok((changes, (seen.number, seen.hash())))
     }
+}
+
+/// With the number of the last.
+fn hashes(blocks: RangeInclusive<u64>, store: &Store) -> Result<(Vec<Value>, u64), RpcErr> {
+    let hash = |number| Ok(json!(store.get_canonical_block_hash_sync(number)?.ok_or_else(lost_block)?));
+    Ok((blocks.clone().map(hash).collect::<Result<_, RpcErr>>()?, *blocks.end()))
 }
 
 /// The number of `block`, or the head's if that is lower.

@@ -6,7 +6,9 @@ use ethrex_rpc::{RpcApiContext, RpcErr, RpcErrorMetadata, map_http_requests, uti
 use serde_json::{Map, Value, json};
 
 use crate::{
+    pending,
     reads::{find, pin, quantity, unknown_block},
+    shown::Shown,
     view::lost_block,
 };
 
@@ -19,7 +21,7 @@ const LIMIT_EXCEEDED: i32 = -32005;
 /// The addresses and topics.
 pub type Criteria = Map<String, Value>;
 
-pub async fn get(call: &RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErrorMetadata> {
+pub async fn get(call: &RpcRequest, shown: Option<&Shown>, context: &RpcApiContext) -> Result<Value, RpcErrorMetadata> {
     let [mut criteria]: [Criteria; 1] = serde_json::from_value(json!(call.params)).map_err(RpcErr::from)?;
     let store = &context.storage;
     if let Some(hash) = criteria.get("blockHash") {
@@ -27,6 +29,17 @@ pub async fn get(call: &RpcRequest, context: &RpcApiContext) -> Result<Value, Rp
         return Ok(map_http_requests(call, context.clone()).await?);
     }
     let [mut from, mut to] = ["fromBlock", "toBlock"].map(|field| criteria.remove(field).unwrap_or_default());
+    let mut of_open = Vec::new();
+    if let Some(shown) = shown.filter(|_| to == "pending") {
+        of_open = pending::logs(shown, &serde_json::from_value(json!(criteria)).map_err(RpcErr::from)?, 0)?;
+        if from == "pending" {
+            return Ok(of_open.into());
+        }
+        to = quantity(shown.header.number - 1);
+        if pending::is_latest(&from) {
+            from = to.clone();
+        }
+    }
     // The head can move between two looks.
     let is_one_block = from == to;
     let first = pin(&mut from, store).await?.number;
@@ -37,7 +50,7 @@ pub async fn get(call: &RpcRequest, context: &RpcApiContext) -> Result<Value, Rp
         return Err(refusal(format!("query exceeds max block range {MAX_BLOCKS}")));
     }
     match page(&criteria, first..=last, context).await? {
-        (logs, end) if end == last => Ok(logs.into()),
+        (logs, end) if end == last => Ok(logs.into_iter().chain(of_open).collect()),
         (_, end) => Err(refusal(format!(
             "query returned more than {MAX_LOGS} results, or {MAX_DATA_BYTES} bytes of data. \
              Try with this block range [{first:#x}, {end:#x}]."

@@ -8,11 +8,15 @@ mod fees;
 mod filters;
 mod logs;
 mod notes;
+mod open;
+mod pending;
 mod reads;
 mod receipts;
 mod recovery;
 mod secret;
 mod server;
+mod shown;
+mod steps;
 mod trial;
 mod view;
 

@@ -1,4 +1,4 @@
-//! What the adapter needs that is in no block. It lies in ethrex's store, so it is written in order with the blocks.
+//! What is needed later and is in no block. It lies in ethrex's store, so it is written in order with the blocks.
 
 use ethrex_common::H256;
 use ethrex_rpc::{RpcErr, utils::RpcRequest};
@@ -28,6 +28,20 @@ pub fn note_skipped(transactions: &[H256], block: u64, store: &Store) -> Result<
         Ok((skipped_key(hash), earlier.chain([block]).flat_map(u64::to_le_bytes).collect()))
     };
     store.write_batch(MISC_VALUES, transactions.iter().map(note).collect::<Result<_, StoreError>>()?)
+}
+
+fn rules_key(block: H256) -> Vec<u8> {
+    [b"tidewater/rules/", block.as_bytes()].concat()
+}
+
+pub fn note_rules(block: H256, rules: u32, store: &Store) -> Result<(), StoreError> {
+    store.write(MISC_VALUES, rules_key(block), rules.to_le_bytes().into())
+}
+
+/// The version by which a block was built. Release 0.5.0 noted none, and built all blocks alike.
+pub fn rules_of(block: H256, store: &Store) -> Result<u32, StoreError> {
+    let noted = store.read(MISC_VALUES, rules_key(block))?;
+    Ok(noted.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes))
 }
 
 /// `tw_skippedBy`: the numbers of the blocks that skipped a transaction. A rewind may have replaced some.

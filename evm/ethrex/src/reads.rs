@@ -3,49 +3,76 @@
 //! Left alone, ethrex takes an undone block's hash for its number, gives zeros for a block that it lacks, and gives a later
 //! block's state for one that is too old.
 
-use ethrex_common::types::BlockHeader;
+use std::sync::Arc;
+
+use ethrex_common::{Address, BigEndianHash, H256, serde_utils::u256::deser_hex_or_dec_str, types::BlockHeader};
 use ethrex_rpc::{
     RpcApiContext, RpcErr, map_http_requests, types::block_identifier::BlockIdentifierOrHash, utils::RpcRequest,
 };
 use ethrex_storage::Store;
+use ethrex_vm::VmDatabase;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
     correct, fees,
+    pending::is_latest,
+    shown::{Shown, State},
     trial::{Trial, next_block},
 };
 
 /// Ethrex has the state of its head, and of so many blocks before it.
 const STATE_BLOCKS: u64 = 128;
 
-pub async fn read(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
-    let store = &context.storage;
-    match call.method.as_str() {
-        "eth_call" | "eth_createAccessList" | "eth_estimateGas" => of_state(call, 1, context).await,
-        "eth_getAccount" | "eth_getBalance" | "eth_getCode" | "eth_getTransactionCount" => {
-            of_state(call, 1, context).await
-        }
-        "eth_getProof" | "eth_getStorageAt" => of_state(call, 2, context).await,
+/// Which of a method's parameters names a block. In the first place it is the block that is asked for, and else a state.
+pub fn block_place(method: &str) -> Option<usize> {
+    match method {
         "eth_getBlockByHash"
         | "eth_getBlockByNumber"
         | "eth_getBlockReceipts"
         | "eth_getBlockTransactionCountByHash"
         | "eth_getBlockTransactionCountByNumber"
         | "eth_getTransactionByBlockHashAndIndex"
-        | "eth_getTransactionByBlockNumberAndIndex" => of_block(call, context).await,
+        | "eth_getTransactionByBlockNumberAndIndex" => Some(0),
+        "eth_call" | "eth_createAccessList" | "eth_estimateGas" | "eth_feeHistory" => Some(1),
+        "eth_getAccount" | "eth_getBalance" | "eth_getCode" | "eth_getTransactionCount" => Some(1),
+        "eth_getProof" | "eth_getStorageAt" => Some(2),
+        _ => None,
+    }
+}
+
+/// `shown` is of the block after `head`.
+pub async fn read(
+    mut call: RpcRequest,
+    head: BlockHeader,
+    shown: Option<Arc<Shown>>,
+    context: &RpcApiContext,
+) -> Result<Value, RpcErr> {
+    let store = &context.storage;
+    match call.method.as_str() {
         "eth_getTransactionByHash" => correct::transactions(map_http_requests(&call, context.clone()).await?, store),
         "eth_maxPriorityFeePerGas" => Ok(quantity(fees::TIP)),
-        "eth_gasPrice" => Ok(quantity(fees::gas_price(&pin(&mut Value::Null, store).await?))),
+        "eth_gasPrice" => Ok(quantity(fees::gas_price(&head))),
         "eth_feeHistory" => {
             pin(param(&mut call, 1)?, store).await?;
             correct::fee_history(call, context).await
         }
-        _ => map_http_requests(&call, context.clone()).await,
+        method => match block_place(method) {
+            Some(0) => of_block(call, context).await,
+            Some(place) => of_state(call, place, head, shown, context).await,
+            None => map_http_requests(&call, context.clone()).await,
+        },
     }
 }
 
-/// The block is the parameter at `place`.
-async fn of_state(mut call: RpcRequest, place: usize, context: &RpcApiContext) -> Result<Value, RpcErr> {
+/// The block is the parameter at `place`. The newest state has all that has got a receipt, also under the name `latest`.
+async fn of_state(
+    mut call: RpcRequest,
+    place: usize,
+    head: BlockHeader,
+    shown: Option<Arc<Shown>>,
+    context: &RpcApiContext,
+) -> Result<Value, RpcErr> {
     let store = &context.storage;
     if let Some(params) = call.params.as_mut().filter(|params| params.len() == place) {
         params.push(Value::Null);
@@ -53,21 +80,24 @@ async fn of_state(mut call: RpcRequest, place: usize, context: &RpcApiContext) -
     // Gas is asked for only to send a transaction, which can run no sooner than in the next block. Wallets name the head
     // in all three ways for that.
     let (is_for_gas, name) = (call.method != "eth_call", param(&mut call, place)?);
-    let is_for_next = *name == "pending" || (is_for_gas && (name.is_null() || *name == "latest"));
-    let block = pin(name, store).await?;
-    let seen = || if is_for_next { next_block(&block) } else { block.clone() };
-    let trial = |call: &RpcRequest| match call.params.as_deref() {
-        Some([asked, _]) => {
-            Ok(Trial { call: serde_json::from_value(asked.clone())?, after: &block, block: seen(), context })
-        }
-        _ => Err(RpcErr::BadParams("expected a call and a block; overrides are not supported".into())),
+    let is_newest = is_latest(name) || name == "pending";
+    let is_for_next = name == "pending" || (is_for_gas && is_newest);
+    let block = if is_newest { head } else { pin(name, store).await? };
+    *name = quantity(block.number);
+    let shown = shown.filter(|shown| is_newest && !shown.ran.is_empty());
+    let seen = match &shown {
+        Some(shown) => shown.header.clone(),
+        None if is_for_next => next_block(&block),
+        None => block.clone(),
     };
     let answer = match call.method.as_str() {
-        "eth_getAccount" => account(param(&mut call, 0)?.take(), block.number, store).await,
-        "eth_call" => trial(&call)?.output(),
-        "eth_createAccessList" => trial(&call)?.access_list().await,
-        "eth_estimateGas" => trial(&call)?.estimate().await,
-        _ => map_http_requests(&call, context.clone()).await,
+        "eth_getProof" => map_http_requests(&call, context.clone()).await,
+        _ => {
+            let is_open = shown.is_some();
+            State::new(store, &block, shown)
+                .map_err(RpcErr::from)
+                .and_then(|state| in_state(&call, &state, seen, is_open))
+        }
     };
     // The state can go during the read. The head moves before that, and the root is dropped after it.
     if block.number + STATE_BLOCKS < store.get_latest_block_number().await?
@@ -78,6 +108,37 @@ async fn of_state(mut call: RpcRequest, place: usize, context: &RpcApiContext) -
     answer
 }
 
+/// A call sees the number, the time and the fees of `block`.
+fn in_state(call: &RpcRequest, state: &State, block: BlockHeader, is_open: bool) -> Result<Value, RpcErr> {
+    let account = |address| Ok::<_, RpcErr>(state.account(Address::deserialize(address)?)?);
+    let trial = |asked, block| Deserialize::deserialize(asked).map(|call| Trial { call, state, block });
+    // The open block may close before a transaction reaches it, and a block's first call of a contract often costs more.
+    let later = || if is_open { next_block(&block) } else { block.clone() };
+    match (call.method.as_str(), call.params.as_deref().unwrap_or_default()) {
+        ("eth_getAccount", [address, _]) => {
+            account(address).map(|found| json!({ "nonce": quantity(found.nonce), "balance": found.balance }))
+        }
+        ("eth_getBalance", [address, _]) => Ok(json!(account(address)?.balance)),
+        ("eth_getTransactionCount", [address, _]) => Ok(quantity(account(address)?.nonce)),
+        ("eth_getCode", [address, _]) => {
+            Ok(json!(format!("0x{:x}", state.get_account_code(account(address)?.code_hash)?.code_bytes())))
+        }
+        ("eth_getStorageAt", [address, key, _]) => {
+            let key = H256::from_uint(&deser_hex_or_dec_str(key)?);
+            Ok(json!(H256::from_uint(
+                &state.get_storage_slot(Address::deserialize(address)?, key)?.unwrap_or_default()
+            )))
+        }
+        ("eth_call", [asked, _]) => trial(asked, block)?.output(),
+        ("eth_createAccessList", [asked, _]) => trial(asked, later())?.access_list(),
+        ("eth_estimateGas", [asked, _]) => {
+            let (gas, sooner) = (trial(asked, later())?.estimate()?, trial(asked, block)?);
+            Ok(quantity(if is_open { sooner.estimate().unwrap_or(0).max(gas) } else { gas }))
+        }
+        _ => Err(RpcErr::BadParams("too many arguments; overrides are not supported".into())),
+    }
+}
+
 async fn of_block(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
     let is_by_hash = call.method.contains("Hash");
     let name = param(&mut call, 0)?;
@@ -86,17 +147,6 @@ async fn of_block(mut call: RpcRequest, context: &RpcApiContext) -> Result<Value
         *name = quantity(block.number);
     }
     correct::transactions(map_http_requests(&call, context.clone()).await?, &context.storage)
-}
-
-/// The nonce and the balance from one walk of the trie.
-async fn account(address: Value, block: u64, store: &Store) -> Result<Value, RpcErr> {
-    let state = store.get_account_state(block, serde_json::from_value(address)?).await?.unwrap_or_default();
-    Ok(json!({
-        "nonce": quantity(state.nonce),
-        "balance": state.balance,
-        "codeHash": state.code_hash,
-        "storageRoot": state.storage_root,
-    }))
 }
 
 /// `None` for a block that is unknown, or that a rewind has undone.

@@ -1,40 +1,79 @@
-//! `eth_getTransactionReceipt` for the newest blocks, where every sender asks for one.
+//! Receipts of the open block and of the last few, where every sender asks for one.
 //!
-//! For each receipt, ethrex makes all that come before it in its block. Here a block's are made once.
+//! For each receipt, ethrex makes all that come before it in its block.
 
-use std::collections::BTreeMap;
+use std::{collections::VecDeque, sync::Arc};
 
-use ethrex_common::H256;
-use ethrex_rpc::{RpcApiContext, RpcErr, map_http_requests, utils::RpcRequest};
+use ethrex_common::{
+    H256,
+    types::{BlockHeader, Receipt, Transaction},
+};
+use ethrex_rpc::{
+    RpcApiContext, RpcErr, map_http_requests,
+    types::receipt::{RpcReceipt, RpcReceiptBlockInfo, RpcReceiptTxInfo},
+    utils::RpcRequest,
+};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
 
-const KEPT_BLOCKS: u64 = 4;
+const KEPT_BLOCKS: usize = 4;
 
-/// By a block's number and hash. Text takes less memory than values.
+/// A transaction that has run, with all that its receipt needs but the block's hash.
+pub struct Ran {
+    pub transaction: Transaction,
+    pub receipt: Receipt,
+    pub place: u64,
+    pub gas_used: u64,
+    /// How many logs the block has before its own.
+    pub first_log: u64,
+    block_number: u64,
+    base_fee: Option<u64>,
+}
+
+impl Ran {
+    pub fn after(last: Option<&Arc<Ran>>, transaction: &Transaction, receipt: &Receipt, block: &BlockHeader) -> Ran {
+        Ran {
+            transaction: transaction.clone(),
+            receipt: receipt.clone(),
+            place: last.map_or(0, |last| last.place + 1),
+            gas_used: receipt.cumulative_gas_used - last.map_or(0, |last| last.receipt.cumulative_gas_used),
+            first_log: last.map_or(0, |last| last.first_log + last.receipt.logs.len() as u64),
+            block_number: block.number,
+            base_fee: block.base_fee_per_gas,
+        }
+    }
+
+    pub fn in_block(&self, block_hash: H256) -> Result<RpcReceipt, RpcErr> {
+        let of =
+            RpcReceiptTxInfo::from_transaction(self.transaction.clone(), self.place, self.gas_used, 0, self.base_fee)?;
+        let block = RpcReceiptBlockInfo { block_hash, block_number: self.block_number };
+        Ok(RpcReceipt::new(self.receipt.clone(), of, block, self.first_log))
+    }
+}
+
+/// With the hashes of their blocks.
 #[derive(Default)]
-pub struct Receipts(Mutex<BTreeMap<(u64, H256), Vec<String>>>);
+pub struct Receipts(Mutex<VecDeque<(H256, Vec<Arc<Ran>>)>>);
 
 impl Receipts {
-    pub async fn get(&self, call: &RpcRequest, context: RpcApiContext) -> Result<Value, RpcErr> {
+    pub fn keep(&self, block: H256, ran: Vec<Arc<Ran>>) {
+        let mut kept = self.0.lock();
+        kept.push_front((block, ran));
+        let oldest = (kept.len() > KEPT_BLOCKS).then(|| kept.pop_back());
+        // Freeing it takes milliseconds, and the next block is waiting.
+        rayon::spawn(|| drop(oldest));
+    }
+
+    /// `eth_getTransactionReceipt`, for closed blocks.
+    pub async fn get(&self, call: &RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
         let [hash]: [H256; 1] = serde_json::from_value(json!(call.params))?;
-        let Some((number, block, place)) = context.storage.get_transaction_location(hash).await? else {
+        let Some((_, block, place)) = context.storage.get_transaction_location(hash).await? else {
             return Ok(Value::Null);
         };
-        if number + KEPT_BLOCKS <= context.storage.get_latest_block_number().await? {
-            return map_http_requests(call, context).await;
+        let kept = self.0.lock().iter().find(|(hash, _)| *hash == block).map(|(_, ran)| ran[place as usize].clone());
+        match kept {
+            Some(ran) => Ok(json!(ran.in_block(block)?)),
+            None => map_http_requests(call, context.clone()).await,
         }
-        let mut kept = self.0.lock().await;
-        if !kept.contains_key(&(number, block)) {
-            let all = RpcRequest::new("eth_getBlockReceipts", Some(vec![json!(block)]));
-            let Value::Array(all) = map_http_requests(&all, context).await? else { return Ok(Value::Null) };
-            // Ethrex goes by the block's number, which a rewind may just have given to another.
-            if all.first().is_none_or(|first| first["blockHash"] != json!(block)) {
-                return Ok(Value::Null);
-            }
-            kept.retain(|(other, _), _| *other != number && other.abs_diff(number) < KEPT_BLOCKS);
-            kept.insert((number, block), all.iter().map(Value::to_string).collect());
-        }
-        Ok(serde_json::from_str(kept[&(number, block)].get(place as usize).map_or("null", String::as_str))?)
     }
 }

@@ -2,23 +2,9 @@
 
 use std::io::{Write, stderr};
 
-use ethrex_common::H256;
-use ethrex_rpc::{RpcApiContext, RpcErr, rpc::map_authrpc_requests, utils::RpcRequest};
-use ethrex_storage::{
-    Store,
-    api::tables::{INVALID_CHAINS, MISC_VALUES},
-};
+use ethrex_rpc::RpcErr;
+use ethrex_storage::{Store, api::tables::MISC_VALUES};
 use serde_json::Value;
-
-/// Ethrex takes any error of the EVM, even a failed read, for proof that a block is invalid, and never tries it again.
-/// Here a slot can become no other block.
-pub async fn new_payload(call: &RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
-    if let Some([payload, ..]) = call.params.as_deref() {
-        let hash: H256 = serde_json::from_value(payload["blockHash"].clone())?;
-        context.storage.delete(INVALID_CHAINS, hash.as_bytes().to_vec())?;
-    }
-    map_authrpc_requests(call, context.clone()).await
-}
 
 /// Takes the result of a call that writes. Ethrex reports some failed writes as a block's status, and not as errors.
 pub fn written(result: Result<Value, RpcErr>, store: &Store) -> Result<Value, RpcErr> {

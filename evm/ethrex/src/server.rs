@@ -1,6 +1,4 @@
 //! One port for all of ethrex's calls, behind the Engine API's authentication.
-//!
-//! Ethrex's own server offers `testing_buildBlockV1` only without authentication, and only up to 2 MB.
 
 use std::sync::Arc;
 
@@ -12,33 +10,30 @@ use axum::{
     middleware, routing,
 };
 use ethrex_rpc::{
-    RpcApiContext, RpcErr, RpcRequestWrapper, rpc::map_authrpc_requests, rpc_response, utils::RpcRequest,
+    RpcApiContext, RpcErr, RpcErrorMetadata, RpcRequestWrapper, rpc::map_authrpc_requests, rpc_response,
+    utils::RpcRequest,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
+use tidewater_evm::engine::Progress;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
 use crate::{
-    build::build_block,
-    filters::Filters,
-    logs, notes,
-    reads::read,
-    receipts::Receipts,
-    recovery::{new_payload, written},
-    view::View,
+    filters::Filters, logs, notes, open::Open, pending, reads, receipts::Receipts, recovery::written, steps, view::View,
 };
 
 struct Server {
     context: RpcApiContext,
     view: View,
+    open: Open,
     receipts: Receipts,
     filters: Filters,
 }
 
 pub fn router(context: RpcApiContext, filters: Filters, secret: JwtSecret) -> Router {
-    let (view, receipts) = Default::default();
+    let (view, open, receipts) = Default::default();
     Router::new()
         .route("/", routing::post(serve))
-        .with_state(Arc::new(Server { context, view, receipts, filters }))
+        .with_state(Arc::new(Server { context, view, open, receipts, filters }))
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::map_request_with_state(secret, authenticate))
 }
@@ -71,11 +66,16 @@ async fn answer_all(calls: RpcRequestWrapper, server: &Server) -> Result<Value, 
     }
 }
 
-async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &Server) -> Result<Value, RpcErr> {
-    let store = &context.storage;
+async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
+    let (Server { context, view, open, receipts, filters }, store) = (server, &server.context.storage);
     let result = match call.method.as_str() {
-        "testing_buildBlockV1" => written(build_block(call.params, context), store),
-        "engine_newPayloadV4" => written(new_payload(&call, context).await, store),
+        "tw_openBlock" => open.open(&call, context),
+        "tw_extendBlock" => open.extend(&call, context),
+        "tw_closeBlock" => written(open.close(&call, receipts, context), store),
+        "tw_dropBlock" => Ok(open.drop_block()),
+        "tw_progress" => open.look(view, store).await.map(|(head, shown)| {
+            json!(Progress { head: head.number, shown: shown.map_or(0, |shown| shown.ran.len()) })
+        }),
         "engine_forkchoiceUpdatedV3" => {
             written(view.change(store, map_authrpc_requests(&call, context.clone())).await, store)
         }
@@ -85,12 +85,27 @@ async fn answer(call: RpcRequest, Server { context, view, receipts, filters }: &
         "tw_noteEarlier" => written(notes::note_earlier(&call, store).await, store),
         "tw_skippedBy" => notes::skipped_by(&call, store),
         "tw_offeredTo" => view.read(|| notes::offered_to(&call, store)).await,
-        "eth_getLogs" => return rpc_response(call.id.clone(), view.read(|| logs::get(&call, context)).await),
-        "eth_newFilter" => filters.install(&call, view, context).await,
+        "eth_newFilter" | "eth_newBlockFilter" => filters.install(&call, view, context).await,
         "eth_getFilterChanges" => filters.poll(&call, view, context).await,
         "eth_uninstallFilter" => filters.uninstall(&call).await,
-        "eth_getTransactionReceipt" => view.read(|| receipts.get(&call, context.clone())).await,
-        _ => view.read(|| read(call.clone(), context)).await,
+        _ => return rpc_response(call.id.clone(), view.read(|| read(&call, server)).await),
     };
     rpc_response(call.id, result)
+}
+
+async fn read(call: &RpcRequest, server: &Server) -> Result<Value, RpcErrorMetadata> {
+    let Server { context, view, open, receipts, .. } = server;
+    let (head, shown) = open.look(view, &context.storage).await?;
+    if let Some(shown) = &shown {
+        pending::check_closed(call, shown)?;
+        if let Some(answer) = pending::read(call, shown)? {
+            return Ok(answer);
+        }
+    }
+    Ok(match call.method.as_str() {
+        "eth_getLogs" => logs::get(call, shown.as_deref(), context).await?,
+        "eth_getTransactionReceipt" => receipts.get(call, context).await?,
+        "tw_nextStep" => steps::next(call, head.hash(), shown.as_deref(), context).await?,
+        _ => reads::read(call.clone(), head, shown, context).await?,
+    })
 }

@@ -2,9 +2,8 @@
 //!
 //! Ethrex's own refuse a contract as the sender, show a false gas limit of the block, and try more gas than the sender can pay for.
 
-use std::{cell::RefCell, mem, rc::Rc};
+use std::{cell::RefCell, mem, rc::Rc, sync::Arc};
 
-use ethrex_blockchain::vm::StoreVmDatabase;
 use ethrex_common::{
     U256,
     constants::{EMPTY_KECCAK_HASH, POST_OSAKA_GAS_LIMIT_CAP},
@@ -24,11 +23,11 @@ use ethrex_levm::{
     utils::{code_has_delegation, get_base_fee_per_blob_gas},
     vm::{VM, VMType},
 };
-use ethrex_rpc::{RpcApiContext, RpcErr};
-use ethrex_vm::{EvmError, ExecutionResult};
+use ethrex_rpc::RpcErr;
+use ethrex_vm::{Evm, EvmError, ExecutionResult, VmDatabase};
 use serde_json::{Value, json};
 
-use crate::{fees::next_base_fee, reads::quantity};
+use crate::{fees::next_base_fee, reads::quantity, shown::State};
 
 /// The most that a call gets, unless a block has more. Geth's is the same.
 const MAX_CALL_GAS: u64 = 50_000_000;
@@ -50,11 +49,9 @@ pub fn next_block(head: &BlockHeader) -> BlockHeader {
 
 pub struct Trial<'a> {
     pub call: GenericTransaction,
-    /// The call sees the state after this block.
-    pub after: &'a BlockHeader,
-    /// It sees the number, the time and the fees of this one.
+    pub state: &'a State,
+    /// The call sees the number, the time and the fees of this block.
     pub block: BlockHeader,
-    pub context: &'a RpcApiContext,
 }
 
 impl Trial<'_> {
@@ -63,8 +60,8 @@ impl Trial<'_> {
         Ok(json!(format!("0x{:x}", self.succeed(gas)?.output())))
     }
 
-    pub async fn estimate(&self) -> Result<Value, RpcErr> {
-        let mut enough = self.most_gas().await?;
+    pub fn estimate(&self) -> Result<u64, RpcErr> {
+        let mut enough = self.most_gas()?;
         let mut too_little = self.succeed(enough)?.gas_used() - 1;
         let mut next = too_little + 1;
         while enough - too_little > enough / ESTIMATE_PARTS {
@@ -75,11 +72,11 @@ impl Trial<'_> {
             }
             next = too_little.midpoint(enough).min(2 * too_little);
         }
-        Ok(quantity(enough))
+        Ok(enough)
     }
 
-    pub async fn access_list(mut self) -> Result<Value, RpcErr> {
-        let gas = self.most_gas().await?;
+    pub fn access_list(mut self) -> Result<Value, RpcErr> {
+        let gas = self.most_gas()?;
         (_, self.call.access_list) = self.run(gas)?;
         let (result, _) = self.run(gas)?;
         let mut answer = json!({ "accessList": self.call.access_list, "gasUsed": quantity(result.gas_used()) });
@@ -92,9 +89,9 @@ impl Trial<'_> {
     }
 
     /// What a transaction may have, and its sender can pay for at its fee cap.
-    async fn most_gas(&self) -> Result<u64, RpcErr> {
+    fn most_gas(&self) -> Result<u64, RpcErr> {
         let GenericTransaction { from, value, gas, gas_price, max_fee_per_gas, .. } = self.call;
-        let account = self.context.storage.get_account_state(self.after.number, from).await?.unwrap_or_default();
+        let account = self.state.account(from)?;
         let price = gas_price.max(U256::from(max_fee_per_gas.unwrap_or(0)));
         let most = gas.unwrap_or(u64::MAX).min(self.block.gas_limit).min(POST_OSAKA_GAS_LIMIT_CAP);
         let paid = account.balance.saturating_sub(value).checked_div(price).and_then(|gas| u64::try_from(gas).ok());
@@ -112,8 +109,7 @@ impl Trial<'_> {
 
     /// Also gives the storage that it has touched.
     fn run(&self, gas: u64) -> Result<(ExecutionResult, Vec<AccessListEntry>), EvmError> {
-        let state = StoreVmDatabase::new(self.context.storage.clone(), self.after.clone())?;
-        let (mut evm, transaction) = (self.context.blockchain.new_evm(state)?, self.transaction()?);
+        let (mut evm, transaction) = (Evm::new_for_l1(self.state.clone(), Arc::new(NativeCrypto)), self.transaction()?);
         let tracer = LevmCallTracer::disabled();
         let mut vm = VM::new(self.environment(gas)?, &mut evm.db, &transaction, tracer, VMType::L1, &NativeCrypto)?;
         vm.hooks = vec![Rc::new(RefCell::new(Lenient))];
@@ -144,8 +140,8 @@ impl Trial<'_> {
         }
     }
 
-    fn environment(&self, gas_limit: u64) -> Result<Environment, VMError> {
-        let (Trial { call, block, .. }, chain) = (self, self.context.storage.get_chain_config());
+    fn environment(&self, gas_limit: u64) -> Result<Environment, EvmError> {
+        let (Trial { call, block, .. }, chain) = (self, self.state.get_chain_config()?);
         let (config, base_fee) = (EVMConfig::new_from_chain_config(&chain, block), block.base_fee_per_gas.unwrap_or(0));
         let offered = base_fee.saturating_add(call.max_priority_fee_per_gas.unwrap_or(0));
         let capped = offered.min(call.max_fee_per_gas.unwrap_or(0));

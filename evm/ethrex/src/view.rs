@@ -5,7 +5,7 @@
 use ethrex_common::types::BlockHeader;
 use ethrex_rpc::{RpcErr, types::block_identifier::BlockIdentifier};
 use ethrex_storage::Store;
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 /// Counts the rewinds. It is locked while the head changes.
 #[derive(Default)]
@@ -17,6 +17,11 @@ impl View {
         let (before, chosen) = (head(store).await?.hash(), choose.await);
         *rewinds += u64::from(!store.is_canonical_sync(before).unwrap_or(false));
         chosen
+    }
+
+    /// The head does not change while this is held.
+    pub async fn still(&self) -> RwLockReadGuard<'_, u64> {
+        self.0.read().await
     }
 
     /// Reads again if a rewind came in between, so that a slow read need not hold up a block.
@@ -31,7 +36,7 @@ impl View {
     }
 }
 
-async fn head(store: &Store) -> Result<BlockHeader, RpcErr> {
+pub async fn head(store: &Store) -> Result<BlockHeader, RpcErr> {
     BlockIdentifier::default().resolve_block_header(store).await?.ok_or_else(lost_block)
 }
 

@@ -1,6 +1,9 @@
 //! Reads the log ahead of the engine, so that the pool knows of each entry at once, even while a block is being executed.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::SeqCst},
+};
 
 use anyhow::{Context, Result, bail};
 use tidewater_client::{Cursor, Error, Event, Feed};
@@ -16,7 +19,13 @@ use crate::{chain::Offer, pool::Pool};
 const MAX_EVENTS: usize = 4_096;
 const MAX_BYTES: usize = 32 << 20;
 
-type Read = (Cursor, Event, Vec<Offer>);
+pub struct Read {
+    pub cursor: Cursor,
+    pub event: Event,
+    pub offers: Vec<Offer>,
+    /// How many events have brought offers, up to this one.
+    pub batches: u64,
+}
 
 pub struct Ahead {
     events: mpsc::Receiver<(Read, OwnedSemaphorePermit)>,
@@ -24,10 +33,14 @@ pub struct Ahead {
 }
 
 impl Ahead {
-    pub fn start(feed: Feed, pool: Arc<Pool>, chain_id: u64) -> Ahead {
+    pub fn start(feed: Feed, pool: Arc<Pool>, chain_id: u64, batches: Arc<AtomicU64>) -> Ahead {
         let ((sender, events), mut task) = (mpsc::channel(MAX_EVENTS), JoinSet::new());
-        task.spawn(read(feed, pool, chain_id, sender));
+        task.spawn(read(feed, pool, chain_id, batches, sender));
         Ahead { events, task }
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.events.is_empty()
     }
 
     pub async fn next(&mut self) -> Result<Read> {
@@ -43,6 +56,7 @@ async fn read(
     mut feed: Feed,
     pool: Arc<Pool>,
     chain_id: u64,
+    batches: Arc<AtomicU64>,
     events: mpsc::Sender<(Read, OwnedSemaphorePermit)>,
 ) -> Result<()> {
     let room = Arc::new(Semaphore::new(MAX_BYTES));
@@ -56,6 +70,9 @@ async fn read(
             }
         };
         let (offers, mut bytes) = (Offer::all_in(cursor, &event, chain_id), 0);
+        // Before the pool gives their hashes.
+        let count = u64::from(!offers.is_empty());
+        let batches = batches.fetch_add(count, SeqCst) + count;
         pool.read(&offers).await?;
         match &event {
             Event::Fragment { time_ms, entries, .. } => {
@@ -66,7 +83,7 @@ async fn read(
             _ => {}
         }
         let share = room.clone().acquire_many_owned(bytes as u32).await?;
-        events.send(((cursor, event, offers), share)).await.ok().context("the driver has stopped")?;
+        events.send((Read { cursor, event, offers, batches }, share)).await.ok().context("the driver has stopped")?;
     }
     Ok(())
 }

@@ -96,11 +96,11 @@ impl Driver {
         let mut draft = Draft::default();
         loop {
             match feed.next().await.context("the feed has ended")?? {
-                (_, Event::SlotClosed { .. }) => return Ok(draft),
+                (_, Event::SlotClosed { .. }) if draft.fragments.is_some() => return Ok(draft),
                 (_, Event::Rewind { .. }) => bail!(Error::LostCursor),
                 (cursor, event) => {
                     let offers = Offer::all_in(cursor, &event, self.chain_id);
-                    self.add(&mut draft, event, offers).await?;
+                    self.add(&mut draft, cursor, event, offers).await?;
                 }
             }
         }

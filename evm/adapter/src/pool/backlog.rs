@@ -264,10 +264,7 @@ impl Backlog {
 
     /// Frees the room of what a closed slot has, so that the next slot fills while this one is executed.
     pub fn make_room(&mut self, slot: Slot) {
-        self.places()
-            .filter(|place| place.is_closed_by(slot))
-            .flat_map(|place| &mut place.room)
-            .for_each(Share::free_room);
+        self.places().filter(|place| place.is_closed_by(slot)).for_each(|place| place.room = None);
     }
 
     fn places(&mut self) -> impl Iterator<Item = &mut Place> {
@@ -307,7 +304,7 @@ impl Backlog {
     pub fn finalize(&mut self, number: u64, block: &Draft, states: &HashMap<Address, State>) {
         let passed = number - self.final_block();
         self.last_final = Some((number, block.slot));
-        let waiting: HashSet<B256> = carry::waiting_in(block).map(|offer| offer.hash).collect();
+        let waiting: HashSet<B256> = carry::waiting_in(block).map(|(_, offer)| offer.hash).collect();
         let (mut used, mut closed, mut kept_bytes) = (Vec::new(), Vec::new(), 0);
         for held in self.held.values_mut() {
             let Signed { from, hash, claim, fits_a_block, .. } = *held.signed;

@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 use anyhow::Result;
 use rayon::prelude::*;
 use tidewater_client::{Cursor, unix_ms};
@@ -80,6 +80,15 @@ impl Pool {
         self.backlog.lock().make_room(slot);
     }
 
+    /// Takes the hashes of what has run in the open block, with the gas that it has used.
+    pub fn note_gas(&self, ran: &[(B256, u64)]) {
+        let mut backlog = self.backlog.lock();
+        for (hash, gas) in ran {
+            let places = backlog.get_mut(hash).into_iter().flat_map(|held| &mut held.places);
+            places.flat_map(|place| &mut place.room).for_each(|share| share.shrink(*gas));
+        }
+    }
+
     pub fn senders(&self, offers: &[Offer]) -> Vec<Option<Address>> {
         let backlog = self.backlog.lock();
         offers.iter().map(|offer| backlog.get(&offer.hash).map(|held| held.signed.from)).collect()
@@ -100,7 +109,6 @@ impl Pool {
         backlog.finalize(number, block, &states);
         let Some(head) = self.head.clone().current() else { return Ok(()) };
         let runnable = backlog.runnable(&states, head.next_base_fee());
-        self.room.set_overfilled(runnable.iter().any(|held| !held.waits_in_log()));
         let due = runnable.into_iter().filter(|held| held.is_due(self.key.public())).map(|held| held.signed.hash);
         for hash in Vec::from_iter(due) {
             backlog.get_mut(&hash).into_iter().for_each(|held| self.resend(held));
@@ -108,8 +116,8 @@ impl Pool {
         Ok(())
     }
 
-    /// Tries once, unless it is trying. One that waits in the log is sent again too, since it would run only at a block's end, after the account's
-    /// later nonces.
+    /// Tries once, unless it is trying. One that waits in the log is sent again too, since only a transaction that was
+    /// sent in its turn has room, and can be followed by later nonces.
     pub(super) fn resend(self: &Arc<Self>, held: &mut Held) {
         if mem::replace(&mut held.is_being_resent, true) {
             return;

@@ -1,4 +1,4 @@
-//! Accounts' nonces and balances in the engine. Reads of its head that overlap share one request.
+//! Accounts' nonces and balances in the engine. Reads of the newest that overlap share one request.
 
 use std::collections::HashMap;
 
@@ -7,16 +7,19 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{engine::Engine, error::RpcError};
+use crate::{
+    engine::{Engine, Progress},
+    error::RpcError,
+};
 
 const MAX_BATCH: usize = 256;
 const MAX_REQUESTS: usize = 3;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct State {
-    /// The engine's head was at least here.
+    /// The engine had come at least so far.
     #[serde(skip)]
-    pub block: u64,
+    pub progress: Progress,
     #[serde(with = "alloy_serde::quantity")]
     pub nonce: u64,
     pub balance: U256,
@@ -48,7 +51,7 @@ impl States {
             return Ok(HashMap::new());
         }
         let reads = accounts.iter().map(|address| (*address, U64::from(number)));
-        match self.engine.numbered::<State>("eth_getAccount", reads).await?.1 {
+        match self.engine.with_progress::<State>("eth_getAccount", reads).await?.1 {
             Err(error) if error.message.contains("historical state") => Ok(HashMap::new()),
             states => Ok(accounts.into_iter().zip(states?).collect()),
         }
@@ -62,10 +65,10 @@ async fn serve(engine: Engine, mut reads: mpsc::Receiver<Read>) {
 
 async fn answer(engine: &Engine, batch: Vec<Read>) {
     let accounts = Vec::from_iter(batch.iter().map(|(address, _)| (*address, "latest")));
-    let read = engine.numbered::<State>("eth_getAccount", accounts).await;
-    let read = read.and_then(|(block, states)| Ok((block, states?)));
+    let read = engine.with_progress::<State>("eth_getAccount", accounts).await;
+    let read = read.and_then(|(progress, states)| Ok((progress, states?)));
     for (place, (_, caller)) in batch.into_iter().enumerate() {
-        let state = read.as_ref().map(|(block, states)| State { block: *block, ..states[place] });
+        let state = read.as_ref().map(|(progress, states)| State { progress: *progress, ..states[place] });
         _ = caller.send(state.map_err(RpcError::clone));
     }
 }

@@ -13,7 +13,8 @@ use crate::{carry::WAITING_RULES, genesis::CHAIN_ID, head::Head};
 async fn engine() -> Engine {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let answer = async || r#"[{"id":0,"result":"0x0"},{"id":1,"result":{"nonce":"0x0","balance":"0x0"}}]"#;
+    let answer =
+        async || r#"[{"id":0,"result":{"head":0,"shown":0}},{"id":1,"result":{"nonce":"0x0","balance":"0x0"}}]"#;
     tokio::spawn(axum::serve(listener, Router::new().route("/", routing::post(answer))).into_future());
     Engine::new(url.parse().unwrap(), JwtSecret::random()).unwrap()
 }

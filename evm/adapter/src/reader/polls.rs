@@ -51,7 +51,7 @@ impl Drop for Waiter<'_> {
 
 impl Reader {
     pub async fn poll(&self, filter: U256) -> Answer {
-        self.head(&mut self.heads.clone(), Instant::now()).await?;
+        self.reach(&mut self.heads.clone(), 0, Instant::now()).await?;
         let asking = async {
             // An old answer with no logs says nothing of now.
             while let Some(task) = self.left_polls.take(filter) {

@@ -7,7 +7,7 @@ use alloy_eips::BlockId;
 use alloy_primitives::{B256, Bytes, U64, U128, keccak256};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{json, value::to_raw_value};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Preconfirmations, Raw};
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
 /// The engine takes any call from the adapter, so nothing is passed on that is not listed here.
 const OF_NO_BLOCK: [&str; 5] =
     ["eth_chainId", "eth_uninstallFilter", "net_peerCount", "net_version", "web3_clientVersion"];
-const OF_THE_CHAIN: [&str; 25] = [
+const OF_THE_CHAIN: [&str; 26] = [
     "eth_blobBaseFee",
     "eth_blockNumber",
     "eth_call",
@@ -45,9 +45,14 @@ const OF_THE_CHAIN: [&str; 25] = [
     "eth_getTransactionCount",
     "eth_getTransactionReceipt",
     "eth_maxPriorityFeePerGas",
+    "eth_newBlockFilter",
     "eth_newFilter",
 ];
 const RECEIPT_WAIT_MS: u64 = 30_000;
+/// How long a read waits for the engine to run what has got its hash. Libraries that find no receipt ask again only after 4 s.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+/// How long it waits for what another adapter may have saved.
+const CATCH_UP_TIME: Duration = Duration::from_millis(250);
 
 pub struct Methods {
     pub reader: Arc<Reader>,
@@ -66,6 +71,8 @@ impl Methods {
                 reply(U64::from(self.pool.next_nonce(param(params, 0)?).await?))
             }
             "eth_getTransactionByHash" => self.transaction(param(params, 0)?).await,
+            "eth_getTransactionReceipt" => self.poll_receipt(param(params, 0)?).await,
+            "eth_createAccessList" | "eth_estimateGas" => self.estimate(method, params).await,
             "eth_getFilterChanges" => reply(self.reader.poll(param(params, 0)?).await?),
             "eth_accounts" => reply(NO_PARAMS),
             "eth_syncing" => self.syncing().await,
@@ -73,8 +80,49 @@ impl Methods {
                 let found = self.preconfirmations.find(param(params, 0)?, &self.pool).await;
                 reply(found.map_err(RpcError::unavailable)?)
             }
-            _ => reply(self.pass(method, params).await?),
+            _ => {
+                if params.iter().any(|param| param.get() == r#""pending""#) {
+                    self.drain().await;
+                }
+                reply(self.pass(method, params).await?)
+            }
         }
+    }
+
+    /// After this, the engine has normally run all that this adapter has given a hash.
+    async fn drain(&self) {
+        _ = timeout(DRAIN_TIME, self.reader.heads.drained()).await;
+    }
+
+    /// The same for all adapters. It takes longer, so it is only for answers that would stall a wallet.
+    async fn drain_all(&self) {
+        _ = self.pool.catch_up(Instant::now() + CATCH_UP_TIME).await;
+        self.drain().await;
+    }
+
+    async fn poll_receipt(&self, hash: B256) -> Result<Raw, RpcError> {
+        let is_held = self.pool.has(&hash);
+        let mut found = self.pass("eth_getTransactionReceipt", [hash]).await?;
+        if found.is_none() {
+            if is_held {
+                self.drain().await
+            } else {
+                self.drain_all().await
+            }
+            found = self.pass("eth_getTransactionReceipt", [hash]).await?;
+        }
+        reply(found)
+    }
+
+    /// The call may need one that has only just got its hash, as a swap needs its approval.
+    async fn estimate(&self, method: &str, params: &[Raw]) -> Result<Raw, RpcError> {
+        self.drain().await;
+        let mut answer = self.pass(method, params).await;
+        if answer.as_ref().is_err_and(|error| error.code != RpcError::UNAVAILABLE) {
+            self.drain_all().await;
+            answer = self.pass(method, params).await;
+        }
+        reply(answer?)
     }
 
     async fn pass(&self, method: &str, params: impl Serialize) -> Result<Option<Raw>, RpcError> {
@@ -138,6 +186,7 @@ impl Methods {
     async fn receipt(&self, hash: B256, ticket: Option<Ticket>) -> Result<Raw, RpcError> {
         self.saved(hash, ticket).await?;
         let mut heads = self.reader.heads.clone();
+        heads.drained().await;
         loop {
             heads.current();
             let has_left = !self.pool.has(&hash);
@@ -181,11 +230,11 @@ impl Methods {
     }
 }
 
-fn param<T: DeserializeOwned>(params: &[Raw], place: usize) -> Result<T, RpcError> {
+pub(super) fn param<T: DeserializeOwned>(params: &[Raw], place: usize) -> Result<T, RpcError> {
     let parsed = serde_json::from_str(params.get(place).map_or("null", |raw| raw.get()));
     parsed.map_err(|why| RpcError::invalid_params(format_args!("argument {place}: {why}")))
 }
 
-fn reply(result: impl Serialize) -> Result<Raw, RpcError> {
+pub(super) fn reply(result: impl Serialize) -> Result<Raw, RpcError> {
     to_raw_value(&result).map_err(RpcError::unavailable)
 }

@@ -84,7 +84,7 @@ impl Preconfirmations {
     }
 
     async fn search_blocks(&self, hash: B256, mut after: u64, last: u64) -> Result<Option<Carrier>> {
-        let mut forced = None;
+        let (mut forced, mut has_begun) = (None, false);
         let parent = self.reader.engine.block(after.into()).await?;
         let mut feed = self.client.feed(FeedOptions { after: parent.closed()?, ..FeedOptions::default() });
         while let Some((_, event)) = feed.next().await.transpose()? {
@@ -97,6 +97,8 @@ impl Preconfirmations {
                     }
                 }
                 Event::Message(message) if keccak256(&message.payload) == hash => forced = Some(Carrier::Message),
+                Event::Slot { .. } => has_begun = true,
+                Event::SlotClosed { .. } if !has_begun => {}
                 Event::SlotClosed { .. } if after + 1 >= last => break,
                 Event::SlotClosed { .. } => after += 1,
                 _ => {}

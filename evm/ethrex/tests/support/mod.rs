@@ -10,7 +10,11 @@ use alloy_primitives::{Address, B256, Bytes, Signature, U256, keccak256};
 use alloy_rpc_types_engine::{ForkchoiceState, JwtSecret};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_evm::{block::Block, engine::Engine, genesis::CHAIN_ID};
+use tidewater_evm::{
+    block::{Block, OPEN_RULES, Origin},
+    engine::{Engine, Offered, Opening},
+    genesis::CHAIN_ID,
+};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::{Child, Command},
@@ -20,7 +24,7 @@ use tokio::{
 pub struct Wallet(pub u64);
 
 impl Wallet {
-    fn signature(self, hash: B256) -> Signature {
+    pub fn signature(self, hash: B256) -> Signature {
         secp256k1::sign_message(keccak256(self.0.to_be_bytes()), hash).unwrap()
     }
 
@@ -67,6 +71,9 @@ pub struct Ethrex {
     pub engine: Engine,
     pub url: String,
     pub head: Block,
+    /// These two are for the blocks that it adds.
+    pub rules: u32,
+    pub origin: Origin,
     pub process: Child,
     pub dir: TempDir,
 }
@@ -89,7 +96,8 @@ impl Ethrex {
         let (process, url) = start(Command::new("sh").args(shell).args(args).current_dir(&dir).stderr(log)).await;
         let secret = JwtSecret::from_file(&dir.path().join("jwt.hex")).unwrap();
         let engine = Engine::new(url.parse().unwrap(), secret).unwrap();
-        Ethrex { head: engine.block(BlockNumberOrTag::Latest).await.unwrap(), engine, url, process, dir }
+        let head = engine.block(BlockNumberOrTag::Latest).await.unwrap();
+        Ethrex { head, rules: OPEN_RULES, origin: Origin::default(), engine, url, process, dir }
     }
 
     /// Adds a block, and returns how many transactions ran.
@@ -98,9 +106,20 @@ impl Ethrex {
     }
 
     pub async fn execute_from(&mut self, offered: &[Bytes], senders: &[Option<Address>]) -> usize {
-        let (block, ran) = self.engine.execute(&self.head, 0, Default::default(), offered, senders, &[]).await.unwrap();
-        self.engine.choose(ForkchoiceState::same_hash(block.hash)).await.unwrap();
-        self.head = block;
-        ran.len()
+        let sender = |place: usize| senders.get(place).copied().flatten();
+        let offer = |(place, raw): (usize, &Bytes)| Offered { sender: sender(place), ..raw.clone().into() };
+        self.execute_in_parts(&Vec::from_iter(offered.iter().enumerate().map(offer)), usize::MAX).await.len()
+    }
+
+    /// Offers so many at a time, and gives the hashes of those that ran.
+    pub async fn execute_in_parts(&mut self, offers: &[Offered], at_once: usize) -> Vec<B256> {
+        let opening = Opening::new(&self.head, 0, self.rules, self.origin.clone(), Vec::new());
+        let (id, mut ran) = (self.engine.open(&opening).await.unwrap(), Vec::new());
+        for part in offers.chunks(at_once) {
+            ran.extend(self.engine.extend(id, part).await.unwrap().into_iter().map(|(hash, _)| hash));
+        }
+        self.head = self.engine.close(id, &self.origin).await.unwrap();
+        self.engine.choose(ForkchoiceState::same_hash(self.head.hash)).await.unwrap();
+        ran
     }
 }

@@ -23,7 +23,7 @@ fn signed(nonce: u64, variant: u8) -> Arc<Signed> {
 }
 
 fn state(nonce: u64, balance: u64) -> State {
-    State { block: 0, nonce, balance: U256::from(balance) }
+    State { progress: Default::default(), nonce, balance: U256::from(balance) }
 }
 
 fn key(seed: u8) -> SecretKey {
@@ -229,17 +229,16 @@ fn of_two_early_ones_with_one_nonce_only_the_first_gets_a_hash() {
     }
 }
 
-/// A known issue: see docs/known-issues.md. The last two come from an adapter that has not read the first yet.
+/// The last two come from an adapter that has not read the first yet. The engine's tests show which of them run.
 #[test]
-#[should_panic = "both have a hash"]
-fn an_early_one_with_a_hash_is_not_overtaken() {
+fn one_that_follows_an_early_rival_gets_no_hash() {
     let mut log = Log::default();
     let early = log.add(&signed(1, 0), waiting_nonce);
     log.add(&signed(0, 0), keeping_nonce);
     let in_turn = log.add(&signed(1, 1), keeping_nonce);
-    log.open[1..].iter_mut().for_each(|offer| offer.has_run = true);
+    log.open[..2].iter_mut().for_each(|offer| offer.has_run = true);
     log.pass(1, state(2, 99));
-    assert!([early, in_turn].iter().any(|ticket| ticket.get().unwrap().is_err()), "both have a hash");
+    assert_eq!([early, in_turn].map(|ticket| ticket.get().map(Result::is_ok)), [Some(true), Some(false)]);
 }
 
 #[test]

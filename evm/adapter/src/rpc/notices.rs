@@ -1,0 +1,205 @@
+//! Follows the chain once for all subscribers, while there are any.
+
+use std::{mem, sync::Arc};
+
+use alloy_primitives::{Address, B256};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use tokio::sync::{
+    Mutex,
+    broadcast::{self, Receiver, Sender},
+};
+use tracing::warn;
+
+use crate::{error::RpcError, reader::Reader};
+
+/// How many notices a subscriber may fall behind. That is some seconds of a busy chain.
+const MAX_BEHIND: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Log {
+    pub address: Address,
+    pub topics: Vec<B256>,
+    block_hash: B256,
+    removed: bool,
+    #[serde(flatten)]
+    rest: Map<String, Value>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Header {
+    hash: B256,
+    parent_hash: B256,
+    #[serde(flatten)]
+    rest: Map<String, Value>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Notice {
+    pub head: Option<Header>,
+    /// Of closed blocks.
+    pub logs: Vec<Log>,
+    /// The same logs as soon as they are made, with zero for their block's hash.
+    pub pending_logs: Vec<Log>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum Step {
+    Undone {
+        header: Header,
+        logs: Vec<Log>,
+    },
+    Added {
+        header: Header,
+        logs: Vec<Log>,
+    },
+    /// Only the new logs if the id is the known one, and else all.
+    Open {
+        id: Option<u64>,
+        logs: Vec<Log>,
+    },
+}
+
+/// What the subscribers know. It does no I/O.
+#[derive(Default)]
+struct Told {
+    head: Option<B256>,
+    open: Option<u64>,
+    /// Those of the block after `head`.
+    pending_logs: Vec<Log>,
+}
+
+fn removed(logs: impl DoubleEndedIterator<Item = Log>) -> impl Iterator<Item = Log> {
+    logs.rev().map(|log| Log { removed: true, ..log })
+}
+
+fn as_pending(logs: &[Log]) -> Vec<Log> {
+    logs.iter().map(|log| Log { block_hash: B256::ZERO, ..log.clone() }).collect()
+}
+
+impl Told {
+    fn take(&mut self, step: Step) -> Notice {
+        match step {
+            Step::Undone { header, logs } => {
+                let pending_logs = self.replace(Vec::new());
+                *self = Told { head: Some(header.parent_hash), open: None, pending_logs: as_pending(&logs) };
+                Notice { head: None, logs: removed(logs.into_iter()).collect(), pending_logs }
+            }
+            Step::Added { header, logs } => {
+                let pending_logs = self.replace(as_pending(&logs));
+                *self = Told { head: Some(header.hash), ..Told::default() };
+                Notice { head: Some(header), logs, pending_logs }
+            }
+            Step::Open { id, logs } if id.is_some() && id == self.open => {
+                self.pending_logs.extend_from_slice(&logs);
+                Notice { pending_logs: logs, ..Notice::default() }
+            }
+            Step::Open { id, logs } => {
+                self.open = id;
+                Notice { pending_logs: self.replace(logs), ..Notice::default() }
+            }
+        }
+    }
+
+    /// Gives what turns the pending logs into `new`: removals, newest first, and then additions.
+    fn replace(&mut self, new: Vec<Log>) -> Vec<Log> {
+        let old = mem::replace(&mut self.pending_logs, new);
+        let same = old.iter().zip(&self.pending_logs).take_while(|(old, new)| old == new).count();
+        removed(old.into_iter().skip(same)).chain(self.pending_logs[same..].iter().cloned()).collect()
+    }
+
+    /// Also tells whether the engine has more.
+    async fn step(&mut self, reader: &Reader) -> Result<(Notice, bool), RpcError> {
+        let step = reader.read("tw_nextStep", (self.head, self.open, self.pending_logs.len())).await?;
+        let has_more = !matches!(step, Step::Open { .. });
+        Ok((self.take(step), has_more))
+    }
+}
+
+pub struct Notices {
+    reader: Arc<Reader>,
+    /// `None` while no task follows the chain.
+    sender: Mutex<Option<Sender<Arc<Notice>>>>,
+}
+
+impl Notices {
+    pub fn new(reader: Arc<Reader>) -> Notices {
+        Notices { reader, sender: Mutex::default() }
+    }
+
+    /// The receiver gets all that happens from now on, or fails.
+    pub async fn subscribe(self: &Arc<Self>) -> Result<Receiver<Arc<Notice>>, RpcError> {
+        if let Some(sender) = &*self.sender.lock().await {
+            return Ok(sender.subscribe());
+        }
+        let mut told = Told::default();
+        while told.step(&self.reader).await?.1 {}
+        let mut current = self.sender.lock().await;
+        let sender = current.get_or_insert_with(|| {
+            tokio::spawn(self.clone().follow(told));
+            broadcast::Sender::new(MAX_BEHIND)
+        });
+        Ok(sender.subscribe())
+    }
+
+    async fn follow(self: Arc<Self>, mut told: Told) {
+        let mut heads = self.reader.heads.clone();
+        loop {
+            _ = (heads.current(), heads.executed());
+            let step = told.step(&self.reader).await.inspect_err(|why| warn!("ending all subscriptions: {why}"));
+            let mut current = self.sender.lock().await;
+            let (Ok((notice, has_more)), Some(sender)) = (step, current.as_ref().filter(|it| it.receiver_count() > 0))
+            else {
+                *current = None;
+                return;
+            };
+            if notice != Notice::default() {
+                _ = sender.send(Arc::new(notice));
+            }
+            drop(current);
+            if !has_more {
+                heads.moved().await;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn logs(names: &str, block: u8) -> Vec<Log> {
+        let log = |name| Log {
+            address: Address::with_last_byte(name),
+            topics: Vec::new(),
+            block_hash: B256::with_last_byte(block),
+            removed: false,
+            rest: Map::new(),
+        };
+        names.bytes().map(log).collect()
+    }
+
+    #[test]
+    fn each_log_is_told_once_and_again_if_it_is_undone() {
+        let (mut told, header) =
+            (Told::default(), || Header { hash: B256::ZERO, parent_hash: B256::ZERO, rest: Map::new() });
+        let name = |log: &Log| format!("{}{}", if log.removed { '-' } else { '+' }, log.address[19] as char);
+        let steps = [
+            (Step::Open { id: Some(1), logs: logs("a", 0) }, "+a", ""),
+            (Step::Open { id: Some(1), logs: logs("bc", 0) }, "+b+c", ""),
+            (Step::Open { id: Some(2), logs: logs("ad", 0) }, "-c-b+d", ""),
+            (Step::Added { header: header(), logs: logs("ade", 7) }, "+e", "+a+d+e"),
+            (Step::Open { id: Some(3), logs: logs("f", 0) }, "+f", ""),
+            (Step::Undone { header: header(), logs: logs("ade", 7) }, "-f", "-e-d-a"),
+            (Step::Open { id: Some(4), logs: logs("a", 0) }, "-e-d", ""),
+            (Step::Open { id: None, logs: Vec::new() }, "-a", ""),
+        ];
+        for (step, pending, closed) in steps {
+            let Notice { pending_logs, logs, .. } = told.take(step);
+            assert_eq!([pending_logs, logs].map(|logs| String::from_iter(logs.iter().map(name))), [pending, closed]);
+        }
+    }
+}
