@@ -9,9 +9,10 @@ import { text } from "node:stream/consumers";
 
 import { Key } from "@tidewater/client";
 import { type Devnet, ownHost, until } from "@tidewater/testing";
+import type { Hex } from "viem";
 
 import { ADAPTER, ETHREX, PATIENCE_MS, Program } from "./programs.js";
-import { funded, range } from "./wallet.js";
+import { call, funded, range, Refusal } from "./wallet.js";
 
 /** An adapter and its engine, with a proxy between them that notes which methods pass. */
 export class Copy {
@@ -89,4 +90,18 @@ export class Copy {
     await Promise.all([this.adapter.stop(), this.engine.stop()]);
     this.proxy.close();
   }
+}
+
+const UNAVAILABLE = -32002;
+
+/** Repeats a call while the adapter or its engine is down. Any other refusal is a failure. */
+export async function insist<T = Hex>(copy: Copy, method: string, ...params: unknown[]): Promise<T> {
+  const attempt = async () => {
+    try {
+      return { result: await call<T>(copy.url, method, ...params) };
+    } catch (error) {
+      if (error instanceof Refusal && error.code !== UNAVAILABLE) throw error;
+    }
+  };
+  return (await until(method, attempt, PATIENCE_MS)).result;
 }

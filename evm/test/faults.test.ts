@@ -10,23 +10,9 @@ import { promisify } from "node:util";
 import { Devnet, until } from "@tidewater/testing";
 import { type Hex, keccak256, type LocalAccount, toHex } from "viem";
 
-import { Copy } from "./copy.js";
+import { Copy, insist } from "./copy.js";
 import { LAB, PATIENCE_MS, Program, TIDEWATER } from "./programs.js";
-import { type Answer, call, funded, payment, post, range, Refusal, unfunded } from "./wallet.js";
-
-const UNAVAILABLE = -32002;
-
-/** Repeats a call while the adapter or its engine is down. Any other refusal is a failure. */
-async function insist<T = Hex>(copy: Copy, method: string, ...params: unknown[]): Promise<T> {
-  const attempt = async () => {
-    try {
-      return { result: await call<T>(copy.url, method, ...params) };
-    } catch (error) {
-      if (error instanceof Refusal && error.code !== UNAVAILABLE) throw error;
-    }
-  };
-  return (await until(method, attempt, PATIENCE_MS)).result;
-}
+import { type Answer, call, funded, payment, post, range, unfunded } from "./wallet.js";
 
 async function block(copy: Copy, which: string | number): Promise<{ number: number; hash: Hex; transactions: Hex[] }> {
   const tag = typeof which === "number" ? toHex(which) : which;

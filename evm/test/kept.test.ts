@@ -7,7 +7,7 @@ import { promisify } from "node:util";
 
 import { Client, Key, verifyEthereumPreconfirmation } from "@tidewater/client";
 import { Devnet, until } from "@tidewater/testing";
-import { type Hex, hexToBytes, keccak256, toHex } from "viem";
+import { type Hex, hexToBytes, keccak256, toHex, zeroHash } from "viem";
 
 import { Copy } from "./copy.js";
 import type { Block } from "./engine.js";
@@ -28,7 +28,15 @@ test("what a block skips is sent again", async (t) => {
 
   const tidewater = new Client(devnet.genesis);
   const send = (raw: Hex) => call<Hex>(copy.url, "eth_sendRawTransaction", raw);
-  const receipt = (hash: Hex) => call(copy.url, "eth_getTransactionReceipt", hash);
+  // A filler needs an empty block, so each step waits for the last one's to close.
+  const receipt = async (hash: Hex) => {
+    const found = await call<{ blockHash: Hex; contractAddress: Hex } | null>(
+      copy.url,
+      "eth_getTransactionReceipt",
+      hash,
+    );
+    return found?.blockHash !== zeroHash && found;
+  };
   const runs = (hash: Hex) => until("a receipt", () => receipt(hash), PATIENCE_MS);
   const height = async (tag: string) =>
     Number((await call<Block>(copy.url, "eth_getBlockByNumber", tag, false)).number);
@@ -88,7 +96,7 @@ test("what a block skips is sent again", async (t) => {
     // Its first call is cheap, and all later ones burn their gas.
     const data = "0x6b5f54600a5760015f55005bfe5f52600c6014f3";
     const made = await runs(await send(await sign(2, { to: null, data, gas: 100_000n })));
-    const terms = { to: (made as { contractAddress: Hex }).contractAddress, gas: 1_000_000n };
+    const terms = { to: made.contractAddress, gas: 1_000_000n };
     const raws = await Promise.all(range(40).map((ahead) => sign(2, terms, ahead)));
     const hashes = await Promise.all(raws.map((raw) => send(raw).catch(() => undefined)));
     assert(hashes.some(Boolean));

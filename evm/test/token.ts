@@ -4,6 +4,7 @@ import solc from "solc";
 const SOURCE = `
 contract Token {
   mapping(address => uint256) public balanceOf;
+  mapping(address => mapping(address => uint256)) public allowance;
   event Transfer(address indexed from, address indexed to, uint256 value);
 
   constructor() {
@@ -12,10 +13,24 @@ contract Token {
   }
 
   function transfer(address to, uint256 value) external returns (bool) {
-    require(balanceOf[msg.sender] >= value, "too few tokens");
-    balanceOf[msg.sender] -= value;
+    return move(msg.sender, to, value);
+  }
+
+  function approve(address spender, uint256 value) external {
+    allowance[msg.sender][spender] = value;
+  }
+
+  function transferFrom(address from, address to, uint256 value) external returns (bool) {
+    require(allowance[from][msg.sender] >= value, "not approved");
+    allowance[from][msg.sender] -= value;
+    return move(from, to, value);
+  }
+
+  function move(address from, address to, uint256 value) private returns (bool) {
+    require(balanceOf[from] >= value, "too few tokens");
+    balanceOf[from] -= value;
     balanceOf[to] += value;
-    emit Transfer(msg.sender, to, value);
+    emit Transfer(from, to, value);
     return true;
   }
 }`;
@@ -33,5 +48,7 @@ export const bytecode: Hex = `0x${output.contracts.source.Token.evm.bytecode.obj
 export const abi = parseAbi([
   "function balanceOf(address) view returns (uint256)",
   "function transfer(address to, uint256 value) returns (bool)",
+  "function approve(address spender, uint256 value)",
+  "function transferFrom(address from, address to, uint256 value) returns (bool)",
   "event Transfer(address indexed from, address indexed to, uint256 value)",
 ]);

@@ -43,6 +43,15 @@ impl Open {
         Ok((head, shown))
     }
 
+    /// Forgets a block that no longer follows the head, so that a rewind to its parent cannot show it again.
+    pub async fn follow_head(&self, store: &Store) -> Result<(), RpcErr> {
+        let head = head(store).await?.hash();
+        if self.shown.lock().as_ref().is_some_and(|shown| shown.header.parent_hash != head) {
+            self.drop_block();
+        }
+        Ok(())
+    }
+
     /// `tw_openBlock`.
     pub fn open(&self, call: &RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
         let [Opening { parent, timestamp, coinbase, rules, origin, credits }] =
@@ -108,7 +117,9 @@ impl Open {
     /// `tw_dropBlock`.
     pub fn drop_block(&self) -> Value {
         let mut current = self.builder.lock();
-        (*current, *self.shown.lock()) = (None, None);
+        let old = (current.take(), self.shown.lock().take());
+        // Freeing it takes milliseconds, and the next block is waiting.
+        rayon::spawn(|| drop(old));
         Value::Null
     }
 }

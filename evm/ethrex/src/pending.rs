@@ -1,8 +1,9 @@
 //! Reads of the open block's transactions and logs. As on chains with Flashblocks, its hash is given as zero.
 //!
-//! Whoever has got a receipt must find its effects in every later read. So one that needs the true hash waits for the close.
+//! Whoever has got a receipt must find its effects in every later read. And `latest` must be a closed block, with its true
+//! hash. So a read at `latest` whose answer the open block changes waits for the close, as does one that names its number.
 
-use ethrex_common::{H256, types::BlockBody};
+use ethrex_common::{Address, H256, types::BlockBody};
 use ethrex_rpc::{
     RpcErr, RpcErrorMetadata,
     types::{
@@ -53,13 +54,18 @@ pub fn check_closed(call: &RpcRequest, shown: &Shown) -> Result<(), RpcErrorMeta
             })
         }
         ("eth_getProof", [address, keys, name @ ..]) if name.iter().all(is_by_tag) => {
-            Some(json!([address, keys, quantity(number)]))
+            let has_changed = Address::deserialize(address).is_ok_and(|address| shown.accounts.contains_key(&address));
+            has_changed.then(|| json!([address, keys, quantity(number)]))
         }
         _ => block_place(method).and_then(|place| params.get(place)).is_some_and(is_by_number).then(|| json!(params)),
     };
-    let Some(again) = again else { return Ok(()) };
+    again.map_or(Ok(()), |again| Err(still_open(number, &again)))
+}
+
+/// `again` are the parameters to ask with after the close.
+pub fn still_open(number: u64, again: &Value) -> RpcErrorMetadata {
     let (data, message) = (Some(json!((number, again)).to_string()), format!("block {number} is still open"));
-    Err(RpcErrorMetadata { code: STILL_OPEN, data, message })
+    RpcErrorMetadata { code: STILL_OPEN, data, message }
 }
 
 /// `None` for a call that is not about the open block.

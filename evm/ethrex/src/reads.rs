@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use ethrex_common::{Address, BigEndianHash, H256, serde_utils::u256::deser_hex_or_dec_str, types::BlockHeader};
 use ethrex_rpc::{
-    RpcApiContext, RpcErr, map_http_requests, types::block_identifier::BlockIdentifierOrHash, utils::RpcRequest,
+    RpcApiContext, RpcErr, RpcErrorMetadata, map_http_requests, types::block_identifier::BlockIdentifierOrHash,
+    utils::RpcRequest,
 };
 use ethrex_storage::Store;
 use ethrex_vm::VmDatabase;
@@ -16,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::{
     correct, fees,
-    pending::is_latest,
+    pending::{is_latest, still_open},
     shown::{Shown, State},
     trial::{Trial, next_block},
 };
@@ -47,65 +48,73 @@ pub async fn read(
     head: BlockHeader,
     shown: Option<Arc<Shown>>,
     context: &RpcApiContext,
-) -> Result<Value, RpcErr> {
+) -> Result<Value, RpcErrorMetadata> {
     let store = &context.storage;
-    match call.method.as_str() {
-        "eth_getTransactionByHash" => correct::transactions(map_http_requests(&call, context.clone()).await?, store),
-        "eth_maxPriorityFeePerGas" => Ok(quantity(fees::TIP)),
-        "eth_gasPrice" => Ok(quantity(fees::gas_price(&head))),
+    Ok(match call.method.as_str() {
+        "eth_getTransactionByHash" => correct::transactions(map_http_requests(&call, context.clone()).await?, store)?,
+        "eth_maxPriorityFeePerGas" => quantity(fees::TIP),
+        "eth_gasPrice" => quantity(fees::gas_price(&head)),
         "eth_feeHistory" => {
             pin(param(&mut call, 1)?, store).await?;
-            correct::fee_history(call, context).await
+            correct::fee_history(call, context).await?
         }
         method => match block_place(method) {
-            Some(0) => of_block(call, context).await,
-            Some(place) => of_state(call, place, head, shown, context).await,
-            None => map_http_requests(&call, context.clone()).await,
+            Some(0) => of_block(call, context).await?,
+            Some(place) => of_state(call, place, head, shown, context).await?,
+            None => map_http_requests(&call, context.clone()).await?,
         },
-    }
+    })
 }
 
-/// The block is the parameter at `place`. The newest state has all that has got a receipt, also under the name `latest`.
+/// The block is the parameter at `place`.
 async fn of_state(
     mut call: RpcRequest,
     place: usize,
     head: BlockHeader,
     shown: Option<Arc<Shown>>,
     context: &RpcApiContext,
-) -> Result<Value, RpcErr> {
+) -> Result<Value, RpcErrorMetadata> {
     let store = &context.storage;
     if let Some(params) = call.params.as_mut().filter(|params| params.len() == place) {
         params.push(Value::Null);
     }
-    // Gas is asked for only to send a transaction, which can run no sooner than in the next block. Wallets name the head
-    // in all three ways for that.
-    let (is_for_gas, name) = (call.method != "eth_call", param(&mut call, place)?);
+    // Gas is asked for only to send a transaction, which runs after all that have. Wallets name the head in all three ways for that.
+    let is_for_gas = ["eth_createAccessList", "eth_estimateGas"].contains(&call.method.as_str());
+    let name = param(&mut call, place)?;
     let is_newest = is_latest(name) || name == "pending";
-    let is_for_next = name == "pending" || (is_for_gas && is_newest);
+    let is_pending = name == "pending" || (is_for_gas && is_newest);
     let block = if is_newest { head } else { pin(name, store).await? };
     *name = quantity(block.number);
-    let shown = shown.filter(|shown| is_newest && !shown.ran.is_empty());
-    let seen = match &shown {
-        Some(shown) => shown.header.clone(),
-        None if is_for_next => next_block(&block),
-        None => block.clone(),
+    let ask = |shown: Option<Arc<Shown>>, seen: &BlockHeader| {
+        let is_open = shown.is_some();
+        in_state(&call, &State::new(store, &block, shown)?, seen.clone(), is_open)
     };
-    let answer = match call.method.as_str() {
-        "eth_getProof" => map_http_requests(&call, context.clone()).await,
-        _ => {
-            let is_open = shown.is_some();
-            State::new(store, &block, shown)
-                .map_err(RpcErr::from)
-                .and_then(|state| in_state(&call, &state, seen, is_open))
+    let answer = match shown.filter(|shown| is_newest && !shown.ran.is_empty()) {
+        _ if call.method == "eth_getProof" => map_http_requests(&call, context.clone()).await,
+        None if is_pending => ask(None, &next_block(&block)),
+        None => ask(None, &block),
+        Some(shown) if is_pending => ask(Some(shown.clone()), &shown.header),
+        Some(shown) => {
+            let (closed, open) = (ask(None, &block), ask(Some(shown), &block));
+            if closed.as_ref().map_err(RpcErr::to_string) != open.as_ref().map_err(RpcErr::to_string) {
+                *param(&mut call, place)? = quantity(block.number + 1);
+                return Err(still_open(block.number + 1, &json!(call.params)));
+            }
+            closed
         }
     };
     // The state can go during the read. The head moves before that, and the root is dropped after it.
+    check_kept(&block, store).await?;
+    Ok(answer?)
+}
+
+async fn check_kept(block: &BlockHeader, store: &Store) -> Result<(), RpcErr> {
     if block.number + STATE_BLOCKS < store.get_latest_block_number().await?
         || !store.has_state_root(block.state_root)?
     {
         return Err(RpcErr::BadParams(format!("the historical state of block {} is not available", block.number)));
     }
-    answer
+    Ok(())
 }
 
 /// A call sees the number, the time and the fees of `block`.

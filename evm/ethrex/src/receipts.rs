@@ -60,7 +60,6 @@ impl Receipts {
         let mut kept = self.0.lock();
         kept.push_front((block, ran));
         let oldest = (kept.len() > KEPT_BLOCKS).then(|| kept.pop_back());
-        // Freeing it takes milliseconds, and the next block is waiting.
         rayon::spawn(|| drop(oldest));
     }
 

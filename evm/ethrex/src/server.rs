@@ -77,7 +77,8 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
             json!(Progress { head: head.number, shown: shown.map_or(0, |shown| shown.ran.len()) })
         }),
         "engine_forkchoiceUpdatedV3" => {
-            written(view.change(store, map_authrpc_requests(&call, context.clone())).await, store)
+            let chosen = written(view.change(store, map_authrpc_requests(&call, context.clone())).await, store);
+            open.follow_head(store).await.and(chosen)
         }
         "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),
         "tw_keptDeposits" => notes::kept_deposits(store),

@@ -26,7 +26,7 @@ pub struct Shown {
     pub ran: Vec<Arc<Ran>>,
     places: HashMap<H256, usize>,
     /// Those that have changed, with the storage that has been used.
-    accounts: HashMap<Address, Arc<LevmAccount>>,
+    pub accounts: HashMap<Address, Arc<LevmAccount>>,
     codes: HashMap<H256, Code>,
 }
 

@@ -64,7 +64,7 @@ async fn serve(engine: Engine, mut reads: mpsc::Receiver<Read>) {
 }
 
 async fn answer(engine: &Engine, batch: Vec<Read>) {
-    let accounts = Vec::from_iter(batch.iter().map(|(address, _)| (*address, "latest")));
+    let accounts = Vec::from_iter(batch.iter().map(|(address, _)| (*address, "pending")));
     let read = engine.with_progress::<State>("eth_getAccount", accounts).await;
     let read = read.and_then(|(progress, states)| Ok((progress, states?)));
     for (place, (_, caller)) in batch.into_iter().enumerate() {
