@@ -35,7 +35,7 @@ test("what a block skips is sent again", async (t) => {
       "eth_getTransactionReceipt",
       hash,
     );
-    return found?.blockHash !== zeroHash && found;
+    return found?.blockHash === zeroHash ? null : found;
   };
   const runs = (hash: Hex) => until("a receipt", () => receipt(hash), PATIENCE_MS);
   const height = async (tag: string) =>

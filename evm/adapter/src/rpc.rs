@@ -5,7 +5,7 @@ mod notices;
 mod preconfirmation;
 mod socket;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -17,7 +17,10 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 use tower_http::cors::CorsLayer;
 
 use self::notices::Notices;
@@ -108,6 +111,14 @@ async fn upgrade(State(server): State<Server>, request: WebSocketUpgrade) -> Res
     })
 }
 
+/// Ethers uses a pending nonce again for 250 ms after asking for it, so a wallet that is done sooner fails with its next send.
+/// It spends 20 of those in batching. Only the order of its fields tells it from other libraries.
+fn pause_for(call: &str) -> Duration {
+    let is_ethers =
+        call.starts_with(r#"{"method":"eth_getTransactionCount","#) && call.ends_with(r#","jsonrpc":"2.0"}"#);
+    Duration::from_millis(if is_ethers && call.contains(r#""pending""#) { 230 } else { 0 })
+}
+
 impl Server {
     async fn answer(self, body: Bytes) -> Answers {
         let refuse = |error| Answers::One(Answer::new(Raw::default(), Err(error)));
@@ -137,7 +148,14 @@ impl Server {
             let room = self.room.clone().try_acquire_many_owned((raw.get().len() + CALL_BYTES) as u32);
             let room = room.map_err(|_| RpcError::overloaded("too many calls are under way"))?;
             let (methods, params) = (self.methods.clone(), call.params.unwrap_or_default());
-            Ok(tokio::spawn(async move { (methods.call(&call.method, &params, holds_up_reads).await, room) }))
+            let soonest = Instant::now() + pause_for(raw.get());
+            Ok(tokio::spawn(async move {
+                let result = methods.call(&call.method, &params, holds_up_reads).await;
+                if let Some(left) = soonest.checked_duration_since(Instant::now()) {
+                    sleep(left).await;
+                }
+                (result, room)
+            }))
         });
         async move { Answer::new(id, async { task?.await.map_err(RpcError::unavailable)?.0 }.await) }
     }
