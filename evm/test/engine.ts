@@ -76,7 +76,7 @@ export class Engine {
 
   async choose(headBlockHash: Hex): Promise<void> {
     const fork = { headBlockHash, safeBlockHash: zeroHash, finalizedBlockHash: zeroHash };
-    await call(this.url, "engine_forkchoiceUpdatedV3", fork, null);
+    await call(this.url, "tw_chooseHead", fork);
   }
 
   async restart(): Promise<void> {

@@ -67,7 +67,7 @@ test("two engines agree on every block through killed leaders, rewinds and crash
 
   await t.test("private calls never reach the engine", async () => {
     const methods = ["debug_setHead", "admin_nodeInfo", "txpool_content", "engine_getPayloadV4", "eth_sendTransaction"];
-    const driving = ["tw_openBlock", "tw_closeBlock", "engine_forkchoiceUpdatedV3"];
+    const driving = ["tw_openBlock", "tw_closeBlock", "tw_chooseHead"];
     const calls = [...methods, ...driving].map((method, id) => ({ id, method, params: ["0x0"] }));
     const alone = await Promise.all(calls.map((each) => post(calm.url, JSON.stringify(each))));
     const batched = await post<Answer[]>(calm.url, JSON.stringify(calls));

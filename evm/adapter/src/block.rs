@@ -41,7 +41,7 @@ impl Block {
         count.filter(|_| self.number > 0).map_or(0, |count| u64::from_le_bytes(*count))
     }
 
-    /// The Engine API wants whole seconds that rise.
+    /// Ethereum wants whole seconds that rise.
     pub fn next_timestamp(&self, time_ms: u64) -> u64 {
         (time_ms / 1000).max(self.timestamp + 1)
     }
@@ -51,7 +51,7 @@ impl Block {
     }
 }
 
-/// The cursor at which a block's slot ended, in the three fields of a header that the Engine API leaves to its caller.
+/// The cursor at which a block's slot ended, in the three fields of a header that Ethereum leaves to its consensus.
 ///
 /// So a block's hash commits to the log, and the engine stores the cursor in the same write as the state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_eips::{BlockNumberOrTag, eip4895::Withdrawal};
 use alloy_primitives::{Address, B256, Bytes};
-use alloy_rpc_types_engine::{Claims, ForkchoiceState, ForkchoiceUpdated, JwtSecret};
+use alloy_rpc_types_engine::{Claims, ForkchoiceState, JwtSecret};
 use anyhow::{Context, Result, ensure};
 use reqwest::{StatusCode, Url, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -176,10 +176,7 @@ impl Engine {
         self.call("tw_dropBlock", NO_PARAMS).await
     }
 
-    pub async fn choose(&self, fork: ForkchoiceState) -> Result<()> {
-        let updated: ForkchoiceUpdated = self.call("engine_forkchoiceUpdatedV3", (fork, ())).await?;
-        let status = updated.payload_status.status;
-        ensure!(status.is_valid(), "the engine answers {status} to the head {}", fork.head_block_hash);
-        Ok(())
+    pub async fn choose(&self, fork: ForkchoiceState) -> Result<(), RpcError> {
+        self.call("tw_chooseHead", [fork]).await
     }
 }

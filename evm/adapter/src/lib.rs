@@ -4,6 +4,7 @@
 //! [`engine`] execute each slot as a [`block`], fragment by fragment. The pool too learns from the log what is pending, so
 //! the engine's store is the only state on disk.
 
+mod batched;
 pub mod block;
 mod carry;
 mod chain;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, U64};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep_until, timeout_at},
@@ -16,7 +16,8 @@ use tokio::{
 
 use self::polls::LeftPolls;
 use crate::{
-    engine::{Engine, STILL_OPEN},
+    batched::Batched,
+    engine::{Engine, Progress, STILL_OPEN},
     error::RpcError,
     head::Heads,
 };
@@ -26,11 +27,15 @@ pub const PATIENCE: Duration = Duration::from_secs(8);
 /// How many reads the engine works on at once.
 const MAX_READS: usize = 16;
 
+/// How far the engine had come, and what it said.
+type Answer<T> = Result<(Progress, Result<T, RpcError>), RpcError>;
+
 pub struct Reader {
     pub engine: Engine,
     pub heads: Heads,
     turns: Arc<Semaphore>,
     left_polls: LeftPolls,
+    new_receipts: Batched<[B256; 1], Option<Box<RawValue>>>,
 }
 
 #[derive(Deserialize)]
@@ -41,40 +46,55 @@ struct Executed {
 
 impl Reader {
     pub fn new(engine: Engine, heads: Heads) -> Reader {
-        Reader { engine, heads, turns: Arc::new(Semaphore::new(MAX_READS)), left_polls: LeftPolls::default() }
+        let (turns, left_polls) = (Arc::new(Semaphore::new(MAX_READS)), LeftPolls::default());
+        Reader {
+            new_receipts: Batched::new(engine.clone(), "eth_getTransactionReceipt"),
+            engine,
+            heads,
+            turns,
+            left_polls,
+        }
     }
 
     /// A read that needs the open block's hash waits for it here, where it holds up no other.
     pub async fn read<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Result<T, RpcError> {
         let deadline = Instant::now() + PATIENCE;
-        let open = match self.ask(method, params, 0, deadline).await {
+        let open = match self.ask(0, deadline, || self.in_turn(method, &params)).await {
             Err(open) if open.code == i64::from(STILL_OPEN) => open.data,
             answer => return answer,
         };
         let (number, params): (u64, Value) =
             serde_json::from_str(open.as_str().unwrap_or_default()).map_err(RpcError::unavailable)?;
-        self.ask(method, params, number, deadline).await
+        self.ask(number, deadline, || self.in_turn(method, &params)).await
+    }
+
+    /// For a transaction that has just been sent. One in an old block takes the engine long, and would hold up the others.
+    pub async fn new_receipt(&self, hash: B256) -> Result<Option<Box<RawValue>>, RpcError> {
+        let asking =
+            || async { self.new_receipts.read([hash]).await.map(|(progress, receipt)| (progress, Ok(receipt))) };
+        self.ask(0, Instant::now() + PATIENCE, asking).await
+    }
+
+    async fn in_turn<T: DeserializeOwned>(&self, method: &str, params: impl Serialize) -> Answer<T> {
+        let _turn = self.turns.acquire().await;
+        let (progress, answers) = self.engine.with_progress(method, [params]).await?;
+        Ok((progress, answers.map(|mut answers| answers.remove(0))))
     }
 
     /// Asks once the head has reached `least`.
-    async fn ask<T: DeserializeOwned>(
+    async fn ask<T, F: Future<Output = Answer<T>>>(
         &self,
-        method: &str,
-        params: impl Serialize,
         least: u64,
         deadline: Instant,
+        asking: impl Fn() -> F,
     ) -> Result<T, RpcError> {
         let mut heads = self.heads.clone();
         loop {
             self.reach(&mut heads, least, deadline).await?;
             let executed = heads.executed();
-            let asking = async {
-                let _turn = self.turns.acquire().await;
-                self.engine.with_progress(method, [&params]).await
-            };
-            let (progress, answer) = self.unless_hung(deadline, asking).await?;
+            let (progress, answer) = self.unless_hung(deadline, asking()).await?;
             if progress >= executed.progress {
-                return Ok(answer?.remove(0));
+                return answer;
             }
             timeout_at(deadline, heads.moved()).await.map_err(|_| RpcError::behind())?;
         }

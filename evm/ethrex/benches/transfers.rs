@@ -1,4 +1,4 @@
-//! Transfers a second: through the Engine API alone, and from wallets' calls through a devnet to their blocks.
+//! Transfers a second: through the engine alone, and from wallets' calls through a devnet to their blocks.
 //! The engine has a quarter of the cores to itself both times.
 //!
 //! `TIDEWATER=PROGRAM cargo bench --bench transfers [-- TRANSFERS [BLOCK_SIZE...]]`

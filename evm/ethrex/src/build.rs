@@ -22,7 +22,6 @@ use ethrex_common::{
 };
 use ethrex_crypto::NativeCrypto;
 use ethrex_levm::vm::VMType;
-use ethrex_storage::api::tables::INVALID_CHAINS;
 use ethrex_vm::{BlockExecutionResult, EvmError, backends::levm::LEVM};
 use rayon::prelude::*;
 use tidewater_evm::block::OPEN_RULES;
@@ -195,8 +194,6 @@ impl Builder {
         self.skipped.extend(self.waiting.into_values().flatten().map(|left| left.hash(&NativeCrypto)));
         note_skipped(&self.skipped, header.number, store)?;
         note_rules(hash, self.rules, store)?;
-        // Earlier releases marked a block so after any error, even a failed read, and ethrex would refuse it as its head.
-        store.delete(INVALID_CHAINS, hash.as_bytes().to_vec())?;
         if store.get_block_header_by_hash(hash)?.is_none() || !store.has_state_root(header.state_root)? {
             let (requests, tx_gas_breakdowns) = Default::default();
             let result = BlockExecutionResult { receipts, requests, block_gas_used: gas_used, tx_gas_breakdowns };

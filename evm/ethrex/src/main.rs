@@ -71,7 +71,7 @@ async fn main() -> Result<()> {
     let secret = secret::load_or_create(&jwt_secret)
         .with_context(|| format!("cannot use the secret {}", jwt_secret.display()))?;
     let filters = filters::Filters::open(dir.join("filters")).context("cannot read the stored filters")?;
-    let router = server::router(context::without_peers(store, blockchain, dir).await?, filters, secret);
+    let router = server::router(context::without_peers(store, blockchain)?, filters, secret);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     println!("http://{}", listener.local_addr()?);
     Ok(axum::serve(listener, router).await?)

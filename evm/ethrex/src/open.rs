@@ -71,6 +71,7 @@ impl Open {
             address: credit.address.into_array().into(),
             amount: credit.amount,
         });
+        // JavaScript's numbers have 53 bits.
         let (id, mut current) = (H256::random().to_low_u64_be() >> 11, self.builder.lock());
         let builder = Builder::open(given, credits.collect(), rules, &context.blockchain).map_err(failed)?;
         *self.shown.lock() = Some(Arc::new(Shown::new(id, &builder, rules >= OPEN_RULES)));

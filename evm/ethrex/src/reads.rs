@@ -53,6 +53,7 @@ pub async fn read(
     Ok(match call.method.as_str() {
         "eth_getTransactionByHash" => correct::transactions(map_http_requests(&call, context.clone()).await?, store)?,
         "eth_maxPriorityFeePerGas" => quantity(fees::TIP),
+        "net_peerCount" => quantity(0),
         "eth_gasPrice" => quantity(fees::gas_price(&head)),
         "eth_feeHistory" => {
             pin(param(&mut call, 1)?, store).await?;

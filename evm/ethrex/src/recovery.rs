@@ -6,7 +6,7 @@ use ethrex_rpc::RpcErr;
 use ethrex_storage::{Store, api::tables::MISC_VALUES};
 use serde_json::Value;
 
-/// Takes the result of a call that writes. Ethrex reports some failed writes as a block's status, and not as errors.
+/// Takes the result of a call that writes.
 pub fn written(result: Result<Value, RpcErr>, store: &Store) -> Result<Value, RpcErr> {
     // After one failed write, RocksDB refuses all until it is opened anew.
     if let Err(error) = store.delete(MISC_VALUES, b"tidewater/probe".to_vec()) {

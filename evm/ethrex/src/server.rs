@@ -9,10 +9,7 @@ use axum::{
     http::{StatusCode, header::AUTHORIZATION},
     middleware, routing,
 };
-use ethrex_rpc::{
-    RpcApiContext, RpcErr, RpcErrorMetadata, RpcRequestWrapper, rpc::map_authrpc_requests, rpc_response,
-    utils::RpcRequest,
-};
+use ethrex_rpc::{RpcApiContext, RpcErr, RpcErrorMetadata, RpcRequestWrapper, rpc_response, utils::RpcRequest};
 use serde_json::{Value, json};
 use tidewater_evm::engine::Progress;
 use tokio::{runtime::Handle, task::spawn_blocking};
@@ -76,8 +73,8 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
         "tw_progress" => open.look(view, store).await.map(|(head, shown)| {
             json!(Progress { head: head.number, shown: shown.map_or(0, |shown| shown.ran.len()) })
         }),
-        "engine_forkchoiceUpdatedV3" => {
-            let chosen = written(view.change(store, map_authrpc_requests(&call, context.clone())).await, store);
+        "tw_chooseHead" => {
+            let chosen = written(view.choose(&call, context).await, store);
             open.follow_head(store).await.and(chosen)
         }
         "tw_keepDeposits" => written(notes::keep_deposits(&call, store), store),

@@ -2,9 +2,12 @@
 //!
 //! Ethrex changes its head in several steps, and its handlers look a block up by its number more than once.
 
-use ethrex_common::types::BlockHeader;
-use ethrex_rpc::{RpcErr, types::block_identifier::BlockIdentifier};
+use alloy_rpc_types_engine::ForkchoiceState;
+use ethrex_blockchain::{error::InvalidForkChoice, fork_choice::apply_fork_choice_with_deep_reorg};
+use ethrex_common::{H256, types::BlockHeader};
+use ethrex_rpc::{RpcApiContext, RpcErr, types::block_identifier::BlockIdentifier, utils::RpcRequest};
 use ethrex_storage::Store;
+use serde_json::{Value, json};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
 /// Counts the rewinds. It is locked while the head changes.
@@ -12,11 +15,19 @@ use tokio::sync::{RwLock, RwLockReadGuard};
 pub struct View(RwLock<u64>);
 
 impl View {
-    pub async fn change<T>(&self, store: &Store, choose: impl Future<Output = Result<T, RpcErr>>) -> Result<T, RpcErr> {
-        let mut rewinds = self.0.write().await;
-        let (before, chosen) = (head(store).await?.hash(), choose.await);
+    /// `tw_chooseHead`. Ethrex's own fork choice reads the whole block back for its mempool, which is empty here.
+    pub async fn choose(&self, call: &RpcRequest, context: &RpcApiContext) -> Result<Value, RpcErr> {
+        let [fork]: [ForkchoiceState; 1] = serde_json::from_value(json!(call.params))?;
+        let [new, safe, finalized] =
+            [fork.head_block_hash, fork.safe_block_hash, fork.finalized_block_hash].map(|hash| H256(hash.0));
+        let (store, mut rewinds) = (&context.storage, self.0.write().await);
+        let before = head(store).await?.hash();
+        let chosen = apply_fork_choice_with_deep_reorg(&context.blockchain, new, safe, finalized).await;
         *rewinds += u64::from(!store.is_canonical_sync(before).unwrap_or(false));
-        chosen
+        match chosen {
+            Ok(_) | Err(InvalidForkChoice::NewHeadAlreadyCanonical) => Ok(Value::Null),
+            Err(error) => Err(RpcErr::Internal(format!("cannot make {new:#x} the head: {error}"))),
+        }
     }
 
     /// The head does not change while this is held.

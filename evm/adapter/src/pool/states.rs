@@ -1,19 +1,15 @@
-//! Accounts' nonces and balances in the engine. Reads of the newest that overlap share one request.
+//! Accounts' nonces and balances in the engine.
 
 use std::collections::HashMap;
 
 use alloy_primitives::{Address, U64, U256};
-use futures_util::{StreamExt, stream};
 use serde::Deserialize;
-use tokio::sync::{mpsc, oneshot};
 
 use crate::{
+    batched::Batched,
     engine::{Engine, Progress},
     error::RpcError,
 };
-
-const MAX_BATCH: usize = 256;
-const MAX_REQUESTS: usize = 3;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct State {
@@ -25,24 +21,19 @@ pub struct State {
     pub balance: U256,
 }
 
-type Read = (Address, oneshot::Sender<Result<State, RpcError>>);
-
 pub struct States {
     engine: Engine,
-    reads: mpsc::Sender<Read>,
+    pending: Batched<(Address, &'static str), State>,
 }
 
 impl States {
     pub fn new(engine: Engine) -> States {
-        let (sender, reads) = mpsc::channel(MAX_BATCH);
-        tokio::spawn(serve(engine.clone(), reads));
-        States { engine, reads: sender }
+        States { pending: Batched::new(engine.clone(), "eth_getAccount"), engine }
     }
 
+    /// In the open block.
     pub async fn read(&self, address: Address) -> Result<State, RpcError> {
-        let (caller, answer) = oneshot::channel();
-        _ = self.reads.send((address, caller)).await;
-        answer.await.map_err(RpcError::unavailable)?
+        self.pending.read((address, "pending")).await.map(|(progress, state)| State { progress, ..state })
     }
 
     /// Gives none if the block is so far behind the engine's head that its state is gone.
@@ -55,20 +46,5 @@ impl States {
             Err(error) if error.message.contains("historical state") => Ok(HashMap::new()),
             states => Ok(accounts.into_iter().zip(states?).collect()),
         }
-    }
-}
-
-async fn serve(engine: Engine, mut reads: mpsc::Receiver<Read>) {
-    let batches = stream::poll_fn(|context| reads.poll_recv(context)).ready_chunks(MAX_BATCH);
-    batches.for_each_concurrent(MAX_REQUESTS, |batch| answer(&engine, batch)).await;
-}
-
-async fn answer(engine: &Engine, batch: Vec<Read>) {
-    let accounts = Vec::from_iter(batch.iter().map(|(address, _)| (*address, "pending")));
-    let read = engine.with_progress::<State>("eth_getAccount", accounts).await;
-    let read = read.and_then(|(progress, states)| Ok((progress, states?)));
-    for (place, (_, caller)) in batch.into_iter().enumerate() {
-        let state = read.as_ref().map(|(progress, states)| State { progress: *progress, ..states[place] });
-        _ = caller.send(state.map_err(RpcError::clone));
     }
 }

@@ -190,7 +190,11 @@ impl Methods {
         loop {
             heads.current();
             let has_left = !self.pool.has(&hash);
-            match self.pass("eth_getTransactionReceipt", [hash]).await {
+            let found = match has_left {
+                true => self.pass("eth_getTransactionReceipt", [hash]).await,
+                false => self.reader.new_receipt(hash).await,
+            };
+            match found {
                 Ok(Some(receipt)) => return Ok(receipt),
                 Ok(None) if has_left => return Err(RpcError::refused("the transaction was saved, but has not run")),
                 _ if has_left => return Err(RpcError::no_receipt_yet(hash)),
