@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 
-import { type Hex, toHex, zeroAddress, zeroHash } from "viem";
+import { type Hex, zeroAddress, zeroHash } from "viem";
 
 import { ADAPTER, ETHREX, Program } from "./programs.js";
 import { call, funded } from "./wallet.js";

@@ -154,10 +154,6 @@ class Subscriber {
     });
     return this;
   }
-
-  async close(): Promise<void> {
-    (await this.transport.getRpcClient()).close();
-  }
 }
 
 test("wallets on two adapters, through rewinds, killed leaders and crashes", async (t) => {
@@ -194,7 +190,7 @@ test("wallets on two adapters, through rewinds, killed leaders and crashes", asy
 
   await t.test("so does ethers with no settings, and it hears of that over WebSocket", async (t) => {
     const [provider, socket] = [new JsonRpcProvider(calm.url), new WebSocketProvider(calm.url.replace("http", "ws"))];
-    t.after(() => Promise.all([provider.destroy(), socket.destroy()]));
+    t.after(() => socket.destroy().then(() => provider.destroy()));
     const wallet = HDNodeWallet.fromPhrase(MNEMONIC, "", "m/44'/60'/0'/0/1").connect(provider);
     const token = await (await new ContractFactory(abi, bytecode, wallet).deploy()).waitForDeployment();
     const [to, heard] = [unfunded().address, [] as unknown[]];
@@ -241,7 +237,6 @@ test("wallets on two adapters, through rewinds, killed leaders and crashes", asy
     await subscribe("pendingLogs"),
     await subscribe("newHeads"),
   ];
-  t.after(() => closed.close());
 
   const keepCalling = async (from: LocalAccount, nonce: number, through: Copy) => {
     while (!traffic.signal.aborted) {
