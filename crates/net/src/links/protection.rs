@@ -2,7 +2,7 @@
 //!
 //! A send costs far more than a datagram. So where datagrams are lost one by one, even in runs, parity leaves with the
 //! symbols. Where a loss takes a whole send, each of the next few sends *echoes* it with enough parity to stand in for it.
-//! journal/streams.md has the figures for these constants.
+//! journal/streams.md and journal/least-parity.md have the figures for these constants.
 
 use std::ops::Range;
 
@@ -16,6 +16,8 @@ use crate::{
 const COVERED_SENDS: (usize, usize) = (2, 8);
 /// From this loss on, every send has some parity.
 const NOTABLE_RATE: f32 = 0.001;
+/// Losses come in runs if one follows another this often.
+const RUNS_STAY: f32 = 0.5;
 const CHEAP_PARITY_BYTES: usize = 1 << 10;
 /// A send is echoed until it and its echoes would all be lost this rarely, but no more often than that.
 const ECHO_AIM: f32 = 0.002;
@@ -76,13 +78,22 @@ impl Protection {
         self.recent.iter_mut().for_each(|sent| sent.echoes_left = sent.echoes_left.saturating_sub(1));
         self.sent_at = now;
         if new > 0 {
-            self.gap = now.saturating_sub(std::mem::replace(&mut self.news_at, now));
+            let gap = now.saturating_sub(std::mem::replace(&mut self.news_at, now));
+            let is_steady = std::mem::replace(&mut self.gap, gap).max(gap) <= STEADY_GAP;
             let mut echoes_left = 0;
             if loss.is_by_datagram {
-                // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
-                let is_lone = self.gap > PAUSE && matches!(aim, Aim::FirstSend);
-                let least = if is_lone { parity_beside(loss, Aim::Sure, new) } else { 0 };
-                count = parity_beside(loss, aim, new).max(least).max(usize::from(loss.rate > NOTABLE_RATE));
+                let parity = |aim| parity_beside(loss, aim, new);
+                count = match aim {
+                    // To outlast a run by itself, one send would need three times its size. The next ones share that, but some
+                    // of it must arrive, to show its holes if none follows.
+                    _ if is_steady && loss.stay >= RUNS_STAY => {
+                        parity(Aim::Lean).max(loss.shards(aim, 1).saturating_sub(new))
+                    }
+                    // After a pause, a next send that would mend this one is not to be counted on. Light ones have another path.
+                    Aim::FirstSend if gap > PAUSE => parity(aim).max(parity(Aim::Sure)),
+                    _ => parity(aim),
+                };
+                count = count.max(usize::from(loss.rate > NOTABLE_RATE));
             } else {
                 let is_needed = |echoes: &i32| loss.rate * loss.send_stay.powi(*echoes) > ECHO_AIM;
                 echoes_left = (0..MAX_ECHOES).take_while(is_needed).count();
