@@ -45,6 +45,7 @@ impl World<'_> {
                 let count = duty.rule.receipts.saturating_sub(witnesses.len() - honest.len());
                 [self.rng.choose_multiple(honest, count), vec![leader]].concat()
             }
+            Target::Hubs(count) => self.oracle.hubs.iter().rev().take(count).copied().collect(),
             Target::Bystanders(count) => self
                 .rng
                 .choose_multiple((0..gateways).filter(|host| *host != leader && !witnesses.contains(host)), count),

@@ -37,6 +37,8 @@ pub struct Oracle {
     /// By ticket.
     pub submissions: Vec<Submission>,
     pub receipts: Receipts,
+    /// The hosts that have sent pools, the latest last.
+    pub hubs: Vec<usize>,
     /// Every fragment that a node has stored, and when the first did.
     pub fragments: HashMap<Hash, (Arc<Fragment>, u64)>,
     /// The longest final log that any node has had.

@@ -49,6 +49,8 @@ pub enum Target {
     Holders(usize),
     /// The leader, and just enough honest witnesses to save a fragment with those that are lying.
     Savers,
+    /// Those that have last sent pools.
+    Hubs(usize),
     /// Gateways that neither lead nor witness the running slot.
     Bystanders(usize),
     /// The same, of those that are under no fault.

@@ -10,6 +10,7 @@ mod crashes;
 mod dealing;
 mod far_ledger;
 mod hostile;
+mod hubs;
 mod liars;
 mod messages;
 mod nuisances;
