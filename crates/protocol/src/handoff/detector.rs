@@ -33,8 +33,8 @@ const GRACE: Span = Span::from_ms(600);
 const TAKEOVER_TRIPS: u64 = 8;
 /// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
 const MAX_BACKOFF: u32 = 4;
-/// Takeovers that have saved nothing for this long put the lines in doubt. On a flooded line their leaders are not even heard.
-const DOUBT_AFTER: Span = Span::from_ms(2_000);
+/// Takeovers that have saved nothing for this long are struggling. On a flooded line their leaders are not even heard.
+const STRUGGLING_AFTER: Span = Span::from_ms(2_000);
 /// A gateway that has not run for this long may have unread news, and listens for `WAKING` before it blames the leader.
 const DOZE: Span = Span::from_ms(75);
 const WAKING: Span = Span::from_ms(30);
@@ -138,7 +138,7 @@ impl Detector {
         }
         self.inclusion.observe(ctx, chain.best().header.ledger_height);
         self.crossing = ctx.saving.uplink.crossing() + 3 * ctx.saving.distance.excess();
-        self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > DOUBT_AFTER;
+        self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > STRUGGLING_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
         let alive_at = if chain.best().header.closing {
             chain.progress_at.max(self.successor.at)
@@ -225,7 +225,7 @@ impl Detector {
     /// Why another leader should take over from one that still saves, if any can.
     pub fn complaint(&self, ctx: &Context, health: &Health) -> Option<&'static str> {
         let limit = self.stall_limit(ctx);
-        // A leader that starts with a small window needs a few trips more to serve every gateway.
+        // After failed takeovers, a leader needs a few trips more to serve every gateway's backlog.
         let serving_limit = if self.is_struggling { limit + GRACE } else { limit };
         if health.passed_over {
             Some("a transaction is being left out")
