@@ -44,6 +44,10 @@ impl RpcError {
         RpcError::new(RpcError::REFUSED, why)
     }
 
+    pub fn bad_signature() -> RpcError {
+        RpcError::refused("invalid sender: bad signature")
+    }
+
     pub fn nonce_taken(nonce: u64) -> RpcError {
         RpcError::refused(format_args!("nonce too low: {nonce} has a place in the log, which no fee can take"))
     }

@@ -1,5 +1,6 @@
 //! Takes wallets' transactions to the gateways, each account's in the order of its nonces, and sees them through.
 
+mod admission;
 mod backlog;
 mod follow;
 mod queue;
@@ -24,7 +25,10 @@ use tokio::{
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-pub use self::backlog::{Held, PENDING_BLOCKS, Ticket};
+pub use self::{
+    admission::Candidate,
+    backlog::{Held, PENDING_BLOCKS, Ticket},
+};
 use self::{
     backlog::{Backlog, keeping_nonce},
     queue::Verdict,
@@ -126,7 +130,7 @@ impl Pool {
     pub async fn submit(self: &Arc<Self>, raw: &Bytes, holds_up_reads: bool) -> Result<Ticket, RpcError> {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let signed = Signed::recover(&transaction, raw.clone());
-        let signed = Arc::new(signed.ok_or_else(|| RpcError::refused("invalid sender: bad signature"))?);
+        let signed = Arc::new(signed.ok_or_else(RpcError::bad_signature)?);
         if let Some(repeated) = self.sent_in_turn(&signed.hash) {
             return Ok(repeated);
         }

@@ -1,4 +1,4 @@
-//! JSON-RPC over HTTP and WebSocket, for wallets.
+//! JSON-RPC over HTTP and WebSocket, for wallets, and admission for gateways.
 
 mod methods;
 mod notices;
@@ -16,18 +16,20 @@ use axum::{
     routing,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde_json::{Value, json, value::RawValue};
 use tokio::{
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep},
 };
 use tower_http::cors::CorsLayer;
 
 use self::notices::Notices;
 pub use self::{methods::Methods, preconfirmation::Preconfirmations};
-use crate::error::RpcError;
+use crate::{error::RpcError, pool::Candidate};
 
 const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// A gateway asks about a megabyte at most, in hex.
+const MAX_QUESTION_BYTES: usize = 3 << 20;
 const MAX_BATCH: usize = 1_000;
 /// For all calls under way. Each counts as its size and [`CALL_BYTES`].
 const ROOM_BYTES: usize = 256 << 20;
@@ -84,6 +86,7 @@ pub fn router(methods: Methods) -> Router {
     Router::new()
         .route("/", routing::post(serve).get(upgrade))
         .route("/readyz", routing::get(readiness))
+        .route("/admission", routing::post(admit).layer(DefaultBodyLimit::max(MAX_QUESTION_BYTES)))
         .with_state(Server { methods: Arc::new(methods), notices, room, socket_room })
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .layer(CorsLayer::permissive())
@@ -94,6 +97,20 @@ async fn readiness(State(server): State<Server>) -> (StatusCode, &'static str) {
         Some(_) => (StatusCode::OK, "ready\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "the engine has not caught up with the log\n"),
     }
+}
+
+async fn admit(State(server): State<Server>, body: Bytes) -> Result<Json<Value>, (StatusCode, String)> {
+    #[derive(Deserialize)]
+    struct Question {
+        transactions: Vec<Candidate>,
+    }
+    let unavailable = |why: RpcError| (StatusCode::SERVICE_UNAVAILABLE, why.message);
+    let Question { transactions } =
+        serde_json::from_slice(&body).map_err(|why| (StatusCode::BAD_REQUEST, why.to_string()))?;
+    let _room = server.take_room(body.len() + transactions.len() * CALL_BYTES).map_err(unavailable)?;
+    let verdicts = server.methods.pool.admit(transactions).await.map_err(unavailable)?.into_iter();
+    let verdicts = verdicts.map(|verdict| verdict.map_or_else(|why| json!(why.message), |()| json!(true)));
+    Ok(Json(json!({ "verdicts": Value::from_iter(verdicts) })))
 }
 
 async fn serve(State(server): State<Server>, body: Bytes) -> Json<Answers> {
@@ -140,13 +157,17 @@ impl Server {
         Answers::Batch(answers)
     }
 
+    fn take_room(&self, bytes: usize) -> Result<OwnedSemaphorePermit, RpcError> {
+        let room = self.room.clone().try_acquire_many_owned(bytes as u32);
+        room.map_err(|_| RpcError::overloaded("too many calls are under way"))
+    }
+
     /// Each call is a task, since one of a batch may wait for a later one's nonce, and so that signatures use all cores.
     fn start(&self, raw: &RawValue, holds_up_reads: bool) -> impl Future<Output = Answer> + use<> {
         let mut id = Raw::default();
         let task = serde_json::from_str(raw.get()).map_err(RpcError::invalid_request).and_then(|call: Call| {
             id = call.id;
-            let room = self.room.clone().try_acquire_many_owned((raw.get().len() + CALL_BYTES) as u32);
-            let room = room.map_err(|_| RpcError::overloaded("too many calls are under way"))?;
+            let room = self.take_room(raw.get().len() + CALL_BYTES)?;
             let (methods, params) = (self.methods.clone(), call.params.unwrap_or_default());
             let soonest = Instant::now() + pause_for(raw.get());
             Ok(tokio::spawn(async move {
