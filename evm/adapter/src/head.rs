@@ -34,6 +34,13 @@ pub struct Executed {
     pub rewinds: u64,
 }
 
+impl Executed {
+    /// Whether the open block has only grown in between.
+    pub fn is_in_block_of(self, later: Executed) -> bool {
+        (self.rewinds, self.progress.head) == (later.rewinds, later.progress.head)
+    }
+}
+
 #[derive(Clone)]
 pub struct Heads {
     shown: watch::Receiver<Option<Block>>,

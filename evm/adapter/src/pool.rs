@@ -168,6 +168,8 @@ impl Pool {
             }
             // Before the verdict, since another adapter's entry can be read at any time.
             let mut earlier = account.wait_for_turn(claim.nonce);
+            // The open block may have paid the account.
+            turn.state.take_if(|(then, _)| *then != heads.executed());
             let judge = |head: &Block, state: &State| {
                 check_limits(transaction, head).map_err(refused)?;
                 let backlog = self.backlog.lock();
@@ -275,12 +277,11 @@ impl Pool {
             loop {
                 if let Some(head) = heads.current() {
                     let executed = heads.executed();
-                    let state = match *known {
-                        Some((then, state)) if then == executed => state,
-                        _ => self.states.read(address).await?,
-                    };
-                    if state.progress >= executed.progress {
-                        *known = Some((executed, state));
+                    if known.is_none_or(|(then, _)| !then.is_in_block_of(executed)) {
+                        let state = self.states.read(address).await?;
+                        *known = (state.progress >= executed.progress).then_some((executed, state));
+                    }
+                    if let Some((_, state)) = *known {
                         let seen = look(&head, &state);
                         if !heads.has_changed() {
                             return Ok(seen);
