@@ -117,7 +117,7 @@ def marked(added: str, codec: Codec, **fields: Codec) -> Codec:
 
 
 def prefixed(added: str, codec: Codec, rest: Codec) -> Codec:
-    """A structure that may have one more field, which then stands in front of it behind eight bytes fe."""
+    """A structure that may have one more field, which then comes first, behind eight bytes fe."""
     mark = b"\xfe" * 8
 
     def encode(value: Json) -> bytes:
