@@ -45,7 +45,8 @@ _WITHOUT_MONEY = marked(
     gateways=array(MEMBER), balances=array(row(KEY, U64)),
 )  # fmt: skip
 ATTESTERS = struct(keys=array(KEY), delay_blocks=U64, round=U32)
-MONEY = struct(attesters=optional(ATTESTERS))
+FEES = struct(free_bytes_per_s=U64, target_bytes_per_s=U64, least_price=U64, most_price=U64)
+MONEY = struct(attesters=optional(ATTESTERS), fees=optional(FEES))
 GENESIS = prefixed("money", MONEY, _WITHOUT_MONEY)
 TERMS = struct(rules=U32, stake=U64, lookahead_slots=U64, claim_blocks=U64, extension=BYTES)
 EPOCH = marked(

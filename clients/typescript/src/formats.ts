@@ -32,7 +32,8 @@ const Member = struct({ id: u32, name: text, key: bytes32, zone: text, address: 
 export type Member = Value<typeof Member>;
 
 const Attesters = struct({ keys: list(bytes32), delay_blocks: u64, round: u32 });
-const Money = struct({ attesters: option(Attesters) });
+const Fees = struct({ free_bytes_per_s: u64, target_bytes_per_s: u64, least_price: u64, most_price: u64 });
+const Money = struct({ attesters: option(Attesters), fees: option(Fees) });
 const MONEY_MARK = Array<number>(8).fill(0xfe);
 
 const founding = {

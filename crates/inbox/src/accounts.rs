@@ -80,6 +80,14 @@ impl Accounts {
         Ok(())
     }
 
+    /// Takes as much as `amount` makes of the balance, which must be no more than that, and gives it.
+    pub fn take(&mut self, key: PublicKey, amount: impl FnOnce(u64) -> u64) -> u64 {
+        let account = self.open(key);
+        let taken = amount(account.balance);
+        account.balance -= taken;
+        taken
+    }
+
     /// Leaves no balance between zero and `least`, which bounds the number of accounts that transfers can open.
     pub fn transfer(&mut self, from: PublicKey, to: PublicKey, amount: u64, least: u64) -> Result<(), Rejection> {
         let left = self.remainder(&from, amount)?;

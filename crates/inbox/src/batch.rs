@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{
     Basis, Batch, Certificate, ChainId, Fragment, GatewayId, Hash, Header, Invalid, Purpose, Schedule, SecretKey,
-    Segment, Signature, Slot, Verify,
+    Segment, Signature, Slot, Verify, marked_layout,
 };
 
 use crate::{
@@ -51,7 +51,7 @@ impl Verify for Posting {
 }
 
 /// All that the state needs to know of a checked batch: 32 bytes for each fragment, and a little more.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchSummary {
     /// The slot whose leader posted it.
     pub slot: Slot,
@@ -65,6 +65,21 @@ pub struct BatchSummary {
     pub opened: Vec<Slot>,
     /// The gateways whose signatures it holds.
     pub signers: BTreeSet<GatewayId>,
+    /// Only in slots that have fees: each one's first fragment, and those with entries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metered: Option<Vec<Metered>>,
+}
+
+marked_layout!(BatchSummary { slot, bytes, parent, fragments, tip, opened, signers } + metered);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Metered {
+    /// Among the batch's fragments.
+    pub place: u32,
+    pub slot: Slot,
+    pub time_ms: u64,
+    /// Of its entries.
+    pub bytes: u32,
 }
 
 impl BatchSummary {
@@ -72,6 +87,10 @@ impl BatchSummary {
     pub fn append(&mut self, next: &BatchSummary) {
         (self.slot, self.tip) = (next.slot, next.tip);
         self.bytes += next.bytes;
+        for metered in next.metered.iter().flatten() {
+            let place = self.fragments.len() as u32 + metered.place;
+            self.metered.get_or_insert_default().push(Metered { place, ..*metered });
+        }
         self.fragments.extend(&next.fragments);
         self.opened.extend(&next.opened);
         self.signers.extend(&next.signers);
@@ -101,8 +120,8 @@ impl BatchCheck {
     }
 
     fn up_to(slot: Slot, tip: Header, signers: BTreeSet<GatewayId>) -> BatchCheck {
-        let (fragments, opened) = Default::default();
-        let summary = BatchSummary { slot, bytes: 0, parent: Hash::ZERO, fragments, tip, opened, signers };
+        let (fragments, opened, metered) = Default::default();
+        let summary = BatchSummary { slot, bytes: 0, parent: Hash::ZERO, fragments, tip, opened, signers, metered };
         BatchCheck { summary, last: None }
     }
 
@@ -132,10 +151,15 @@ impl BatchCheck {
 
     fn note(&mut self, schedule: &Schedule, fragment: &Fragment) -> Result<(), Rejection> {
         let summary = &mut self.summary;
+        let Header { slot, sequence, time_ms, count, .. } = fragment.header().header;
+        if (count > 0 || sequence == 0) && schedule.epoch(slot)?.terms(schedule.genesis()).fees().is_some() {
+            let (place, bytes) = (summary.fragments.len() as u32, fragment.entries().bytes().len() as u32);
+            summary.metered.get_or_insert_default().push(Metered { place, slot, time_ms, bytes });
+        }
         summary.fragments.push(fragment.id().hash);
         let Some(opening) = fragment.opening() else { return Ok(()) };
-        summary.opened.push(fragment.header().slot);
-        summary.signers.insert(schedule.duty(fragment.header().slot)?.leader);
+        summary.opened.push(slot);
+        summary.signers.insert(schedule.duty(slot)?.leader);
         summary.signers.extend(opening.votes.iter().map(|vote| vote.signer));
         if let Basis::Takeover { seals, .. } = &opening.basis {
             summary.signers.extend(seals.iter().map(|seal| seal.signer));

@@ -8,7 +8,7 @@ use tidewater_rules::{Block, Epoch, GatewayId, Hash, Incarnation, Offence, Publi
 
 use crate::{
     Attestation, BatchSummary, Consent, IncarnationRequest, Loss, NamedOrder, Order, OwnerOrder, Payout, Readiness,
-    Rejection, StallRequest,
+    Rejection, StallRequest, Total,
 };
 
 /// One entry of the replicated log. Its signatures have been checked.
@@ -68,6 +68,7 @@ pub enum Command {
     Consent(Consent),
     Attest(Attestation),
     Withdraw(Payout),
+    Totals(Vec<Total>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

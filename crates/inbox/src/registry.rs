@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_rules::{FIRST_NAMED_RULES, GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, Schedule, Slot, Terms};
 
 use crate::{
-    BatchSummary, Rejection, adoption::Lagging, doubt::Doubt, history::TermsHistory, owners::Owners, rejection::ensure,
-    replacement::RETIRING_RULES,
+    BatchSummary, Rejection, Tab, adoption::Lagging, doubt::Doubt, history::TermsHistory, owners::Owners,
+    rejection::ensure, replacement::RETIRING_RULES,
 };
 
 /// The most registrations: a full set, and room for those that are joining or leaving.
@@ -122,6 +122,9 @@ pub(crate) struct Registry {
     pub stakers: BTreeMap<GatewayId, GatewayId>,
     #[borsh(skip)]
     pub unproven: BTreeSet<GatewayId>,
+    /// And these, by the id that has the stake.
+    #[borsh(skip)]
+    pub tabs: BTreeMap<GatewayId, Tab>,
     /// The new keys whose nodes answer the roll call, as of the block that is being sealed. No snapshot has it.
     #[borsh(skip)]
     pub answering: BTreeSet<GatewayId>,
@@ -145,6 +148,7 @@ impl Registry {
             owners,
             stakers: BTreeMap::new(),
             unproven: BTreeSet::new(),
+            tabs: BTreeMap::new(),
             answering: BTreeSet::new(),
         }
     }

@@ -4,7 +4,7 @@
 use tidewater_rules::{GatewayId, Member, PublicKey, Schedule};
 
 use crate::{
-    Gateway, Rejection, Standing,
+    Gateway, Rejection, Standing, Tab,
     consent::{CONSENT_RULES, placeholder},
     registry::Registry,
     rejection::{ensure, valid},
@@ -85,14 +85,16 @@ impl Registry {
         self.stakers.extend(backed.map(|id| (id, to)));
         self.stakers.remove(&to);
         self.owners.pass_on(from, to);
+        let tab = self.tabs.remove(&from);
+        self.tabs.extend(tab.map(|tab| (to, Tab { gateway: to, ..tab })));
     }
 
     /// Ends the registration of each replaced key that could be withdrawn if it were a leaver, or that never had a duty.
     /// Nothing that it has signed convicts after that. Until then it keeps the stake locked.
-    pub fn release_former_keys(&mut self, height: u64, is_charged: impl Fn(GatewayId) -> bool) {
+    pub fn release_former_keys(&mut self, height: u64, is_charged: impl Fn(&Gateway) -> bool) {
         let Registry { gateways, stakers, unproven, .. } = self;
         gateways.retain(|id, gateway| {
-            let is_over = gateway.first_slot.is_none() || gateway.is_unlocked(height) && !is_charged(*id);
+            let is_over = gateway.first_slot.is_none() || gateway.is_unlocked(height) && !is_charged(gateway);
             !(stakers.contains_key(id) && gateway.standing != Standing::Slashed && is_over)
         });
         stakers.retain(|id, _| gateways.contains_key(id));

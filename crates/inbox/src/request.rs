@@ -11,8 +11,8 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Attestation, Claim, Command, Consent, IncarnationRequest, NamedOrder, OrderId, OwnerAction, OwnerOrder, Payout,
-    Readiness, Rejection, Release, StallRequest, VOTE_RULES, Vote, claim,
+    Attestation, Claim, Command, Consent, IncarnationRequest, MAX_TOTALS, NamedOrder, OrderId, OwnerAction, OwnerOrder,
+    Payout, Readiness, Rejection, Release, SignedTotal, StallRequest, VOTE_RULES, Vote, claim,
     consent::CONSENT_RULES,
     places,
     rejection::{ensure, valid},
@@ -96,7 +96,7 @@ impl Action {
                         "the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"
                     ),
                 )?;
-                Ok(terms.money().map(drop)?)
+                Ok(terms.money()?.require_no_fees()?)
             }
             Action::Leave | Action::Rejoin | Action::Withdraw | Action::NameOwner(_) | Action::NameProvider(None) => {
                 Ok(())
@@ -196,6 +196,8 @@ pub enum Request {
     },
     /// Anyone may bring it, since it names who is paid.
     Withdraw(WithdrawalProof),
+    /// Anyone may bring them.
+    Totals(Vec<SignedTotal>),
 }
 
 impl Request {
@@ -230,7 +232,7 @@ impl Request {
             }
             Request::OwnerOrder { order, .. } if matches!(order.action, OwnerAction::Vote(_)) => VOTE_RULES,
             Request::Consent { .. } => CONSENT_RULES,
-            Request::Attest { .. } | Request::Withdraw(_) => MONEY_RULES,
+            Request::Attest { .. } | Request::Withdraw(_) | Request::Totals(_) => MONEY_RULES,
             _ => 1,
         }
     }
@@ -259,6 +261,11 @@ impl Request {
                 attestation.check(schedule.chain(), &signature).map(|()| Command::Attest(attestation))
             }
             Request::Withdraw(proof) => Payout::of(&proof).map(Command::Withdraw),
+            Request::Totals(totals) => {
+                ensure(totals.len() <= MAX_TOTALS, Rejection::TooMany("totals in one request".into()))?;
+                totals.iter().try_for_each(|signed| signed.verify(schedule))?;
+                Ok(Command::Totals(totals.iter().map(|signed| signed.total).collect()))
+            }
             Request::Report { offence, reporter } => {
                 check_key("reporter's", &reporter)?;
                 offence.verify(schedule)?;

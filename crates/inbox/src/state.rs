@@ -13,10 +13,11 @@ use tidewater_rules::{
 use crate::{
     Account, Action, AdoptionStatus, Answer, Attestation, BatchSummary, Charge, ClaimRecord, Command, DEPOSITS,
     Gateway, IncarnationRequest, Item, Loss, NamedOrder, Order, Outcome, Payout, Posting, Query, Readiness, Rejection,
-    Sealed, Slashing, StallRequest, Totals,
+    Sealed, Slashing, StallRequest, Total, Totals,
     accounts::Accounts,
     adoption::Adoption,
     batch::Inbox,
+    bills::Bills,
     doubt::Progress,
     epochs::{self, Sealer},
     horizon::Horizon,
@@ -49,6 +50,7 @@ pub struct State {
     stall: Stall,
     incarnations: Incarnations,
     withdrawals: Withdrawals,
+    bills: Bills,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
     period: u64,
     /// How many slots the chain was ahead of the clock at the genesis time. The schedule follows it that far ahead, and no further.
@@ -76,6 +78,7 @@ impl State {
             verdicts: Verdicts::default(),
             stall: Stall::default(),
             incarnations: Incarnations::default(),
+            bills: Bills::default(),
             period: 0,
             lead_slots: 0,
             last: None,
@@ -146,6 +149,7 @@ impl State {
                 let least = self.least_balance();
                 self.withdrawals.pay(&payout, &mut self.accounts, least).map(|()| Outcome::Done { gateway: None })
             }
+            Command::Totals(totals) => self.bills.add(&totals).map(|()| Outcome::Done { gateway: None }),
             Command::Claims(losses) => Ok(self.claim(losses, None, Raising::Any)),
             Command::GatewayClaims { gateway, losses } => Ok(self.claim(losses, Some(gateway), Raising::Any)),
             Command::ClaimsRaisingUnpaid(losses) => Ok(self.claim(losses, None, Raising::Unpaid)),
@@ -210,6 +214,11 @@ impl State {
         self.withdrawals.screen_payout(payout, &self.accounts, self.least_balance())
     }
 
+    /// Refuses verified totals of which none counts.
+    pub fn screen_totals(&self, totals: &[Total]) -> Result<(), Rejection> {
+        self.bills.screen(totals)
+    }
+
     /// The slot in which the last block's log ends.
     fn settled_slot(&self) -> Slot {
         self.block().map_or(Slot(0), |block| block.tip.position.slot)
@@ -235,6 +244,7 @@ impl State {
         self.stall.admits(batch.tip.position())?;
         let skipped = self.inbox.accept(batch, self.schedule.genesis().slot_at(time_ms))?;
         self.registry.observe(&self.schedule, last.slot, batch);
+        self.bills.meter(&self.schedule, batch, skipped);
         self.stall.follow(&last, &self.inbox.tip);
         Ok(Outcome::Batch { skipped: skipped as u32, added: (batch.fragments.len() - skipped) as u32 })
     }
@@ -285,6 +295,8 @@ impl State {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
         let slots = self.settled_slot()..=tip.slot;
         let progress = Progress { now, slots, has_batch: !self.inbox.unsealed.is_empty() };
+        // Before the next set is chosen, so that a debtor's order to rejoin gains it nothing.
+        self.penalties.burnt += self.bills.note_block(height, tip.slot, &mut self.registry, &mut self.accounts);
         self.adoption.note_block(&self.schedule, &mut self.registry, height);
         let State { schedule, registry, adoption, .. } = self;
         let epochs = epochs::extend(schedule, registry, adoption, &progress, reached, entropy, sealer);
@@ -295,7 +307,7 @@ impl State {
         self.penalties.refund_signers(&mut self.registry);
         self.penalties.pay_from_slashings(sealing, &mut self.accounts);
         self.horizon.advance(sealing);
-        self.registry.release_former_keys(height, |id| self.penalties.locks(id));
+        self.release_former_keys(height);
         self.registry.owners.note_block(&self.registry.gateways, height);
         let (newest, coming) = (self.schedule.newest_terms(), self.adoption.coming_terms(&self.schedule));
         self.withdrawals.note_block(height, newest.attesters(), coming.attesters(), self.balance(&DEPOSITS));
@@ -321,6 +333,11 @@ impl State {
         Sealed { block, fragments, epochs, messages }
     }
 
+    fn release_former_keys(&mut self, height: u64) {
+        let is_charged = |former: &Gateway| self.penalties.locks(former.member.id) || self.bills.locks(former);
+        self.registry.release_former_keys(height, is_charged);
+    }
+
     fn forget_old(&mut self, height: u64) {
         self.schedule.forget_before(epochs::kept_after(self.genesis(), self.inbox.tip.slot));
         let oldest_evidence = self.oldest_evidence_slot();
@@ -332,6 +349,7 @@ impl State {
             settled: self.inbox.tip.slot,
         };
         self.penalties.forget_old(sealing, &mut self.registry, oldest_evidence);
+        self.registry.tabs.retain(|id, _| self.registry.gateways.contains_key(id));
         let keys: BTreeSet<_> = self.gateways().map(|gateway| gateway.member.key).collect();
         self.accounts.forget_empty(|key| keys.contains(key));
     }
@@ -345,6 +363,8 @@ impl State {
         items.extend(self.accounts.iter().copied().map(Item::Account));
         items.extend(self.claims().copied().map(Item::Claim));
         items.extend(self.withdrawals.items());
+        items.extend(self.bills.price().map(Item::Price));
+        items.extend(self.registry.tabs.values().copied().map(Item::Tab));
         items
     }
 

@@ -186,7 +186,8 @@ impl Shared {
 
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
         use tidewater_inbox::Command::{
-            Attest, Charge, Claims, Consent, GatewayClaims, NamedOrder, Order, Readiness, Slash, Stall, Withdraw,
+            Attest, Charge, Claims, Consent, GatewayClaims, NamedOrder, Order, Readiness, Slash, Stall, Totals,
+            Withdraw,
         };
         self.leading()?;
         let command = self.check_request(body).await?;
@@ -222,6 +223,7 @@ impl Shared {
             (Consent(consent), state) => state.screen_consent(consent).map(|()| None)?,
             (Attest(attestation), state) => state.screen_attestation(attestation).map(|()| None)?,
             (Withdraw(payout), state) => state.screen_payout(payout).map(|()| None)?,
+            (Totals(totals), state) => state.screen_totals(totals).map(|()| None)?,
             (Stall(request), state) => state.screen_stall(request).map(|()| None)?,
             (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
             (Claims(losses) | GatewayClaims { losses, .. }, _) => {

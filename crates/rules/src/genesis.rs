@@ -81,6 +81,7 @@ impl Genesis {
     pub fn from_json(text: &str) -> Result<Genesis, String> {
         let genesis: Genesis = serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|e| e.to_string())?;
         genesis.validate().map_err(|e| e.to_string())?;
+        genesis.money.iter().try_for_each(Money::require_no_fees).map_err(|e| e.to_string())?;
         // Chains of earlier versions may be running with such a file.
         if genesis.version >= 3 {
             genesis.check_for_slips()?;

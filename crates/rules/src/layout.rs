@@ -25,8 +25,8 @@ macro_rules! marked_layout {
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
                 let $name { $($field,)+ $added } = self;
                 match $added {
-                    None => ($($field),+).serialize(writer),
-                    Some(added) => ($crate::LAYOUT_MARK, $($field,)+ added).serialize(writer),
+                    None => borsh::BorshSerialize::serialize(&($($field),+), writer),
+                    Some(added) => borsh::BorshSerialize::serialize(&($crate::LAYOUT_MARK, $($field,)+ added), writer),
                 }
             }
         }

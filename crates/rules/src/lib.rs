@@ -13,6 +13,7 @@ mod duty;
 pub mod ed25519;
 mod error;
 mod exposure;
+mod fees;
 pub mod fork_choice;
 mod fragment;
 mod generation;
@@ -53,6 +54,7 @@ pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signatur
 pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};
 pub use error::Invalid;
 pub use exposure::{Damage, Exposure, FailureDomain};
+pub use fees::Fees;
 pub use fragment::{Fragment, MAX_FRAGMENT_BYTES, Segment};
 pub use generation::{Generation, Generations};
 pub use genesis::{Genesis, Replica};

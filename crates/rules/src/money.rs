@@ -1,9 +1,9 @@
-//! The settings that let money leave the chain. The genesis can have them, and terms carry them in their `extension`.
+//! The settings for withdrawals and fees. The genesis can have them, and terms carry them in their `extension`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Invalid, PublicKey, Terms, encode, error::require};
+use crate::{Fees, Invalid, PublicKey, Terms, encode, error::require};
 
 /// The first version of the rules that has [`Money`].
 pub const MONEY_RULES: u32 = 7;
@@ -13,6 +13,8 @@ pub const MONEY_RULES: u32 = 7;
 pub struct Money {
     /// Without them no deposit can be withdrawn.
     pub attesters: Option<Attesters>,
+    /// Without them the log's bytes are free.
+    pub fees: Option<Fees>,
 }
 
 /// Those who tell the ledger what the engine owes. They are trusted with all deposits.
@@ -48,6 +50,12 @@ impl Attesters {
 }
 
 impl Money {
+    /// Keeps fees off, in genesis files and in votes. They would pay operators and make floods cost money, but gateways sign
+    /// no totals yet, so each leader would pay for its whole slot. Delete this once they do: journal/fees.md lists the work.
+    pub fn require_no_fees(&self) -> Result<(), Invalid> {
+        require(self.fees.is_none(), "this release cannot charge fees")
+    }
+
     /// As [`Terms::extension`] holds it. That is empty for the default, so no settings have two encodings.
     pub fn to_extension(&self) -> Vec<u8> {
         if *self == Money::default() { Vec::new() } else { encode(self) }
@@ -61,15 +69,21 @@ impl Terms {
         BorshDeserialize::deserialize(&mut &self.extension[..]).unwrap_or_default()
     }
 
+    /// The fees of an epoch's terms, which were checked before anyone could vote for them.
+    pub fn fees(&self) -> Option<Fees> {
+        Money::try_from_slice(&self.extension).ok()?.fees
+    }
+
     /// Reads and checks the extension, as this program's rules lay it out.
     pub fn money(&self) -> Result<Money, Invalid> {
         if self.extension.is_empty() {
             return Ok(Money::default());
         }
-        require(self.rules >= MONEY_RULES, "attesters need version 7 of the rules")?;
+        require(self.rules >= MONEY_RULES, "attesters and fees need version 7 of the rules")?;
         let money = Money::try_from_slice(&self.extension).ok().filter(|money| *money != Money::default());
         let money = money.ok_or(Invalid::Malformed("the further settings are malformed"))?;
         money.attesters.iter().try_for_each(Attesters::validate)?;
+        money.fees.iter().try_for_each(|fees| fees.validate(self.stake))?;
         Ok(money)
     }
 }

@@ -21,7 +21,7 @@ const LEAST: u64 = 100_000;
 
 pub fn bridged_genesis() -> Genesis {
     let attesters = Attesters { keys: vec![attester().public()], delay_blocks: 1, round: 0 };
-    let money = Some(Money { attesters: Some(attesters) });
+    let money = Some(Money { attesters: Some(attesters), fees: None });
     Genesis { money, stake: 10_000 * LEAST, balances: vec![(user().public(), 1 << 60)], ..genesis() }
 }
 

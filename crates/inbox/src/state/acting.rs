@@ -161,11 +161,13 @@ impl State {
             OwnerAction::Leave => gateway.standing = Standing::Leaving,
             OwnerAction::Rejoin => gateway.rejoin(),
             OwnerAction::Withdraw { to } => {
-                let (is_unlocked, stake) = (gateway.is_unlocked(height), gateway.stake);
+                let (is_unlocked, stake) = (gateway.is_unlocked(height) && !self.bills.locks(gateway), gateway.stake);
                 let is_needed = self.penalties.locks(id) || !self.registry.backed_by(id).is_empty();
                 ensure(is_unlocked && !is_needed, Rejection::Locked)?;
                 self.registry.gateways.remove(&id);
-                self.accounts.credit(to, stake);
+                let debt = self.registry.tabs.remove(&id).map_or(0, |tab| tab.debt.min(stake));
+                self.penalties.burnt += debt;
+                self.accounts.credit(to, stake - debt);
             }
             OwnerAction::Vote(vote) => {
                 self.adoption.require_open(&self.schedule, &vote)?;
@@ -188,7 +190,7 @@ impl State {
                 }
                 self.open_account_of(id);
                 self.adoption.pass_on_vote(old, id);
-                self.registry.release_former_keys(height, |id| self.penalties.locks(id));
+                self.release_former_keys(height);
             }
             OwnerAction::HandOver { owner } => {
                 let node = gateway.member.key;

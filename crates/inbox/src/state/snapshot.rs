@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{Epoch, Genesis, MONEY_RULES, Schedule, Slot};
 
 use super::State;
-use crate::{incarnations::Incarnations, queue::Messages, registry::Registry, withdrawals::Withdrawals};
+use crate::{bills::Bills, incarnations::Incarnations, queue::Messages, registry::Registry, withdrawals::Withdrawals};
 
-/// Version 1 ends before the charges, 2 before the advances, 5 before the board, and 6 before the withdrawals. No release
+/// Version 1 ends before the charges, 2 before the advances, 5 before the board, and 6 before withdrawals and fees. No release
 /// has written 3 or 4.
 const VERSION: u8 = 7;
 
@@ -24,7 +24,7 @@ impl BorshSerialize for State {
         (&self.stall, &self.incarnations, &self.adoption, &self.registry.lagging, &self.messages).serialize(writer)?;
         let Registry { owners, stakers, unproven, .. } = &self.registry;
         (&self.penalties.v6, owners, stakers, unproven).serialize(writer)?;
-        if version > 6 { self.withdrawals.serialize(writer) } else { Ok(()) }
+        if version > 6 { (&self.withdrawals, &self.bills, &self.registry.tabs).serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -50,6 +50,7 @@ impl BorshDeserialize for State {
             stall,
             incarnations: Incarnations::default(),
             withdrawals: Withdrawals::default(),
+            bills: Bills::default(),
             period,
             lead_slots,
             last,
@@ -70,7 +71,7 @@ impl BorshDeserialize for State {
             (state.penalties.v6, *owners, *stakers, *unproven) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if version > 6 {
-            state.withdrawals = BorshDeserialize::deserialize_reader(reader)?;
+            (state.withdrawals, state.bills, state.registry.tabs) = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }

@@ -7,6 +7,7 @@ mod charges;
 mod consent;
 mod decoding;
 mod duties;
+mod fees;
 mod incarnations;
 mod late;
 mod lookahead;

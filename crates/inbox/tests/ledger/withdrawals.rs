@@ -21,7 +21,7 @@ const LEAST: u64 = STAKE / 10_000;
 
 fn attesters(keys: &[u32], delay_blocks: u64, round: u32) -> Money {
     let keys = keys.iter().copied().map(public).collect();
-    Money { attesters: Some(Attesters { delay_blocks, round, ..Attesters::new(keys, 1) }) }
+    Money { attesters: Some(Attesters { delay_blocks, round, ..Attesters::new(keys, 1) }), fees: None }
 }
 
 /// Three attesters, a stake's worth of deposits, and a log that has settled beyond slot 8.
@@ -355,8 +355,10 @@ fn an_older_chain_keeps_its_formats_until_it_adopts_attesters_and_then_pays_its_
 #[test]
 fn attesters_that_cannot_work_are_refused() {
     let mut world = World::new(8);
-    let with =
-        |keys: Vec<PublicKey>, delay_blocks| Money { attesters: Some(Attesters { keys, delay_blocks, round: 0 }) };
+    let with = |keys: Vec<PublicKey>, delay_blocks| Money {
+        attesters: Some(Attesters { keys, delay_blocks, round: 0 }),
+        fees: None,
+    };
     for (money, why) in [
         (with(Vec::new(), 1), "1 to 32"),
         (with(vec![public(A); 2], 1), "each once"),

@@ -160,9 +160,17 @@ mod tests {
     /// 2 MiB with these fragments of the log.
     fn part(log: &[Header], gateway: GatewayId, range: Range<usize>, ends_batch: bool) -> Arc<Part> {
         let (first, tip) = (log[range.start], log[range.end - 1]);
-        let (fragments, opened, signers) = Default::default();
-        let summary =
-            BatchSummary { slot: Slot(1), bytes: 2 << 20, parent: first.parent, fragments, tip, opened, signers };
+        let (fragments, opened, signers, metered) = Default::default();
+        let summary = BatchSummary {
+            slot: Slot(1),
+            bytes: 2 << 20,
+            parent: first.parent,
+            fragments,
+            tip,
+            opened,
+            signers,
+            metered,
+        };
         let id = PieceId { first: first.position(), digest: Hash::tagged("test", &(tip.hash(), ends_batch)) };
         Arc::new(Part {
             summary,

@@ -138,7 +138,7 @@ pub fn genesis(args: GenesisArgs) -> Result<()> {
     let mut genesis = Genesis::new(&args.name, args.time_ms.unwrap_or_else(unix_ms), Vec::new(), Vec::new());
     genesis.balances = args.fund;
     if !args.attester.is_empty() {
-        genesis.money = Some(Money { attesters: Some(Attesters::new(args.attester, genesis.block_ms)) });
+        genesis.money = Some(Money { attesters: Some(Attesters::new(args.attester, genesis.block_ms)), fees: None });
     }
     for (descriptor, path) in descriptors {
         descriptor.add_to(&mut genesis).with_context(|| format!("bad file {}", path.display()))?;

@@ -82,7 +82,8 @@ pub struct Changes {
 impl Changes {
     pub fn vote(&self, status: &AdoptionStatus, block_ms: u64) -> Result<Vote> {
         let coming = status.coming_terms();
-        let money = Money { attesters: self.attesters(coming.money()?.attesters, block_ms)? };
+        let Money { attesters, fees } = coming.money()?;
+        let money = Money { attesters: self.attesters(attesters, block_ms)?, fees };
         let terms = Terms {
             rules: self.version.unwrap_or(coming.rules),
             stake: self.stake.unwrap_or(coming.stake),
@@ -151,10 +152,10 @@ async fn cast(
 /// Says all that the terms hold, since an owner signs a vote on the strength of it.
 pub fn words(terms @ Terms { rules, stake, lookahead_slots, claim_blocks, extension }: &Terms) -> String {
     let further = match terms.money() {
-        Ok(Money { attesters }) => {
+        Ok(Money { attesters, fees: None }) => {
             attesters.iter().map(|attesters| format!(", {}", attester_words(attesters))).collect()
         }
-        Err(_) => format!(", further settings that this program cannot read: {}", hex::encode(extension)),
+        _ => format!(", further settings that this program cannot read: {}", hex::encode(extension)),
     };
     format!("version {rules}, stake {stake}, lookahead_slots {lookahead_slots}, claim_blocks {claim_blocks}{further}")
 }

@@ -70,7 +70,7 @@ async fn a_running_chain_gains_attesters_who_pay_its_deposits_out_and_stop_a_the
     chain.shows("the deposits are 400000.\nThe chain has no attesters").await;
 
     let config = chain.bench.node("gateway-0").config.display();
-    fails(&dir, &format!("rules adopt --attester {a} --config {config}"), "attesters need version 7");
+    fails(&dir, &format!("rules adopt --attester {a} --config {config}"), "need version 7");
     fails(&dir, &format!("rules adopt --version 7 --delay-blocks 4 --config {config}"), "name the attesters");
     chain.vote(&format!("--version 7 --attester {a} --attester {b} --attester {c} --delay-blocks 4"));
     chain.shows("delay_blocks 4, attester_round 0.\nNothing is payable").await;
