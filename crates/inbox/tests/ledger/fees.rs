@@ -100,6 +100,24 @@ fn a_signer_pays_beyond_its_allowance_and_half_goes_to_the_leader_and_all_witnes
 }
 
 #[test]
+fn driving_the_price_up_earns_nobody_anything() {
+    let [calm, driven] = [1, 17 * MIB].map(|bytes| {
+        let mut world = charging();
+        world.fund(0, FUNDS);
+        // Gateway 1 has no balance, so its bytes earn nothing themselves.
+        for _ in 0..30 {
+            let total = world.bill(bytes);
+            world.hand_in(Total { gateway: 1, ..total }).unwrap();
+        }
+        let total = world.bill(10 * MIB);
+        world.hand_in(total).unwrap();
+        world.close_bills();
+        (world.tab(0).paid, world.page(Query::FEES).tabs.iter().map(|tab| tab.earned).sum::<u64>())
+    });
+    assert!(driven.0 > calm.0 && driven.1 == calm.1 && calm.1 > 0, "{calm:?} {driven:?}");
+}
+
+#[test]
 fn totals_that_must_not_count_are_refused_and_the_leader_owes_the_bytes() {
     let mut world = charging();
     let total = world.bill(FREE + MIB);
