@@ -35,7 +35,9 @@ impl Outbox {
             reminder.due_at = Some(due_at);
             return;
         }
-        (reminder.sent_at, reminder.count) = (ctx.now, reminder.count.saturating_add(1));
+        // If a later one is saved, the leader has the answer at hand, or has skipped a repeat that only the log will show.
+        let doublings = if offset < self.saved_end { MAX_DOUBLINGS } else { 1 };
+        (reminder.sent_at, reminder.count) = (ctx.now, reminder.count.saturating_add(doublings));
         reminder.due_at = Some(again_at(ctx.now, reminder.count));
         let is_saved = |at: &u64| matches!(self.queue[(at - self.front) as usize].state, State::Saved(_));
         let to = (offset..self.saved_end).find(is_saved).unwrap_or(self.end());
