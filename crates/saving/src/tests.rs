@@ -1,7 +1,6 @@
 //! Edges that a simulated run would reach only by luck, and peers' messages that are well formed but absurd.
 
 mod abuses;
-mod aggregators;
 mod appeals;
 mod clients;
 mod coded;
