@@ -81,7 +81,6 @@ pub enum Message {
     Headers(Vec<SignedHeader>),
     Offence(Arc<Offence>),
     /// Leader to gateway, in answer to an empty [`Message::Forward`]: this part of its stream has not arrived.
-    /// Gateway to leader: the answers for this part have not.
     Gap {
         slot: Slot,
         from: u64,

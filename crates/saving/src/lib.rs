@@ -127,7 +127,7 @@ impl Saving {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.slots.deadline().min(self.outbox.deadline()).min(self.outbox.reminder.due_at.unwrap_or(Moment::NEVER))
+        self.slots.deadline().min(self.outbox.deadline())
     }
 
     /// Passes the log's changes on to the parts that depend on them. Call it after each message, and before anything else.

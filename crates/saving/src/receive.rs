@@ -58,13 +58,6 @@ impl Saving {
             }
             Message::PeerShard { shard, .. } if is_filling => state.reassembly.passed(ctx, &state.duty, from, shard),
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
-            Message::Gap { from: start, to, .. } if ctx.leads(slot) => {
-                if let (Some(late), Some(leader)) =
-                    (state.aggregator.hear_late(ctx, from, start..to), &mut state.leader)
-                {
-                    leader.routes.avoid(ctx, late);
-                }
-            }
             Message::Query { stream, .. } => {
                 if let Some(leader) = &state.leader {
                     let answer =

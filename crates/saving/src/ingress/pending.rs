@@ -10,7 +10,6 @@
 mod censorship;
 mod forward;
 mod orphans;
-mod reminder;
 
 use std::{
     collections::{BTreeMap, VecDeque, hash_map::Entry},
@@ -144,7 +143,6 @@ pub(crate) struct Outbox {
     pub send_window: SendWindow,
     streams: BTreeMap<Slot, Stream>,
     appeals: Appeals,
-    pub reminder: reminder::Reminder,
     orphans: Orphans,
 
     /// When a transaction was last saved, or the first began to wait.
@@ -175,7 +173,6 @@ impl Outbox {
             send_window: SendWindow::new(TERMS),
             streams: BTreeMap::new(),
             appeals: Appeals::default(),
-            reminder: Default::default(),
             orphans: Orphans::default(),
             progress_at: Moment::START,
             save_time: 16 * MS,

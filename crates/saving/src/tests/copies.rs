@@ -78,6 +78,20 @@ fn another_gateways_batches_displace_no_copy() {
 }
 
 #[test]
+fn an_aggregator_s_neighbour_answers_too_unless_its_line_is_narrow() {
+    for (aggregator_place, line_bytes_per_s, answers) in [(6, None, 1), (5, None, 0), (6, Some(2_500_000), 0)] {
+        let mut rig = Rig::voting();
+        rig.base.ctx.saving.uplink.bytes_per_s = line_bytes_per_s;
+        let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 0));
+        let aggregator = other_witness(&rig, aggregator_place);
+        let origins = vec![Origin { gateway: rig.leader, first: 0, count: 1, taken: 0, aggregator }];
+        rig.hear(rig.leader, Message::Propose { fragment, origins });
+        rig.with(|saving, scope| saving.formed(scope, receipts));
+        assert_eq!(rig.sent().filter(|message| matches!(message, Message::Placed { .. })).count(), answers);
+    }
+}
+
+#[test]
 fn a_witness_that_is_behind_at_a_handoff_still_fills_its_slot_s_last_compact_fragments() {
     for heard_before in 0..2 {
         let mut rig = Rig::voting();
@@ -187,4 +201,22 @@ fn a_witness_reports_how_long_a_fragment_took_to_be_saved() {
         _ => None,
     };
     assert_eq!(Vec::from_iter(rig.base.ctx.outputs().iter().filter_map(took)), [30 * MS]);
+}
+
+#[test]
+fn a_weak_witness_collects_only_for_its_own_users() {
+    let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
+    let mut routes = crate::aggregate::Routes::new(&ctx.saving, ctx.duty(Slot(1)).unwrap());
+    routes.weak = (0..8).collect();
+    let leader = ctx.leader(Slot(1)).unwrap();
+    assert_eq!([me, 99].map(|gateway| routes.aggregator(&ctx.saving, gateway)), [me, leader]);
+}
+
+#[test]
+fn a_witness_that_is_known_to_be_down_never_collects() {
+    let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
+    let mut routes = crate::aggregate::Routes::new(&ctx.saving, ctx.duty(Slot(1)).unwrap());
+    assert_eq!(routes.aggregator(&ctx.saving, me), me);
+    routes.pass_over(|id| id == me);
+    assert!((0..8).all(|gateway| routes.aggregator(&ctx.saving, gateway) != me));
 }

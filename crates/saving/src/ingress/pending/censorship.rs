@@ -77,7 +77,6 @@ impl Outbox {
         };
         self.appeals.suspicion = is_passed.then(|| known.unwrap_or(new));
         self.question_leader(ctx);
-        self.remind_leader(ctx);
 
         let patience = 2 * self.send_window.trip() + MARGIN;
         let has_log_to = |(position, length)| chain.held().position() >= position && chain.saved_len() >= length;
