@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, ArmedSlots, Board, Duty, FragmentId, GatewayId, Generation, Notes, Position, Post, PublicKey, Record,
-    Report, Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
+    ArmVote, ArmedSlots, Board, Duty, FragmentId, GatewayId, Generation, Hash, Notes, Position, Post, PublicKey,
+    Record, Report, Schedule, SecretKey, SignedSeal, Slot, Vote, VoteKind,
 };
 use tidewater_time::{Moment, Span};
 
@@ -79,6 +79,8 @@ pub struct Core {
     pub(crate) reporters: Vec<(GatewayId, Position)>,
     pub(crate) armed_slots: ArmedSlots,
     pub(crate) notes: Notes,
+    /// The first slot whose wishes are in `notes` and not yet on their way to the disk.
+    pub(crate) unkept_wishes: Option<Slot>,
     pub(crate) disk: Disk,
     effects: Vec<Effect>,
     /// The numbers of the last sync that a statement waits for, that was asked for, and that has ended.
@@ -101,6 +103,7 @@ impl Core {
             reporters,
             armed_slots: ArmedSlots::default(),
             notes,
+            unkept_wishes: None,
             disk,
             effects,
             awaited: 0,
@@ -111,6 +114,11 @@ impl Core {
 
     pub fn public_key(&self) -> PublicKey {
         self.key.public()
+    }
+
+    /// See [`SecretKey::secret_with`]. It signs nothing.
+    pub fn secret_with(&self, other: &PublicKey) -> Option<Hash> {
+        self.key.secret_with(self.schedule.chain(), other)
     }
 
     pub fn since(&self, then: Moment) -> Span {

@@ -35,7 +35,7 @@ fn a_witness_is_supplied_no_share_twice() {
     let (duty, witness, position) =
         (rig.base.ctx.duty(Slot(1)).unwrap(), other_witness(&rig, 1), fragment.id().position);
     let mut leader = rig.lead(Slot(1));
-    leader.compactor.send(&mut rig.base.ctx.saving, &duty, &fragment, compact.shares.clone());
+    leader.compactor.send(&mut rig.base.ctx.saving, &duty, &fragment, compact.shares.clone(), vec![Some(SOURCE); 3]);
     for places in [&[1][..], &[0, 1, 2], &[0, 1, 2]] {
         leader.compactor.lacking(&mut rig.base.ctx.saving, &duty, witness, position, places);
     }
