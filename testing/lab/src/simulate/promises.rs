@@ -120,7 +120,8 @@ impl DiskFile for Place {
         let (size, synced) = self.with(|file| (file.bytes.len(), file.synced))?;
         self.storage.lock().unwrap().wait_for_sync(size - synced);
         let place = self.clone();
-        let note = move || _ = place.with(|file| file.synced = size);
+        // The same step may go on to put a shorter file in its place.
+        let note = move || _ = place.with(|file| file.synced = file.synced.max(size).min(file.bytes.len()));
         // A new file is renamed within the same step, after which it would not be found.
         if synced == 0 {
             note()
