@@ -13,6 +13,8 @@ use crate::{
 const MAX_EXTRA_PER_LOST: f32 = 50.0;
 /// A block of this many shards would seldom arrive whole.
 const CODED_AT_ONCE: usize = 4;
+/// One of this many is seldom lost whole, so its receiver can say at once what it lacks.
+const LARGE_SHARDS: usize = 8;
 /// One send holds at most three times an `Urgent` block and this many shards, which outlast a run of losses.
 const RUN_SHARDS: usize = 7;
 
@@ -36,12 +38,6 @@ impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
         Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, own_sends: u64::MAX }
     }
-
-    /// With only a share of the redundancy.
-    pub fn thinned(self, share: f32) -> Self {
-        let shards = self.needed + ((self.shards - self.needed) as f32 * share).round() as usize;
-        Self { shards, linger: (self.linger as f32 * share) as Micros, ..self }
-    }
 }
 
 fn aim_of(class: Class) -> Aim {
@@ -57,7 +53,8 @@ impl Loss {
     /// which any two will do.
     pub fn plan_unhurried(self, class: Class, needed: usize) -> Plan {
         if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_by_datagram {
-            return Plan::at_once(needed, self.shards(aim_of(class), needed));
+            let aim = if class == Class::Bulk && needed >= LARGE_SHARDS { Aim::Leanest } else { aim_of(class) };
+            return Plan::at_once(needed, self.shards(aim, needed));
         }
         let half = needed.div_ceil(2);
         let widening = self.apart(Class::Urgent, 1, false).widening;

@@ -10,17 +10,19 @@ use super::{
     window::Window,
 };
 use crate::{
-    Class, MS, Micros, NEVER,
+    MS, Micros, NEVER,
     code::sliding::{MAX_SPAN, WINDOW_BYTES, WINDOW_SYMBOLS},
     message::SMALL_BYTES,
     pacer::Tier,
-    session::Step,
+    session::{Step, persistence},
     wire::UDP_IP_HEADER_BYTES,
 };
 
 /// The most new symbols and the most repairs in one send, and the bytes of each. More would make the caller's turn long.
 const SEND_SYMBOLS: usize = 48;
 const SEND_BYTES: usize = 128 << 10;
+/// Only short messages are sent while this much is unacknowledged.
+const LONG_WINDOW_BYTES: usize = 4 << 20;
 /// How soon what the budget has held up tries again.
 const BUDGET_WAIT: Micros = MS;
 /// While the budget holds up repairs, symbols are given up after this long and two round trips. What flooded a line before its
@@ -101,11 +103,10 @@ impl Sender {
             if loss.is_by_datagram && !plan.cut.is_sure {
                 count = count.min(most_light_parity(new, plan.payload_bytes));
             }
-            // Where the throttle holds up data, parity would only take its place.
-            let is_displacing = self.resume_at == now && step.path.throttle.spacing(now).is_some();
-            self.plan_parity(step, span, if is_displacing { 0 } else { count }, plan);
+            self.plan_parity(step, span, count, plan);
         }
-        if repairs + new > 0 {
+        let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT / 2 + step.path.loss_delay());
+        if repairs + new > 0 && !is_stuck {
             self.sent_at = now;
         } else if now >= self.timeout_at(step.path.loss_delay()) {
             self.plan_probe(step, plan);
@@ -117,7 +118,7 @@ impl Sender {
         while let Some(&first) = self.window.lost.first() {
             let near = first..(first + MAX_SPAN).min(self.window.span().end);
             let bytes = self.window.longest(near.clone());
-            let most = most_symbols(step).min(SEND_BYTES / bytes).saturating_sub(repairs);
+            let most = SEND_SYMBOLS.min(SEND_BYTES / bytes).saturating_sub(repairs);
             let wanted = self.window.lost.range(near).count().min(most);
             let tier = if self.window.lost.len() * bytes <= SMALL_BYTES { Tier::Small } else { Tier::Urgent };
             let count = plan.pay(step, tier, step.now.saturating_sub(self.sent_at), wanted, bytes);
@@ -144,10 +145,10 @@ impl Sender {
     fn plan_news(&mut self, step: &mut Step, backlog: &mut Backlog, plan: &mut Plan) -> usize {
         let Some(since) = backlog.since() else { return 0 };
         let (now, first) = (step.now, self.window.span().end);
-        let [small, medium, long] = self.admissible(step, backlog.frame_bytes());
+        let [small, medium, long] = self.admissible(backlog.frame_bytes());
         let waiting = small + medium + long;
         let room = step.shared.datagram_bytes(now, waiting) - OVERHEAD_BYTES - PART_HEADER_BYTES;
-        let most = SEND_BYTES.min(most_symbols(step) * room + PART_HEADER_BYTES);
+        let most = SEND_BYTES.min(SEND_SYMBOLS * room + PART_HEADER_BYTES);
         let (free, wanted) = (small.min(most), waiting.min(most));
         let units = (wanted - free).div_ceil(room);
         let unit_bytes = (wanted - free).div_ceil(units.max(1));
@@ -173,8 +174,8 @@ impl Sender {
     }
 
     /// Leaves out the lanes for which the window has no room. Each keeps some from the longer ones.
-    fn admissible(&self, step: &Step, lane_bytes: [usize; 3]) -> [usize; 3] {
-        let (window, symbols) = (step.path.window(Class::Urgent), WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
+    fn admissible(&self, lane_bytes: [usize; 3]) -> [usize; 3] {
+        let (window, symbols) = (LONG_WINDOW_BYTES, WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
         let limits =
             [(WINDOW_BYTES - 2 * SEND_BYTES, symbols), (window, symbols * 3 / 4), (window * 3 / 4, symbols / 2)];
         let has_room = limits.map(|(bytes, symbols)| self.window.bytes() < bytes && self.window.span().len() < symbols);
@@ -186,7 +187,7 @@ impl Sender {
             let bytes = self.window.longest(span.clone());
             let is_small = plan.granted_bytes == 0 && wanted * bytes <= SMALL_BYTES;
             let tier = if is_small && !step.shared.pacer.lock().is_scarce() { Tier::Small } else { Tier::Redundancy };
-            let count = plan.pay(step, tier, 0, step.path.thin(wanted, is_small), bytes);
+            let count = plan.pay(step, tier, 0, wanted, bytes);
             step.shared.counters.blocks_capped.add(usize::from(count < wanted));
             plan.add(repeat_n(Content::Parity(span), count), bytes);
             plan.redundant += count;
@@ -198,7 +199,7 @@ impl Sender {
     fn plan_probe(&mut self, step: &Step, plan: &mut Plan) {
         let end = self.window.span().end;
         let bytes = self.window.longest(end - 1..end);
-        let copies = step.persistence(self.timeouts).min(2 * SMALL_BYTES / bytes).max(1);
+        let copies = persistence(self.timeouts as usize).min(2 * SMALL_BYTES / bytes).max(1);
         plan.add(repeat_n(Content::Symbol(end - 1), copies), bytes);
         (plan.ask, self.sent_at, self.timeouts) = (true, step.now, self.timeouts + 1);
         step.shared.counters.probes.add(1);
@@ -212,14 +213,13 @@ impl Sender {
         let has_lost = !holes.is_empty() && !self.window.lost.is_empty();
         if freed > 0 || has_lost {
             self.timeouts = 0;
-            step.path.on_report(step.now, Class::Urgent, freed, self.window.bytes(), has_lost);
         }
         if has_lost {
             self.resume_at = step.now;
         }
     }
 
-    /// While symbols keep leaving, each shows the peer its holes as well as a probe would.
+    /// While symbols keep leaving, each shows the peer its holes as well as a probe would, unless they have long gone unanswered.
     fn timeout_at(&self, loss_delay: Micros) -> Micros {
         let first = loss_delay + MAX_ACKNOWLEDGEMENT_DELAY + 5 * MS;
         let timeout = (first << self.timeouts.saturating_sub(1).min(8)).min(MAX_TIMEOUT.max(first));
@@ -233,8 +233,4 @@ impl Sender {
 
 fn stale_after(step: &Step) -> Micros {
     STALE_AFTER.max(step.shared.pacer.lock().micros_for(STALE_AFTER_BYTES) as Micros) + 2 * step.path.round_trip
-}
-
-fn most_symbols(step: &Step) -> usize {
-    step.path.throttle.burst(step.now).map_or(SEND_SYMBOLS, |burst| burst.min(SEND_SYMBOLS))
 }
