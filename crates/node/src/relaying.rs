@@ -141,6 +141,7 @@ impl Relayer {
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
                 Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),
                 Output::Deliver(bundle) => bundles.push(bundle),
+                Output::Check(..) | Output::Read(_) => {}
             }
         }
         read(shared, &self.decode, bundles);

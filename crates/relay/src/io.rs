@@ -9,7 +9,7 @@ use tidewater_protocol::Delivery;
 use tidewater_rules::{PublicKey, SecretKey};
 
 use crate::{
-    Datagrams, Parcel,
+    Datagrams, Parcel, Read,
     wire::{Contact, Message},
 };
 
@@ -45,6 +45,11 @@ pub enum Output {
     Plain(Datagrams),
     /// A bundle that the leader of a recent slot has signed. What it holds is unchecked.
     Deliver(Bytes),
+    /// A chunk, which is an encoded segment. Decode and verify it, and call [`crate::Relay::take_chunk`] or
+    /// [`crate::Relay::reject_chunk`].
+    Check(PublicKey, Bytes),
+    /// To be read from the store, off this thread, and answered with [`crate::Relay::read_done`].
+    Read(Read),
     /// Where a follower is said to be. A message for it follows.
     Address(PublicKey, SocketAddr),
     /// A new random sample of nodes that have answered lately.
@@ -64,6 +69,9 @@ pub struct Stats {
     pub top_ups_asked: u64,
     pub repairs_asked: u64,
     pub repairs_served: u64,
+    /// Of the chunks that came from others than a parent, and that went to others than a child.
+    pub bytes_borrowed: u64,
+    pub bytes_lent: u64,
     /// Malformed or forged messages.
     pub junk: u64,
     /// Messages of a kind that only a later release knows.

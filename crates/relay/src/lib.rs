@@ -22,6 +22,7 @@ mod relay;
 mod sample;
 mod shards;
 mod spreading;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -31,6 +32,7 @@ pub use bundle::MAX_BUNDLE_BYTES;
 pub use io::{Config, Output, Stats};
 pub use parcel::{Datagrams, Parcel};
 pub use relay::Relay;
+pub use streams::{Read, Stripes, is_cursor};
 pub use wire::{CHANNEL, carries_shard};
 
 /// A millisecond, in the microseconds of every timer here.

@@ -18,6 +18,7 @@ use crate::{
     parents::{Entries, Parents},
     sample::Sample,
     shards::Budget,
+    streams::{self, Streams},
     wire::{Contact, Message},
 };
 
@@ -61,6 +62,7 @@ pub struct Relay {
     pub(crate) parents: Parents,
     pub(crate) children: Children,
     pub(crate) sample: Sample,
+    pub(crate) streams: Streams,
     pub(crate) for_followers: Budget,
     pub(crate) for_gateways: Budget,
     pub(crate) ask_debt: AskDebt,
@@ -85,6 +87,7 @@ impl Relay {
             parents: Parents::default(),
             children: Children::default(),
             sample: Sample::new(&config.seeds),
+            streams: Streams::default(),
             for_followers: Budget::default(),
             for_gateways: Budget::default(),
             ask_debt: AskDebt::default(),
@@ -203,12 +206,17 @@ impl Relay {
         self.advance(now);
         self.io.stats.bytes_received += bytes.len() as u64;
         if from != self.io.me && !self.banned.contains(&from) && self.handle(from, bytes, address).is_err() {
-            self.io.stats.junk += 1;
-            self.banned.insert(from, self.io.now + BAN);
-            self.parents.remove(&mut self.io, &from);
-            self.children.remove(&from);
-            self.sample.remove(&from);
+            self.ban(from);
         }
+    }
+
+    /// Ignores a peer that has sent junk, for a while.
+    pub(crate) fn ban(&mut self, key: PublicKey) {
+        self.io.stats.junk += 1;
+        self.banned.insert(key, self.io.now + BAN);
+        self.parents.remove(&mut self.io, &key);
+        self.children.remove(&key);
+        self.sample.remove(&key);
     }
 
     fn handle(
@@ -219,6 +227,9 @@ impl Relay {
     ) -> Result<(), Junk> {
         if Record::begins(&bytes) {
             return self.on_plain(from, &bytes);
+        }
+        if streams::is_for_streams(&bytes) {
+            return self.on_stream_message(from, &bytes);
         }
         if Message::is_of_unknown_kind(&bytes) {
             self.io.stats.unknown += 1;
@@ -311,7 +322,7 @@ impl Relay {
         let reserves = self.bundles.passing.iter().filter_map(|passing| Some(passing.reserve.as_ref()?.due_at));
         let asks = asks.chain(reserves).chain(self.inbox.deadline());
         let overdue = asks.map(|due| due + self.io.read_delay);
-        overdue.chain(self.search_at()).fold(review_at, u64::min).max(self.io.now)
+        overdue.chain(self.search_at()).chain([self.streams.deadline()]).fold(review_at, u64::min).max(self.io.now)
     }
 
     /// Does what is due. It is cheap when nothing is, so call it after each batch of messages too.
@@ -321,6 +332,7 @@ impl Relay {
             self.review_at = self.io.now + REVIEW;
             self.review();
         }
+        self.tick_streams();
         self.release_reserves();
         self.ask_for_missing();
         self.inbox.ask_for_top_ups(&mut self.io, |topic| self.bundles.is_complete(topic));
@@ -431,7 +443,7 @@ impl Relay {
         Stats { parents, parents_missing, children, depth, home_depth, ..self.io.stats.clone() }
     }
 
-    fn advance(&mut self, now: Now) {
+    pub(crate) fn advance(&mut self, now: Now) {
         self.io.now = self.io.now.max(now.at.micros());
         let clock = self.schedule.genesis().slot_at(now.unix_ms);
         if std::mem::replace(&mut self.present.clock, clock) != clock && self.present.running.is_none() {

@@ -19,9 +19,9 @@ pub(crate) const MAX_PATH: usize = 12;
 /// The most addresses in one message.
 pub(crate) const MAX_CONTACTS: usize = 4;
 
-/// Whether a relay's message ends with the bytes of a shard.
+/// Whether a relay's message ends with the bytes of a shard or a chunk.
 pub fn carries_shard(message: &Bytes) -> bool {
-    matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
+    crate::streams::is_chunk(message) || matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
