@@ -1,43 +1,204 @@
-//! The followers' streams. Only their messages exist so far.
-#![expect(dead_code, reason = "nothing sends the messages yet")]
+//! The followers' streams: one mechanism for live delivery and for catching up.
+//!
+//! The log is divided among the stripes by position. A child gives each parent a cursor and a window, and the parent
+//! sends its stripe from there in chunks, from memory or from the disk. The node verifies each chunk by itself before it is
+//! passed on. What a parent is late with, the child borrows from another.
 
+mod borrowing;
+mod cache;
+mod cursors;
+mod sending;
+#[cfg(test)]
+mod tests;
 mod wire;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use tidewater_rules::{Position, PublicKey};
+use tidewater_protocol::Now;
+use tidewater_rules::{Certificate, Position, PublicKey, Record, Segment};
 
 pub use self::wire::{Stripes, is_cursor};
 pub(crate) use self::wire::{is_chunk, is_for_streams};
-use crate::{Relay, relay::Junk};
+use self::{
+    borrowing::Borrower,
+    cache::Cache,
+    cursors::Cursors,
+    sending::{Loan, Sender},
+    wire::{Message, stripe_at},
+};
+use crate::{MS, Output, Relay, bundle::STRIPES, io::Io, relay::Junk, wire::Part};
 
-/// About `bytes` of the final fragments of `stripes` above `after`, with their certificates.
+/// How often a follower looks whether its protocol has made room.
+const LOOK_AGAIN: u64 = 20 * MS;
+
+/// The first final fragments of `stripes` at or above `from`, with their certificates, until there are so many `bytes` or
+/// `fragments`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Read {
     pub stripes: Stripes,
-    pub after: Position,
+    pub from: Position,
     pub bytes: usize,
+    pub fragments: usize,
 }
 
+/// A chunk as it has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub from: PublicKey,
+    /// An encoded [`Segment`].
+    pub bytes: Bytes,
+    is_old: bool,
+}
+
+/// Whom a follower can get the log from.
 #[derive(Default)]
+struct Family {
+    /// By stripe, with what the follower is to each.
+    parents: [Option<(PublicKey, Part)>; STRIPES as usize],
+    sample: Vec<PublicKey>,
+    gateways: Vec<PublicKey>,
+}
+
 pub(crate) struct Streams {
-    taken: Position,
+    cache: Cache,
+    sender: Sender,
+    cursors: Cursors,
+    borrower: Borrower,
+    due: u64,
 }
 
 impl Streams {
+    pub fn new(checkpoint: Arc<Certificate>, now: u64) -> Streams {
+        let (cache, sender, cursors) = (Cache::new(checkpoint, now), Sender::default(), Cursors::default());
+        Streams { cache, sender, cursors, borrower: Borrower::new(), due: now }
+    }
+
     /// The end of what this node has without a gap.
     pub fn taken(&self) -> Position {
-        self.taken
+        self.cache.taken.position()
     }
 
     pub fn deadline(&self) -> u64 {
-        u64::MAX
+        self.due
+    }
+
+    /// A cursor must come from a child, and a chunk from a parent or a lender.
+    fn receive(&mut self, io: &mut Io, from: PublicKey, message: Message, tail: Bytes) {
+        self.due = io.now;
+        match message {
+            Message::Cursor { cursor, .. } => self.sender.follow(from, cursor),
+            Message::Borrow { range, bytes, checkpoint } => {
+                self.sender.lend(io, &self.cache, Loan { borrower: from, range, bytes: bytes as usize, checkpoint });
+            }
+            Message::Lent { stripes, chunks } => self.borrower.promised(io.now, from, stripes, chunks),
+            Message::Chunk { is_old } => io.outputs.push_back(Output::Check(Chunk { from, bytes: tail, is_old })),
+        }
+    }
+
+    /// Gives the stripes in which the chunk has brought something.
+    fn take(&mut self, now: u64, chunk: &Chunk, segment: &Segment) -> Stripes {
+        self.due = now;
+        let new = self.cache.add(now, segment, chunk.is_old);
+        if let Some(first) = segment.fragments.first() {
+            self.borrower.received(now, chunk.from, stripe_at(first.id().position), new, chunk.is_old);
+        }
+        new
+    }
+
+    /// A gateway has no `family`. Gives the stripes that nobody has been able to lend.
+    fn tick(&mut self, io: &mut Io, family: Option<&Family>) -> Stripes {
+        self.sender.is_gateway = family.is_none();
+        self.due = self.sender.serve(io, &mut self.cache);
+        let Some(family) = family else { return Stripes::default() };
+        self.due = self.due.min(self.cursors.tell(io, &mut self.cache, family, self.borrower.is_live(io.now)));
+        let (due, in_vain) = match self.cache.is_full() || self.cursors.is_paused {
+            true => (io.now + LOOK_AGAIN, Stripes::default()),
+            false => self.borrower.borrow(io, &self.cache, family),
+        };
+        self.due = self.due.min(due);
+        in_vain
     }
 }
 
 impl Relay {
-    pub(crate) fn on_stream_message(&mut self, _: PublicKey, bytes: &Bytes) -> Result<(), Junk> {
-        wire::Message::decode(bytes).map(drop).ok_or(Junk)
+    /// Says that the node's log begins anew at `checkpoint`. Until then it is taken to begin at the genesis.
+    pub fn start_log(&mut self, now: Now, checkpoint: Arc<Certificate>) {
+        self.advance(now);
+        (self.streams.cache, self.streams.due) = (Cache::new(checkpoint, self.io.now), self.io.now);
+        self.streams.cursors.restart();
     }
 
-    pub(crate) fn tick_streams(&mut self) {}
+    /// Takes each record that the journal has above that checkpoint, in order, once the store can be read for it.
+    pub fn note_stored(&mut self, now: Now, record: Record) {
+        self.advance(now);
+        self.streams.due = self.io.now;
+        self.streams.cache.store(self.io.now, record);
+    }
+
+    /// Takes what an [`Output::Check`] has held, decoded and verified. The protocol must get it too.
+    pub fn take_chunk(&mut self, now: Now, chunk: &Chunk, segment: &Segment) {
+        self.advance(now);
+        for stripe in self.streams.take(self.io.now, chunk, segment).iter() {
+            self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
+        }
+    }
+
+    /// Says that a chunk was malformed or forged.
+    pub fn reject_chunk(&mut self, chunk: &Chunk) {
+        self.ban(chunk.from);
+    }
+
+    /// Answers an [`Output::Read`], with `None` if the first fragment is pruned or damaged.
+    pub fn read_done(&mut self, now: Now, read: Read, page: Option<Segment>) {
+        self.advance(now);
+        self.streams.due = self.io.now;
+        self.streams.sender.read_done(&mut self.io, &self.streams.cache, read, page);
+    }
+
+    /// Whether children wait for what the log gains.
+    pub fn has_streams(&self) -> bool {
+        self.streams.sender.has_children()
+    }
+
+    /// A follower that is paused keeps its places, and asks for nothing.
+    pub fn pause_streams(&mut self, is_paused: bool) {
+        self.streams.cursors.is_paused = is_paused;
+    }
+
+    /// `is_arriving` tells whether a large message from a peer has begun to arrive, and goes on.
+    pub fn set_arrival_check(&mut self, is_arriving: impl Fn(&PublicKey) -> bool + Send + 'static) {
+        self.streams.borrower.is_arriving = Box::new(is_arriving);
+    }
+
+    pub(crate) fn on_stream_message(&mut self, from: PublicKey, bytes: &Bytes) -> Result<(), Junk> {
+        let (message, tail) = Message::decode(bytes).ok_or(Junk)?;
+        let is_welcome = match message {
+            Message::Cursor { cursor, part } => self.renew_lease(from, cursor.stripe, part),
+            Message::Borrow { .. } | Message::Lent { .. } => true,
+            Message::Chunk { .. } if self.parents.keys().any(|parent| parent == from) => {
+                self.parents.heard(self.io.now, &from);
+                true
+            }
+            Message::Chunk { .. } => self.streams.borrower.has_asked(&from),
+        };
+        if is_welcome {
+            self.streams.receive(&mut self.io, from, message, tail);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn tick_streams(&mut self) {
+        self.streams.sender.keep_children(|key, stripe| self.children.has(key, stripe));
+        let family = (!self.gateways.seated()).then(|| Family {
+            parents: std::array::from_fn(|stripe| {
+                Some((self.parents.of(stripe as u8)?, self.parents.part(&self.io.me, stripe as u8)))
+            }),
+            sample: self.sample.followers().map(|contact| contact.key).collect(),
+            gateways: self.gateways.entries().to_vec(),
+        });
+        for stripe in self.streams.tick(&mut self.io, family.as_ref()).iter() {
+            self.parents.complain(self.io.now, stripe);
+        }
+    }
 }

@@ -12,7 +12,7 @@ use crate::{
 
 const VERSION: u8 = 4;
 const CURSOR: u8 = 0;
-const CHUNK: u8 = 2;
+const CHUNK: u8 = 3;
 /// So many fragments in a row belong to one stripe. Longer runs save messages, and lengthen the tail of the lag.
 pub(super) const CHUNK_FRAGMENTS: u32 = 4;
 
@@ -40,29 +40,45 @@ impl Stripes {
         self.0 & 1 << stripe != 0
     }
 
+    pub(super) fn iter(self) -> impl Iterator<Item = Stripe> {
+        (0..STRIPES).filter(move |stripe| self.contains(*stripe))
+    }
+
     /// Whether the fragment at `position` is in one of them.
     pub fn carry(self, position: Position) -> bool {
         self.contains(stripe_at(position))
     }
 }
 
-/// A stretch of some stripes.
+/// What some stripes have from one position up to another, which is left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Range {
     pub stripes: Stripes,
-    pub after: Position,
+    pub from: Position,
     pub before: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Cursor {
+    pub stripe: Stripe,
+    /// A new number makes the parent forget what it has sent.
+    pub generation: u32,
+    /// The child has the whole log up to here.
+    pub taken: Position,
+    /// How many bytes above that the parent may have sent.
+    pub window: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Message {
-    /// To a parent: I have the whole log up to `taken`, so send the stripe from there, `window` bytes ahead at most.
-    /// It also renews the lease.
-    Cursor { stripe: Stripe, taken: Position, window: u32, part: Part },
-    /// To anyone: send what you have of this, and any checkpoint above mine.
-    Borrow { range: Range, checkpoint: Position },
-    /// The tail is a [`Segment`].
-    Chunk,
+    /// To a parent. It also renews the lease.
+    Cursor { cursor: Cursor, part: Part },
+    /// To anyone: send about `bytes` of this range if you have them, and any checkpoint above mine.
+    Borrow { range: Range, bytes: u32, checkpoint: Position },
+    /// The answer: so many chunks are on their way.
+    Lent { stripes: Stripes, chunks: u16 },
+    /// The tail is a [`Segment`]. It `is_old` if it has waited at some node on its way, so the receiver is behind.
+    Chunk { is_old: bool },
 }
 
 pub(crate) fn is_for_streams(bytes: &[u8]) -> bool {
@@ -78,9 +94,9 @@ pub fn is_cursor(bytes: &[u8]) -> bool {
     bytes.starts_with(&[CHANNEL, VERSION, CURSOR])
 }
 
-pub(super) fn encode_chunk(chunk: &Segment) -> Bytes {
-    let mut bytes = Vec::with_capacity(3 + borsh::object_length(chunk).unwrap_or(0));
-    bytes.extend([CHANNEL, VERSION, CHUNK]);
+pub(super) fn encode_chunk(chunk: &Segment, is_old: bool) -> Bytes {
+    let mut bytes = Vec::with_capacity(4 + borsh::object_length(chunk).unwrap_or(0));
+    bytes.extend([CHANNEL, VERSION, CHUNK, is_old.into()]);
     borsh::to_writer(&mut bytes, chunk).expect("writing to memory cannot fail");
     bytes.into()
 }
@@ -95,9 +111,10 @@ impl Message {
         let mut tail = bytes.strip_prefix(&[CHANNEL, VERSION])?;
         let message = Message::deserialize(&mut tail).ok()?;
         let is_well_formed = match message {
-            Message::Cursor { stripe, .. } => stripe < STRIPES && tail.is_empty(),
-            Message::Borrow { range, .. } => range.after < range.before && tail.is_empty(),
-            Message::Chunk => true,
+            Message::Cursor { cursor, .. } => cursor.stripe < STRIPES && tail.is_empty(),
+            Message::Borrow { range, .. } => range.from < range.before && tail.is_empty(),
+            Message::Lent { .. } => tail.is_empty(),
+            Message::Chunk { .. } => true,
         };
         is_well_formed.then(|| (message, bytes.slice_ref(tail)))
     }
