@@ -73,6 +73,8 @@ struct Waiting<I> {
     /// When the machine wants its next turn, and when the sources want to be read if nothing ends the sleep sooner.
     due: u64,
     read_at: u64,
+    /// See [`EventLoop::call_by`].
+    called_by: u64,
     /// What the timer is set for, unless it has fired.
     alarm: Option<u64>,
     stalls: Stalls,
@@ -121,6 +123,7 @@ impl<T: Turns> EventLoop<T> {
             taken: true,
             due: 0,
             read_at: u64::MAX,
+            called_by: u64::MAX,
             alarm: None,
 
             stalls: Stalls::default(),
@@ -162,6 +165,13 @@ impl<T: Turns> EventLoop<T> {
     fn rouse(&self) {
         let waiting = &mut *self.waiting.lock();
         waiting.read_at = 0;
+        self.set_timer(waiting);
+    }
+
+    /// Makes sure that a turn begins between now and `at`. Unlike with an input, the caller never takes it itself.
+    pub fn call_by(&self, at: u64) {
+        let waiting = &mut *self.waiting.lock();
+        (waiting.called_by, waiting.due) = (waiting.called_by.min(at), waiting.due.min(at));
         self.set_timer(waiting);
     }
 
@@ -242,7 +252,7 @@ impl<T: Turns> EventLoop<T> {
     /// Returns when the next turn is due, or `None` after [`EventLoop::stop`].
     fn turn(&self, mut waiting: MutexGuard<Waiting<T::Input>>) -> Option<u64> {
         waiting.taken = true;
-        waiting.bytes = 0;
+        (waiting.bytes, waiting.called_by) = (0, u64::MAX);
         let mut inputs = std::mem::take(&mut waiting.inputs);
         waiting.strangers.take(&mut inputs);
         drop(waiting);
@@ -250,7 +260,7 @@ impl<T: Turns> EventLoop<T> {
     }
 
     fn leave(&self, waiting: &mut Waiting<T::Input>, due: u64) {
-        (waiting.taken, waiting.due) = (false, due);
+        (waiting.taken, waiting.due) = (false, due.min(waiting.called_by));
         self.set_timer(waiting);
     }
 
@@ -288,7 +298,8 @@ impl<T: Turns> EventLoop<T> {
                         MutexGuard::unlocked(&mut waiting, || brake.wait());
                     }
                     let Some(due) = self.turn(waiting) else { return Next::Never };
-                    self.waiting.lock().due = due;
+                    let waiting = &mut *self.waiting.lock();
+                    waiting.due = due.min(waiting.called_by);
                 }
             }
             Phase::Rest => {

@@ -130,7 +130,6 @@ impl Inbound {
         let shared = &self.shared;
         if let Some(delay) = self.starvation.lock().look(shared.runtime) {
             shared.read_delay.store(delay, Relaxed);
-            shared.unread_bytes.store(self.shards.waiting_bytes(), Relaxed);
         }
         // No vote waits for this thread, so only the size of a round limits what it does itself.
         self.take(messages, &Allowances::default(), 0);

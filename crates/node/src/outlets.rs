@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewater_api::Answers;
 use tidewater_protocol::{Event, Output};
+use tidewater_relay::Read;
 use tidewater_rules::{Certificate, Fragment, Offence, Position, Record, Recovered, Segment, SignedEpoch, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
@@ -23,6 +24,7 @@ pub trait Journal: Send {
 pub trait StoredLog: Send + Sync {
     fn backlog_bytes(&self) -> u64;
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError>;
+    fn read_stripes(&self, read: Read) -> Result<Segment, ReadError>;
     fn offer_copy(&self, _: &Arc<Fragment>) -> bool {
         false
     }
@@ -94,6 +96,10 @@ impl StoredLog for Log {
 
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {
         Log::intact_after(self, after, max_bytes)
+    }
+
+    fn read_stripes(&self, read: Read) -> Result<Segment, ReadError> {
+        Log::select(self, read.from, |position| read.stripes.carry(position), read.bytes, read.fragments)
     }
 
     fn offer_copy(&self, fragment: &Arc<Fragment>) -> bool {

@@ -7,22 +7,86 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{Input, Message, Now};
-use tidewater_relay::{Datagrams, Output, Relay};
-use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot};
+use tidewater_protocol::{Checked, Input, Message, Now, check};
+use tidewater_relay::{Chunk, Datagrams, Output, Read, Relay};
+use tidewater_rules::{Certificate, GatewayId, Invalid, PublicKey, Record, Recovered, Schedule, Segment, Slot};
 use tidewater_runtime::Work;
+use tidewater_store::Notice;
 
 use crate::{
-    DecodeBundle, WrapRelayed, connectivity::Look, event_loop::Turns, parcels::ParcelSender, shared::Shared,
-    starvation::Backlog, wire,
+    DecodeBundle, WrapRelayed, blame, connectivity::Look, event_loop::Turns, outlets::Journal, parcels::ParcelSender,
+    serving::StripeReader, shared::Shared, wire,
 };
 
 /// How often the relay is told what the protocol knows.
 const REFRESH_MICROS: u64 = 200_000;
+/// A witness's log grows by each fragment. It passes that on about as often as the leader sends bundles.
+const FEED_EVERY_MICROS: u64 = 15_000;
+
+/// What the journal has been given since the relay last looked.
+#[derive(Default)]
+pub struct Unrelayed {
+    /// The log begins anew here.
+    start: Option<Arc<Certificate>>,
+    records: Vec<Record>,
+    /// From when a gateway's children want what its log gains. A follower passes chunks on before it stores them.
+    wanted_at: Option<u64>,
+}
+
+/// A journal that also shows the relay its log. The relay's turn cannot run inside the protocol's, since it inspects that.
+pub struct RelayedJournal {
+    shared: Arc<Shared>,
+    journal: Box<dyn Journal>,
+}
+
+impl RelayedJournal {
+    pub fn new(shared: Arc<Shared>, journal: Box<dyn Journal>, recovered: &Recovered) -> RelayedJournal {
+        let relayed = RelayedJournal { shared, journal };
+        relayed.begin(recovered);
+        relayed
+    }
+
+    fn begin(&self, recovered: &Recovered) {
+        let unrelayed = &mut *self.shared.unrelayed_records.lock();
+        (unrelayed.start, unrelayed.records) = (Some(recovered.checkpoint.clone()), recovered.records.clone());
+    }
+}
+
+impl Journal for RelayedJournal {
+    fn on_notice(&self, listener: Box<dyn Fn(Notice) + Send + Sync>) {
+        self.journal.on_notice(listener);
+    }
+
+    fn append(&self, record: Record) {
+        let is_certificate = matches!(record, Record::Certificate(_));
+        let copy = (is_certificate || matches!(record, Record::Fragment(_))).then(|| record.clone());
+        self.journal.append(record);
+        let mut unrelayed = self.shared.unrelayed_records.lock();
+        unrelayed.records.extend(copy);
+        if let Some(at) = unrelayed.wanted_at.take_if(|_| is_certificate) {
+            let relay = self.shared.relay.clone();
+            drop(unrelayed);
+            self.shared.runtime.then(move || relay.call_by(at));
+        }
+    }
+
+    fn write_out(&self) {
+        self.journal.write_out();
+    }
+
+    fn sync(&self, number: u64) {
+        self.journal.sync(number);
+    }
+
+    fn start_from(&self, checkpoint: Arc<Certificate>) -> Result<Recovered, tidewater_store::Error> {
+        self.journal.start_from(checkpoint).inspect(|recovered| self.begin(recovered))
+    }
+}
 
 pub enum Job {
     Receive(PublicKey, Bytes),
     Publish { slot: Slot, segment: Segment, holders: Vec<GatewayId>, alive: Vec<GatewayId> },
+    Page(Read, Option<Segment>),
     Schedule(Schedule),
     Seeds(Vec<(PublicKey, SocketAddr)>),
 }
@@ -32,7 +96,9 @@ pub struct Relayer {
     relay: Relay,
     wrap: WrapRelayed,
     refresh_at: u64,
-    backlog: Backlog,
+    /// When the log was last seen to grow.
+    fed_at: u64,
+    reader: StripeReader,
     decode: DecodeBundle,
     parcels: ParcelSender,
 }
@@ -41,8 +107,10 @@ impl Relayer {
     pub fn new(shared: Arc<Shared>, mut relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> io::Result<Relayer> {
         let runtime = shared.runtime;
         relay.set_interner(move |bytes| runtime.intern(bytes));
-        let parcels = ParcelSender::start(shared.clone())?;
-        Ok(Relayer { shared, relay, wrap, refresh_at: 0, backlog: Backlog::default(), decode, parcels })
+        let network = shared.network.wait().clone();
+        relay.set_arrival_check(move |peer| network.is_arriving(peer));
+        let (parcels, reader) = (ParcelSender::start(shared.clone())?, StripeReader::new(&shared));
+        Ok(Relayer { shared, relay, wrap, refresh_at: 0, fed_at: 0, reader, decode, parcels })
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -64,22 +132,21 @@ impl Relayer {
                 self.relay.set_line(self.shared.network().line_bytes_per_s());
                 self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
-                self.relay.set_far_behind(is_line_taken || status.is_nearly_full);
+                self.relay.pause_streams(is_line_taken);
             }
         }
     }
 
-    fn watch_backlog(&mut self, now: Now, jobs: &[Job]) {
-        let waiting = jobs.iter().map(|job| if let Job::Receive(_, bytes) = job { bytes.len() } else { 0 });
-        let backlog = Backlog {
-            bytes: waiting.sum::<usize>() + self.shared.unread_bytes.load(Relaxed),
-            least_wait: self.shared.network().take_least_wait().unwrap_or(0),
-            socket_overflows: self.shared.network().stats().receive_overflows,
-            received_bytes: self.relay.stats().bytes_received,
-        };
-        if backlog.has_grown_since(std::mem::replace(&mut self.backlog, backlog)) && !self.shared.gateway {
-            self.relay.shed_load(now);
+    fn follow_log(&mut self, now: Now) {
+        let mut unrelayed = self.shared.unrelayed_records.lock();
+        let (start, records) = (unrelayed.start.take(), std::mem::take(&mut unrelayed.records));
+        if records.iter().any(|record| matches!(record, Record::Certificate(_))) {
+            self.fed_at = now.at.micros();
         }
+        unrelayed.wanted_at = self.relay.feeds_from_its_log().then_some(self.fed_at + FEED_EVERY_MICROS);
+        drop(unrelayed);
+        start.into_iter().for_each(|checkpoint| self.relay.start_log(now, checkpoint));
+        records.into_iter().for_each(|record| self.relay.note_stored(now, record));
     }
 
     fn watch_connectivity(&mut self, now: Now) {
@@ -96,7 +163,8 @@ impl Relayer {
     fn handle(&mut self, now: Now, job: Job) {
         match job {
             Job::Receive(from, bytes) => {
-                self.shared.runtime.note(Work::Shard, bytes.len());
+                // Only a shard is hashed here.
+                self.shared.runtime.note(Work::Shard, if tidewater_relay::is_chunk(&bytes) { 0 } else { bytes.len() });
                 if self.relay.awaits_round_trip(&from)
                     && let Some(link) = self.shared.network().link_stats(&from)
                 {
@@ -113,14 +181,15 @@ impl Relayer {
                     tracing::warn!(slot = slot.0, %error, "cannot relay");
                 }
             }
+            Job::Page(read, page) => self.relay.read_done(now, read, page),
             Job::Schedule(schedule) => self.relay.set_schedule(schedule),
             Job::Seeds(seeds) => self.relay.set_seeds(&seeds),
         }
     }
 
-    /// Passes shards on before it spends time on this node's own copy.
-    fn flush(&mut self) {
-        let (shared, mut bundles) = (&self.shared, Vec::new());
+    /// Carries out the relay's outputs, and keeps what this node has been sent for later.
+    fn flush(&mut self, Arrivals { bundles, chunks }: &mut Arrivals) {
+        let shared = &self.shared;
         while let Some(output) = self.relay.poll() {
             match output {
                 Output::Send { to, delivery, message } => {
@@ -141,11 +210,48 @@ impl Relayer {
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
                 Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),
                 Output::Deliver(bundle) => bundles.push(bundle),
-                Output::Check(..) | Output::Read(_) => {}
+                Output::Check(chunk) => chunks.push(chunk),
+                Output::Read(read) if self.reader.request(read) => {}
+                Output::Read(read) => self.relay.read_done(shared.clocks.now(), read, None),
             }
         }
-        read(shared, &self.decode, bundles);
     }
+
+    /// Gives the relay the chunks that are sound, and returns them for the protocol.
+    fn check(&mut self, now: Now, chunks: Vec<Chunk>) -> Vec<Input> {
+        let (shared, mut decoded, mut messages) = (&self.shared, Vec::new(), Vec::new());
+        for chunk in chunks {
+            shared.runtime.note(Work::Decode, chunk.bytes.len());
+            if let Some(segment) = (self.decode)(&chunk.bytes) {
+                messages.push((shared.me, Message::Log(segment)));
+                decoded.push(chunk);
+            } else {
+                shared.metrics.dropped("malformed");
+                self.relay.reject_chunk(&chunk);
+            }
+        }
+        let outcomes = decoded.iter().zip(check(&shared.schedule(), &shared.me, messages));
+        let take = |(chunk, outcome): (&Chunk, Result<Checked, Invalid>)| match outcome {
+            Ok(checked) => {
+                let Message::Log(segment) = checked.message() else { unreachable!("it was made above") };
+                self.relay.take_chunk(now, chunk, segment);
+                Some(Input::Message(checked))
+            }
+            Err(error) => {
+                blame::note_invalid(shared, &chunk.from, &error);
+                // This node may only lack the chunk's epoch.
+                error.is_senders_fault().then(|| self.relay.reject_chunk(chunk));
+                None
+            }
+        };
+        outcomes.filter_map(take).collect()
+    }
+}
+
+#[derive(Default)]
+struct Arrivals {
+    bundles: Vec<Bytes>,
+    chunks: Vec<Chunk>,
 }
 
 /// Decodes and checks bundles while they are still in this core's cache.
@@ -171,15 +277,24 @@ impl Turns for Relayer {
         let now = self.shared.clocks.now();
         if now.at.micros() >= self.refresh_at {
             self.refresh(now);
-            self.watch_backlog(now, &jobs);
         }
         self.relay.set_read_delay(self.shared.read_delay.load(Relaxed));
         jobs.into_iter().for_each(|job| self.handle(now, job));
         if self.relay.take_is_amid_parcel() {
             self.shared.network().gather();
         }
+        let mut arrivals = Arrivals::default();
+        self.flush(&mut arrivals);
+        let bytes = arrivals.chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+        let inputs = self.check(now, std::mem::take(&mut arrivals.chunks));
+        self.follow_log(now);
         self.relay.tick(now);
-        self.flush();
+        // Shards and chunks are passed on before any more time goes to this node's own copy.
+        self.flush(&mut arrivals);
+        if !inputs.is_empty() {
+            self.shared.offer(inputs, bytes);
+        }
+        read(&self.shared, &self.decode, arrivals.bundles);
         *self.shared.assembling_since.lock() = self.relay.assembling_since();
         self.relay.deadline()
     }

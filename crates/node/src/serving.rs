@@ -1,14 +1,16 @@
-//! Reads the log from the disk for peers that are catching up. The protocol limits how often.
+//! Reads the log from the disk for peers that are catching up. The protocol and the relay limit how often.
 
 use std::sync::Arc;
 
 use tidewater_net::{Class, MAX_MESSAGE_BYTES};
 use tidewater_protocol::Message;
+use tidewater_relay::Read;
 use tidewater_rules::{Hash, Position, PublicKey, Segment};
 use tidewater_runtime::Priority;
 
 use crate::{
     queue::Bounds,
+    relaying::Job,
     shared::Shared,
     wire,
     worker_queue::{Spec, WorkerQueue},
@@ -30,20 +32,43 @@ pub struct Server {
     strangers: Arc<WorkerQueue<Page>>,
 }
 
+/// A thread that reads for peers, of whom each may have so many requests waiting.
+fn reading_queue<T: Send + 'static>(
+    shared: &Arc<Shared>,
+    name: &'static str,
+    each: usize,
+    answer: fn(&Shared, PublicKey, T),
+) -> Arc<WorkerQueue<T>> {
+    let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: each * REQUEST_BYTES }, shared.clone());
+    let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
+    WorkerQueue::new(shared.runtime, Spec { name, threads: 1, bounds, batch_bytes: 0, priority }, move |requests| {
+        requests.into_iter().for_each(|(to, request)| answer(&shared, to, request));
+    })
+}
+
+/// Reads for the relay's streams.
+pub struct StripeReader(PublicKey, Arc<WorkerQueue<Read>>);
+
+impl StripeReader {
+    pub fn new(shared: &Arc<Shared>) -> StripeReader {
+        let answer = |shared: &Shared, _, read| {
+            let page = shared.log.read_stripes(read).ok();
+            shared.metrics.served_bytes.inc_by(page.as_ref().map_or(0, Segment::size) as u64);
+            shared.relay.give(Job::Page(read, page));
+        };
+        StripeReader(shared.me, reading_queue(shared, "serve-streams", 64, answer))
+    }
+
+    /// Returns whether there was room.
+    #[must_use]
+    pub fn request(&self, read: Read) -> bool {
+        self.1.push(self.0, read, REQUEST_BYTES)
+    }
+}
+
 impl Server {
     pub fn new(shared: &Arc<Shared>) -> Server {
-        let lane = |name| {
-            let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES }, shared.clone());
-            let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
-            WorkerQueue::new(
-                shared.runtime,
-                Spec { name, threads: 1, bounds, batch_bytes: 0, priority },
-                move |requests| {
-                    requests.into_iter().for_each(|(to, page)| serve(&shared, to, page));
-                },
-            )
-        };
-        let (gateways, strangers) = (lane("serve-gateways"), lane("serve-strangers"));
+        let [gateways, strangers] = ["serve-gateways", "serve-strangers"].map(|name| reading_queue(shared, name, 1, serve));
         Server { shared: shared.clone(), gateways, strangers }
     }
 

@@ -24,7 +24,7 @@ use crate::{
     metrics::Metrics,
     outlets::StoredLog,
     peers::Peers,
-    relaying::Relayer,
+    relaying::{Relayer, Unrelayed},
     wire,
 };
 
@@ -47,8 +47,7 @@ pub struct Shared {
     pub calls: Calls,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
-    /// The size of the shards that wait in a follower's lane.
-    pub unread_bytes: AtomicUsize,
+    pub unrelayed_records: Mutex<Unrelayed>,
     /// See [`Input::Assembling`].
     pub assembling_since: Mutex<Option<Moment>>,
     /// See [`tidewater_protocol::NetEstimate`].

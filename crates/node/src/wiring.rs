@@ -30,13 +30,13 @@ use crate::{
     metrics::{self, Metrics},
     outlets::{Audience, Journal, StoredLog},
     peers::Peers,
-    relaying::{Job, Relayer},
+    relaying::{Job, RelayedJournal, Relayer},
     serving::Server,
     shared::Shared,
 };
 
-/// All that a gateway sends to other nodes than gateways, beyond its share of the relay.
-const FOLLOWERS_BYTES_PER_S: u64 = 8_000_000;
+/// All that a gateway sends to other nodes than gateways. A child that catches up at three times the peak takes a third of it.
+const FOLLOWERS_BYTES_PER_S: u64 = 24_000_000;
 
 pub type DecodeBundle = Box<dyn Fn(&Bytes) -> Option<Segment> + Send + Sync>;
 
@@ -57,7 +57,7 @@ pub struct Parts {
     pub audience: Box<dyn Audience>,
     pub machine: WrapMachine,
     pub relayed: WrapRelayed,
-    /// Decodes what the relay has put together. Thousands of simulated followers share one result.
+    /// Decodes a bundle or a chunk. Thousands of simulated followers share one result.
     pub decode_bundle: DecodeBundle,
     /// Gets the reason why the node cannot go on.
     pub failures: mpsc::Sender<Error>,
@@ -103,7 +103,7 @@ impl Unconnected {
             hearing: Default::default(),
             calls: Default::default(),
             read_delay: Default::default(),
-            unread_bytes: Default::default(),
+            unrelayed_records: Default::default(),
             assembling_since: Default::default(),
             unrelayed_bytes: Default::default(),
             failures: parts.failures,
@@ -127,7 +127,8 @@ impl Unconnected {
             tidewater_protocol::Config { key, gateway, seed: 0, max_backlog_bytes: config.gateway.max_backlog_bytes };
 
         let builder = Builder { config: protocol, entropy, wrap: parts.machine };
-        let outlets = Outlets { journal: parts.journal, audience: parts.audience, server: Server::new(&shared) };
+        let journal = Box::new(RelayedJournal::new(shared.clone(), parts.journal, &parts.recovered));
+        let outlets = Outlets { journal, audience: parts.audience, server: Server::new(&shared) };
         let mut driver = Driver::new(shared.clone(), builder, parts.recovered, outlets)?;
         driver.machine().handle(shared.clocks.now(), Input::Replay(parts.recent_ids.into()));
         let core = Core { shared, locator: Arc::new(Locator::new(&config.network)) };

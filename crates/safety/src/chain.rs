@@ -199,27 +199,12 @@ impl Chain {
         Some(lowest.map_or(*tip, |link| link.fragment.header().parent)).filter(|hash| self.connected(hash).is_none())
     }
 
-    /// The first `most` gaps above the end of the log: the last position that is here below each, and the fragment at its top.
-    pub fn gaps(&self, most: usize) -> Vec<(Position, Hash)> {
-        let held = self.held_id.position;
+    /// The fragment at the top of the first gap above the end of the log.
+    pub fn lowest_gap(&self) -> Option<Hash> {
         let open = self.orphans.iter().filter(|(parent, _)| !self.links.contains_key(parent));
         let children = open.flat_map(|(_, children)| children).map(|child| &self.links[child].fragment);
-        let mut tops = Vec::from_iter(children.map(|child| (child.id().position, child.header().parent)));
-        tops.retain(|(above, _)| *above > held);
-        tops.sort_unstable();
-        let below = |above| self.links.values().map(|link| link.fragment.id().position).filter(move |at| *at < above);
-        tops.into_iter().take(most).map(|(above, top)| (below(above).fold(held, Position::max), top)).collect()
-    }
-
-    /// The consecutive fragments that are here from just above `after`, whether or not they are connected.
-    pub fn stretch_after(&self, after: Position) -> Vec<&Arc<Fragment>> {
-        let mut above = Vec::from_iter(self.links.values().map(|link| &link.fragment));
-        above.retain(|fragment| fragment.id().position >= after);
-        above.sort_unstable_by_key(|fragment| fragment.id());
-        let run = above.chunk_by(|parent, child| child.header().parent == parent.id().hash).next().unwrap_or_default();
-        let next = Position { sequence: after.sequence.saturating_add(1), ..after };
-        let adjoins = run.first().is_some_and(|first| first.id().position <= next);
-        run.iter().copied().filter(|fragment| adjoins && fragment.id().position > after).collect()
+        let tops = children.map(|child| (child.id().position, child.header().parent));
+        tops.filter(|(above, _)| *above > self.held_id.position).min().map(|(_, top)| top)
     }
 
     /// Whether a follower has nearly as much above a gap as it can keep.

@@ -180,6 +180,40 @@ impl Log {
         })
     }
 
+    /// The final fragments at or above `from` whose positions are `wanted`, with their certificates, until there are `max_bytes`
+    /// or `max_fragments` of them. It reads no other fragment, and treats damage as [`Log::intact_after`] does.
+    pub fn select(
+        &self,
+        from: Position,
+        wanted: impl Fn(Position) -> bool,
+        max_bytes: usize,
+        max_fragments: usize,
+    ) -> Result<Segment, ReadError> {
+        self.reading(|cursor| {
+            let (mut segment, mut bytes) = (Segment::default(), 0);
+            for number in cursor.seek(|header| header.position() >= from)?..cursor.finalized.rows {
+                let read = cursor.row(number).and_then(|row| {
+                    wanted(row.header.position()).then(|| Ok((cursor.fragment(row.fragment)?, row))).transpose()
+                });
+                let (fragment, row) = match read {
+                    Err(_) if bytes > 0 => break,
+                    read => match read? {
+                        Some(found) => found,
+                        None => continue,
+                    },
+                };
+                bytes += fragment.size();
+                segment.fragments.push(fragment);
+                let certificates = [row.receipts, row.checkpoint].into_iter().flatten();
+                segment.certificates.extend(certificates.filter_map(|address| cursor.certificate(address).ok()));
+                if bytes >= max_bytes || segment.fragments.len() >= max_fragments {
+                    break;
+                }
+            }
+            Ok(segment)
+        })
+    }
+
     /// The saved fragment that holds an entry.
     pub fn fragment_at(&self, index: u64) -> Result<Arc<Fragment>, ReadError> {
         self.reading(|cursor| Ok(holder(cursor, index)?.1))

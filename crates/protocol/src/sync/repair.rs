@@ -2,11 +2,10 @@
 //!
 //! A node is often behind because it is overloaded, and every answer adds to its load. So the search for the end of the
 //! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
-//! brings nothing makes the node wait longer. A follower's further [`gaps`] are likewise asked for only as answers come.
+//! brings nothing makes the node wait longer.
+//!
+//! A follower catches up by the relay's streams. It fetches only when its log is stuck, as on a branch that has lost.
 
-mod gaps;
-mod pages;
-mod sources;
 #[cfg(test)]
 mod tests;
 
@@ -16,44 +15,36 @@ use std::{
 };
 
 use tidewater_messages::{SEGMENT_BYTES, segment_within};
-use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
+use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment, Slot};
 use tidewater_safety::Chain;
 use tidewater_saving::{GAP_WAIT, REORDER_WAIT};
 use tidewater_time::RateLimiter;
 
-use self::{
-    gaps::{AT_ONCE, Gaps},
-    pages::Pages,
-    sources::{Sources, is_excused, is_on_duty, spare_gateways},
-};
 use crate::{Delivery, Message, Moment, Output, Span, context::Context};
 use tidewater_saving::BEHIND;
 use tidewater_time::MS;
 
-/// A gateway's answer to a follower stops at this size, so that it never holds the gateway's link for long.
+/// An answer to a follower stops at this size, so that it never holds a gateway's link for long.
 const SMALL_PAGE_BYTES: usize = 512 << 10;
 /// About the last 10 ms of the log at peak.
 const RECENT_BYTES: usize = 96 << 10;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes: at a
-/// node for which nobody waits, whose relay is still asking for shards until then, and at a gateway with a duty.
+/// gateway for which nobody waits, whose relay is still asking for shards until then, and at one with a duty.
 const RELAY_WAITS: [Span; 2] = [Span::from_ms(150), Span::from_ms(70)];
 /// A relay that has left no gap is only slow, or its leader has failed and the next will go on. A gateway without a duty
 /// waits this long for its next bundle.
 const RELAY_PAUSE: Span = Span::from_ms(400);
-/// After this much silence the same two ask around, in case the relay has passed them by. Slow disks
-/// at the witnesses silence the relay for all followers at once, and what they then fetch is already on its way.
+/// After this much silence the same two ask around, in case the relay has passed them by.
 const SILENCES: [Span; 2] = [Span::from_ms(460), Span::from_ms(230)];
 const RETRY: Span = Span::from_ms(40);
 /// These waits allow for a round trip of this length, and grow with a longer one.
 const NEAR: Span = Span::from_ms(20);
 /// The wait after a peer has declined. It doubles with every third.
 const NEXT_PEER: Span = Span::from_ms(10);
-/// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
-const MAX_BACKOFF: [Span; 2] = [Span::from_ms(1_500), Span::from_ms(250)];
-/// A follower that lacks this many entries, or a whole slot, expects a large answer, and gives it this long. A peer that is alive and will
-/// send none says so.
-const FAR_ENTRIES: u64 = 4_000;
-const PAGE_WAIT: Span = Span::from_ms(600);
+/// A follower whose log has not grown for this long asks for a page, and again after as long.
+const STUCK: Span = Span::from_ms(1_500);
+/// The most that a gateway adds to its waits when answers come late or are not needed.
+const MAX_BACKOFF: Span = Span::from_ms(250);
 const BACKOFF_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
@@ -61,12 +52,11 @@ const REMEMBERED: usize = 8;
 const MAX_AHEAD: usize = 4_096;
 /// Bytes a microsecond that are served to followers, and to gateways.
 const SERVING_RATES: [u64; 2] = [72, 250];
-/// What a search among the fragments above a gap counts against that, whether or not it finds any.
-const SEARCH_COST: Span = Span::from_ms(2);
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
 const SLOWDOWNS: [u64; 2] = [15, 24];
-/// A gateway that has lacked a saved fragment for this long serves no follower. A follower that also reads so late serves
-/// as little as a gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
+/// Among this many gateways, a leader or witness leaves followers to the others.
+const ENOUGH_GATEWAYS: usize = 16;
+/// A gateway that has lacked a saved fragment for this long serves no follower.
 const TOO_BUSY: Span = Span::from_ms(300);
 
 fn for_distance(ctx: &Context) -> Span {
@@ -78,17 +68,14 @@ fn is_old(ctx: &Context, chain: &Chain) -> bool {
     ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held().position().slot + 1
 }
 
+fn is_on_duty(ctx: &Context, slot: Slot, gateway: GatewayId) -> bool {
+    ctx.duty(slot).is_some_and(|duty| duty.involves(gateway))
+}
+
 /// Whether this gateway leads or witnesses the running slot, or the one that it wishes for.
 fn has_duty(ctx: &Context, chain: &Chain) -> bool {
     let slots = [chain.running(), chain.running().max(ctx.synced_wish)];
     ctx.me.is_some_and(|me| slots.into_iter().any(|slot| is_on_duty(ctx, slot, me)))
-}
-
-/// Tells a follower that no answer will come, so that it asks elsewhere.
-fn decline(ctx: &mut Context, to: PublicKey) {
-    // A follower that has just started does not know the loss yet, and would send a single copy of gossip.
-    let delivery = if ctx.me.is_none() { Delivery::Urgent } else { Delivery::Gossip };
-    ctx.send_keys(vec![to], delivery, Message::Log(Segment::default()));
 }
 
 struct Want {
@@ -118,20 +105,15 @@ impl Want {
 pub(crate) struct Repair {
     /// By the tip wanted; `None` stands for the end of the log.
     wants: BTreeMap<Option<Hash>, Want>,
-    sources: Sources,
-    gaps: Gaps,
-    pages: Pages,
+    /// The peer whose last answer has led a follower on. Others may be on the same lost branch as itself.
+    guide: Option<PublicKey>,
+    /// Whether it has sent the follower back to its checkpoint already, and where the last request began.
+    has_turned: bool,
+    asked_after: Position,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
-    /// The end of a follower's last answer, if that fitted and lies below a saved fragment. It passes that much on, even if
-    /// no certificate covers it yet.
-    frontier: Option<Hash>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
     seeking_fork: bool,
-    /// A follower has just started, or its last answer was one page of more. It asks without waiting for the relay.
-    paging: bool,
-    /// A short answer has brought something since the last request.
-    has_gained: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
     asked: VecDeque<(PublicKey, Moment)>,
     /// When the latest of them may be repeated.
@@ -155,7 +137,6 @@ pub(crate) struct Repair {
     /// Where each bundle ends that the relay has brought above a gap, and when it came. Lowest first.
     ahead: VecDeque<(Position, Moment)>,
     usual_lag: Span,
-    started: bool,
     /// Of the bytes served to followers, and to gateways.
     serving: [RateLimiter; 2],
 }
@@ -196,16 +177,12 @@ impl Repair {
             // The relay has shown a follower the way, and a search from further back would fetch only what it holds.
             self.seeking_fork &= ctx.me.is_some();
         }
-        // A follower that has just started has heard nothing for a while already.
-        let is_new = ctx.me.is_none() && !std::mem::replace(&mut self.started, true);
-        let backoff = self.backoff(ctx);
-        let has_duty = has_duty(ctx, chain);
-        let silence = SILENCES[usize::from(has_duty)];
-        let silent_at = if is_new { Moment::START } else { chain.progress_at + silence };
+        let (backoff, has_duty) = (self.backoff(ctx), has_duty(ctx, chain));
+        let silent_at = chain.progress_at + SILENCES[usize::from(has_duty)];
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
         let relay_wait = RELAY_WAITS[usize::from(has_duty)];
         let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + relay_wait);
-        let is_patient = ctx.me.is_some() && !has_duty && self.relayed_until <= held;
+        let is_patient = !has_duty && self.relayed_until <= held;
         let relayed_at =
             self.relayed_at.map_or(Moment::START, |at| at + if is_patient { RELAY_PAUSE } else { relay_wait });
         let slack = ctx.saving.uplink.slack() + for_distance(ctx);
@@ -215,96 +192,63 @@ impl Repair {
         self.ahead.truncate(self.ahead.partition_point(|(end, _)| *end <= best));
         let passed_at = self.ahead.front().map_or(Moment::NEVER, |(_, at)| *at + relay_wait);
         let idle_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff);
-        let overdue_at = idle_at.min(passed_at.min(idle_at) + backoff) + self.read_delay + slack;
+        let (overdue_at, catching_up) = match ctx.me {
+            Some(_) => (
+                idle_at.min(passed_at.min(idle_at) + backoff) + slack,
+                self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held),
+            ),
+            None => (self.held.1.max(self.relayed_at.unwrap_or_default()) + STUCK + self.read_delay, self.guide.is_some()),
+        };
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
-        let is_old = is_old(ctx, chain);
-        self.paging = (self.paging || is_new) && (is_old || best > held);
-        let catching_up = self.paging || self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
         if ctx.now >= overdue_at || catching_up {
             let next_at = if self.asked.is_empty() { ctx.now } else { self.ask_at };
             let want = self.wants.entry(None).or_insert(Want::new(next_at));
             want.renewed_at = ctx.now;
             if ctx.now >= want.next_at {
                 want.sources = sources(ctx);
-                // A short silence is most often a takeover, which all followers meet at once. It must not busy the gateways.
-                if ctx.me.is_none() && best <= held && !is_old && ctx.since(chain.progress_at) < BEHIND {
-                    spare_gateways(ctx, &mut want.sources);
-                }
             }
         }
-        let lacking = chain.best().header.end_index().saturating_sub(chain.held().header.end_index());
-        let far = ctx.me.is_none() && (is_old || lacking > FAR_ENTRIES);
         let is_open = |tip: &Option<Hash>| tip.is_none_or(|tip| chain.connected(&tip).is_none());
         self.wants.retain(|tip, want| {
             is_open(tip)
                 && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { Span::from_micros(1) }
         });
         // The relay carries nothing that a node has lacked for long.
-        let assembling_since = self.assembling_since.filter(|_| !has_duty && !is_old && self.lag(ctx) < BEHIND);
+        let assembling_since = self.assembling_since.filter(|_| !has_duty && !is_old(ctx, chain) && self.lag(ctx) < BEHIND);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
             // A gateway names a tip only when a vote waits for it.
             if tip.is_none() && want.waits_for_relay(ctx.now.min(passed_at), assembling_since) {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
-            let gaps = if tip.is_none() { chain.gaps(AT_ONCE) } else { Vec::new() };
-            if let Some(until) = gaps.first().and_then(|(_, lowest)| self.gaps.awaited_until(ctx.now, *lowest)) {
-                want.next_at = until.min(ctx.now + NEXT_PEER);
-                continue;
-            }
-            want.sources.retain(|peer| !self.gaps.is_busy(ctx.now, peer));
             want.next_at = ctx.now
                 + ctx.saving.uplink.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
                 + slack / 2;
             want.tries += 1;
-            let source = match ctx.me {
-                None if tip.is_none() => self.sources.choose(ctx, chain.running(), &want.sources, want.tries),
-                _ => ctx.pick(&want.sources),
-            };
-            let Some(source) = source else { continue };
+            let Some(source) = self.guide.take().or_else(|| ctx.pick(&want.sources)) else { continue };
             let delivery = if tip.is_none() && !self.asked.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
             if tip.is_none() {
-                want.next_at += if far { backoff.max(PAGE_WAIT) } else { backoff } + 2 * self.read_delay;
+                want.next_at += if ctx.me.is_some() { backoff } else { STUCK };
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
-                self.gaps.end(&source);
-            }
-            if ctx.me.is_none() && std::mem::take(&mut self.has_gained) {
-                let is_free = |peer: &PublicKey| self.asked.iter().all(|(asked, _)| asked != peer);
-                let peers = Vec::from_iter(want.sources.iter().copied().filter(is_free));
-                // The relay may yet close a gap that it has left only lately.
-                let settled_at = assembling_since.unwrap_or(ctx.now);
-                let old = self.ahead.iter().rfind(|(_, at)| *at + relay_wait + self.read_delay <= settled_at);
-                for gap in gaps.iter().skip(1).filter(|(after, _)| old.is_some_and(|(end, _)| after < end)) {
-                    self.gaps.ask(ctx, *gap, &peers, ctx.now + PAGE_WAIT + backoff + self.read_delay);
-                }
             }
             let tip = tip
-                .or(gaps.first().map(|(_, lowest)| *lowest))
+                .or_else(|| chain.lowest_gap())
                 .or((best > held).then(|| chain.best().header.hash()))
                 .and_then(|tip| chain.missing(&tip));
             let resume = self.resume.take().filter(|resume| self.seeking_fork || *resume > held);
-            // A follower is often declined, and a long tail has no certificate to move the end of its log. But any
-            // leader can sign a fragment for a slot to come, and nobody has anything after that.
-            let is_past =
-                |resume: &Position| *resume < best || resume.slot < ctx.schedule.genesis().slot_at(ctx.unix_ms);
-            self.resume = resume.filter(|resume| ctx.me.is_none() && is_past(resume));
             let after = resume.unwrap_or(held).max(chain.root().position);
+            self.asked_after = after;
             ctx.send_keys(vec![source], delivery, Message::Fetch { after, tip });
         }
     }
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
     pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
-        // Several large pages at once would overflow the socket.
-        self.has_gained = (self.has_gained || news) && answer.size() < SEGMENT_BYTES * 3 / 4;
-        if self.gaps.end(&from) {
-            return;
-        }
         let Some(last) = answer.fragments.last() else {
             // The peer has declined, so nothing is on its way.
-            if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
+            if ctx.me.is_some() && self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
                 self.ask_at = ctx.now + NEXT_PEER;
                 let lacks = chain.best().position() > chain.held().position() || is_old(ctx, chain);
                 if let Some(want) = self.wants.get_mut(&None).filter(|_| lacks) {
@@ -330,16 +274,13 @@ impl Repair {
             (true, false) => Some(id.position),
             (true, true) => is_part.then_some(id.position),
         };
-        // A short answer may only show that the peer is behind too.
-        self.paging = ctx.me.is_none() && if is_part { news || self.paging } else { news && is_old(ctx, chain) };
-        if news {
-            self.frontier = (fits && ctx.me.is_none() && id.position < chain.best().position()).then_some(id.hash);
-            self.sources.helped(ctx, from, is_part);
-        }
-        if ctx.me.is_none() && self.seeking_fork && self.asked.iter().any(|(asked, _)| *asked == from) {
-            self.sources.seek_fork(from, fits.then_some(id.position));
-        }
         let is_latest = self.time_answer(ctx, from, news || self.seeking_fork);
+        if ctx.me.is_none() && is_latest && self.resume.is_some() {
+            // An answer that fits must get further than the last, or a liar could lead round in circles.
+            let leads_on = if fits { id.position > self.asked_after } else { self.asked_after > root && !self.has_turned };
+            self.has_turned = leads_on && (self.has_turned || !fits);
+            self.guide = leads_on.then_some(from);
+        }
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
             if (news || self.seeking_fork || is_part) && (tip.is_some() || is_latest) {
                 (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { Span::ZERO } else { GAP_WAIT }), 1);
@@ -360,7 +301,7 @@ impl Repair {
         }
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
-            self.relayed_at = Some(ctx.now);
+            (self.relayed_at, self.guide) = (Some(ctx.now), None);
         } else if !news && !has_duty(ctx, chain) {
             // The node had fetched it already.
             self.set_backoff(ctx, self.backoff(ctx) + RETRY / 2);
@@ -368,7 +309,7 @@ impl Repair {
     }
 
     fn set_backoff(&mut self, ctx: &Context, backoff: Span) {
-        self.backoff = (backoff.min(MAX_BACKOFF[usize::from(ctx.me.is_some())]), ctx.now);
+        self.backoff = (backoff.min(MAX_BACKOFF), ctx.now);
     }
 
     /// Learns from an answer how long to wait for the next, and says whether it was to the latest request.
@@ -384,39 +325,19 @@ impl Repair {
     pub fn serve(&mut self, ctx: &mut Context, chain: &Chain, to: PublicKey, after: Position, tip: Option<Hash>) {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
         let spent = self.serving[class].debt(ctx.now) > 250 * MS;
-        let behind = self.lag(ctx) > TOO_BUSY;
-        // Followers that are all behind have their gaps in different places.
-        let is_above = class == 0 && ctx.me.is_none() && after > chain.held().position();
-        let mut stretch = Vec::new();
-        if is_above && !spent && after < chain.best().position() {
-            self.serving[class].charge_time(ctx.now, SEARCH_COST);
-            stretch = chain.stretch_after(after);
-        }
-        stretch.truncate(stretch.iter().position(|f| Some(f.id().hash) == tip).map_or(usize::MAX, |last| last + 1));
         let tip = tip.filter(|tip| class == 1 || chain.link(tip).is_none() || chain.connected(tip).is_some());
-        // One fragment of another branch would make the whole answer invalid.
-        let frontier = self.frontier.filter(|end| class == 0 && chain.descends(end, &chain.held_id()));
-        let fetched = frontier.iter().flat_map(|end| chain.ancestry(end)).map(|link| &link.fragment);
-        let fetched =
-            fetched.take_while(|fragment| !is_above && fragment.id().position > after.max(chain.held().position()));
-        stretch.extend(Vec::from_iter(fetched).into_iter().rev());
-        let lacks =
-            after >= chain.held().position() && stretch.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
+        let lacks = after >= chain.held().position() && tip.is_none_or(|tip| chain.link(&tip).is_none());
         let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
-        let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
-        if class == 0 && (spent || lacks || excused || (behind && ctx.me.is_some())) {
-            return decline(ctx, to);
+        let are_many = ctx.schedule.epoch(chain.running()).is_ok_and(|epoch| epoch.members.len() >= ENOUGH_GATEWAYS);
+        let is_busy = (on_duty && are_many) || (ctx.me.is_some() && self.lag(ctx) > TOO_BUSY);
+        if class == 0 && (spent || lacks || is_busy) {
+            // A follower of 0.5.0 then asks another at once.
+            return ctx.send_keys(vec![to], Delivery::Gossip, Message::Log(Segment::default()));
         } else if spent {
             return;
         }
-        let sparing = class == 0 && (ctx.me.is_some() || (behind && self.read_delay > TOO_BUSY));
-        let rate = SERVING_RATES[class] / if sparing { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
-        let page = match (sparing, class) {
-            (true, _) => Some(SMALL_PAGE_BYTES),
-            (false, 0) => self.pages.next_bytes(ctx.now, to),
-            (false, _) => Some(SEGMENT_BYTES),
-        };
-        let Some(page) = page else { return decline(ctx, to) };
+        let rate = SERVING_RATES[class] / if class == 0 && ctx.me.is_some() { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
+        let page = [SMALL_PAGE_BYTES, SEGMENT_BYTES][class];
         let mut bytes = page;
         if after < chain.root().position {
             ctx.outputs().push(Output::Serve { to, after, tip, bytes: if class == 1 { 2 * page } else { page } });
@@ -440,7 +361,7 @@ impl Repair {
                     }
                     segment_within(chain, branch.into_iter().rev(), page)
                 }
-                None => segment_within(chain, chain.log_after(after).chain(stretch), page),
+                None => segment_within(chain, chain.log_after(after), page),
             };
             // Later fragments overtake one that goes by coded broadcast, and every witness would fetch it whole.
             let (coded, until) = ctx.saving.uplink.coded;

@@ -18,8 +18,8 @@ use bytes::Bytes;
 use tidewater_protocol::Now;
 use tidewater_rules::{Certificate, Position, PublicKey, Record, Segment};
 
-pub use self::wire::{Stripes, is_cursor};
-pub(crate) use self::wire::{is_chunk, is_for_streams};
+pub(crate) use self::wire::is_for_streams;
+pub use self::wire::{Stripes, is_chunk, is_cursor};
 use self::{
     borrowing::Borrower,
     cache::Cache,
@@ -156,9 +156,9 @@ impl Relay {
         self.streams.sender.read_done(&mut self.io, &self.streams.cache, read, page);
     }
 
-    /// Whether children wait for what the log gains.
-    pub fn has_streams(&self) -> bool {
-        self.streams.sender.has_children()
+    /// Whether children wait for what [`Relay::note_stored`] brings.
+    pub fn feeds_from_its_log(&self) -> bool {
+        self.streams.sender.is_gateway && self.streams.sender.has_children()
     }
 
     /// A follower that is paused keeps its places, and asks for nothing.

@@ -85,7 +85,7 @@ pub(crate) fn is_for_streams(bytes: &[u8]) -> bool {
     matches!(*bytes, [CHANNEL, VERSION, ..=CHUNK, ..])
 }
 
-pub(crate) fn is_chunk(bytes: &[u8]) -> bool {
+pub fn is_chunk(bytes: &[u8]) -> bool {
     bytes.starts_with(&[CHANNEL, VERSION, CHUNK])
 }
 
