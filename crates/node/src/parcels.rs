@@ -1,7 +1,6 @@
 //! Codes the relay's parcels and sends them.
 //!
-//! A gateway's votes must not wait behind them, on its cores or on its line. So a thread sends them as the line has room,
-//! and those for followers only once none for a gateway is left. A follower has nothing more urgent, and sends them at once.
+//! A gateway's votes must not wait behind them, on its cores or on its line. So a thread sends them as the line has room.
 
 use std::{
     collections::VecDeque,
@@ -30,35 +29,26 @@ struct Queue {
     coded_bytes: usize,
 }
 
-/// For gateways, and for followers.
-type Queues = [Mutex<Queue>; 2];
-const FOR_GATEWAYS: usize = 0;
-
 pub struct ParcelSender {
     shared: Arc<Shared>,
-    queues: Arc<Queues>,
+    queue: Arc<Mutex<Queue>>,
     /// Only a gateway has one.
     thread: Option<Arc<dyn Thread>>,
 }
 
 impl ParcelSender {
     pub fn start(shared: Arc<Shared>) -> io::Result<ParcelSender> {
-        let (queues, runtime) = (Arc::new(Queues::default()), shared.runtime);
-        let mut worker = Worker { shared: shared.clone(), queues: queues.clone(), coded: Default::default() };
+        let (queue, runtime) = (Arc::new(Mutex::default()), shared.runtime);
+        let mut worker = Worker { shared: shared.clone(), queue: queue.clone(), coded: Default::default() };
         let thread = shared.gateway.then(|| runtime.spawn("parcels", Priority::Lengthy, move || worker.step()));
-        Ok(ParcelSender { shared, queues, thread: thread.transpose()? })
+        Ok(ParcelSender { shared, queue, thread: thread.transpose()? })
     }
 
     /// Never waits. Returns whether there was room.
     #[must_use]
     pub fn send(&self, parcel: Parcel) -> bool {
-        let Some(thread) = &self.thread else {
-            for Datagrams { to, contents, each_bytes } in parcel.code() {
-                self.shared.network().send_plain(&to, &contents, each_bytes);
-            }
-            return true;
-        };
-        let mut queue = self.queues[usize::from(!parcel.for_gateways)].lock();
+        let Some(thread) = &self.thread else { return false };
+        let mut queue = self.queue.lock();
         if queue.bytes >= MAX_WAITING_BYTES {
             return false;
         }
@@ -73,20 +63,22 @@ impl ParcelSender {
 
 struct Worker {
     shared: Arc<Shared>,
-    queues: Arc<Queues>,
-    /// What is left of the parcel that was last taken from each queue, and when that came.
-    coded: [(Micros, VecDeque<Datagrams>); 2],
+    queue: Arc<Mutex<Queue>>,
+    /// What is left of the parcel that was last taken from the queue, and when that came.
+    coded: (Micros, VecDeque<Datagrams>),
 }
 
 impl Worker {
     fn step(&mut self) -> Next {
         let now = self.shared.runtime.micros();
-        let next = (0..self.queues.len()).find(|queue| self.refill(*queue, now));
-        self.shared.unrelayed_bytes.store(self.queues[FOR_GATEWAYS].lock().coded_bytes, Relaxed);
-        let Some(queue) = next else { return Next::WhenWoken };
-        let (network, (came_at, coded)) = (self.shared.network(), &mut self.coded[queue]);
-        // Without the gateways' parcels the log would never become final. Only they are assured of a share of the line.
-        let waited = if queue == FOR_GATEWAYS { now.saturating_sub(*came_at) } else { 0 };
+        let has_any = self.refill(now);
+        self.shared.unrelayed_bytes.store(self.queue.lock().coded_bytes, Relaxed);
+        if !has_any {
+            return Next::WhenWoken;
+        }
+        let (network, (came_at, coded)) = (self.shared.network(), &mut self.coded);
+        // Without parcels the log would never become final, so they are assured of a share of the line.
+        let waited = now.saturating_sub(*came_at);
         let has_room = |next: &mut Datagrams| network.has_room_for_plain(next.contents.len(), waited);
         let Some(Datagrams { to, contents, each_bytes }) = coded.pop_front_if(has_room) else {
             return Next::At(now + LOOK_AGAIN_MICROS);
@@ -95,13 +87,13 @@ impl Worker {
         Next::Now
     }
 
-    /// Codes a queue's next parcel if the last has left or waited too long, and says whether there is anything to send.
-    fn refill(&mut self, queue: usize, now: Micros) -> bool {
+    /// Codes the next parcel if the last has left or waited too long, and says whether there is anything to send.
+    fn refill(&mut self, now: Micros) -> bool {
         let is_fresh = |came_at: Micros| now < came_at + PATIENCE_MICROS;
-        let (came_at, datagrams) = &mut self.coded[queue];
+        let (came_at, datagrams) = &mut self.coded;
         while datagrams.is_empty() || !is_fresh(*came_at) {
             datagrams.clear();
-            let mut waiting = self.queues[queue].lock();
+            let mut waiting = self.queue.lock();
             let Some((next_came_at, parcel)) = waiting.parcels.pop_front() else { return false };
             waiting.bytes -= parcel.message.len();
             waiting.coded_bytes -= parcel.coded_bytes();

@@ -33,11 +33,6 @@ pub(crate) fn home_stripe(key: &PublicKey) -> Stripe {
     (u16::from_le_bytes([key.0[0], key.0[1]]) % u16::from(STRIPES)) as Stripe
 }
 
-/// The stripe that a follower can do without while the other four are sound. It is never its home.
-pub(crate) fn standby_stripe(key: &PublicKey) -> Stripe {
-    (home_stripe(key) + 1 + key.0[2] % (STRIPES - 1)) % STRIPES
-}
-
 /// How many data shards a bundle is cut into, if so many gateways can spread them.
 pub(crate) fn data_shards_for(length: usize, spreaders: usize) -> usize {
     match length {
@@ -172,7 +167,7 @@ impl Bundle {
         *self.id.0.first_chunk().expect("a hash has 32 bytes")
     }
 
-    /// The shards that travel on `stripe`. A small bundle takes only two or three stripes, drawn from its id.
+    /// The shards that a follower of 0.5.0 gets on `stripe`. A small bundle takes only two or three stripes, drawn from its id.
     pub fn on_stripe(&self, stripe: Stripe) -> Range<u8> {
         let drawn = (stripe + self.id.0[0] % STRIPES) % STRIPES;
         let each = self.manifest.stripe_shards() as u8;

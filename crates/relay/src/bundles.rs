@@ -17,15 +17,14 @@ const BUNDLE_COST: u64 = 5 * MS;
 const BYTES_PER_MICRO: u64 = 250;
 const BURST: u64 = 1_000 * MS;
 const MAX_PER_SLOT: usize = 8_192;
-/// When all parents are slow, the load is the cause, and asking for shards or changing parents would add to it. So the
-/// time limits grow by twice the usual wait, less the first of these and at most by the second.
+/// When all spreaders are slow, the load is the cause, and asking for shards would add to it. So the time limits grow by
+/// twice the usual wait, less the first of these and at most by the second.
 const CALM_WAIT: u64 = 20 * MS;
 const MAX_SLACK: u64 = 500 * MS;
-/// A parent is late if its shards come this long after the bundle's first.
+/// A shard is late if it comes this long after the bundle's first.
 pub(crate) const LATE: u64 = 90 * MS;
 
-/// A bundle and what the node has done about it. The `u8` fields hold a bit for each stripe, and the masks of
-/// type `u64` one for each shard.
+/// A bundle and what the node has done about it. The masks of type `u64` hold a bit for each shard.
 pub(crate) struct Passing {
     pub bundle: Bundle,
     pub first_seen: u64,
@@ -33,7 +32,7 @@ pub(crate) struct Passing {
     /// This node is the bundle's leader or a witness, and had its contents already.
     pub held: bool,
     pub delivered: bool,
-    /// Sent on to the children.
+    /// A bit for each stripe that was sent on to followers of 0.5.0.
     pub pushed: u8,
     /// Sent on to the other gateways, or by the leader to a further spreader.
     pub spread: u64,
@@ -41,11 +40,8 @@ pub(crate) struct Passing {
     pub reserve: Option<Reserve>,
     /// Came without being asked for.
     arrived: u64,
-    /// The parent sent its shard in time.
-    pub punctual: u8,
+    /// Its shards should all have come, and it has been looked at.
     pub judged: bool,
-    /// The parent has sent its shard.
-    pub fed: u8,
     /// Peers that sent a shard, and so are alive and likely to have the rest soon.
     pub sources: Vec<PublicKey>,
     /// Peers that wait for a shard which this node lacks.
@@ -53,8 +49,6 @@ pub(crate) struct Passing {
     /// When to ask for what is missing, and how often that has been done.
     pub ask_at: Option<u64>,
     pub tries: usize,
-    /// Peers that have been asked.
-    pub helpers: Vec<PublicKey>,
 }
 
 impl Passing {
@@ -80,30 +74,18 @@ pub(crate) struct Bundles {
     /// Oldest first.
     pub passing: VecDeque<Passing>,
     bytes: usize,
-    /// The stream's rate. It rises at once and halves in about 7 s, so that places at gateways do not come and go.
-    pub bytes_per_s: usize,
     seen: BTreeMap<Slot, Seen>,
     /// A moving average of the time from a bundle's first shard until half of those needed. Waiting for more would let
-    /// a few slow parents pass for a slow network, and keep their places.
+    /// a few slow spreaders pass for a slow network.
     usual_wait: u64,
     /// Of the shards that leaders have spread. A gateway takes its own to meet the same.
     pub path_loss: Loss,
-    /// How many stripes had to be asked for and never came by themselves, since this was last taken.
-    pub lost_stripes: usize,
 }
 
 impl Bundles {
     pub fn new() -> Bundles {
         let (passing, seen) = Default::default();
-        Bundles {
-            passing,
-            bytes: 0,
-            bytes_per_s: 0,
-            seen,
-            usual_wait: 0,
-            path_loss: Loss::assume(0.05),
-            lost_stripes: 0,
-        }
+        Bundles { passing, bytes: 0, seen, usual_wait: 0, path_loss: Loss::assume(0.05) }
     }
 
     pub fn find(&self, id: &Hash) -> Option<usize> {
@@ -114,17 +96,9 @@ impl Bundles {
         self.passing.iter().any(|passing| passing.bundle.topic() == topic && passing.bundle.needs() == 0)
     }
 
-    pub fn has_asked(&self, helper: &PublicKey) -> bool {
-        self.passing.iter().any(|passing| passing.helpers.contains(helper))
-    }
-
-    /// Notes that shards have come unasked, and from the parents in `stripes` if from any.
-    pub fn note_push(&mut self, io: &Io, at: usize, indices: &[u8], stripes: u8) {
+    /// Notes that shards have come unasked.
+    pub fn note_push(&mut self, io: &Io, at: usize, indices: &[u8]) {
         let passing = &mut self.passing[at];
-        passing.fed |= stripes;
-        if io.read_until() <= passing.first_seen + passing.allow(LATE) {
-            passing.punctual |= stripes;
-        }
         let (before, half) = (passing.arrived.count_ones(), u32::from(passing.bundle.manifest.data_shards / 2).max(2));
         passing.arrived |= indices.iter().fold(0, |mask, index| mask | 1 << index);
         if passing.absent_data_shards() == 0 {
@@ -165,14 +139,11 @@ impl Bundles {
             spread: 0,
             reserve: None,
             arrived: 0,
-            punctual: 0,
             judged: false,
-            fed: 0,
             sources: Vec::new(),
             waiting: Vec::new(),
             ask_at: None,
             tries: 0,
-            helpers: Vec::new(),
         });
         self.passing.len() - 1
     }
@@ -189,17 +160,9 @@ impl Bundles {
                 let lost = oldest.absent_data_shards();
                 self.path_loss.add(oldest.bundle.manifest.data_shards.into(), lost, lost);
             }
-            let manifest = &oldest.bundle.manifest;
-            let short = usize::from(manifest.data_shards).saturating_sub(oldest.arrived.count_ones() as usize);
-            self.lost_stripes += if oldest.delivered { short.div_ceil(manifest.stripe_shards()) } else { 0 };
             self.bytes -= oldest.bundle.manifest.length as usize;
             self.passing.pop_front();
         }
-    }
-
-    /// Call at each review. What is kept is the last second of the stream.
-    pub fn gauge(&mut self) {
-        self.bytes_per_s = self.bytes.max(self.bytes_per_s * 99 / 100);
     }
 
     /// Forgets the slots whose bundles would now be refused anyway.

@@ -2,28 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_protocol::Delivery;
 use tidewater_rules::{GatewayId, PublicKey, Schedule, Slot};
 
 use crate::{
-    MS,
-    bundle::{DATA_STRIPES, STRIPES, Stripe},
-    io::Io,
-    wire::Message,
+    bundle::{STRIPES, Stripe},
     zones::Zones,
 };
 
-/// A gateway with followers reminds all the others in this time for each of them, so eight messages a second.
-const REMIND_EACH: u64 = 125 * MS;
 /// With this many gateways for every stripe, each feeds followers in only one.
 const FEEDERS: usize = 4;
 /// They then share this many followers in each stripe.
 const ROOTS: usize = 12;
-/// One of fewer gateways feeds a second follower in a stripe only while all its followers' shards come to less than this.
+/// One of fewer gateways feeds a second follower in a stripe only while all its followers' streams come to less than this.
 const FEED_BYTES_PER_S: usize = 4_000_000;
 
 /// The stripe that a gateway feeds, if it is one of many.
-pub(crate) fn stripe_of(id: GatewayId) -> Stripe {
+fn stripe_of(id: GatewayId) -> Stripe {
     (id % GatewayId::from(STRIPES)) as Stripe
 }
 
@@ -39,15 +33,12 @@ pub(crate) struct Gateways {
     /// Those of `entries` that feed followers in each stripe.
     feeders: [Vec<PublicKey>; STRIPES as usize],
     pub zones: Zones,
-    /// There are enough to share the stripes out, and to spare the leader and the witnesses.
-    pub many: bool,
+    /// There are enough to share the stripes out.
+    many: bool,
     /// Until the first word of it, all count as alive.
     alive: Option<BTreeSet<GatewayId>>,
     /// Those that stutter or have a thin line.
     pub weak: Vec<GatewayId>,
-    /// Until when each gateway is known to have followers.
-    feeding: BTreeMap<PublicKey, u64>,
-    remind_at: u64,
     /// How many shards this node has given out as leader. Spreaders take turns by it.
     pub turn: usize,
     /// From then on it may send another bundle whole to many.
@@ -77,7 +68,6 @@ impl Gateways {
         });
         let zone = |(key, id): (&PublicKey, &GatewayId)| Some((*key, schedule.member(*id)?.whole_zone().into()));
         self.zones.set_gateways(all.iter().filter_map(zone).collect());
-        self.feeding.retain(|key, _| self.keys.contains(key));
     }
 
     /// Whether this node is a gateway now.
@@ -93,11 +83,11 @@ impl Gateways {
         &self.feeders
     }
 
-    /// How many followers this gateway feeds in a stripe, at `most`, while the stream has `bytes_per_s`.
+    /// How many followers this gateway feeds in a stripe, at `most`, while the log grows by `bytes_per_s`.
     pub fn fanout(&self, stripe: Stripe, most: usize, bytes_per_s: usize) -> usize {
         let fanout = match self.many {
             true => ROOTS.div_ceil(self.feeders[usize::from(stripe)].len() + 1),
-            false => FEED_BYTES_PER_S / (bytes_per_s / DATA_STRIPES * usize::from(STRIPES)).max(1),
+            false => FEED_BYTES_PER_S / bytes_per_s.max(1),
         };
         if self.id.is_some_and(|id| self.feeds(id, stripe)) { fanout.max(1).min(most) } else { 0 }
     }
@@ -115,12 +105,7 @@ impl Gateways {
     }
 
     pub fn set_alive(&mut self, ids: &[GatewayId]) {
-        let alive: BTreeSet<_> = ids.iter().copied().collect();
-        // One that has come back may have forgotten who has followers.
-        if self.alive.as_ref().is_some_and(|before| !alive.is_subset(before)) {
-            self.remind_at = 0;
-        }
-        self.alive = Some(alive);
+        self.alive = Some(ids.iter().copied().collect());
     }
 
     pub fn alive(&self) -> impl Iterator<Item = (GatewayId, PublicKey)> {
@@ -128,31 +113,8 @@ impl Gateways {
         all.filter(|(id, _)| self.alive.as_ref().is_none_or(|alive| alive.contains(id)))
     }
 
-    fn remind_period(&self) -> u64 {
-        REMIND_EACH * self.others.len() as u64
-    }
-
-    /// Tells the others, now and then, that this gateway has followers.
-    pub fn remind(&mut self, io: &mut Io) {
-        if self.seated() && io.now >= self.remind_at {
-            self.remind_at = io.now + self.remind_period();
-            io.send(self.alive().map(|(_, key)| key).collect(), Delivery::Bulk, Message::Feeding.encode(&[]));
-        }
-    }
-
-    pub fn is_feeding(&mut self, now: u64, key: PublicKey) {
-        if self.contains(&key) {
-            self.feeding.insert(key, now + 3 * self.remind_period());
-        }
-    }
-
-    pub fn has_followers(&self, now: u64, key: &PublicKey) -> bool {
-        self.feeding.get(key).is_some_and(|until| *until > now)
-    }
-
-    /// The live gateways that lack a bundle, or need its shards for their followers.
-    pub fn targets(&self, now: u64, holders: &[GatewayId]) -> Vec<GatewayId> {
-        let needs = |(id, key): &(GatewayId, PublicKey)| !holders.contains(id) || self.has_followers(now, key);
-        self.alive().filter(needs).map(|(id, _)| id).collect()
+    /// The live gateways that lack a bundle.
+    pub fn targets(&self, holders: &[GatewayId]) -> Vec<GatewayId> {
+        self.alive().map(|(id, _)| id).filter(|id| !holders.contains(id)).collect()
     }
 }

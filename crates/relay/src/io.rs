@@ -78,8 +78,6 @@ pub struct Stats {
     pub unknown: u64,
     /// Shards dropped for their slot, or because their leader was over its rate.
     pub refused: u64,
-    /// Times that a follower has had more to read than it could.
-    pub overloads: u64,
     pub parent_changes: u64,
     pub parents: usize,
     /// How many more a follower needs to get all of the log from the relay.
@@ -130,13 +128,11 @@ impl Io {
     }
 
     pub fn tell(&mut self, to: PublicKey, message: Message) {
-        let delivery = if matches!(message, Message::Want { .. }) { Delivery::Urgent } else { Delivery::Bulk };
+        let delivery = match message {
+            Message::Want { .. } | Message::Join { stalled_at: Some(_), .. } => Delivery::Urgent,
+            _ => Delivery::Bulk,
+        };
         self.send(vec![to], delivery, message.encode(&[]));
-    }
-
-    /// Says something that is said again soon, and so is not worth an acknowledgement.
-    pub fn mention(&mut self, to: PublicKey, message: Message) {
-        self.send(vec![to], Delivery::Gossip, message.encode(&[]));
     }
 
     /// Announces the address of a follower that is about to be told something.

@@ -1,23 +1,24 @@
 //! Carries the saved log from the leader to every gateway and follower, free of I/O.
 //!
 //! The leader cuts each bundle into coded shards under one signature, and gives each to a gateway that sends it to the
-//! rest. Below the gateways the shards run down five trees, the stripes, and each follower relays in one stripe only.
-//! On every link they travel as [`Parcel`]s. `docs/internals/relay.md` explains the design.
+//! rest. They travel as [`Parcel`]s. Below the gateways the log runs down five trees, the stripes, as streams, and each
+//! follower relays in one stripe only. `docs/internals/relay.md` explains the design.
 //!
 //! A driver gives a [`Relay`] its inputs, takes the [`Output`]s from [`Relay::poll`], and calls [`Relay::tick`] at
 //! [`Relay::deadline`]. The same seed and inputs give the same outputs. Delivery is best effort and in any order: the
 //! protocol checks what a bundle holds and fetches what is missing.
 
 mod asking;
-mod audit;
 mod bundle;
 mod bundles;
 mod children;
 mod gateways;
 mod io;
+mod legacy;
 mod loss;
 mod parcel;
 mod parents;
+mod places;
 mod relay;
 mod sample;
 mod shards;

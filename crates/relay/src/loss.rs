@@ -4,7 +4,6 @@
 const MEMORY: f32 = 4_000.0;
 /// Runs of loss count as no longer than this correlation makes them. Parity cannot mend longer ones.
 const MAX_CORRELATION: f32 = 0.85;
-const THRIFTY_DEVIATIONS: f32 = 1.2;
 const SLIGHT: f32 = 0.01;
 
 /// How many standard deviations of bad luck a transmission is to survive.
@@ -49,10 +48,10 @@ impl Loss {
         (1.0 + correlation) / (1.0 - correlation)
     }
 
-    /// The margin for a receiver that has the time for a top-up. Under independent loss a few more symbols save most
-    /// top-ups, each of which takes two sends. Under bursts the same would take many more.
+    /// A margin that leaves bursts to top-ups, so that tests exercise those.
+    #[cfg(test)]
     pub fn thrifty_margin(&self) -> Margin {
-        Margin(THRIFTY_DEVIATIONS / self.dispersion())
+        Margin(1.2 / self.dispersion())
     }
 
     /// How many to send so that `needed` arrive. It is never much more than twice that, so loss cannot feed itself.

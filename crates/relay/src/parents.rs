@@ -1,28 +1,31 @@
 //! How a follower finds, judges and replaces its parent in each stripe.
 //!
 //! A search starts at a random gateway and follows the leads in each refusal down the tree. The old parent is kept
-//! until a new one has accepted.
+//! until a new one has accepted. A search that *complains* says that the follower is stalled, which opens further places.
 
 use std::ops::RangeInclusive;
 
 use rand::seq::{IteratorRandom, SliceRandom};
-use tidewater_rules::PublicKey;
+use tidewater_rules::{Position, PublicKey};
 
 use crate::{
     MS,
-    bundle::{STRIPES, Stripe, home_stripe, standby_stripe},
+    bundle::{STRIPES, Stripe, home_stripe},
     children::LEASE,
     io::{Io, Shunned},
     wire::{Contact, MAX_CONTACTS, MAX_PATH, Message, Part},
     zones::Zones,
 };
 
-const RENEW: u64 = 1_000 * MS;
-/// A parent that has been quiet for this long is asked for a sign of life, and after three such waits is replaced.
-const QUIET: u64 = 400 * MS;
+/// A parent is asked for a sign of life after this long without one, or as soon as its stripe stalls.
+const QUIET: u64 = 2_000 * MS;
+/// It is asked so often, and replaced when two such waits have passed.
+const PROBE: u64 = 400 * MS;
+/// The top of a tree complains first, and each level below this much later.
+const COMPLAINT_PER_LEVEL: u64 = 100 * MS;
 /// A new parent is not replaced for lateness before this, so that an overloaded network does not churn.
 const TENURE: u64 = 1_000 * MS;
-/// Each late shard adds `STRIKE` to a score that loses a fifth at every shard. Four in a row reach `TOO_LATE`.
+/// Each chunk that a lender brings first adds `STRIKE` to a score that loses a fifth at every chunk. Four in a row reach `TOO_LATE`.
 const STRIKE: u32 = 100;
 const TOO_LATE: u32 = 290;
 const SHUN: u64 = 10_000 * MS;
@@ -37,49 +40,40 @@ const SLOW_TRY: u64 = 500 * MS;
 const CLIMB: RangeInclusive<u64> = 2_000 * MS..=60_000 * MS;
 /// A leaf tries only from below this many followers.
 const DEEP: usize = 3;
-/// The standby is pushed while another parent's score is this high: after two late shards, until a few are punctual.
-const SUSPECT: u32 = 110;
-/// It may take this long until a parent that was woken pushes.
-const WAKING: u64 = 100 * MS;
+/// A complaint about a parent that is not failing goes to at most so many nodes.
+const COMPLAINT_TRIES: usize = 5;
 
 struct Parent {
     key: PublicKey,
     path: Vec<PublicKey>,
     since: u64,
     heard: u64,
-    renewed: u64,
+    /// From then on it is asked for a sign of life.
+    doubted_at: u64,
     lateness: u32,
-    /// What it was last asked for, and since when it has been asked to push.
-    part: Part,
-    pushing_since: u64,
     climb_at: u64,
     climb_every: u64,
 }
 
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
-        now >= self.heard + 3 * QUIET || (self.lateness >= TOO_LATE && now >= self.since + TENURE)
+        now >= self.doubted_at + 2 * PROBE || (self.lateness >= TOO_LATE && now >= self.since + TENURE)
     }
 
-    fn is_too_low(&self) -> bool {
-        self.path.len() >= if self.part.relays() { 1 } else { DEEP }
+    fn hear(&mut self, now: u64) {
+        (self.heard, self.doubted_at) = (now, now + QUIET);
     }
+}
 
-    /// Extends the lease when that is due, and at once if this node wants another `part`.
-    fn renew(&mut self, io: &mut Io, stripe: Stripe, part: Part) {
-        let before = std::mem::replace(&mut self.part, part);
-        if !before.is_fed(true) {
-            self.pushing_since = io.now + WAKING;
-        }
-        let due = (self.renewed + RENEW).min(self.renewed.max(self.heard) + QUIET + io.read_delay);
-        if before != part || (io.now >= due && io.read_until() >= self.heard + QUIET) {
-            self.renewed = io.now;
-            io.tell(self.key, Message::Subscribe { stripe, part });
-        } else if io.now >= due {
-            self.renewed = io.now;
-            io.mention(self.key, Message::Renew { stripe, part });
-        }
-    }
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Aim {
+    /// There is no parent, or it is failing.
+    #[default]
+    Replace,
+    /// The parent is sound, and only a higher one will do.
+    Climb,
+    /// The parent may be sound, but the stripe has stalled.
+    Complain,
 }
 
 #[derive(Default)]
@@ -90,19 +84,27 @@ struct Search {
     asked: Vec<PublicKey>,
     tries: usize,
     next_at: u64,
-    /// The parent is sound, and only a higher one will do.
-    climbing: bool,
-    /// What the latest node was asked for.
-    part: Option<Part>,
+    aim: Aim,
+    complains: bool,
 }
 
 #[derive(Default)]
 struct Feed {
     parent: Option<Parent>,
     search: Option<Search>,
+    /// The first and the last report of the stripe's latest stall.
+    stalled: Option<(u64, u64)>,
+    /// When the parent may next be asked for a sign of life, and when a search may next complain.
+    probe_at: u64,
+    complain_at: u64,
 }
 
 impl Feed {
+    /// Since when the stripe has been stalled, if it still is.
+    fn stalled_since(&self, now: u64) -> Option<u64> {
+        self.stalled.filter(|(_, last)| now < last + PROBE).map(|(first, _)| first)
+    }
+
     fn parent_named(&mut self, key: &PublicKey) -> Option<&mut Parent> {
         self.parent.as_mut().filter(|parent| parent.key == *key)
     }
@@ -124,22 +126,17 @@ pub(crate) struct Entries<'a> {
 /// What a follower's own state means for its parents.
 #[derive(Default)]
 pub(crate) struct Own {
-    /// It has too few places to be worth a high one itself.
-    pub is_weak: bool,
     /// Nobody can call it, so it could not get children from a high place.
     pub is_hidden: bool,
     pub has_children: bool,
-    pub has_room: bool,
-    /// It is short of processor time, so a stripe to spare would only make the others later.
-    pub is_starved: bool,
-    /// It could not read or keep the stream, and takes only what its children need.
-    pub rests: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Parents {
     feeds: [Feed; STRIPES as usize],
     shunned: Shunned,
+    /// The stripe in which this node would feed others, if any.
+    relayed: Option<Stripe>,
     pub own: Own,
 }
 
@@ -156,24 +153,13 @@ impl Parents {
         self.feeds[usize::from(stripe)].parent.as_ref().map(|parent| parent.key)
     }
 
-    /// Whether a stripe's parent owes the shards of a large bundle that was first seen at `seen`.
-    pub fn is_pushing(&self, stripe: Stripe, seen: u64) -> bool {
-        let parent = self.feeds[usize::from(stripe)].parent.as_ref();
-        parent.is_some_and(|parent| parent.part.is_fed(true) && parent.pushing_since < seen)
-    }
-
-    /// What this node wants in a stripe. Four sound stripes are enough, so the fifth then rests.
-    fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
-        let Own { is_weak, is_hidden, has_children, has_room, is_starved, rests } = self.own;
-        let is_sound = |feed: &Feed| feed.parent.as_ref().is_some_and(|parent| is_starved || parent.lateness < SUSPECT);
-        let mut others = self.feeds.iter().zip(0..).filter(|(_, other)| *other != stripe);
-        let is_home = stripe == home_stripe(me);
-        match () {
-            () if is_home && has_children && !is_weak => Part::Feeder,
-            () if rests && !(is_home && has_children) => Part::Resting,
-            () if is_home && has_room && !is_hidden => Part::Reserve,
-            () if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) => Part::Standby,
-            () => Part::Leaf,
+    /// What this node is in a stripe.
+    pub fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
+        match self.own {
+            _ if stripe != home_stripe(me) => Part::Leaf,
+            Own { has_children: true, .. } => Part::Feeder,
+            Own { is_hidden: false, .. } => Part::Reserve,
+            Own { .. } => Part::Leaf,
         }
     }
 
@@ -195,26 +181,39 @@ impl Parents {
         self.feeds.iter().any(|feed| feed.involves(key))
     }
 
-    /// Notes a sign of life, and gives one bit for each stripe in which `key` is the parent.
-    pub fn heard(&mut self, now: u64, key: &PublicKey) -> u8 {
-        let mut stripes = 0;
-        for (stripe, feed) in self.feeds.iter_mut().enumerate() {
-            if let Some(parent) = feed.parent_named(key) {
-                parent.heard = now;
-                stripes |= 1 << stripe;
-            }
-        }
-        stripes
+    /// Notes a sign of life.
+    pub fn heard(&mut self, now: u64, key: &PublicKey) {
+        self.feeds.iter_mut().filter_map(|feed| feed.parent_named(key)).for_each(|parent| parent.hear(now));
     }
 
-    /// Scores the parent of `stripe` on a bundle that was first seen at `seen`.
-    pub fn judge(&mut self, stripe: Stripe, seen: u64, punctual: bool) {
-        if let Some(parent) = self.feeds[usize::from(stripe)]
-            .parent
-            .as_mut()
-            .filter(|parent| parent.since < seen && parent.part.is_fed(false))
+    /// Scores the parent of `stripe` on a new chunk, which it or a lender has brought first.
+    pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool) {
+        let feed = &mut self.feeds[usize::from(stripe)];
+        feed.stalled = None;
+        if let Some(parent) = feed.parent.as_mut().filter(|parent| parent.since < now) {
+            parent.lateness = parent.lateness * 4 / 5 + if was_first { 0 } else { STRIKE };
+        }
+    }
+
+    /// Notes that neither the parent nor the lenders bring a stripe. Call it for as long as that lasts.
+    pub fn complain(&mut self, now: u64, stripe: Stripe) {
+        let feed = &mut self.feeds[usize::from(stripe)];
+        let since = feed.stalled_since(now).unwrap_or(now);
+        feed.stalled = Some((since, now));
+        if let Some(parent) = feed.parent.as_mut().filter(|parent| parent.heard < since) {
+            parent.doubted_at = parent.doubted_at.min(now);
+        }
+        // One that a gateway feeds tells only that gateway, when it asks for a sign of life.
+        let levels = feed.parent.as_ref().map_or(Some(0), |parent| parent.path.len().checked_sub(1));
+        if self.relayed == Some(stripe)
+            && now >= feed.complain_at
+            && levels.is_some_and(|levels| now >= since + levels as u64 * COMPLAINT_PER_LEVEL)
         {
-            parent.lateness = parent.lateness * 4 / 5 + if punctual { 0 } else { STRIKE };
+            feed.complain_at = now + PROBE;
+            let aim = feed.search.as_ref().map(|search| search.aim).filter(|aim| *aim == Aim::Replace);
+            let asked = feed.search.take().map(|search| search.asked).unwrap_or_default();
+            feed.search =
+                Some(Search { asked, aim: aim.unwrap_or(Aim::Complain), complains: true, ..Search::default() });
         }
     }
 
@@ -227,15 +226,17 @@ impl Parents {
                 if path.len() > parent.path.len() {
                     (parent.climb_at, parent.climb_every) = (io.in_about(*CLIMB.start()), *CLIMB.start());
                 }
-                (parent.path, parent.heard) = (path, io.now);
-                return;
+                parent.path = path;
+                return parent.hear(io.now);
             }
             feed.parent = None;
             self.shunned.insert(from, io.now + SHUN);
         }
         let higher = feed.parent.as_ref().is_none_or(|parent| path.len() < parent.path.len());
-        let wanted =
-            feed.search.as_ref().is_some_and(|search| search.asked.contains(&from) && (higher || !search.climbing));
+        let wanted = feed
+            .search
+            .as_ref()
+            .is_some_and(|search| search.asked.contains(&from) && (higher || search.aim != Aim::Climb));
         if !(sound && wanted) {
             return io.tell(from, Message::Leave { stripe, was_late: false });
         }
@@ -245,10 +246,8 @@ impl Parents {
             path,
             since: now,
             heard: now,
-            renewed: now,
+            doubted_at: now + QUIET,
             lateness: 0,
-            part: feed.search.as_ref().and_then(|search| search.part).unwrap_or(Part::Leaf),
-            pushing_since: now,
             climb_at: io.in_about(*CLIMB.start()),
             climb_every: *CLIMB.start(),
         };
@@ -259,16 +258,20 @@ impl Parents {
             }
             io.tell(old.key, Message::Leave { stripe, was_late });
         }
-        feed.search = None;
+        (feed.search, feed.stalled) = (None, None);
         io.stats.parent_changes += 1;
     }
 
     pub fn refused(&mut self, io: &mut Io, from: PublicKey, stripe: Stripe, mut leads: Vec<Contact>) {
         let feed = &mut self.feeds[usize::from(stripe)];
         if feed.parent_named(&from).is_some() {
-            *feed = Feed { parent: None, search: Some(Search { asked: vec![from], ..Search::default() }) };
+            (feed.parent, feed.search) = (None, Some(Search { asked: vec![from], ..Search::default() }));
         }
         let Some(search) = feed.search.as_mut().filter(|search| search.asked.contains(&from)) else { return };
+        // The gateway has no more of the log either.
+        if leads.is_empty() && std::mem::take(&mut search.complains) && search.aim == Aim::Complain {
+            return feed.search = None;
+        }
         leads.retain(|lead| home_stripe(&lead.key) == stripe);
         leads.shuffle(&mut io.rng);
         // Only the newest leads are kept, so a search that goes astray soon starts again from a gateway.
@@ -288,24 +291,32 @@ impl Parents {
         }
     }
 
-    /// Renews the leases, and starts and stops searches.
-    pub fn review(&mut self, io: &mut Io) {
+    /// Asks quiet parents for a sign of life, and starts and stops searches. The node's log ends at `taken`.
+    pub fn review(&mut self, io: &mut Io, taken: Position) {
         self.shunned.expire(io.now);
+        self.relayed = (0..STRIPES).find(|stripe| self.part(&io.me, *stripe) != Part::Leaf);
         for stripe in 0..STRIPES {
             let part = self.part(&io.me, stripe);
             let feed = &mut self.feeds[usize::from(stripe)];
             feed.parent.take_if(|parent| io.read_until() >= parent.heard + LEASE);
-            if let Some(parent) = &mut feed.parent {
-                parent.renew(io, stripe, part);
+            if let Some(parent) = &feed.parent {
+                let stalled_at = feed.stalled_since(io.now).filter(|_| parent.path.is_empty()).map(|_| taken);
+                if io.now >= feed.probe_at && (io.read_until() >= parent.doubted_at || stalled_at.is_some()) {
+                    feed.probe_at = io.now + PROBE + io.read_delay;
+                    io.tell(parent.key, Message::Join { stripe, part, stalled_at });
+                }
             }
+            let high_enough = if part == Part::Leaf { DEEP } else { 1 };
             match feed.parent.as_mut().filter(|parent| !parent.is_failing(io.read_until())) {
-                None => feed.search.get_or_insert_default().climbing = false,
-                Some(parent) if io.now >= parent.climb_at && parent.is_too_low() => {
+                None => feed.search.get_or_insert_default().aim = Aim::Replace,
+                Some(parent)
+                    if io.now >= parent.climb_at && parent.path.len() >= high_enough && feed.search.is_none() =>
+                {
                     parent.climb_every = (2 * parent.climb_every).min(*CLIMB.end());
                     parent.climb_at = io.in_about(parent.climb_every);
-                    feed.search = Some(Search { climbing: true, ..Search::default() });
+                    feed.search = Some(Search { aim: Aim::Climb, ..Search::default() });
                 }
-                Some(_) => drop(feed.search.take_if(|search| !search.climbing)),
+                Some(_) => drop(feed.search.take_if(|search| search.aim == Aim::Replace)),
             }
         }
     }
@@ -316,18 +327,26 @@ impl Parents {
     }
 
     /// Takes the next step of each search that is due.
-    pub fn search(&mut self, io: &mut Io, entries: &Entries) {
+    pub fn search(&mut self, io: &mut Io, entries: &Entries, taken: Position) {
         for stripe in 0..STRIPES {
             let at = usize::from(stripe);
             let Some(mut search) = self.feeds[at].search.take_if(|search| search.next_at <= io.now) else { continue };
-            // Each try goes at most one level down, so further ones could not gain.
-            if search.climbing && self.path(stripe).is_none_or(|path| search.tries >= path.len()) {
+            let most_tries = match search.aim {
+                Aim::Replace => usize::MAX,
+                // Each try goes at most one level down, so further ones could not gain.
+                Aim::Climb => self.path(stripe).map_or(0, <[_]>::len),
+                Aim::Complain => COMPLAINT_TRIES,
+            };
+            if search.tries >= most_tries {
                 continue;
             }
             if let Some(key) = self.next_to_ask(io, stripe, &mut search, entries) {
                 search.asked.push(key);
-                let part = *search.part.insert(self.part(&io.me, stripe));
-                io.tell(key, Message::Subscribe { stripe, part });
+                // Followers have a few more places for those that find none.
+                let is_homeless = self.of(stripe).is_none() && search.tries >= EAGER_TRIES;
+                let presses = search.complains || (is_homeless && !entries.gateways[at].contains(&key));
+                let stalled_at = presses.then_some(taken);
+                io.tell(key, Message::Join { stripe, part: self.part(&io.me, stripe), stalled_at });
             }
             search.tries += 1;
             search.asked.drain(..search.asked.len().saturating_sub(6));
@@ -351,7 +370,7 @@ impl Parents {
         let relays = entries.followers.iter().filter(|known| home_stripe(&known.key) == stripe && fit(&known.key));
         if search.tries >= 3
             && search.tries % 2 == 1
-            && !search.climbing
+            && search.aim == Aim::Replace
             && let Some(known) = relays.choose(&mut io.rng)
         {
             return Some(io.dial(*known));

@@ -8,14 +8,15 @@ use tidewater_rules::{GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slo
 
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
-    asking::AskDebt,
-    bundle::{DATA_STRIPES, STRIPES, Stripe, home_stripe},
+    bundle::{STRIPES, home_stripe},
     bundles::{Bundles, LATE},
-    children::{Capacity, Children, Offer},
+    children::Children,
     gateways::Gateways,
     io::{Io, Shunned},
+    legacy::Legacy,
     parcel::{Inbox, Outbox, Record},
     parents::{Entries, Parents},
+    places::Places,
     sample::Sample,
     shards::Budget,
     streams::{self, Streams},
@@ -28,8 +29,6 @@ const REVIEW: u64 = 100 * MS;
 const BAN: u64 = 30_000 * MS;
 /// A new follower claims to relay for this long without having been called. The claim has its address passed on.
 const PROBATION: u64 = 10_000 * MS;
-/// The read delay of a follower that waits for a core half of the time.
-const STARVED: u64 = 100 * MS;
 /// Bundles are taken from this many slots behind and ahead of the present one.
 const SLOTS_BEHIND: u64 = 4;
 const SLOTS_AHEAD: u64 = 8;
@@ -63,13 +62,11 @@ pub struct Relay {
     pub(crate) children: Children,
     pub(crate) sample: Sample,
     pub(crate) streams: Streams,
-    pub(crate) for_followers: Budget,
-    pub(crate) for_gateways: Budget,
-    pub(crate) ask_debt: AskDebt,
+    pub(crate) places: Places,
+    pub(crate) legacy: Legacy,
+    pub(crate) for_repairs: Budget,
     pub(crate) inbox: Inbox,
     pub(crate) outbox: Outbox,
-    pub(crate) capacity: Capacity,
-    is_far_behind: bool,
     is_amid_parcel: bool,
     is_callable: bool,
     probation_ends: u64,
@@ -88,13 +85,11 @@ impl Relay {
             children: Children::default(),
             sample: Sample::new(&config.seeds),
             streams: Streams::default(),
-            for_followers: Budget::default(),
-            for_gateways: Budget::default(),
-            ask_debt: AskDebt::default(),
+            places: Places::default(),
+            legacy: Legacy::default(),
+            for_repairs: Budget::default(),
             inbox: Inbox::new(),
             outbox: Outbox::new(config.datagram_bytes, config.seed as u16),
-            capacity: Capacity::new(),
-            is_far_behind: false,
             is_amid_parcel: false,
             is_callable: false,
             probation_ends: now.at.micros() + PROBATION,
@@ -149,22 +144,6 @@ impl Relay {
         self.gateways.zones.answered(peer, micros);
     }
 
-    /// Whether this follower is so far behind that it could not keep what the relay brings. It then takes only what its
-    /// children need.
-    pub fn set_far_behind(&mut self, is_far_behind: bool) {
-        self.is_far_behind = is_far_behind;
-    }
-
-    /// Makes a follower cheaper that gets more than it can handle. Call it again for as long as its backlog grows.
-    pub fn shed_load(&mut self, now: Now) {
-        self.advance(now);
-        self.io.stats.overloads += 1;
-        self.capacity.shed(self.io.now);
-        let home = home_stripe(&self.io.me);
-        self.children.shed(&mut self.io, home, self.capacity.places);
-        self.review_at = self.io.now;
-    }
-
     /// Whether others have reached this node unasked. One behind a NAT or a firewall leaves the high places to those.
     pub fn set_callable(&mut self, is_callable: bool) {
         self.is_callable = is_callable;
@@ -180,7 +159,7 @@ impl Relay {
         self.gateways.line_bytes_per_s = bytes_per_s;
     }
 
-    /// As leader of `slot`, sends `bytes` to every node but `holders`, the gateways that have them already.
+    /// As leader of `slot`, sends `bytes` to every gateway but `holders`, which have them already.
     pub fn publish(&mut self, now: Now, slot: Slot, bytes: Bytes, holders: &[GatewayId]) -> Result<(), Invalid> {
         self.advance(now);
         let leader = self.schedule.duty(slot)?.leader;
@@ -191,11 +170,12 @@ impl Relay {
             return Err(Invalid::Malformed("a bundle has from 1 byte to 8 MiB, and at most 256 holders"));
         }
         self.io.stats.published += 1;
-        let targets = self.gateways.targets(self.io.now, holders);
-        if targets.is_empty() && self.children.is_empty() {
+        let holders = Vec::from_iter(holders.iter().copied().filter(|holder| !self.needs_shards(*holder)));
+        let targets = self.gateways.targets(&holders);
+        if targets.is_empty() && self.legacy.children.is_empty() {
             return Ok(());
         }
-        let at = self.launch(slot, &bytes, holders, targets);
+        let at = self.launch(slot, &bytes, &holders, targets);
         self.bundles.passing[at].delivered = true;
         self.pass_on(at);
         Ok(())
@@ -216,6 +196,7 @@ impl Relay {
         self.banned.insert(key, self.io.now + BAN);
         self.parents.remove(&mut self.io, &key);
         self.children.remove(&key);
+        self.legacy.children.remove(&key);
         self.sample.remove(&key);
     }
 
@@ -226,7 +207,7 @@ impl Relay {
         address: impl FnOnce() -> Option<SocketAddr>,
     ) -> Result<(), Junk> {
         if Record::begins(&bytes) {
-            return self.on_plain(from, &bytes);
+            return if self.gateways.contains(&from) { self.on_plain(from, &bytes) } else { Ok(()) };
         }
         if streams::is_for_streams(&bytes) {
             return self.on_stream_message(from, &bytes);
@@ -238,21 +219,18 @@ impl Relay {
         let (message, tail) = Message::decode(&bytes).ok_or(Junk)?;
         let io = &mut self.io;
         match message {
+            // Strangers cannot make a node check signatures or send shards.
+            Message::Shards { .. } | Message::Want { .. } if !self.gateways.contains(&from) => {}
             Message::Shards { manifest, indices, errand } => {
                 return self.on_shards(from, manifest, &indices, errand, tail);
             }
             Message::Want { bundle, indices } => self.on_want(from, &bundle, indices),
-            Message::Feeding => self.gateways.is_feeding(io.now, from),
+            Message::Feeding => self.on_feeding(from),
             Message::Subscribe { stripe, part } | Message::Renew { stripe, part } => {
-                let offer = self.offer(stripe);
-                if !(matches!(message, Message::Renew { .. })
-                    && self.children.renew(self.io.now, &from, stripe, part, &offer))
-                {
-                    self.children.subscribe(&mut self.io, from, address, stripe, part, offer);
-                }
-                if !self.children.is_empty() {
-                    self.gateways.remind(&mut self.io);
-                }
+                address().into_iter().for_each(|address| self.on_subscribe(from, address, stripe, part));
+            }
+            Message::Join { stripe, part, stalled_at } => {
+                address().into_iter().for_each(|address| self.on_join(from, address, stripe, part, stalled_at));
             }
             Message::Accept { stripe, mut path } => {
                 // A follower that passed for a gateway would keep its child from ever looking for a higher place.
@@ -260,10 +238,9 @@ impl Relay {
                 self.parents.accepted(io, from, stripe, path)
             }
             Message::Refuse { stripe, leads } => self.parents.refused(io, from, stripe, leads),
-            Message::Leave { stripe, was_late } => {
-                if self.children.leave(&from, stripe) && was_late {
-                    self.capacity.close(io.now, self.children.len());
-                }
+            Message::Leave { stripe, .. } => {
+                self.children.leave(&from, stripe);
+                self.legacy.children.leave(&from, stripe);
             }
             Message::Hello { introduce } => {
                 self.sample.hello(io, &self.gateways, from, introduce.then(address).flatten())
@@ -278,9 +255,8 @@ impl Relay {
         Ok(())
     }
 
-    /// Takes plain datagrams. Only a peer that may send shards can make this node keep symbols.
+    /// Takes a gateway's plain datagrams.
     fn on_plain(&mut self, from: PublicKey, mut datagrams: &[u8]) -> Result<(), Junk> {
-        let is_source = self.gateways.contains(&from) || self.parents.expects(&from) || self.bundles.has_asked(&from);
         while !datagrams.is_empty() {
             if Record::is_of_unknown_kind(datagrams) {
                 self.io.stats.unknown += 1;
@@ -288,7 +264,7 @@ impl Relay {
             }
             match Record::take(&mut datagrams).ok_or(Junk)? {
                 (Record::TopUp(request), _) => self.outbox.top_up(&mut self.io, from, request),
-                (Record::Symbol { label, block, index }, symbol) if is_source => {
+                (Record::Symbol { label, block, index }, symbol) => {
                     let message = self.inbox.add(self.io.now, from, label, block, index, symbol);
                     self.is_amid_parcel = datagrams.is_empty() && self.inbox.lacks(&from, label);
                     let Some(bytes) = message else { continue };
@@ -298,20 +274,9 @@ impl Relay {
                     };
                     self.on_shards(from, manifest, &indices, errand, shards)?;
                 }
-                (Record::Symbol { .. }, _) => {}
             }
         }
         Ok(())
-    }
-
-    fn offer(&self, stripe: Stripe) -> Offer {
-        if self.gateways.seated() {
-            let fanout = self.gateways.fanout(stripe, self.config.gateway_fanout, self.bundles.bytes_per_s);
-            return Offer { fanout, path: Vec::new() };
-        }
-        let above = self.parents.path(stripe).filter(|_| stripe == home_stripe(&self.io.me));
-        let path = [above.unwrap_or_default(), &[self.io.me]].concat();
-        Offer { fanout: if above.is_some() { self.capacity.places } else { 0 }, path }
     }
 
     /// When [`Relay::tick`] is next due, in microseconds on the clock of [`Now::at`].
@@ -339,7 +304,11 @@ impl Relay {
         if self.search_at().is_some_and(|due| due <= self.io.now) {
             let followers: Vec<Contact> = self.sample.followers().collect();
             let (gateways, zones) = (self.gateways.feeders(), &self.gateways.zones);
-            self.parents.search(&mut self.io, &Entries { gateways, zones, followers: &followers });
+            self.parents.search(
+                &mut self.io,
+                &Entries { gateways, zones, followers: &followers },
+                self.streams.taken(),
+            );
         }
     }
 
@@ -348,53 +317,37 @@ impl Relay {
     }
 
     fn review(&mut self) {
-        self.judge_sources();
-        self.audit_children();
+        self.judge_spreaders();
         let (io, present) = (&mut self.io, self.present);
         self.banned.expire(io.now);
         self.bundles.expire(io);
-        self.ask_debt.forgive(std::mem::take(&mut self.bundles.lost_stripes));
         self.inbox.expire(io.read_until());
         self.outbox.expire(io.read_until());
-        self.bundles.gauge();
         self.bundles.retain_slots(|slot| present.is_near(slot));
         self.children.expire(io.read_until());
+        self.legacy.children.expire(io.read_until());
         self.sample.tick(io, &self.gateways);
         if !self.gateways.seated() {
             self.sample.call_seeds(io, self.parents.lacks_one());
         }
         self.sample.announce(io, &self.gateways, self.parents.keys());
         if self.gateways.seated() {
-            for stripe in 0..STRIPES {
-                let fanout = self.offer(stripe).fanout;
-                self.children.shed(&mut self.io, stripe, fanout);
-            }
+            self.review_places();
         } else {
-            self.capacity.review(io.now);
             self.gateways.zones.scout(io);
-            self.parents.own.is_weak = !self.capacity.is_ample();
-            self.parents.own.has_room = self.children.len() < self.capacity.places;
-            self.parents.own.is_starved = io.read_delay >= STARVED;
-            self.parents.own.rests = self.is_far_behind || self.capacity.rests(io.now);
             self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
-            self.parents.review(io);
+            self.parents.review(io, self.streams.taken());
         }
     }
 
-    /// Scores the parents and the spreaders on each bundle whose shards should all have come.
-    fn judge_sources(&mut self) {
+    /// Looks at each bundle whose shards should all have come.
+    fn judge_spreaders(&mut self) {
         let mut has_missed = false;
         for passing in &mut self.bundles.passing {
-            if passing.judged || self.io.read_until() <= passing.first_seen + passing.allow(LATE) {
-                continue;
-            }
-            passing.judged = true;
-            has_missed |= !passing.held && passing.absent_data_shards() > 0;
-            for stripe in (0..STRIPES).filter(|stripe| !passing.bundle.on_stripe(*stripe).is_empty()) {
-                if !passing.bundle.manifest.is_large() || self.parents.is_pushing(stripe, passing.first_seen) {
-                    self.parents.judge(stripe, passing.first_seen, passing.punctual & 1 << stripe != 0);
-                }
+            if !passing.judged && self.io.read_until() > passing.first_seen + passing.allow(LATE) {
+                passing.judged = true;
+                has_missed |= !passing.held && passing.absent_data_shards() > 0;
             }
         }
         if has_missed {
@@ -438,7 +391,7 @@ impl Relay {
 
     pub fn stats(&self) -> Stats {
         let (parents, children, depth) = (self.parents.keys().count(), self.children.len(), self.parents.depth());
-        let parents_missing = if self.gateways.seated() { 0 } else { DATA_STRIPES.saturating_sub(parents) };
+        let parents_missing = if self.gateways.seated() { 0 } else { usize::from(STRIPES) - parents };
         let home_depth = self.parents.path(home_stripe(&self.io.me)).map_or(0, |above| above.len() + 1);
         Stats { parents, parents_missing, children, depth, home_depth, ..self.io.stats.clone() }
     }
@@ -457,6 +410,7 @@ impl Relay {
         if seated != self.gateways.seated() {
             self.parents = Parents::default();
             self.children.dismiss(&mut self.io);
+            self.legacy.children.dismiss(&mut self.io);
         }
     }
 }

@@ -14,8 +14,7 @@ use tidewater_rules::{GatewayId, PublicKey, Slot};
 use crate::{
     MS, Relay,
     asking::{GATEWAY_WAIT, HEAD_START},
-    bundle::{Bundle, Cut, DATA_STRIPES, STRIPES, data_shards_for, fewest_data_shards},
-    gateways::stripe_of,
+    bundle::{Bundle, Cut, DATA_STRIPES, data_shards_for, fewest_data_shards},
     loss::Margin,
     parcel::Recipient,
     shards::RELAY_MARGIN,
@@ -50,7 +49,7 @@ pub(crate) struct Reserve {
 impl Relay {
     /// Cuts a bundle, sends it on its way, and gives its place among those passing.
     pub(crate) fn launch(&mut self, slot: Slot, bytes: &[u8], holders: &[GatewayId], targets: Vec<GatewayId>) -> usize {
-        let spreaders = self.choose_spreaders(holders, &targets);
+        let spreaders = self.choose_spreaders(&targets);
         let mut usual = data_shards_for(bytes.len(), spreaders.len());
         if usual == 1 && targets.len() > FEW_TARGETS {
             match self.io.now < self.gateways.whole_at {
@@ -62,7 +61,7 @@ impl Relay {
         let data_shards =
             if is_wide && self.inbox.loss.is_slight() { fewest_data_shards(bytes.len(), usual) } else { usual };
         let paths = if data_shards == usual { LEAST_PATHS.min(spreaders.len()) } else { 0 };
-        // Every stripe's shards are spread, for the holders that feed it.
+        // At least a quarter more are spread than are needed.
         let least = paths.max(data_shards + data_shards.div_ceil(DATA_STRIPES));
         let spread_shards = self.bundles.path_loss.enough_for(data_shards, PATHS_MARGIN).max(least);
         let cut = Cut { slot, data_shards, spread_shards, holders };
@@ -83,24 +82,16 @@ impl Relay {
         at
     }
 
-    /// Holders are busy with the voting path, and the weak cannot keep up, so each are spared if enough others remain.
-    fn choose_spreaders(&self, holders: &[GatewayId], targets: &[GatewayId]) -> Vec<GatewayId> {
+    /// The weak cannot keep up, so they are spared if any other remains.
+    fn choose_spreaders(&self, targets: &[GatewayId]) -> Vec<GatewayId> {
         let sound = Vec::from_iter(targets.iter().copied().filter(|id| !self.gateways.weak.contains(id)));
-        let free = Vec::from_iter(sound.iter().copied().filter(|id| !holders.contains(id)));
-        match (free.len() >= STRIPES.into(), sound.is_empty()) {
-            (true, _) => free,
-            (false, false) => sound,
-            (false, true) => targets.to_vec(),
-        }
+        if sound.is_empty() { targets.to_vec() } else { sound }
     }
 
-    /// Has `spreader` send a shard to the other `targets`. Among many, a holder gets only what its followers need.
+    /// Has `spreader` send a shard to the other `targets`.
     fn delegate(&mut self, at: usize, index: u8, spreader: GatewayId, targets: &[GatewayId]) {
         let bundle = &mut self.bundles.passing[at].bundle;
-        let is_spared = |id: &GatewayId| self.gateways.many && bundle.manifest.holders.contains(id);
-        let needs =
-            |id: &GatewayId| *id != spreader && (!is_spared(id) || bundle.on_stripe(stripe_of(*id)).contains(&index));
-        let mut to = Vec::from_iter(targets.iter().copied().filter(needs));
+        let mut to = Vec::from_iter(targets.iter().copied().filter(|id| *id != spreader));
         // Each spreader starts at another place, so that a gateway's shards do not all meet on its line.
         let start =
             to.len() * usize::from(index % bundle.manifest.spread_shards) / usize::from(bundle.manifest.spread_shards);
@@ -114,7 +105,7 @@ impl Relay {
 
     /// As a spreader, sends a shard on, but only once.
     pub(crate) fn spread(&mut self, at: usize, index: u8, to: &[GatewayId]) {
-        let (passing, now, many) = (&mut self.bundles.passing[at], self.io.now, self.gateways.many);
+        let (passing, now) = (&mut self.bundles.passing[at], self.io.now);
         if passing.spread & 1 << index != 0 {
             return;
         }
@@ -126,35 +117,21 @@ impl Relay {
         let holds_back = (manifest.data_shards..manifest.spread_shards).contains(&index)
             && passing.reserve.is_none()
             && (is_lean || (now >= self.gateways.wary_until && self.inbox.loss.is_slight()));
-        let (mut exact, mut spare, mut later) = (Vec::new(), Vec::new(), Vec::new());
-        for (id, key) in to.iter().filter(|id| seen.insert(**id)).filter_map(|id| Some((id, self.gateways.key(*id)?))) {
-            let feeds =
-                |stripe| (!many || stripe == stripe_of(*id)) && passing.bundle.on_stripe(stripe).contains(&index);
-            let feeds_it = (0..STRIPES).any(feeds) && self.gateways.has_followers(now, &key);
-            // Among many, a holder gets no shard to spare, and followers wait for each of their gateway's stripe.
-            // Those gateways come first, since sending to all takes most of a beat.
-            if many && (manifest.holders.contains(id) || feeds_it) {
-                exact.push(Recipient { key, margin: RELAY_MARGIN });
-            } else {
-                if holds_back && !feeds_it { &mut later } else { &mut spare }.push(Recipient { key, margin });
-            }
-        }
-        if !later.is_empty() && passing.absent_data_shards() > 0 {
+        let keys = to.iter().filter(|id| seen.insert(**id)).filter_map(|id| self.gateways.key(*id));
+        let to = Vec::from_iter(keys.map(|key| Recipient { key, margin }));
+        if !holds_back {
+            self.push_shard(at, index, &to, !is_lean);
+        } else if !to.is_empty() && passing.absent_data_shards() > 0 {
             let wait = GATEWAY_WAIT + if is_lean { HEAD_START } else { 0 };
-            passing.reserve = Some(Reserve { index, to: later, due_at: now + passing.allow(wait) });
+            passing.reserve = Some(Reserve { index, to, due_at: now + passing.allow(wait) });
         }
-        if is_lean {
-            exact.append(&mut spare);
-        }
-        self.push_shard(at, index, &exact, &spare);
     }
 
-    fn push_shard(&mut self, at: usize, index: u8, exact: &[Recipient], spare: &[Recipient]) {
-        if exact.len() + spare.len() > 0
+    fn push_shard(&mut self, at: usize, index: u8, to: &[Recipient], is_spare: bool) {
+        if !to.is_empty()
             && let Some(message) = Message::shards(&mut self.bundles.passing[at].bundle, vec![index], Errand::Push)
         {
-            self.send_parcel(at, message.clone(), exact, false);
-            self.send_parcel(at, message, spare, true);
+            self.send_parcel(at, message, to, is_spare);
         }
     }
 
@@ -167,7 +144,7 @@ impl Relay {
             let unseen = passing.absent_data_shards().saturating_sub(self.inbox.under_way(passing.bundle.topic()));
             if usize::from(index - passing.bundle.manifest.data_shards) < 2 * unseen {
                 self.note_late_shard();
-                self.push_shard(at, index, &[], &to);
+                self.push_shard(at, index, &to, true);
             }
         }
     }
@@ -189,7 +166,7 @@ impl Relay {
         {
             passing.spread |= 1 << index;
             self.io.stats.repairs_served += 1;
-            let targets = self.gateways.targets(self.io.now, &manifest.holders);
+            let targets = self.gateways.targets(&manifest.holders);
             self.delegate(at, index, spreader, &targets);
         }
     }

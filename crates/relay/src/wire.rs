@@ -4,15 +4,18 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, PublicKey, encode};
+use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, Position, PublicKey, encode};
 
-use crate::bundle::{Bundle, Manifest, STRIPES, Stripe};
+use crate::{
+    bundle::{Bundle, Manifest, STRIPES, Stripe},
+    legacy::OldPart,
+};
 
 /// The first byte of every relay message, by which a node tells them from the protocol's.
 pub const CHANNEL: u8 = 0x52;
 const VERSION: u8 = 3;
 /// The variants of [`Message`].
-const KINDS: u8 = 11;
+const KINDS: u8 = 12;
 
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
@@ -40,7 +43,7 @@ impl Contact {
 /// Why shards are sent.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Errand {
-    /// As a matter of course, by a spreader or a parent.
+    /// As a matter of course, by a spreader.
     Push,
     /// They were asked for.
     Answer,
@@ -48,29 +51,14 @@ pub(crate) enum Errand {
     Spread { to: Vec<GatewayId> },
 }
 
-/// What a child is in a stripe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What a child is in a stripe. A later one has the better claim to a high place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Part {
-    /// It wants the shards of a large bundle only when it asks.
-    Standby,
     Leaf,
     /// It could feed children of its own, and has none yet.
     Reserve,
     /// It feeds children.
     Feeder,
-    /// It keeps its place, and wants no shard.
-    Resting,
-}
-
-impl Part {
-    /// Whether it gets a bundle's shards unasked.
-    pub fn is_fed(self, is_large: bool) -> bool {
-        self != Part::Resting && !(is_large && self == Part::Standby)
-    }
-
-    pub fn relays(self) -> bool {
-        matches!(self, Part::Reserve | Part::Feeder)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,12 +74,12 @@ pub(crate) enum Message {
         bundle: Hash,
         indices: Vec<u8>,
     },
-    /// Between gateways: I have followers, so send me even the bundles that I hold.
+    /// Between gateways: I have followers of 0.5.0, so send me even the bundles that I hold.
     Feeding,
-    /// Starts or renews a lease on a stripe.
+    /// How a follower of 0.5.0 joins.
     Subscribe {
         stripe: Stripe,
-        part: Part,
+        part: OldPart,
     },
     /// `path` names the followers from below the gateway down to the sender.
     Accept {
@@ -103,7 +91,7 @@ pub(crate) enum Message {
         stripe: Stripe,
         leads: Vec<Contact>,
     },
-    /// Ends a lease. `was_late` if the receiver has fed the sender too slowly.
+    /// Ends a lease. Only 0.5.0 heeds `was_late`.
     Leave {
         stripe: Stripe,
         was_late: bool,
@@ -117,10 +105,17 @@ pub(crate) enum Message {
     },
     /// The sender has dropped the receiver from its sample.
     Goodbye,
-    /// As [`Message::Subscribe`], from a child that is being fed. It is answered only if something has changed.
+    /// How a follower of 0.5.0 renews its lease.
     Renew {
         stripe: Stripe,
+        part: OldPart,
+    },
+    /// Asks for a lease on a stripe, or whether it still holds. With `stalled_at` it is a *complaint*: the sender's log ends
+    /// there, and nobody gives it more.
+    Join {
+        stripe: Stripe,
         part: Part,
+        stalled_at: Option<Position>,
     },
 }
 
@@ -156,9 +151,10 @@ impl Message {
             Message::Shards { manifest, indices, .. } => manifest.admits(indices, tail),
             _ if tail > 0 => false,
             Message::Want { indices, .. } => indices.len() <= u64::BITS as usize,
-            Message::Subscribe { stripe, .. } | Message::Renew { stripe, .. } | Message::Leave { stripe, .. } => {
-                known(stripe)
-            }
+            Message::Subscribe { stripe, .. }
+            | Message::Renew { stripe, .. }
+            | Message::Join { stripe, .. }
+            | Message::Leave { stripe, .. } => known(stripe),
             Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
             Message::Refuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),

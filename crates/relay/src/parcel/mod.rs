@@ -147,8 +147,6 @@ struct Run {
 pub struct Parcel {
     /// Its length must stay as it is.
     pub message: Bytes,
-    /// Whether it goes to gateways, which come before followers.
-    pub for_gateways: bool,
     label: Label,
     /// The index at which every run starts.
     first: u8,

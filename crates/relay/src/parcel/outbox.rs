@@ -54,11 +54,11 @@ impl Outbox {
     }
 
     /// A parcel that nobody gets yet.
-    pub fn wrap(&mut self, message: Bytes, topic: Topic, for_gateways: bool, is_spare: bool) -> Parcel {
+    pub fn wrap(&mut self, message: Bytes, topic: Topic, is_spare: bool) -> Parcel {
         self.next_serial = self.next_serial.wrapping_add(1);
         let (message_bytes, symbol_bytes) = (message.len() as u32, Label::symbol_bytes_for(message.len(), self.room));
         let label = Label { serial: self.next_serial, topic, is_spare, message_bytes, symbol_bytes };
-        Parcel { message, for_gateways, label, first: 0, runs: Vec::new() }
+        Parcel { message, label, first: 0, runs: Vec::new() }
     }
 
     pub fn send(&mut self, io: &mut Io, loss: &Loss, parcel: Parcel, recipients: &[Recipient]) {

@@ -30,7 +30,7 @@ impl Link {
     fn send(&mut self, bytes: usize) -> Bytes {
         let mut message = vec![0; bytes];
         self.rng.fill(&mut message[..]);
-        let parcel = self.outbox.wrap(message.clone().into(), [0; 4], false, false);
+        let parcel = self.outbox.wrap(message.clone().into(), [0; 4], false);
         let recipient = Recipient { key: RECEIVER, margin: self.inbox.loss.thrifty_margin() };
         self.outbox.send(&mut self.io, &self.inbox.loss, parcel, &[recipient]);
         message.into()

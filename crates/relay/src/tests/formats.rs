@@ -5,6 +5,7 @@ use super::*;
 #[test]
 fn the_wire_format_is_pinned() {
     assert_eq!(subscribe(3).encode(&[]), [0x52, 3, 3, 3, 1][..]);
+    assert_eq!(join(3, Part::Feeder).encode(&[]), [0x52, 3, 11, 3, 2, 0][..]);
     let (shard, leaf) = (&cut(0, Slot(1), &Bytes::from_static(b"tide"))[0], blake3::hash(b"tide"));
     let shape = [4, 0, 0, 0, 1, 1, 0, 0, 0, 0, 1, 0, 0, 0];
     let head = [&[0x52, 3, 0][..], &1u64.to_le_bytes(), &shape, &leaf.as_bytes()[..16]].concat();
@@ -25,6 +26,7 @@ fn mangled_messages_are_canonical_or_refused_and_deliver_nothing_false() {
     let control = [
         Message::Want { bundle: Hash::ZERO, indices: vec![1] },
         subscribe(4),
+        Message::Join { stripe: 1, part: Part::Reserve, stalled_at: Some(Position::default()) },
         Message::Accept { stripe: 0, path: vec![key(9).public()] },
         Message::Refuse { stripe: 2, leads: contacts.clone() },
         Message::Hello { introduce: true },

@@ -2,6 +2,8 @@
 
 mod asking;
 mod formats;
+mod legacy;
+mod places;
 mod shards;
 mod spreading;
 mod trees;
@@ -11,11 +13,12 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_protocol::{Moment, Now, Span};
-use tidewater_rules::{Genesis, Hash, Member, PublicKey, Purpose, SLOT_MS, Schedule, SecretKey, Slot};
+use tidewater_rules::{Genesis, Hash, Member, Position, PublicKey, Purpose, SLOT_MS, Schedule, SecretKey, Slot};
 
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Relay,
-    bundle::{Bundle, Cut, STRIPES, Stripe, data_shards_for, home_stripe, standby_stripe},
+    bundle::{Bundle, Cut, STRIPES, Stripe, data_shards_for, home_stripe},
+    legacy::OldPart,
     wire::{Contact, Errand, Message, Part},
 };
 
@@ -71,8 +74,13 @@ fn cut(signer: u32, slot: Slot, bytes: &Bytes) -> Vec<Bytes> {
     messages(bundle(signer, slot, bytes, &[], 8))
 }
 
+fn join(stripe: Stripe, part: Part) -> Message {
+    Message::Join { stripe, part, stalled_at: None }
+}
+
+/// From a follower of 0.5.0.
 fn subscribe(stripe: Stripe) -> Message {
-    Message::Subscribe { stripe, part: Part::Leaf }
+    Message::Subscribe { stripe, part: OldPart::Leaf }
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -112,7 +120,7 @@ impl Seen {
     /// Who was asked for what, in which stripe.
     fn subscriptions(&self) -> Vec<(PublicKey, Stripe, Part)> {
         let subscription = |(parent, message): &(PublicKey, Message)| match *message {
-            Message::Subscribe { stripe, part } => Some((*parent, stripe, part)),
+            Message::Join { stripe, part, .. } => Some((*parent, stripe, part)),
             _ => None,
         };
         self.sent.iter().filter_map(subscription).collect()
@@ -134,7 +142,7 @@ impl Bench {
         Bench { relay: Relay::new(Config::new(key(n), 7), schedule, now), now }
     }
 
-    /// A gateway that does not lead, with one child in stripe 0.
+    /// A gateway that does not lead, with one child of 0.5.0 in stripe 0.
     fn gateway() -> (Bench, PublicKey) {
         let (mut bench, child) = (Bench::new((leader(SLOT) + 1) % 8), key(100).public());
         bench.tell(child, subscribe(0));
@@ -158,6 +166,7 @@ impl Bench {
         let mut seen = Seen::default();
         while let Some(output) = self.relay.poll() {
             match output {
+                Output::Send { message, .. } if crate::streams::is_for_streams(&message) => {}
                 Output::Send { to, message, .. } => {
                     let message = Message::decode(&message).expect("a relay sends only what it would accept").0;
                     seen.sent.extend(to.into_iter().map(|to| (to, message.clone())));
@@ -170,7 +179,7 @@ impl Bench {
                 }
                 Output::Deliver(bytes) => seen.delivered.push(bytes),
                 Output::Address(key, _) => seen.dialled.push(key),
-                Output::Peers(_) | Output::Plain(_) => {}
+                _ => {}
             }
         }
         seen

@@ -74,7 +74,7 @@ fn a_bad_signature_on_a_known_bundle_is_not_relayed() {
     let Some((Message::Shards { mut manifest, indices, errand }, data)) = Message::decode(&shards[0]) else { panic!() };
     manifest.signature.0[0] ^= 1;
     let forged = Message::Shards { manifest, indices, errand }.encode(&data);
-    assert_eq!(bench.give(key(200).public(), [&forged]), Seen::default());
+    assert_eq!(bench.give(key((leader(SLOT) + 2) % 8).public(), [&forged]), Seen::default());
 }
 
 #[test]

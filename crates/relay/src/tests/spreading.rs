@@ -1,7 +1,6 @@
 //! From the leader to the gateways.
 
 use super::*;
-use crate::gateways::stripe_of;
 
 /// The leader among so many gateways, and the holders of its slot.
 fn leader_among(gateways: u32) -> (Bench, Vec<u32>) {
@@ -53,7 +52,7 @@ fn however_many_gateways_ask_the_leader_it_sends_the_bundle_once_more_at_most() 
 }
 
 #[test]
-fn publishing_costs_nothing_until_a_holder_has_followers() {
+fn publishing_costs_nothing_until_a_holder_has_old_followers() {
     let (mut bench, holders) = (Bench::new(leader(SLOT)), Vec::from_iter(0..8));
     let publish = |bench: &mut Bench, seed| {
         bench.relay.publish(bench.now, SLOT, payload(seed, 120_000), &holders).unwrap();
@@ -116,45 +115,6 @@ fn publishing_is_refused_out_of_turn_and_out_of_bounds() {
     assert_eq!(relay.poll(), None);
 }
 
-#[test]
-fn among_many_a_witness_gets_only_the_shards_that_it_feeds_and_asks_for_no_more() {
-    let (mut leader, holders) = leader_among(64);
-    let (witness, from, child) = (holders[0], holders[holders.len() - 1], key(100).public());
-    let (stripe, bytes) = (witness % 5, payload(1, 220_000));
-    leader.tell(key(witness).public(), Message::Feeding);
-    let named =
-        publish(&mut leader, bytes.clone(), &holders).spreaders().into_iter().map(|(_, to)| to.contains(&witness));
-    assert!(named.eq((0..10).map(|index| index / 2 == stripe)));
-
-    let shards = messages(bundle(from, SLOT, &bytes, &holders, 64));
-    let mut bench = Bench::within(witness, schedule_of(64));
-    bench.tell(child, subscribe(stripe as Stripe));
-    bench.give(key(from).public(), [&shards[2 * stripe as usize]]);
-    let [(_, wanted)] = &bench.wait(50).wants()[..] else { panic!("one request") };
-    assert_eq!(*wanted, [2 * stripe as u8 + 1]);
-    assert_eq!(bench.give(key(from).public(), [&shards[2 * stripe as usize + 1]]).shards().len(), 2);
-    assert!((0..12).all(|_| bench.wait(100).wants().is_empty()) && bench.relay.stats().incomplete == 0);
-}
-
-#[test]
-fn among_many_a_spreader_serves_first_those_whose_followers_wait_for_its_shard() {
-    let leader = schedule_of(20).duty(SLOT).unwrap().leader;
-    let mut others = Vec::from_iter((0..20).filter(|id| *id != leader));
-    let mut spreader = Bench::within(others.remove(0), schedule_of(20));
-    let last_of = |stripe| *others.iter().rfind(|id| stripe_of(**id) == stripe).unwrap();
-    for feeder in [last_of(2), last_of(3)] {
-        spreader.tell(key(feeder).public(), Message::Feeding);
-    }
-    let mut bundle = bundle(leader, SLOT, &payload(1, 200_000), &[], 20);
-    let index = bundle.on_stripe(3).start;
-    let errand = Message::shards(&mut bundle, vec![index], Errand::Spread { to: others.clone() }).unwrap();
-    let seen = spreader.give(key(leader).public(), [&errand]);
-
-    let first = last_of(3);
-    others.sort_by_key(|id| *id != first);
-    assert_eq!(seen.shards(), Vec::from_iter(others.iter().map(|id| (key(*id).public(), index))));
-}
-
 /// Makes a relay believe that its links lose nothing.
 fn on_clean_links(mut bench: Bench) -> Bench {
     bench.relay.inbox.loss.add(4_000, 0, 0);
@@ -183,22 +143,20 @@ fn give_spare(bench: &mut Bench, seed: u64, to: &[u32]) -> (Vec<(PublicKey, u8)>
 }
 
 #[test]
-fn a_spare_shard_goes_only_to_feeders_until_another_is_late() {
-    let [me, feeder, plain] = [1, 2, 3].map(|n| (leader(SLOT) + n) % 8);
-    let [to_feeder, to_plain] = [feeder, plain].map(|id| (key(id).public(), 4));
-    let mut bench = on_clean_links(Bench::new(me));
-    bench.tell(to_feeder.0, Message::Feeding);
+fn a_spare_shard_is_held_back_until_another_is_late() {
+    let [me, other] = [1, 2].map(|n| (leader(SLOT) + n) % 8);
+    let (mut bench, spare) = (on_clean_links(Bench::new(me)), (key(other).public(), 4));
 
-    let (sent, data) = give_spare(&mut bench, 1, &[feeder, plain]);
-    assert_eq!((sent, bench.give(to_plain.0, &data).delivered.len()), (vec![to_feeder], 1));
+    let (sent, data) = give_spare(&mut bench, 1, &[other]);
+    assert_eq!((sent, bench.give(spare.0, &data).delivered.len()), (vec![], 1));
     assert_eq!(bench.wait(200).shards(), []);
 
-    let (sent, data) = give_spare(&mut bench, 2, &[feeder, plain]);
-    assert_eq!((sent, bench.give(to_plain.0, &data[1..]).delivered.len()), (vec![to_feeder], 1));
+    let (sent, data) = give_spare(&mut bench, 2, &[other]);
+    assert_eq!((sent, bench.give(spare.0, &data[1..]).delivered.len()), (vec![], 1));
     assert!(bench.relay.deadline() < bench.now.at.micros() + 35 * MS);
-    assert_eq!(bench.wait(35).shards(), [to_plain]);
+    assert_eq!(bench.wait(35).shards(), [spare]);
 
-    assert_eq!(give_spare(&mut bench, 3, &[feeder, plain]).0, [to_feeder, to_plain]);
+    assert_eq!(give_spare(&mut bench, 3, &[other]).0, [spare]);
 }
 
 #[test]
