@@ -187,9 +187,12 @@ impl Relayer {
         }
     }
 
-    /// Carries out the relay's outputs, and keeps what this node has been sent for later.
-    fn flush(&mut self, Arrivals { bundles, chunks }: &mut Arrivals) {
-        let shared = &self.shared;
+    /// Passes shards and chunks on before it spends time on this node's own copy.
+    fn flush(&mut self) {
+        let (shared, mut bundles) = (&self.shared, Vec::new());
+        for read in self.relay.take_reads().into_iter().filter(|read| !self.reader.request(*read)) {
+            self.relay.read_done(shared.clocks.now(), read, None);
+        }
         while let Some(output) = self.relay.poll() {
             match output {
                 Output::Send { to, delivery, message } => {
@@ -210,11 +213,9 @@ impl Relayer {
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
                 Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),
                 Output::Deliver(bundle) => bundles.push(bundle),
-                Output::Check(chunk) => chunks.push(chunk),
-                Output::Read(read) if self.reader.request(read) => {}
-                Output::Read(read) => self.relay.read_done(shared.clocks.now(), read, None),
             }
         }
+        read(shared, &self.decode, bundles);
     }
 
     /// Gives the relay the chunks that are sound, and returns them for the protocol.
@@ -234,7 +235,7 @@ impl Relayer {
         let take = |(chunk, outcome): (&Chunk, Result<Checked, Invalid>)| match outcome {
             Ok(checked) => {
                 let Message::Log(segment) = checked.message() else { unreachable!("it was made above") };
-                self.relay.take_chunk(now, chunk, segment);
+                self.relay.accept_chunk(now, chunk, segment);
                 Some(Input::Message(checked))
             }
             Err(error) => {
@@ -246,12 +247,6 @@ impl Relayer {
         };
         outcomes.filter_map(take).collect()
     }
-}
-
-#[derive(Default)]
-struct Arrivals {
-    bundles: Vec<Bytes>,
-    chunks: Vec<Chunk>,
 }
 
 /// Decodes and checks bundles while they are still in this core's cache.
@@ -283,18 +278,15 @@ impl Turns for Relayer {
         if self.relay.take_is_amid_parcel() {
             self.shared.network().gather();
         }
-        let mut arrivals = Arrivals::default();
-        self.flush(&mut arrivals);
-        let bytes = arrivals.chunks.iter().map(|chunk| chunk.bytes.len()).sum();
-        let inputs = self.check(now, std::mem::take(&mut arrivals.chunks));
+        let chunks = self.relay.take_chunks();
+        let bytes = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+        let inputs = if chunks.is_empty() { Vec::new() } else { self.check(now, chunks) };
         self.follow_log(now);
         self.relay.tick(now);
-        // Shards and chunks are passed on before any more time goes to this node's own copy.
-        self.flush(&mut arrivals);
+        self.flush();
         if !inputs.is_empty() {
             self.shared.offer(inputs, bytes);
         }
-        read(&self.shared, &self.decode, arrivals.bundles);
         *self.shared.assembling_since.lock() = self.relay.assembling_since();
         self.relay.deadline()
     }

@@ -94,10 +94,6 @@ impl<T: Send + 'static> WorkerQueue<T> {
         self.spec.name
     }
 
-    pub fn waiting_bytes(&self) -> usize {
-        self.state.lock().queue.bytes()
-    }
-
     /// Never waits. Returns whether there was room.
     #[must_use]
     pub fn push(self: &Arc<Self>, from: PublicKey, item: T, bytes: usize) -> bool {

@@ -9,7 +9,7 @@ use tidewater_protocol::Delivery;
 use tidewater_rules::{PublicKey, SecretKey};
 
 use crate::{
-    Datagrams, Parcel, Read,
+    Datagrams, Parcel,
     wire::{Contact, Message},
 };
 
@@ -45,11 +45,6 @@ pub enum Output {
     Plain(Datagrams),
     /// A bundle that the leader of a recent slot has signed. What it holds is unchecked.
     Deliver(Bytes),
-    /// A chunk, which is an encoded segment. Decode and verify it, and call [`crate::Relay::take_chunk`] or
-    /// [`crate::Relay::reject_chunk`].
-    Check(PublicKey, Bytes),
-    /// To be read from the store, off this thread, and answered with [`crate::Relay::read_done`].
-    Read(Read),
     /// Where a follower is said to be. A message for it follows.
     Address(PublicKey, SocketAddr),
     /// A new random sample of nodes that have answered lately.

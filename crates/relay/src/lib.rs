@@ -33,7 +33,7 @@ pub use bundle::MAX_BUNDLE_BYTES;
 pub use io::{Config, Output, Stats};
 pub use parcel::{Datagrams, Parcel};
 pub use relay::Relay;
-pub use streams::{Read, Stripes, is_cursor};
+pub use streams::{Chunk, Read, Stripes, is_chunk, is_cursor};
 pub use wire::{CHANNEL, carries_shard};
 
 /// A millisecond, in the microseconds of every timer here.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use tidewater_protocol::{Moment, Now};
-use tidewater_rules::{GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slot};
+use tidewater_rules::{Certificate, GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slot};
 
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
@@ -84,7 +84,7 @@ impl Relay {
             parents: Parents::default(),
             children: Children::default(),
             sample: Sample::new(&config.seeds),
-            streams: Streams::default(),
+            streams: Streams::new(Certificate::genesis(schedule.chain()).into(), now.at.micros()),
             places: Places::default(),
             legacy: Legacy::default(),
             for_repairs: Budget::default(),

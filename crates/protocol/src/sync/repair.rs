@@ -4,7 +4,8 @@
 //! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
 //! brings nothing makes the node wait longer.
 //!
-//! A follower catches up by the relay's streams. It fetches only when its log is stuck, as on a branch that has lost.
+//! A follower catches up by the relay's streams. It fetches only when they bring nothing that it can use: on a branch that has
+//! lost, or among gateways of 0.5.0.
 
 #[cfg(test)]
 mod tests;
@@ -41,10 +42,12 @@ const RETRY: Span = Span::from_ms(40);
 const NEAR: Span = Span::from_ms(20);
 /// The wait after a peer has declined. It doubles with every third.
 const NEXT_PEER: Span = Span::from_ms(10);
-/// A follower whose log has not grown for this long asks for a page, and again after as long.
+/// A follower fetches once the relay has been of no use for this long. It asks ever less often while that is no better.
 const STUCK: Span = Span::from_ms(1_500);
 /// The most that a gateway adds to its waits when answers come late or are not needed.
 const MAX_BACKOFF: Span = Span::from_ms(250);
+/// It asks the same peer until so many requests in a row have led nowhere.
+const GUIDED_TRIES: u32 = 3;
 const BACKOFF_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
@@ -107,8 +110,7 @@ pub(crate) struct Repair {
     wants: BTreeMap<Option<Hash>, Want>,
     /// The peer whose last answer has led a follower on. Others may be on the same lost branch as itself.
     guide: Option<PublicKey>,
-    /// Whether it has sent the follower back to its checkpoint already, and where the last request began.
-    has_turned: bool,
+    /// Where the last request began.
     asked_after: Position,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
@@ -197,7 +199,7 @@ impl Repair {
                 idle_at.min(passed_at.min(idle_at) + backoff) + slack,
                 self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held),
             ),
-            None => (self.held.1.max(self.relayed_at.unwrap_or_default()) + STUCK + self.read_delay, self.guide.is_some()),
+            None => (*self.relayed_at.get_or_insert(ctx.now) + STUCK + self.read_delay, false),
         };
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         if ctx.now >= overdue_at || catching_up {
@@ -225,10 +227,10 @@ impl Repair {
                 + ctx.saving.uplink.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
                 + slack / 2;
             want.tries += 1;
-            let Some(source) = self.guide.take().or_else(|| ctx.pick(&want.sources)) else { continue };
+            let Some(source) = self.guide.filter(|_| want.tries <= GUIDED_TRIES).or_else(|| ctx.pick(&want.sources)) else { continue };
             let delivery = if tip.is_none() && !self.asked.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
             if tip.is_none() {
-                want.next_at += if ctx.me.is_some() { backoff } else { STUCK };
+                want.next_at += if ctx.me.is_some() { backoff } else { ctx.since(self.held.1).min(STUCK) };
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
@@ -275,14 +277,14 @@ impl Repair {
             (true, true) => is_part.then_some(id.position),
         };
         let is_latest = self.time_answer(ctx, from, news || self.seeking_fork);
-        if ctx.me.is_none() && is_latest && self.resume.is_some() {
-            // An answer that fits must get further than the last, or a liar could lead round in circles.
-            let leads_on = if fits { id.position > self.asked_after } else { self.asked_after > root && !self.has_turned };
-            self.has_turned = leads_on && (self.has_turned || !fits);
+        // A follower asks nobody again at once who cannot show progress, or a liar could lead it round in circles.
+        let leads_on = news || (fits && id.position > self.asked_after);
+        if ctx.me.is_none() && is_latest {
             self.guide = leads_on.then_some(from);
         }
+        let is_prompted = if ctx.me.is_some() { news || self.seeking_fork || is_part } else { leads_on && self.resume.is_some() };
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
-            if (news || self.seeking_fork || is_part) && (tip.is_some() || is_latest) {
+            if is_prompted && (tip.is_some() || is_latest) {
                 (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { Span::ZERO } else { GAP_WAIT }), 1);
             }
         }
@@ -301,7 +303,7 @@ impl Repair {
         }
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
-            (self.relayed_at, self.guide) = (Some(ctx.now), None);
+            self.relayed_at = Some(ctx.now);
         } else if !news && !has_duty(ctx, chain) {
             // The node had fetched it already.
             self.set_backoff(ctx, self.backoff(ctx) + RETRY / 2);

@@ -40,6 +40,8 @@ const TRANSFER: u64 = 200 * MS;
 /// So many lenders are tried without a pause. It then doubles up to a limit.
 const EAGER_TRIES: u32 = 3;
 const PAUSES: (u64, u64) = (25 * MS, 800 * MS);
+/// After so many, the parent is complained of.
+const VAIN_TRIES: u32 = 2;
 /// Nobody is asked while a large chunk still arrives. But a peer may trickle on purpose, so that holds only this long.
 const TRICKLE: u64 = 4_000 * MS;
 /// Loans begin at this size, and double for as long as they help.
@@ -162,6 +164,9 @@ impl Borrower {
                 self.needs[place].tries = 0;
             }
             let Some(gap) = gap else { continue };
+            if self.needs[place].tries > VAIN_TRIES {
+                in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
+            }
             let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
@@ -170,9 +175,6 @@ impl Borrower {
             if io.now < gap.since.max(self.needs[place].asked_at) + TRICKLE && self.is_line_busy(io.now, place) {
                 self.needs[place].ask_at = io.now + WAIT;
             } else {
-                if self.needs[place].tries >= 2 {
-                    in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
-                }
                 self.ask(io, cache, family, place, gap.range);
             }
             due = due.min(self.needs[place].ask_at + io.read_delay);

@@ -201,25 +201,24 @@ impl Cache {
         }
     }
 
-    /// Takes in what the protocol has given its journal. It stores a certificate only for a fragment of its log.
-    pub fn store(&mut self, now: u64, record: Record) {
-        match record {
-            Record::Fragment(fragment) => _ = self.stored.insert(fragment.id().hash, fragment),
-            Record::Certificate(certificate) => {
-                let (known, grows) = (self.new_fragments.len(), certificate.position() > self.end.position());
-                self.note(&certificate);
-                let fork = grows.then(|| self.shelve_log(now, &certificate.header.hash()));
-                self.attach(&certificate, known);
-                if let Some(fork) = fork {
-                    self.move_end(now, fork, certificate.header.header);
-                }
-                if certificate.is_checkpoint() && certificate.position() > self.checkpoint.position() {
-                    self.checkpoint = certificate;
-                    self.prune();
-                }
-            }
-            Record::Witnessed(_) | Record::Votes(_) => {}
+    /// Takes in what the protocol has given its journal, and says by how many bytes the log has grown, if it has.
+    pub fn store(&mut self, now: u64, record: Record) -> Option<usize> {
+        // The protocol stores a certificate only for a fragment of its log.
+        let certificate = match record {
+            Record::Certificate(certificate) => certificate,
+            Record::Fragment(fragment) => return self.stored.insert(fragment.id().hash, fragment).and(None),
+            Record::Witnessed(_) | Record::Votes(_) => return None,
+        };
+        let (known, grows) = (self.new_fragments.len(), certificate.position() > self.end.position());
+        self.note(&certificate);
+        let fork = grows.then(|| self.shelve_log(now, &certificate.header.hash()));
+        self.attach(&certificate, known);
+        let bytes = fork.map(|fork| self.move_end(now, fork, certificate.header.header));
+        if certificate.is_checkpoint() && certificate.position() > self.checkpoint.position() {
+            self.checkpoint = certificate;
+            self.prune();
         }
+        bytes
     }
 
     /// Puts `tip` and its ancestors in the log, and gives the position below them. Other branches go.
@@ -250,7 +249,8 @@ impl Cache {
         fork
     }
 
-    fn move_end(&mut self, now: u64, fork: Position, end: Header) {
+    /// Returns the size of what the log has gained.
+    fn move_end(&mut self, now: u64, fork: Position, end: Header) -> usize {
         let ripens = |header: &Header| {
             header.count > 0
                 || header.sequence % CHUNK_FRAGMENTS == CHUNK_FRAGMENTS - 1
@@ -258,6 +258,7 @@ impl Cache {
                 || header.time_ms >= self.ripe.time_ms.saturating_add(RIPE_MS)
         };
         let mut added = self.shelf.0.range(next(fork)..).take_while(|(at, _)| **at <= end.position());
+        let bytes = added.clone().map(|(_, entry)| entry.fragment.size()).sum();
         if end.closing || added.any(|(_, entry)| ripens(entry.fragment.header())) {
             self.ripe = end;
         }
@@ -270,6 +271,7 @@ impl Cache {
             self.advance[usize::from(stripe_at(*at))] += weight(&entry.fragment);
         }
         self.walk_beyond(now, counted);
+        bytes
     }
 
     fn walk(&mut self, now: u64) {

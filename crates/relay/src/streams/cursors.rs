@@ -18,7 +18,7 @@ use crate::{
 /// A stripe's window lasts 0.6 s at the peak. In its own stripe a follower has twice as much, to stay ahead of its children.
 pub(super) const WINDOW_BYTES: usize = 1 << 20;
 /// A parent hears from its child at least this often.
-const RENEW: u64 = 1_000 * MS;
+const RENEW: u64 = 800 * MS;
 
 #[derive(Clone, Copy, Default)]
 struct Told {

@@ -27,7 +27,7 @@ use self::{
     sending::{Loan, Sender},
     wire::{Message, stripe_at},
 };
-use crate::{MS, Output, Relay, bundle::STRIPES, io::Io, relay::Junk, wire::Part};
+use crate::{MS, Relay, bundle::STRIPES, io::Io, relay::Junk, wire::Part};
 
 /// How often a follower looks whether its protocol has made room.
 const LOOK_AGAIN: u64 = 20 * MS;
@@ -65,13 +65,14 @@ pub(crate) struct Streams {
     sender: Sender,
     cursors: Cursors,
     borrower: Borrower,
+    unchecked: Vec<Chunk>,
     due: u64,
 }
 
 impl Streams {
     pub fn new(checkpoint: Arc<Certificate>, now: u64) -> Streams {
         let (cache, sender, cursors) = (Cache::new(checkpoint, now), Sender::default(), Cursors::default());
-        Streams { cache, sender, cursors, borrower: Borrower::new(), due: now }
+        Streams { cache, sender, cursors, borrower: Borrower::new(), unchecked: Vec::new(), due: now }
     }
 
     /// The end of what this node has without a gap.
@@ -92,7 +93,7 @@ impl Streams {
                 self.sender.lend(io, &self.cache, Loan { borrower: from, range, bytes: bytes as usize, checkpoint });
             }
             Message::Lent { stripes, chunks } => self.borrower.promised(io.now, from, stripes, chunks),
-            Message::Chunk { is_old } => io.outputs.push_back(Output::Check(Chunk { from, bytes: tail, is_old })),
+            Message::Chunk { is_old } => self.unchecked.push(Chunk { from, bytes: tail, is_old }),
         }
     }
 
@@ -133,12 +134,22 @@ impl Relay {
     pub fn note_stored(&mut self, now: Now, record: Record) {
         self.advance(now);
         self.streams.due = self.io.now;
-        self.streams.cache.store(self.io.now, record);
+        if let Some(bytes) = self.streams.cache.store(self.io.now, record).filter(|_| self.gateways.seated()) {
+            self.places.log_grew(self.io.now, self.streams.cache.ripe.position(), bytes);
+        }
     }
 
-    /// Takes what an [`Output::Check`] has held, decoded and verified. The protocol must get it too.
-    pub fn take_chunk(&mut self, now: Now, chunk: &Chunk, segment: &Segment) {
+    /// The chunks that have come. Decode and verify each, and then accept or reject it.
+    pub fn take_chunks(&mut self) -> Vec<Chunk> {
+        std::mem::take(&mut self.streams.unchecked)
+    }
+
+    /// The protocol must get the segment too.
+    pub fn accept_chunk(&mut self, now: Now, chunk: &Chunk, segment: &Segment) {
         self.advance(now);
+        if self.parents.keys().all(|parent| parent != chunk.from) {
+            self.io.stats.bytes_borrowed += chunk.bytes.len() as u64;
+        }
         for stripe in self.streams.take(self.io.now, chunk, segment).iter() {
             self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
         }
@@ -149,7 +160,12 @@ impl Relay {
         self.ban(chunk.from);
     }
 
-    /// Answers an [`Output::Read`], with `None` if the first fragment is pruned or damaged.
+    /// What is to be read from the store, off this thread. Call it after each [`Relay::tick`].
+    pub fn take_reads(&mut self) -> Vec<Read> {
+        std::mem::take(&mut self.streams.sender.unread)
+    }
+
+    /// Each read must be answered, with `None` if the first fragment is pruned or damaged.
     pub fn read_done(&mut self, now: Now, read: Read, page: Option<Segment>) {
         self.advance(now);
         self.streams.due = self.io.now;

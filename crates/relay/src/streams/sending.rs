@@ -14,7 +14,7 @@ use super::{
     cache::{Cache, END, LEAST_WEIGHT, Shelf, next, weight},
     wire::{Cursor, Message, Range, Stripes, encode_chunk},
 };
-use crate::{MS, Output, bundle::Stripe, io::Io};
+use crate::{MS, bundle::Stripe, io::Io};
 
 pub(super) const MAX_WINDOW_BYTES: usize = 2 << 20;
 pub(super) const MAX_LOAN_BYTES: usize = 1 << 20;
@@ -161,6 +161,8 @@ fn read_of(range: Range, bytes: usize) -> Read {
 pub(super) struct Sender {
     /// A gateway passes on only its log, and lends less.
     pub is_gateway: bool,
+    /// The reads that the node has yet to be told of.
+    pub unread: Vec<Read>,
     streams: Vec<Stream>,
     from_disk: Vec<(Read, Loan)>,
     lending: RateLimiter,
@@ -217,7 +219,7 @@ impl Sender {
                     due = due.min(ready_at);
                 } else if is_on_disk {
                     let read = read_of(stream.range(END), stream.window() / 2);
-                    self.read(io, read);
+                    self.read(read);
                     self.streams[at].awaits = Some(read);
                 } else if stream.send_next(&mut batch, &cache.shelf, before) {
                     continue;
@@ -232,10 +234,10 @@ impl Sender {
     }
 
     /// Those who need the same page share one read.
-    fn read(&self, io: &mut Io, read: Read) {
+    fn read(&mut self, read: Read) {
         let of_streams = self.streams.iter().filter_map(|stream| stream.awaits);
         if of_streams.chain(self.from_disk.iter().map(|(read, _)| *read)).all(|other| other != read) {
-            io.outputs.push_back(Output::Read(read));
+            self.unread.push(read);
         }
     }
 
@@ -271,7 +273,7 @@ impl Sender {
             io.send(vec![loan.borrower], Delivery::Gossip, refusal.encode());
         } else if is_on_disk {
             let read = read_of(loan.range, loan.bytes);
-            self.read(io, read);
+            self.read(read);
             self.from_disk.push((read, loan));
         } else {
             self.give(io, cache, &cache.shelf, loan);
