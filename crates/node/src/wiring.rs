@@ -118,7 +118,6 @@ impl Unconnected {
         network.max_strangers = config.network.max_strangers;
         if gateway {
             network.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);
-            network.spaced = true;
         }
         let mut relay = tidewater_relay::Config::new(key.clone(), entropy.u64());
         relay.gateway_fanout = config.network.relay_fanout;
