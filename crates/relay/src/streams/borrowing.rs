@@ -63,7 +63,10 @@ struct Need {
     streak: u32,
     /// When it last got a new fragment, and whether a lender has brought one since the parent sent anything.
     grew_at: u64,
+    fed_at: u64,
     is_on_loan: bool,
+    /// Whether that fragment was not old.
+    is_fresh: bool,
 }
 
 impl Need {
@@ -83,6 +86,8 @@ pub(super) struct Borrower {
     needs: [Need; STRIPES as usize + 1],
     lenders: VecDeque<PublicKey>,
     live_until: u64,
+    /// When chunks began to come after a silence.
+    resumed_at: u64,
     /// When a parent last changed. Its first chunk is then on its way.
     parents: [(Option<PublicKey>, u64); STRIPES as usize],
     /// What is added to the wait, and when that was set.
@@ -95,12 +100,18 @@ const ALL: usize = STRIPES as usize;
 
 impl Borrower {
     pub fn new() -> Borrower {
-        let (needs, lenders, live_until, parents, slack) = Default::default();
-        Borrower { needs, lenders, live_until, parents, slack, is_arriving: Box::new(|_| false) }
+        let (needs, lenders, live_until, resumed_at, parents, slack) = Default::default();
+        Borrower { needs, lenders, live_until, resumed_at, parents, slack, is_arriving: Box::new(|_| false) }
     }
 
     pub fn is_live(&self, now: u64) -> bool {
-        now < self.live_until
+        now < self.live_until && self.needs.iter().filter(|need| need.is_fresh).count() > ALL / 2
+    }
+
+    /// Whether a loan counts against the parent. One that is behind too is doing its best for as long as it delivers.
+    pub fn is_to_blame(&self, now: u64, stripe: Stripe) -> bool {
+        let need = &self.needs[usize::from(stripe)];
+        self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + knob!("BLAME", 500) * MS
     }
 
     pub fn has_asked(&self, key: &PublicKey) -> bool {
@@ -127,9 +138,13 @@ impl Borrower {
         if is_news && !is_old {
             self.live_until = now + LIVE;
         }
-        new.iter().for_each(|stripe| self.needs[usize::from(stripe)].grew_at = now);
+        if is_news && self.needs.iter().all(|need| now >= need.grew_at + 2 * SILENCES[1]) {
+            self.resumed_at = now;
+        }
+        new.iter().for_each(|stripe| {
+ let need = &mut self.needs[usize::from(stripe)]; (need.grew_at, need.is_fresh) = (now, !is_old);});
         if is_from_parent {
-            self.needs[at].is_on_loan = false;
+            (self.needs[at].is_on_loan, self.needs[at].fed_at) = (false, now);
         } else if !is_news {
             self.slack = ((self.slack(now) + NEEDLESS).min(MAX_SLACK), now);
         }
@@ -170,7 +185,7 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay;
+            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay * knob!("DELAY", 1);
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
@@ -180,13 +195,13 @@ impl Borrower {
             } else {
                 self.ask(io, cache, family, place, gap.range);
             }
-            due = due.min(self.needs[place].ask_at + io.read_delay);
+            due = due.min(self.needs[place].ask_at + io.read_delay * knob!("DELAY", 1));
         }
         (due, in_vain)
     }
 
     fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
-        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
+        let (need, wait) = (&self.needs[place], knob!("WAIT", 100) * MS + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
@@ -206,14 +221,14 @@ impl Borrower {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        let quiet_at = others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max);
+        let quiet_at = others.map(|(_, other)| other.grew_at + knob!("QUIET", 40) * MS).fold(overdue_at, u64::max);
         // A parent that delivers is given longer, but one that is much slower than the others must not set the pace.
-        quiet_at.max((need.grew_at + wait).min(gap.since + 4 * wait))
+        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + knob!("BEHIND", 250) * MS).min(gap.since + knob!("CAP", 1000) * MS))
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {
         let others = self.parents.iter().enumerate().filter(|(at, _)| *at != place).filter_map(|(_, parent)| parent.0);
-        !self.is_live(now) && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
+        knob!("BUSY", 1) == 1 && !self.is_live(now) && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
     }
 
     fn ask(&mut self, io: &mut Io, cache: &Cache, family: &Family, place: usize, range: Range) {
@@ -230,6 +245,7 @@ impl Borrower {
             self.lenders.push_front(lender);
         }
         let bytes = MAX_LOAN_BYTES.min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
+        tr!(io, "borrow p{} {}.{} from {:02x}{:02x} tries {} bytes {}", place, range.from.slot.0, range.from.sequence, lender.0[0], lender.0[1], need.tries, bytes); //TRACE
         let request = Message::Borrow { range, bytes, checkpoint: cache.checkpoint.position() };
         io.send(vec![lender], Delivery::Urgent, request.encode());
     }

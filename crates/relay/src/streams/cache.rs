@@ -68,12 +68,11 @@ impl Shelf {
         place.replace(certificate.clone()).is_none()
     }
 
-    /// The first run of consecutive fragments in `range`, and whether it came before `old_before` or was old already.
+    /// The first run of consecutive fragments in `range`, and whether its last came before `old_before` or was old already.
     pub fn chunk(&self, range: Range, old_before: u64) -> Option<(Segment, bool)> {
         let entries = self.0.range(range.from..range.before.max(range.from));
-        let mut entries = entries.skip_while(|(at, _)| !range.stripes.carry(**at)).peekable();
-        let is_old = entries.peek().map(|(_, first)| first.was_old || first.came_at < old_before)?;
-        let (mut chunk, mut bytes) = (Segment::default(), 0);
+        let entries = entries.skip_while(|(at, _)| !range.stripes.carry(**at));
+        let (mut chunk, mut bytes, mut is_old) = (Segment::default(), 0, None);
         for (_, entry) in entries.take_while(|(at, _)| range.stripes.carry(**at)) {
             let header = entry.fragment.header();
             bytes += weight(&entry.fragment);
@@ -81,6 +80,7 @@ impl Shelf {
                 break;
             }
             chunk.fragments.push(entry.fragment.clone());
+            is_old = Some(entry.was_old || entry.came_at < old_before);
             if let Some(receipts) = &entry.receipts {
                 // Receipts cover the earlier fragments of their slot. Every 32nd stays, to keep clients' evidence short.
                 chunk.certificates.pop_if(|last| {
@@ -90,7 +90,7 @@ impl Shelf {
             }
             chunk.certificates.extend(entry.checkpoint.clone());
         }
-        Some((chunk, is_old))
+        Some((chunk, is_old?))
     }
 }
 

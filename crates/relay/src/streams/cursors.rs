@@ -19,6 +19,9 @@ use crate::{
 pub(super) const WINDOW_BYTES: usize = 1 << 20;
 /// A parent hears from its child at least this often.
 const RENEW: u64 = 800 * MS;
+/// After an outage the first cursor restarts the stream. So they come this often while the log stands still, for a time.
+const RENEW_STALLED: u64 = 120 * MS;
+const LONGEST_OUTAGE: u64 = 15_000 * MS;
 
 #[derive(Clone, Copy, Default)]
 struct Told {
@@ -43,7 +46,8 @@ impl Cursors {
 
     /// Sends the cursors that are due. Returns when to call again.
     pub fn tell(&mut self, io: &mut Io, cache: &mut Cache, family: &Family, is_live: bool) -> u64 {
-        let mut due = u64::MAX;
+        let is_stalled = (RENEW..LONGEST_OUTAGE).contains(&(io.now - cache.moved_at));
+        let (renew, mut due) = (if is_stalled { RENEW_STALLED } else { RENEW }, u64::MAX);
         for (stripe, told) in (0..STRIPES).zip(&mut self.told) {
             let (parent, advance) = (family.parents[usize::from(stripe)], &mut cache.advance[usize::from(stripe)]);
             let is_new = std::mem::replace(&mut told.parent, parent.map(|(key, _)| key)) != told.parent;
@@ -51,18 +55,19 @@ impl Cursors {
             if is_new {
                 told.generation = io.rng.random();
             }
-            let window = if self.is_paused { 0 } else { WINDOW_BYTES << usize::from(stripe == home_stripe(&io.me)) };
-            let is_awaited = is_new || window != told.window || *advance >= WINDOW_BYTES / 4;
+            let window = if self.is_paused { 0 } else { knob!("WIN", 1024) as usize * 1024 * if stripe == home_stripe(&io.me) { knob!("OWN", 2) as usize } else { 1 } };
+            let is_awaited = is_new || window != told.window || *advance >= knob!("STEP", 256) as usize * 1024;
             // One that is nearly due goes with this turn, which saves a wake-up.
-            if is_awaited || io.now >= told.at + RENEW * 3 / 4 {
+            if is_awaited || io.now >= told.at + renew * 3 / 4 {
                 let (generation, taken) = (told.generation, cache.taken.position());
                 let cursor = Cursor { stripe, generation, taken, window: window as u32 };
                 // While the stream is live, the next cursor comes long before the window is full.
                 let delivery = if is_new || (is_awaited && !is_live) { Delivery::Urgent } else { Delivery::Gossip };
+                tr!(io, "cursor s{} new={} to {:02x}{:02x} taken {}.{} {:?}", stripe, is_new, parent.0[0], parent.0[1], taken.slot.0, taken.sequence, delivery); //TRACE
                 io.send(vec![parent], delivery, Message::Cursor { cursor, part }.encode());
                 (told.at, told.window, *advance) = (io.now, window, 0);
             }
-            due = due.min(told.at + RENEW);
+            due = due.min(told.at + renew);
         }
         due
     }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{MS, bundle::Stripe, io::Io};
 
-pub(super) const MAX_WINDOW_BYTES: usize = 2 << 20;
+pub(super) const MAX_WINDOW_BYTES: usize = 8 << 20;
 pub(super) const MAX_LOAN_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 512 << 10;
 /// A chunk that has been here this long is old.
@@ -34,6 +34,7 @@ const REREAD: u64 = 300 * MS;
 struct Stream {
     child: PublicKey,
     cursor: Cursor,
+    heard_at: u64,
     /// Whatever this node had of the stripe below here has been sent.
     from: Position,
     /// The last position and the weight of each chunk that the child has not taken.
@@ -178,13 +179,14 @@ impl Sender {
     }
 
     /// Takes the cursor of a node that holds a place in its stripe.
-    pub fn follow(&mut self, child: PublicKey, cursor: Cursor) {
+    pub fn follow(&mut self, now: u64, child: PublicKey, cursor: Cursor) {
         let known = self.streams.iter().position(|it| it.child == child && it.cursor.stripe == cursor.stripe);
         let stream = match known {
             Some(at) => &mut self.streams[at],
             None => self.streams.push_mut(Stream {
                 child,
                 cursor,
+                heard_at: now,
                 from: next(cursor.taken),
                 outstanding: VecDeque::new(),
                 told: Slot(0),
@@ -193,11 +195,11 @@ impl Sender {
                 reread_at: 0,
             }),
         };
-        if stream.cursor.generation != cursor.generation {
+        if stream.cursor.generation != cursor.generation || now >= stream.heard_at + knob!("LOST", 1800) * MS {
             (stream.from, stream.told) = (next(cursor.taken), Slot(0));
             stream.outstanding.clear();
         }
-        stream.cursor = cursor;
+        (stream.cursor, stream.heard_at) = (cursor, now);
         stream.from = stream.from.max(next(cursor.taken));
         stream.outstanding.retain(|(last, _)| *last > cursor.taken);
     }
