@@ -90,6 +90,10 @@ impl Sample {
         self.members.iter().filter(|member| member.origin != Origin::Gateway).map(|member| member.contact)
     }
 
+    pub fn gateways(&self) -> impl Iterator<Item = PublicKey> {
+        self.members.iter().filter(|member| member.origin == Origin::Gateway).map(|member| member.contact.key)
+    }
+
     pub fn remove(&mut self, key: &PublicKey) {
         self.members.retain(|member| member.contact.key != *key);
     }

@@ -1,13 +1,13 @@
 //! Messages between relays: the channel byte, a version byte, a Borsh value, and for shards a tail of raw bytes.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, Position, PublicKey, encode};
 
-use crate::{
-    bundle::{Bundle, Manifest, STRIPES, Stripe},
+use crate::{Bulletin, 
+    bundle::{Bundle, Manifest, STRIPES, Stripe, home_stripe},
     legacy::OldPart,
 };
 
@@ -15,16 +15,27 @@ use crate::{
 pub const CHANNEL: u8 = 0x52;
 const VERSION: u8 = 3;
 /// The variants of [`Message`].
-const KINDS: u8 = 12;
+const KINDS: u8 = 14;
 
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
 /// The most addresses in one message.
 pub(crate) const MAX_CONTACTS: usize = 4;
 
-/// Whether a relay's message ends with the bytes of a shard or a chunk.
+/// Whether a relay's message passes something on: a shard, a chunk or a bulletin. For tools that play bad nodes.
 pub fn carries_shard(message: &Bytes) -> bool {
-    crate::streams::is_chunk(message) || matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
+    crate::streams::is_chunk(message)
+        || matches!(Message::decode(message), Some((Message::Shards { .. } | Message::Bulletin(_), _)))
+}
+
+/// Whether a relay's message gives up a place. For the same tools.
+pub fn is_leave(message: &Bytes) -> bool {
+    matches!(Message::decode(message), Some((Message::Leave { .. }, _)))
+}
+
+/// The complaint of a follower that claims to have children and nothing of the log. For the same tools.
+pub fn false_complaint(from: &PublicKey) -> Bytes {
+    Message::Join { stripe: home_stripe(from), part: Part::Feeder, stalled_at: Some(Position::default()) }.encode(&[])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -117,6 +128,11 @@ pub(crate) enum Message {
         part: Part,
         stalled_at: Option<Position>,
     },
+    Bulletin(Arc<Bulletin>),
+    /// Send me your bulletin, if it is higher.
+    WantBulletin {
+        above: u64,
+    },
 }
 
 impl Message {
@@ -158,7 +174,7 @@ impl Message {
             Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
             Message::Refuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),
-            Message::Feeding | Message::Goodbye | Message::Hello { .. } => true,
+            Message::Feeding | Message::Goodbye | Message::Hello { .. } | Message::Bulletin(_) | Message::WantBulletin { .. } => true,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use tidewater_inbox::{Action, OrderId, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
-use tidewater_rules::{Block, FragmentId, GatewayId, Position, SignedBlock, Slot};
+use tidewater_rules::{Block, FragmentId, GatewayId, Position, SignedBlock, SignedEpoch, Slot};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -17,7 +17,7 @@ use tokio::{
 use crate::{Tasks, Update, epochs::kept_slots, scatter};
 
 /// After this much more than a block's time without one, a node looks at what the ledger has instead.
-const OVERDUE: Duration = Duration::from_secs(5);
+pub const OVERDUE: Duration = Duration::from_secs(5);
 /// How often a gateway shows the replicas its last block, once the next is that much overdue.
 const SHOW_EVERY: Duration = Duration::from_secs(1);
 /// Blocks that come faster are not all written to disk.
@@ -90,7 +90,11 @@ impl Tasks<'_> {
     }
 
     async fn next_block(&self, progress: &mut Progress) -> Result<(), Error> {
-        let head = self.next_head(progress.height).await?;
+        let held = self.shared.block.lock().filter(|held| held.height == progress.height && !self.shared.config.gateway);
+        let (head, bulletin) = match held {
+            Some(held) => self.next_head_of_follower(held).await?,
+            None => (self.next_head(progress.height).await?, None),
+        };
         let block = head.block.value;
         let peers_are_heard = self.peers_were_faster(block.tip.position, progress);
         self.accept(block).await?;
@@ -101,14 +105,17 @@ impl Tasks<'_> {
         if self.shared.config.gateway {
             *self.shared.signed.lock() = Some((Instant::now(), head.block.clone()));
             self.send(Update::Block(head.block.clone())).await;
-        } else {
+        } else if bulletin.is_none() || self.doubts_time(&block) {
             self.read_time().await;
         }
         let start = self.start(block.tip.position.slot).await?;
+        if let Some(bulletin) = &bulletin {
+            self.take_epochs(bulletin.epochs.clone()).await?;
+        }
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;
         self.follow_adoption(&mut progress.told).await;
         // Only the leader answers this, and the log is followed without it.
-        let slashings = self.learn_slashings(&head).await;
+        let slashings = self.learn_slashings(&head, bulletin.is_some()).await;
         if let Some(start) = start {
             progress.proved.clear();
             self.skip_to(start).await?;
@@ -135,7 +142,7 @@ impl Tasks<'_> {
     }
 
     /// The latest block, once that is above `height` and not below the highest that the node has accepted.
-    async fn next_head(&self, height: u64) -> Result<Head, Error> {
+    pub async fn next_head(&self, height: u64) -> Result<Head, Error> {
         let (client, held) = (&self.shared.client, self.shared.block.lock().map_or(0, |block| block.height));
         // A second ledger may be too short to give any block.
         let watch = async {
@@ -186,11 +193,8 @@ impl Tasks<'_> {
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
     pub async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
         let (shared, kept) = (self.shared, kept_slots(&self.shared.schedule()));
-        // What its peers have given it and the ledger has settled needs no epochs any more, and the archives may have lost them.
-        let tip = shared.block.lock().map_or(Position::default(), |block| block.tip.position);
-        let own = self.log.settled_position().max(tip.min(self.log.checkpoint().position())).slot;
         let first_end = shared.client.genesis().first_epoch().end_slot;
-        let (mut slot, mut fetched) = (start.unwrap_or(own).saturating_sub(kept), Vec::new());
+        let (mut slot, mut fetched) = (start.unwrap_or(self.own_settled_slot()).saturating_sub(kept), Vec::new());
         loop {
             let known = shared.epochs.lock().schedule.epoch(slot).map(|epoch| (epoch.number, epoch.end_slot));
             let (number, end_slot) = match known {
@@ -208,7 +212,19 @@ impl Tasks<'_> {
             }
             slot = end_slot;
         }
-        let added = shared.add_epochs(fetched, own.saturating_sub(kept));
+        self.take_epochs(fetched).await
+    }
+
+    /// What its peers have given it and the ledger has settled needs no epochs any more, and the archives may have lost them.
+    fn own_settled_slot(&self) -> Slot {
+        let tip = self.shared.block.lock().map_or(Position::default(), |block| block.tip.position);
+        self.log.settled_position().max(tip.min(self.log.checkpoint().position())).slot
+    }
+
+    /// Adds verified epochs, and forgets old ones.
+    async fn take_epochs(&self, epochs: Vec<Arc<SignedEpoch>>) -> Result<(), Error> {
+        let oldest = self.own_settled_slot().saturating_sub(kept_slots(&self.shared.schedule()));
+        let added = self.shared.add_epochs(epochs, oldest);
         if added != Ok(false) {
             self.send_schedule().await;
         }

@@ -4,6 +4,7 @@
 //! fetch what the node lacks of the settled log. None of them is on the path of a preconfirmation.
 
 mod board;
+mod bulletins;
 mod catch_up;
 mod epochs;
 mod file;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::AdoptionStatus;
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
+use tidewater_relay::Bulletin;
 use tidewater_rules::{
     ArmVote, ArmedSlots, Block, Board, Certificate, Errand, Fragment, FragmentId, GatewayId, Genesis, Offence,
     Position, PublicKey, Schedule, SecretKey, Segment, SignedBlock, SignedEpoch, Slot,
@@ -37,6 +39,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+pub use crate::bulletins::bulletin_patience;
 use crate::{
     epochs::{Epochs, Past},
     file::File,
@@ -82,6 +85,8 @@ pub enum Update {
     Schedule(Schedule),
     /// The latest block, for a gateway.
     Block(Arc<SignedBlock>),
+    /// What a gateway tells its followers of that block.
+    Bulletin(Arc<Bulletin>),
     /// Settled fragments that continue the final log or the segment before. A batch's last segment has its checkpoint.
     Segment(Segment),
     /// The node is far behind, and should start its log anew at this checkpoint. It lies far enough below the settled
@@ -161,6 +166,8 @@ struct Shared {
     tip: watch::Sender<Position>,
     /// The last block that was accepted, for those who wait for the next.
     heads: watch::Sender<Option<Block>>,
+    /// The latest that the relay has brought.
+    bulletin: watch::Sender<Option<Arc<Bulletin>>>,
 }
 
 impl Shared {
@@ -269,6 +276,7 @@ impl Settler {
             block: Mutex::new(block),
             signed: Mutex::default(),
             heads: watch::Sender::new(block),
+            bulletin: watch::Sender::new(None),
             reports: Reports::open(file(config.dir.join("proofs"))),
             notes_file: file(config.dir.join("notes")),
             errands: Mutex::default(),
@@ -370,6 +378,7 @@ impl Settler {
             () = self.0.reports.file.keep() => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
             () = tasks.show_last_block(), if self.0.config.gateway => {}
+            () = tasks.announce(), if self.0.config.gateway => {}
             () = tasks.repair(), if self.0.config.gateway => {}
             () = tasks.post(), if self.0.config.gateway => {}
         }

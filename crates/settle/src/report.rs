@@ -39,6 +39,10 @@ impl Reports {
         self.added.notify_one();
     }
 
+    pub fn has_one_against(&self, gateway: GatewayId) -> bool {
+        self.waiting.lock().keys().any(|(offender, _)| *offender == gateway)
+    }
+
     fn change(&self, change: impl FnOnce(&mut Waiting)) {
         let mut waiting = self.waiting.lock();
         let before = waiting.len();

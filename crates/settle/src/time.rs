@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tidewater_ledger_client::{ClockReport, Times};
+use tidewater_ledger_client::{CLOCK_TOLERANCE_MS, ClockReport, Times};
+use tidewater_rules::Block;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Tasks;
@@ -51,6 +52,13 @@ impl Tasks<'_> {
             }
         };
         join_all((0..client.genesis().ledger.len()).map(keep_telling)).await;
+    }
+
+    /// Whether a follower should read the time again, though it has not called the ledger for `block`, which has just come.
+    pub fn doubts_time(&self, block: &Block) -> bool {
+        let times = self.shared.times.now();
+        times.ledger_ms.is_none_or(|ms| ms.abs_diff(block.time_ms) > 2 * CLOCK_TOLERANCE_MS)
+            || times.offsets((self.shared.config.clock)()).warning().is_some()
     }
 
     /// A follower only asks, on the one connection that it keeps.

@@ -2,6 +2,8 @@
 
 #[path = "settle/board.rs"]
 mod board;
+#[path = "settle/bulletins.rs"]
+mod bulletins;
 #[path = "settle/clocks.rs"]
 mod clocks;
 #[path = "../../ledger/tests/common/mod.rs"]
@@ -36,6 +38,7 @@ struct Seen {
     offences: Vec<Arc<Offence>>,
     schedule: Option<Schedule>,
     boards: usize,
+    bulletin: Option<Arc<tidewater_relay::Bulletin>>,
 }
 
 struct Node {
@@ -103,6 +106,7 @@ fn node_on(cluster: &Cluster, n: u32, disk: Arc<dyn Disk>, settler: impl FnOnce(
                     store.start_from(checkpoint).unwrap();
                 }
                 Update::Board(_) => notes.lock().boards += 1,
+                Update::Bulletin(bulletin) => notes.lock().bulletin = Some(bulletin),
                 Update::Block(_)
                 | Update::Listed(_)
                 | Update::Posted(_)

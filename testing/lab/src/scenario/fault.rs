@@ -77,6 +77,7 @@ pub enum Action {
     Junk,
     DropShards,
     SpoilShards,
+    Complain,
     Stop,
     Join,
     Leave,
@@ -139,7 +140,7 @@ impl Action {
 
     /// The node no longer counts as honest.
     pub fn is_lie(self) -> bool {
-        matches!(self, Action::Twin | Action::DropShards | Action::SpoilShards) || self.lie().is_some()
+        matches!(self, Action::Twin | Action::DropShards | Action::SpoilShards | Action::Complain) || self.lie().is_some()
     }
 
     pub fn changes_the_set(self) -> bool {

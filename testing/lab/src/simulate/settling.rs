@@ -4,16 +4,18 @@
 use std::{ops::Range, sync::Arc};
 
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
-use tidewater_inbox::{Action as Order, Request, StallRequest, Standing};
+use tidewater_inbox::{Action as Order, Query, Request, StallRequest, Standing};
 use tidewater_ledger_client::{Direction, PIECE_BYTES};
 use tidewater_node::Role;
-use tidewater_rules::{ArmedSlots, Offence, Position, Post, Segment, Slot};
-use tidewater_settle::Update;
+use tidewater_relay::Bulletin;
+use tidewater_rules::{ArmedSlots, Block, Offence, Position, Post, Schedule, Segment, Slot};
+use tidewater_settle::{Update, bulletin_patience};
 
 use super::{
     MS, Nanos,
     commons::private_copy,
     costs::Unit,
+    host::Host,
     hosts::Hosts,
     replicas::{Replicas, in_touch, unix_ms},
     step::{Charged, charge},
@@ -86,7 +88,10 @@ enum CatchUp {
 pub struct Settling {
     host: usize,
     pub life: u32,
-    height: u64,
+    /// The last block that it has followed.
+    block: Option<Block>,
+    /// Until when a follower waits for the bulletin after that one.
+    patient_until: Nanos,
     slashings_told: usize,
     /// Each with the time at which it is handed in.
     reports: Vec<(Nanos, Arc<Offence>)>,
@@ -100,7 +105,7 @@ pub struct Settling {
 impl Settling {
     pub fn new(host: usize, life: u32, rng: Xoshiro256PlusPlus) -> Settling {
         let (reports, listed, upload, catch_up) = Default::default();
-        Settling { host, life, height: 0, slashings_told: 0, reports, listed, upload, catch_up, rng }
+        Settling { host, life, block: None, patient_until: 0, slashings_told: 0, reports, listed, upload, catch_up, rng }
     }
 
     fn scattered(&mut self, now: Nanos, ms: Range<u64>) -> Nanos {
@@ -120,10 +125,12 @@ impl Settling {
         self.upload.take_if(|upload| upload.transfer.is_broken(hosts));
         // Reads go to any replica, and nodes spread over them.
         let in_turn = replicas.hosts.clone().cycle().skip(self.host % replicas.hosts.len()).take(replicas.hosts.len());
-        let Some(source) = in_turn.into_iter().find(|replica| in_touch(&hosts[self.host], &hosts[*replica])) else {
-            return;
-        };
-        self.follow(hosts, replicas);
+        let source = in_turn.into_iter().find(|replica| in_touch(&hosts[self.host], &hosts[*replica]));
+        let is_told = !gateway && self.follow_bulletins(hosts, replicas);
+        let Some(source) = source else { return };
+        if !is_told && replicas.latest().is_some_and(|latest| Some(*latest) != self.block) {
+            self.follow(hosts, replicas);
+        }
         self.catch_up(hosts, replicas, source);
         if let Some(leader) = replicas.leader().filter(|leader| in_touch(&hosts[self.host], &hosts[*leader])) {
             let reporter = hosts[self.host].installation.key.public();
@@ -142,26 +149,64 @@ impl Settling {
         }
     }
 
-    fn follow(&mut self, hosts: &mut Hosts, replicas: &mut Replicas) {
-        let (now, state) = (hosts.now(), &replicas.ledger.state);
-        if std::mem::replace(&mut self.height, state.height()) == state.height() {
-            return;
+    /// Takes what the relay has brought, and says whether the follower goes on relying on that.
+    fn follow_bulletins(&mut self, hosts: &mut Hosts, replicas: &Replicas) -> bool {
+        let (now, host) = (hosts.now(), &mut hosts[self.host]);
+        let latest = host.inspect(now, |core| core.bulletins().borrow().clone()).flatten();
+        let Some((held, bulletin)) = self.block.zip(latest) else { return false };
+        let Some(block) = bulletin.block_after(&held) else {
+            return bulletin.height() == held.height && now < self.patient_until;
+        };
+        let mut schedule = host.installation.schedule.clone();
+        for epoch in bulletin.epochs.iter().filter(|epoch| epoch.value.end_slot > host.installation.schedule.end_slot()) {
+            if epoch.value.first_slot != schedule.end_slot() {
+                return false;
+            }
+            schedule.insert(epoch.value.clone());
         }
-        let (host, schedule) = (&mut hosts[self.host], &replicas.ledger.schedule);
-        host.note_ledger_call(0);
+        self.accept(host, replicas, block.value, &schedule, now);
+        true
+    }
+
+    fn accept(&mut self, host: &mut Host, replicas: &Replicas, block: Block, schedule: &Schedule, now: Nanos) {
+        let patience = bulletin_patience(schedule.genesis(), &block, unix_ms(now), self.rng.random());
+        (self.block, self.patient_until) = (Some(block), now + patience.as_nanos() as Nanos);
         if host.installation.schedule.end_slot() < schedule.end_slot() {
-            host.note_ledger_call(0);
             host.installation.schedule = schedule.clone();
             let update = Update::Schedule(schedule.clone().with_scheme(&Charged));
             host.tell(now, |core| core.hear_ledger(update));
         }
+        let state = &replicas.ledger.state;
         if std::mem::replace(&mut self.slashings_told, state.slashings().count()) != self.slashings_told {
             for proof in state.slashings().filter_map(|slashing| state.proof(slashing.gateway)).cloned() {
                 host.tell(now, |core| core.hear_ledger(Update::Offence(proof)));
             }
         }
-        let mut storage = host.installation.storage.lock().unwrap();
-        storage.settled = replicas.settled_position();
+        host.installation.storage.lock().unwrap().settled = block.tip.position;
+    }
+
+    fn follow(&mut self, hosts: &mut Hosts, replicas: &mut Replicas) {
+        let (now, Some(&latest)) = (hosts.now(), replicas.latest()) else { return };
+        let (host, ledger) = (&mut hosts[self.host], &replicas.ledger);
+        let (state, known_slots) = (&ledger.state, host.installation.schedule.end_slot());
+        host.note_ledger_call(0);
+        if known_slots < ledger.schedule.end_slot() {
+            host.note_ledger_call(0);
+        }
+        self.accept(host, replicas, latest, &ledger.schedule, now);
+        if host.role() == Role::Gateway
+            && let Some(slashings) = state.answer(&Query::SLASHINGS)
+        {
+            let blocks = replicas.blocks.iter().rev().take(Bulletin::MAX_BLOCKS).rev();
+            let published = ledger.schedule.epochs().rev().filter(|epoch| epoch.number > 0).take(Bulletin::MAX_EPOCHS);
+            let untold = published.enumerate().filter(|(age, epoch)| *age == 0 || epoch.end_slot > known_slots);
+            let mut epochs = Vec::from_iter(untold.map(|(_, epoch)| Arc::new(ledger.sign(epoch.clone()))));
+            epochs.reverse();
+            let blocks = blocks.map(|(_, block)| Arc::new(ledger.sign(*block))).collect();
+            let update = Update::Bulletin(Arc::new(Bulletin { blocks, epochs, slashings }));
+            host.tell(now, |core| core.hear_ledger(update));
+        }
+        let storage = host.installation.storage.lock().unwrap();
         let key = &host.installation.key;
         if state.gateway_of(&key.public()).is_some_and(|gateway| gateway.standing == Standing::Absent)
             && storage.disk.checkpoint().position() >= storage.settled
@@ -172,7 +217,8 @@ impl Settling {
     }
 
     fn catch_up(&mut self, hosts: &mut Hosts, replicas: &mut Replicas, source: usize) {
-        let (now, tip, gateway) = (hosts.now(), replicas.settled_position(), hosts[self.host].role() == Role::Gateway);
+        let (now, gateway) = (hosts.now(), hosts[self.host].role() == Role::Gateway);
+        let tip = self.block.map(|block| block.tip.position).unwrap_or_default();
         let storage = hosts[self.host].installation.storage.clone();
         let storage = storage.lock().unwrap();
         let own = storage.disk.checkpoint().position();

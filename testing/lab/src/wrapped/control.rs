@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_relay::carries_shard;
+use tidewater_relay::{carries_shard, is_leave};
 
 use crate::scenario::Action;
 
@@ -36,6 +36,9 @@ impl Switches {
 
     /// What a node under these switches sends in place of a message of its relay.
     pub fn relayed(&self, message: Bytes) -> Option<Bytes> {
+        if self.has(Action::Complain) {
+            return (!carries_shard(&message) && !is_leave(&message)).then_some(message);
+        }
         if !(self.has(Action::DropShards) || self.has(Action::SpoilShards)) || !carries_shard(&message) {
             return Some(message);
         }

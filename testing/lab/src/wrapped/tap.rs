@@ -12,10 +12,12 @@ use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHea
 use tokio::sync::watch;
 
 use super::{Peer, Switches};
+use crate::scenario::Action;
 
 const FILE: &str = "notes.jsonl";
 /// A header that is sent again among this many is noted once.
 const REMEMBERED: usize = 256;
+const COMPLAIN_EVERY: Span = Span::from_ms(200);
 /// The first bytes by which nodes route messages to their decoders.
 const CHANNELS: [u8; 6] = [0x30, 0x31, 0x32, 0x33, 0x34, 0x52];
 
@@ -65,13 +67,14 @@ pub struct Tap {
     switches: watch::Receiver<Switches>,
     lying: bool,
     recent: VecDeque<Signature>,
+    complain_at: Moment,
 }
 
 impl Tap {
     pub fn new(node: Liar, rig: Arc<dyn Backstage>) -> Tap {
         let mut switches = rig.switches();
         switches.mark_changed();
-        Tap { node, rig, switches, lying: false, recent: VecDeque::new() }
+        Tap { node, rig, switches, lying: false, recent: VecDeque::new(), complain_at: Moment::from_micros(0) }
     }
 
     fn follow_switches(&mut self) {
@@ -96,6 +99,17 @@ impl Tap {
             if let Some(network) = self.rig.network() {
                 network.send(&[peer], Class::Urgent, [&[channel], &bytes[..]].concat().into());
             }
+        }
+    }
+
+    fn complain(&mut self, now: Now) {
+        if now.at >= self.complain_at
+            && self.switches.borrow().has(Action::Complain)
+            && let Some(network) = self.rig.network()
+        {
+            self.complain_at = now.at + COMPLAIN_EVERY;
+            let gateways = self.rig.peers().iter().filter(|peer| peer.role == Role::Gateway).map(|peer| peer.key);
+            network.send(&Vec::from_iter(gateways), Class::Urgent, tidewater_relay::false_complaint(&self.node.key()));
         }
     }
 
@@ -134,6 +148,7 @@ impl Machine for Tap {
         self.follow_switches();
         let outputs = self.node.poll(now);
         self.send_malformed();
+        self.complain(now);
         self.node.take_deeds().into_iter().for_each(|deed| self.rig.note(Note::Deed(self.rig.unix_micros(), deed)));
         outputs.iter().for_each(|output| self.note(output));
         outputs
