@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use tidewater_protocol::{Checked, Input, Message, Now, check};
-use tidewater_relay::{Chunk, Datagrams, Output, Read, Relay};
+use tidewater_relay::{Bulletin, Chunk, Datagrams, Output, Read, Relay};
 use tidewater_rules::{Certificate, GatewayId, Invalid, PublicKey, Record, Recovered, Schedule, Segment, Slot};
 use tidewater_runtime::Work;
 use tidewater_store::Notice;
@@ -87,6 +87,7 @@ pub enum Job {
     Receive(PublicKey, Bytes),
     Publish { slot: Slot, segment: Segment, holders: Vec<GatewayId>, alive: Vec<GatewayId> },
     Page(Read, Option<Segment>),
+    Announce(Arc<Bulletin>),
     Schedule(Schedule),
     Seeds(Vec<(PublicKey, SocketAddr)>),
 }
@@ -182,6 +183,7 @@ impl Relayer {
                 }
             }
             Job::Page(read, page) => self.relay.read_done(now, read, page),
+            Job::Announce(bulletin) => self.relay.announce(bulletin),
             Job::Schedule(schedule) => self.relay.set_schedule(schedule),
             Job::Seeds(seeds) => self.relay.set_seeds(&seeds),
         }
@@ -212,6 +214,7 @@ impl Relayer {
                 }
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
                 Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),
+                Output::Bulletin(bulletin) => _ = shared.bulletin.send_replace(Some(bulletin)),
                 Output::Deliver(bundle) => bundles.push(bundle),
             }
         }

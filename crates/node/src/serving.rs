@@ -68,7 +68,8 @@ impl StripeReader {
 
 impl Server {
     pub fn new(shared: &Arc<Shared>) -> Server {
-        let [gateways, strangers] = ["serve-gateways", "serve-strangers"].map(|name| reading_queue(shared, name, 1, serve));
+        let [gateways, strangers] =
+            ["serve-gateways", "serve-strangers"].map(|name| reading_queue(shared, name, 1, serve));
         Server { shared: shared.clone(), gateways, strangers }
     }
 

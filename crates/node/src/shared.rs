@@ -10,9 +10,10 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_names::Names;
 use tidewater_net::{Class, Links, Network};
 use tidewater_protocol::{Input, Message, Moment, Status, UnreadyReason, check};
+use tidewater_relay::Bulletin;
 use tidewater_rules::{FragmentId, Position, PublicKey, Schedule};
 use tidewater_runtime::Runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     blame,
@@ -52,6 +53,8 @@ pub struct Shared {
     pub assembling_since: Mutex<Option<Moment>>,
     /// See [`tidewater_protocol::NetEstimate`].
     pub unrelayed_bytes: AtomicUsize,
+    /// The latest that the relay has had.
+    pub bulletin: watch::Sender<Option<Arc<Bulletin>>>,
     pub failures: mpsc::Sender<Error>,
 }
 

@@ -12,12 +12,12 @@ use tidewater_ledger_client::Clock;
 use tidewater_names::Names;
 use tidewater_net::{Entropy, Network, Socket};
 use tidewater_protocol::{Client, Input, Message, RecentIds, Status, Submission, check};
-use tidewater_relay::Relay;
+use tidewater_relay::{Bulletin, Relay};
 use tidewater_rules::{Offence, Recovered, Refusal, Schedule, SecretKey, Segment, Transaction};
 use tidewater_runtime::{Runtime, Source};
 use tidewater_settle::Update;
 use tidewater_store::Notice;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     Config, Role, WrapMachine, WrapRelayed,
@@ -106,6 +106,7 @@ impl Unconnected {
             unrelayed_records: Default::default(),
             assembling_since: Default::default(),
             unrelayed_bytes: Default::default(),
+            bulletin: Default::default(),
             failures: parts.failures,
         });
         shared.protocol.set_brake(shared.log.clone());
@@ -199,6 +200,11 @@ impl Core {
         self.locator.locate(&self.shared);
     }
 
+    /// What the relay brings of the ledger.
+    pub fn bulletins(&self) -> watch::Receiver<Option<Arc<Bulletin>>> {
+        self.shared.bulletin.subscribe()
+    }
+
     /// Acts on what the ledger has to say.
     pub fn hear_ledger(&self, update: Update) {
         let shared = &self.shared;
@@ -214,6 +220,7 @@ impl Core {
                 });
             }
             Update::Block(block) => shared.give(Input::Block(block)),
+            Update::Bulletin(bulletin) => shared.relay.give(Job::Announce(bulletin)),
             Update::Segment(segment) => shared.give(Input::Settled(segment)),
             Update::Board(board) => shared.give(Input::Board(board)),
             Update::Listed(list) => shared.give(Input::Listed(list)),

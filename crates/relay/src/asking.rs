@@ -20,7 +20,8 @@ const LEADER_CHANCE: f64 = 0.25;
 impl Relay {
     /// Sets the time by which a new bundle should be complete.
     pub(crate) fn await_shards(&mut self, at: usize) {
-        self.bundles.passing[at].ask_at = Some(self.io.now + self.bundles.passing[at].allow(GATEWAY_WAIT));
+        let ask_at = self.io.now + self.bundles.passing[at].allow(GATEWAY_WAIT);
+        self.bundles.passing[at].ask_at = self.gateways.seated().then_some(ask_at);
     }
 
     /// How many more shards of a bundle this node needs.

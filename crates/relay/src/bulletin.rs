@@ -113,7 +113,9 @@ impl Relay {
 
     pub(crate) fn on_want_bulletin(&mut self, from: PublicKey, above: u64) {
         let (Bulletins { latest, answers, .. }, now) = (&mut self.bulletins, Moment::from_micros(self.io.now));
-        if let Some(latest) = latest.clone().filter(|latest| latest.height() > above && answers.debt(now) < ANSWER_BURST) {
+        if let Some(latest) =
+            latest.clone().filter(|latest| latest.height() > above && answers.debt(now) < ANSWER_BURST)
+        {
             answers.charge_time(now, ANSWER_COST);
             self.io.tell(from, Message::Bulletin(latest));
         }

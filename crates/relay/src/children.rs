@@ -17,8 +17,8 @@ use crate::{
 pub(crate) const FANOUT: usize = 8;
 /// The same, counting those that have found no other place. With that, a third of the followers can feed all.
 pub(crate) const MAX_FANOUT: usize = 15;
-/// How long a child is fed after it last asked.
-pub(crate) const LEASE: u64 = 3_500 * MS;
+/// How long a child is fed after it last asked. It asks every second, and several of those in a row may be lost.
+const LEASE: u64 = 6_000 * MS;
 
 pub(crate) struct Child {
     pub contact: Contact,

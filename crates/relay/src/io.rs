@@ -1,6 +1,6 @@
 //! What goes into a relay and what comes out.
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -9,7 +9,7 @@ use tidewater_protocol::Delivery;
 use tidewater_rules::{PublicKey, SecretKey};
 
 use crate::{
-    Datagrams, Parcel,
+    Bulletin, Datagrams, Parcel,
     wire::{Contact, Message},
 };
 
@@ -45,6 +45,8 @@ pub enum Output {
     Plain(Datagrams),
     /// A bundle that the leader of a recent slot has signed. What it holds is unchecked.
     Deliver(Bytes),
+    /// The ledger's latest news, verified.
+    Bulletin(Arc<Bulletin>),
     /// Where a follower is said to be. A message for it follows.
     Address(PublicKey, SocketAddr),
     /// A new random sample of nodes that have answered lately.
@@ -92,6 +94,8 @@ pub(crate) struct Io {
     pub read_delay: u64,
     /// See [`crate::Relay::set_interner`].
     pub intern: Box<dyn Fn(Bytes) -> Bytes + Send>,
+    /// What it tells is about the trees of 0.5.0.
+    pub speaks_old: bool,
     pub rng: Xoshiro256PlusPlus,
     pub stats: Stats,
     pub outputs: VecDeque<Output>,
@@ -104,6 +108,7 @@ impl Io {
             now,
             read_delay: 0,
             intern: Box::new(|bytes| bytes),
+            speaks_old: false,
             rng: SeedableRng::seed_from_u64(seed),
             stats: Stats::default(),
             outputs: VecDeque::new(),
@@ -123,6 +128,7 @@ impl Io {
     }
 
     pub fn tell(&mut self, to: PublicKey, message: Message) {
+        let message = if self.speaks_old { message.into_old() } else { message };
         let delivery = match message {
             Message::Want { .. } | Message::Join { stalled_at: Some(_), .. } => Delivery::Urgent,
             _ => Delivery::Bulk,

@@ -9,6 +9,7 @@
 //! protocol checks what a bundle holds and fetches what is missing.
 
 mod asking;
+mod bulletin;
 mod bundle;
 mod bundles;
 mod children;
@@ -29,12 +30,13 @@ mod tests;
 mod wire;
 mod zones;
 
+pub use bulletin::Bulletin;
 pub use bundle::MAX_BUNDLE_BYTES;
 pub use io::{Config, Output, Stats};
 pub use parcel::{Datagrams, Parcel};
 pub use relay::Relay;
 pub use streams::{Chunk, Read, Stripes, is_chunk, is_cursor};
-pub use wire::{CHANNEL, carries_shard};
+pub use wire::{CHANNEL, carries_shard, false_complaint, is_leave};
 
 /// A millisecond, in the microseconds of every timer here.
 const MS: u64 = 1_000;

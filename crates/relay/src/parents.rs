@@ -11,16 +11,18 @@ use tidewater_rules::{Position, PublicKey};
 use crate::{
     MS,
     bundle::{STRIPES, Stripe, home_stripe},
-    children::LEASE,
+    gateways::Gateways,
     io::{Io, Shunned},
+    sample::Sample,
     wire::{Contact, MAX_CONTACTS, MAX_PATH, Message, Part},
-    zones::Zones,
 };
 
 /// A parent is asked for a sign of life after this long without one, or as soon as its stripe stalls.
 const QUIET: u64 = 2_000 * MS;
 /// It is asked so often, and replaced when two such waits have passed.
 const PROBE: u64 = 400 * MS;
+/// It is dropped after this long without one, even if no other is found.
+const GONE: u64 = 3_500 * MS;
 /// The top of a tree complains first, and each level below this much later.
 const COMPLAINT_PER_LEVEL: u64 = 100 * MS;
 /// A new parent is not replaced for lateness before this, so that an overloaded network does not churn.
@@ -115,16 +117,8 @@ impl Feed {
     }
 }
 
-/// Where a search can start.
-pub(crate) struct Entries<'a> {
-    /// By stripe.
-    pub gateways: &'a [Vec<PublicKey>],
-    pub zones: &'a Zones,
-    pub followers: &'a [Contact],
-}
-
 /// What a follower's own state means for its parents.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Own {
     /// Nobody can call it, so it could not get children from a high place.
     pub is_hidden: bool,
@@ -169,6 +163,11 @@ impl Parents {
 
     pub fn depth(&self) -> usize {
         self.all().map(|parent| parent.path.len()).max().unwrap_or(0)
+    }
+
+    /// The followers from below the gateway down to this node, if it can feed the stripe.
+    pub fn path_through(&self, me: PublicKey, stripe: Stripe) -> Option<Vec<PublicKey>> {
+        self.path(stripe).filter(|_| stripe == home_stripe(&me)).map(|above| [above, &[me]].concat())
     }
 
     /// The followers above this one in a stripe, if it has a parent there.
@@ -217,7 +216,16 @@ impl Parents {
         }
     }
 
-    pub fn accepted(&mut self, io: &mut Io, from: PublicKey, stripe: Stripe, path: Vec<PublicKey>) {
+    pub fn accepted(
+        &mut self,
+        io: &mut Io,
+        gateways: &Gateways,
+        from: PublicKey,
+        stripe: Stripe,
+        mut path: Vec<PublicKey>,
+    ) {
+        // A follower that passed for a gateway would keep its child from ever looking for a higher place.
+        path.extend((path.is_empty() && !gateways.contains(&from)).then_some(from));
         let feed = &mut self.feeds[usize::from(stripe)];
         // A follower that relays this stripe adds itself to the path, and must not be fed from below itself.
         let sound = stripe != home_stripe(&io.me) || (path.len() < MAX_PATH && !path.contains(&io.me));
@@ -238,7 +246,7 @@ impl Parents {
             .as_ref()
             .is_some_and(|search| search.asked.contains(&from) && (higher || search.aim != Aim::Climb));
         if !(sound && wanted) {
-            return io.tell(from, Message::Leave { stripe, was_late: false });
+            return io.tell(from, Message::Leave { stripe });
         }
         let now = io.now;
         let new = Parent {
@@ -252,11 +260,10 @@ impl Parents {
             climb_every: *CLIMB.start(),
         };
         if let Some(old) = feed.parent.replace(new) {
-            let was_late = old.is_failing(io.read_until());
-            if was_late {
+            if old.is_failing(io.read_until()) {
                 self.shunned.insert(old.key, now + SHUN);
             }
-            io.tell(old.key, Message::Leave { stripe, was_late });
+            io.tell(old.key, Message::Leave { stripe });
         }
         (feed.search, feed.stalled) = (None, None);
         io.stats.parent_changes += 1;
@@ -287,7 +294,7 @@ impl Parents {
         self.shunned.insert(*key, io.now + SHUN);
         for (feed, stripe) in self.feeds.iter_mut().zip(0..).filter(|(feed, _)| feed.involves(key)) {
             feed.parent.take_if(|parent| parent.key == *key);
-            io.tell(*key, Message::Leave { stripe, was_late: false });
+            io.tell(*key, Message::Leave { stripe });
         }
     }
 
@@ -298,7 +305,7 @@ impl Parents {
         for stripe in 0..STRIPES {
             let part = self.part(&io.me, stripe);
             let feed = &mut self.feeds[usize::from(stripe)];
-            feed.parent.take_if(|parent| io.read_until() >= parent.heard + LEASE);
+            feed.parent.take_if(|parent| io.read_until() >= parent.heard + GONE);
             if let Some(parent) = &feed.parent {
                 let stalled_at = feed.stalled_since(io.now).filter(|_| parent.path.is_empty()).map(|_| taken);
                 if io.now >= feed.probe_at && (io.read_until() >= parent.doubted_at || stalled_at.is_some()) {
@@ -327,7 +334,7 @@ impl Parents {
     }
 
     /// Takes the next step of each search that is due.
-    pub fn search(&mut self, io: &mut Io, entries: &Entries, taken: Position) {
+    pub fn search(&mut self, io: &mut Io, gateways: &Gateways, sample: &Sample, taken: Position) {
         for stripe in 0..STRIPES {
             let at = usize::from(stripe);
             let Some(mut search) = self.feeds[at].search.take_if(|search| search.next_at <= io.now) else { continue };
@@ -340,11 +347,11 @@ impl Parents {
             if search.tries >= most_tries {
                 continue;
             }
-            if let Some(key) = self.next_to_ask(io, stripe, &mut search, entries) {
+            if let Some(key) = self.next_to_ask(io, stripe, &mut search, gateways, sample) {
                 search.asked.push(key);
                 // Followers have a few more places for those that find none.
                 let is_homeless = self.of(stripe).is_none() && search.tries >= EAGER_TRIES;
-                let presses = search.complains || (is_homeless && !entries.gateways[at].contains(&key));
+                let presses = search.complains || (is_homeless && !gateways.contains(&key));
                 let stalled_at = presses.then_some(taken);
                 io.tell(key, Message::Join { stripe, part: self.part(&io.me, stripe), stalled_at });
             }
@@ -355,7 +362,14 @@ impl Parents {
         }
     }
 
-    fn next_to_ask(&self, io: &mut Io, stripe: Stripe, search: &mut Search, entries: &Entries) -> Option<PublicKey> {
+    fn next_to_ask(
+        &self,
+        io: &mut Io,
+        stripe: Stripe,
+        search: &mut Search,
+        entries: &Gateways,
+        sample: &Sample,
+    ) -> Option<PublicKey> {
         let (me, eager) = (io.me, search.tries < EAGER_TRIES);
         let asked = &search.asked;
         let fit = |key: &PublicKey| {
@@ -367,15 +381,15 @@ impl Parents {
             }
         }
         // Gateways give the highest places. Known followers are the way in when the gateways cannot be reached.
-        let relays = entries.followers.iter().filter(|known| home_stripe(&known.key) == stripe && fit(&known.key));
+        let relays = sample.followers().filter(|known| home_stripe(&known.key) == stripe && fit(&known.key));
         if search.tries >= 3
             && search.tries % 2 == 1
             && search.aim == Aim::Replace
             && let Some(known) = relays.choose(&mut io.rng)
         {
-            return Some(io.dial(*known));
+            return Some(io.dial(known));
         }
-        let feeders = &entries.gateways[usize::from(stripe)];
+        let feeders = &entries.feeders()[usize::from(stripe)];
         let mut gateways = Vec::from_iter(feeders.iter().copied().filter(fit));
         // A stripe may have no more gateways than a search remembers, and only asking makes it forget.
         if gateways.is_empty() && !eager {

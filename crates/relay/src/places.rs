@@ -12,7 +12,7 @@ use tidewater_shares::Source;
 
 use crate::{
     MS, Relay,
-    bundle::{STRIPES, Stripe, home_stripe},
+    bundle::{STRIPES, Stripe},
     children::{Child, FANOUT, MAX_FANOUT, Offer},
     wire::{Message, Part},
 };
@@ -71,21 +71,22 @@ impl Relay {
         self.children.in_stripe(stripe).find(|child| child.contact.key == key)
     }
 
-    /// The followers from below the gateway down to this node, if it feeds the stripe.
-    fn path(&self, stripe: Stripe) -> Option<Vec<PublicKey>> {
-        let above = self.parents.path(stripe).filter(|_| stripe == home_stripe(&self.io.me));
-        above.map(|above| [above, &[self.io.me]].concat())
-    }
-
     /// What a child is told of the followers above it. One that is cut off from them still names itself.
     fn path_to_tell(&self, stripe: Stripe) -> Vec<PublicKey> {
-        if self.gateways.seated() { Vec::new() } else { self.path(stripe).unwrap_or(vec![self.io.me]) }
+        if self.gateways.seated() {
+            Vec::new()
+        } else {
+            self.parents.path_through(self.io.me, stripe).unwrap_or(vec![self.io.me])
+        }
     }
 
     fn offer(&self, stripe: Stripe, is_pressed: bool) -> Offer {
         let path = self.path_to_tell(stripe);
         if !self.gateways.seated() {
-            let fanout = self.path(stripe).map_or(0, |_| if is_pressed { MAX_FANOUT } else { FANOUT });
+            let fanout = self
+                .parents
+                .path_through(self.io.me, stripe)
+                .map_or(0, |_| if is_pressed { MAX_FANOUT } else { FANOUT });
             return Offer { fanout, path, ..Offer::default() };
         }
         // Those that look for a parent are sent to the child that would stay.

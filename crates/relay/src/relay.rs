@@ -8,6 +8,7 @@ use tidewater_rules::{Certificate, GatewayId, Invalid, MAX_GATEWAYS, PublicKey, 
 
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
+    bulletin::Bulletins,
     bundle::{STRIPES, home_stripe},
     bundles::{Bundles, LATE},
     children::Children,
@@ -15,7 +16,7 @@ use crate::{
     io::{Io, Shunned},
     legacy::Legacy,
     parcel::{Inbox, Outbox, Record},
-    parents::{Entries, Parents},
+    parents::Parents,
     places::Places,
     sample::Sample,
     shards::Budget,
@@ -44,6 +45,10 @@ pub(crate) struct Present {
 }
 
 impl Present {
+    pub fn slot(self) -> Slot {
+        self.running.unwrap_or(self.clock)
+    }
+
     pub fn is_near(self, slot: Slot) -> bool {
         let near = |now: Slot| (now.saturating_sub(SLOTS_BEHIND)..=now.saturating_add(SLOTS_AHEAD)).contains(&slot);
         near(self.clock) || self.running.is_some_and(near)
@@ -63,6 +68,7 @@ pub struct Relay {
     pub(crate) sample: Sample,
     pub(crate) streams: Streams,
     pub(crate) places: Places,
+    pub(crate) bulletins: Bulletins,
     pub(crate) legacy: Legacy,
     pub(crate) for_repairs: Budget,
     pub(crate) inbox: Inbox,
@@ -86,6 +92,7 @@ impl Relay {
             sample: Sample::new(&config.seeds),
             streams: Streams::new(Certificate::genesis(schedule.chain()).into(), now.at.micros()),
             places: Places::default(),
+            bulletins: Bulletins::default(),
             legacy: Legacy::default(),
             for_repairs: Budget::default(),
             inbox: Inbox::new(),
@@ -197,6 +204,7 @@ impl Relay {
         self.parents.remove(&mut self.io, &key);
         self.children.remove(&key);
         self.legacy.children.remove(&key);
+        self.in_old_words(|relay| relay.legacy.parents.remove(&mut relay.io, &key));
         self.sample.remove(&key);
     }
 
@@ -207,7 +215,7 @@ impl Relay {
         address: impl FnOnce() -> Option<SocketAddr>,
     ) -> Result<(), Junk> {
         if Record::begins(&bytes) {
-            return if self.gateways.contains(&from) { self.on_plain(from, &bytes) } else { Ok(()) };
+            return if self.is_source(&from) { self.on_plain(from, &bytes) } else { Ok(()) };
         }
         if streams::is_for_streams(&bytes) {
             return self.on_stream_message(from, &bytes);
@@ -217,31 +225,30 @@ impl Relay {
             return Ok(());
         }
         let (message, tail) = Message::decode(&bytes).ok_or(Junk)?;
-        let io = &mut self.io;
+        let (is_source, io) = (self.is_source(&from), &mut self.io);
         match message {
             // Strangers cannot make a node check signatures or send shards.
-            Message::Shards { .. } | Message::Want { .. } if !self.gateways.contains(&from) => {}
+            Message::Shards { .. } | Message::Want { .. } if !is_source => {}
             Message::Shards { manifest, indices, errand } => {
                 return self.on_shards(from, manifest, &indices, errand, tail);
             }
             Message::Want { bundle, indices } => self.on_want(from, &bundle, indices),
-            Message::Feeding => self.on_feeding(from),
-            Message::Subscribe { stripe, part } | Message::Renew { stripe, part } => {
-                address().into_iter().for_each(|address| self.on_subscribe(from, address, stripe, part));
+            Message::Feeding
+            | Message::Subscribe { .. }
+            | Message::Renew { .. }
+            | Message::OldAccept { .. }
+            | Message::OldRefuse { .. }
+            | Message::OldLeave { .. } => {
+                self.in_old_words(|relay| relay.on_old_message(from, message, address));
             }
             Message::Join { stripe, part, stalled_at } => {
                 address().into_iter().for_each(|address| self.on_join(from, address, stripe, part, stalled_at));
             }
-            Message::Accept { stripe, mut path } => {
-                // A follower that passed for a gateway would keep its child from ever looking for a higher place.
-                path.extend((path.is_empty() && !self.gateways.contains(&from)).then_some(from));
-                self.parents.accepted(io, from, stripe, path)
-            }
+            Message::Accept { stripe, path } => self.parents.accepted(io, &self.gateways, from, stripe, path),
             Message::Refuse { stripe, leads } => self.parents.refused(io, from, stripe, leads),
-            Message::Leave { stripe, .. } => {
-                self.children.leave(&from, stripe);
-                self.legacy.children.leave(&from, stripe);
-            }
+            Message::Leave { stripe } => self.children.leave(&from, stripe),
+            Message::Bulletin(bulletin) => return self.on_bulletin(from, bulletin),
+            Message::WantBulletin { above } => self.on_want_bulletin(from, above),
             Message::Hello { introduce } => {
                 self.sample.hello(io, &self.gateways, from, introduce.then(address).flatten())
             }
@@ -255,7 +262,12 @@ impl Relay {
         Ok(())
     }
 
-    /// Takes a gateway's plain datagrams.
+    /// Whether a peer may send shards.
+    fn is_source(&self, peer: &PublicKey) -> bool {
+        self.gateways.contains(peer) || self.legacy.parents.expects(peer)
+    }
+
+    /// Takes plain datagrams.
     fn on_plain(&mut self, from: PublicKey, mut datagrams: &[u8]) -> Result<(), Junk> {
         while !datagrams.is_empty() {
             if Record::is_of_unknown_kind(datagrams) {
@@ -302,18 +314,14 @@ impl Relay {
         self.ask_for_missing();
         self.inbox.ask_for_top_ups(&mut self.io, |topic| self.bundles.is_complete(topic));
         if self.search_at().is_some_and(|due| due <= self.io.now) {
-            let followers: Vec<Contact> = self.sample.followers().collect();
-            let (gateways, zones) = (self.gateways.feeders(), &self.gateways.zones);
-            self.parents.search(
-                &mut self.io,
-                &Entries { gateways, zones, followers: &followers },
-                self.streams.taken(),
-            );
+            self.parents.search(&mut self.io, &self.gateways, &self.sample, self.streams.taken());
+            self.in_old_words(Relay::search_old_trees);
         }
     }
 
     fn search_at(&self) -> Option<u64> {
-        Some(self.parents.deadline()?.max(self.gateways.zones.ready_at()))
+        let due = self.parents.deadline().into_iter().chain(self.legacy.parents.deadline()).min()?;
+        Some(due.max(self.gateways.zones.ready_at()))
     }
 
     fn review(&mut self) {
@@ -325,7 +333,6 @@ impl Relay {
         self.outbox.expire(io.read_until());
         self.bundles.retain_slots(|slot| present.is_near(slot));
         self.children.expire(io.read_until());
-        self.legacy.children.expire(io.read_until());
         self.sample.tick(io, &self.gateways);
         if !self.gateways.seated() {
             self.sample.call_seeds(io, self.parents.lacks_one());
@@ -338,7 +345,9 @@ impl Relay {
             self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
             self.parents.review(io, self.streams.taken());
+            self.ask_for_bulletin();
         }
+        self.in_old_words(Relay::review_old_trees);
     }
 
     /// Looks at each bundle whose shards should all have come.
@@ -368,8 +377,9 @@ impl Relay {
     /// Whether a peer's address is settled, so that hearsay must not change it.
     fn is_known(&self, key: &PublicKey) -> bool {
         self.gateways.entries().contains(key)
-            || self.parents.keys().any(|parent| parent == *key)
+            || self.parents().any(|parent| parent == *key)
             || self.children.contains(key)
+            || self.legacy.children.contains(key)
             || self.sample.contains(key)
     }
 
@@ -386,11 +396,13 @@ impl Relay {
 
     /// The nodes that feed this one.
     pub fn parents(&self) -> impl Iterator<Item = PublicKey> {
-        self.parents.keys()
+        self.parents.keys().chain(self.legacy.parents.keys())
     }
 
     pub fn stats(&self) -> Stats {
         let (parents, children, depth) = (self.parents.keys().count(), self.children.len(), self.parents.depth());
+        let (parents, children) =
+            (parents.max(self.legacy.parents.keys().count()), children + self.legacy.children.len());
         let parents_missing = if self.gateways.seated() { 0 } else { usize::from(STRIPES) - parents };
         let home_depth = self.parents.path(home_stripe(&self.io.me)).map_or(0, |above| above.len() + 1);
         Stats { parents, parents_missing, children, depth, home_depth, ..self.io.stats.clone() }
@@ -406,11 +418,11 @@ impl Relay {
 
     fn update_gateways(&mut self) {
         let seated = self.gateways.seated();
-        self.gateways.update(&self.io.me, &self.schedule, self.present.running.unwrap_or(self.present.clock));
+        self.gateways.update(&self.io.me, &self.schedule, self.present.slot());
         if seated != self.gateways.seated() {
             self.parents = Parents::default();
             self.children.dismiss(&mut self.io);
-            self.legacy.children.dismiss(&mut self.io);
+            self.in_old_words(Relay::leave_old_trees);
         }
     }
 }

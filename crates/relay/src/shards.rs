@@ -1,6 +1,7 @@
 //! What a gateway does with shards: check them, pass them on, deliver their bundle, and serve those who lack them.
 
 use bytes::Bytes;
+use tidewater_protocol::Delivery;
 use tidewater_rules::{Hash, PublicKey, Purpose, Slot};
 
 use crate::{
@@ -161,6 +162,10 @@ impl Relay {
             && let Some(message) = Message::shards(&mut passing.bundle, indices, Errand::Answer)
         {
             self.io.stats.repairs_served += 1;
+            // A parent of 0.5.0 asks its child, to see that it relays.
+            if !self.gateways.seated() {
+                return self.io.send(vec![peer], Delivery::Bulk, message);
+            }
             self.send_parcel(at, message, &[Recipient { key: peer, margin: RELAY_MARGIN }], false);
         }
     }

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, Position, PublicKey, encode};
 
-use crate::{Bulletin, 
+use crate::{
+    Bulletin,
     bundle::{Bundle, Manifest, STRIPES, Stripe, home_stripe},
     legacy::OldPart,
 };
@@ -15,7 +16,7 @@ use crate::{Bulletin,
 pub const CHANNEL: u8 = 0x52;
 const VERSION: u8 = 3;
 /// The variants of [`Message`].
-const KINDS: u8 = 14;
+const KINDS: u8 = 17;
 
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
@@ -85,25 +86,22 @@ pub(crate) enum Message {
         bundle: Hash,
         indices: Vec<u8>,
     },
-    /// Between gateways: I have followers of 0.5.0, so send me even the bundles that I hold.
+    /// Between gateways: I feed the trees of 0.5.0, so send me even the bundles that I hold.
     Feeding,
-    /// How a follower of 0.5.0 joins.
+    /// This and the next three are 0.5.0's `Join`, `Accept`, `Refuse` and `Leave`, for trees that carry shards.
     Subscribe {
         stripe: Stripe,
         part: OldPart,
     },
-    /// `path` names the followers from below the gateway down to the sender.
-    Accept {
+    OldAccept {
         stripe: Stripe,
         path: Vec<PublicKey>,
     },
-    /// Refuses or ends a lease, and names followers that relay the stripe.
-    Refuse {
+    OldRefuse {
         stripe: Stripe,
         leads: Vec<Contact>,
     },
-    /// Ends a lease. Only 0.5.0 heeds `was_late`.
-    Leave {
+    OldLeave {
         stripe: Stripe,
         was_late: bool,
     },
@@ -127,6 +125,20 @@ pub(crate) enum Message {
         stripe: Stripe,
         part: Part,
         stalled_at: Option<Position>,
+    },
+    /// `path` names the followers from below the gateway down to the sender.
+    Accept {
+        stripe: Stripe,
+        path: Vec<PublicKey>,
+    },
+    /// Refuses or ends a lease, and names followers that relay the stripe.
+    Refuse {
+        stripe: Stripe,
+        leads: Vec<Contact>,
+    },
+    /// Ends a lease.
+    Leave {
+        stripe: Stripe,
     },
     Bulletin(Arc<Bulletin>),
     /// Send me your bulletin, if it is higher.
@@ -170,11 +182,18 @@ impl Message {
             Message::Subscribe { stripe, .. }
             | Message::Renew { stripe, .. }
             | Message::Join { stripe, .. }
-            | Message::Leave { stripe, .. } => known(stripe),
-            Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
-            Message::Refuse { stripe, leads } => known(stripe) && few(leads),
+            | Message::Leave { stripe }
+            | Message::OldLeave { stripe, .. } => known(stripe),
+            Message::Accept { stripe, path } | Message::OldAccept { stripe, path } => {
+                known(stripe) && path.len() <= MAX_PATH
+            }
+            Message::Refuse { stripe, leads } | Message::OldRefuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),
-            Message::Feeding | Message::Goodbye | Message::Hello { .. } | Message::Bulletin(_) | Message::WantBulletin { .. } => true,
+            Message::Feeding
+            | Message::Goodbye
+            | Message::Hello { .. }
+            | Message::Bulletin(_)
+            | Message::WantBulletin { .. } => true,
         }
     }
 }

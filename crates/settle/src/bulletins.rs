@@ -27,10 +27,7 @@ impl Settler {
 impl Tasks<'_> {
     /// As a follower, the block after `held` from a bulletin, or else the ledger's latest. A bulletin's block
     /// counts only if it names `held` as its parent, so no peer can lead the node to a second ledger.
-    pub async fn next_head_of_follower(
-        &self,
-        held: Block,
-    ) -> Result<(Head, Option<Arc<Bulletin>>), Error> {
+    pub async fn next_head_of_follower(&self, held: Block) -> Result<(Head, Option<Arc<Bulletin>>), Error> {
         let mut bulletins = self.shared.bulletin.subscribe();
         let mut height_reaches = async |height: u64| {
             let reached = bulletins.wait_for(|latest| latest.as_ref().is_some_and(|latest| latest.height() >= height));

@@ -90,7 +90,8 @@ impl Tasks<'_> {
     }
 
     async fn next_block(&self, progress: &mut Progress) -> Result<(), Error> {
-        let held = self.shared.block.lock().filter(|held| held.height == progress.height && !self.shared.config.gateway);
+        let held =
+            self.shared.block.lock().filter(|held| held.height == progress.height && !self.shared.config.gateway);
         let (head, bulletin) = match held {
             Some(held) => self.next_head_of_follower(held).await?,
             None => (self.next_head(progress.height).await?, None),

@@ -44,6 +44,10 @@ impl Liar {
         Liar { node, stage, intake, leader, witness, junk, nuisance, appeals: FalseAppeals::default(), has_lied: false }
     }
 
+    pub fn key(&self) -> PublicKey {
+        self.stage.key.public()
+    }
+
     /// Replaces the lies that are on. A second branch that has been begun is kept up until its slot ends.
     pub fn set(&mut self, lies: impl IntoIterator<Item = Lie>) {
         self.stage.lies = lies.into_iter().collect();

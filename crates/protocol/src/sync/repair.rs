@@ -216,7 +216,8 @@ impl Repair {
                 && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { Span::from_micros(1) }
         });
         // The relay carries nothing that a node has lacked for long.
-        let assembling_since = self.assembling_since.filter(|_| !has_duty && !is_old(ctx, chain) && self.lag(ctx) < BEHIND);
+        let assembling_since =
+            self.assembling_since.filter(|_| !has_duty && !is_old(ctx, chain) && self.lag(ctx) < BEHIND);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
             // A gateway names a tip only when a vote waits for it.
             if tip.is_none() && want.waits_for_relay(ctx.now.min(passed_at), assembling_since) {
@@ -227,7 +228,10 @@ impl Repair {
                 + ctx.saving.uplink.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
                 + slack / 2;
             want.tries += 1;
-            let Some(source) = self.guide.filter(|_| want.tries <= GUIDED_TRIES).or_else(|| ctx.pick(&want.sources)) else { continue };
+            let Some(source) = self.guide.filter(|_| want.tries <= GUIDED_TRIES).or_else(|| ctx.pick(&want.sources))
+            else {
+                continue;
+            };
             let delivery = if tip.is_none() && !self.asked.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
             if tip.is_none() {
                 want.next_at += if ctx.me.is_some() { backoff } else { ctx.since(self.held.1).min(STUCK) };
@@ -282,7 +286,8 @@ impl Repair {
         if ctx.me.is_none() && is_latest {
             self.guide = leads_on.then_some(from);
         }
-        let is_prompted = if ctx.me.is_some() { news || self.seeking_fork || is_part } else { leads_on && self.resume.is_some() };
+        let is_prompted =
+            if ctx.me.is_some() { news || self.seeking_fork || is_part } else { leads_on && self.resume.is_some() };
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
             if is_prompted && (tip.is_some() || is_latest) {
                 (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { Span::ZERO } else { GAP_WAIT }), 1);
@@ -338,7 +343,8 @@ impl Repair {
         } else if spent {
             return;
         }
-        let rate = SERVING_RATES[class] / if class == 0 && ctx.me.is_some() { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
+        let rate =
+            SERVING_RATES[class] / if class == 0 && ctx.me.is_some() { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
         let page = [SMALL_PAGE_BYTES, SEGMENT_BYTES][class];
         let mut bytes = page;
         if after < chain.root().position {

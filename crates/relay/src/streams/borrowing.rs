@@ -156,7 +156,10 @@ impl Borrower {
         let silence = gaps.iter().all(Option::is_none).then(|| {
             // What is taken may be on a branch that has lost, so every other try begins at the log.
             let end = if self.needs[ALL].tries.is_multiple_of(2) { cache.taken } else { cache.end };
-            Gap { range: Range { stripes: Stripes::ALL, from: next(end.position()), before: END }, since: cache.moved_at }
+            Gap {
+                range: Range { stripes: Stripes::ALL, from: next(end.position()), before: END },
+                since: cache.moved_at,
+            }
         });
         let (mut due, mut in_vain) = (u64::MAX, Stripes::default());
         for (place, gap) in gaps.into_iter().chain([silence]).enumerate() {
@@ -186,7 +189,8 @@ impl Borrower {
         let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
-            let is_fed = (0..ALL).any(|at| self.parents[at].0.is_some() && self.needs[at].grew_at > need.asked_at && !need.is_on_loan);
+            let is_fed = (0..ALL)
+                .any(|at| self.parents[at].0.is_some() && self.needs[at].grew_at > need.asked_at && !need.is_on_loan);
             let silence = match () {
                 () if need.has_helped && !is_fed && !self.is_live(now) => 0,
                 () => SILENCES[usize::from(!cache.is_busy())] + self.slack(now),

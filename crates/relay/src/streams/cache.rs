@@ -324,7 +324,8 @@ impl Cache {
             let below = below.map_or(&self.taken, |below| &below.header().header);
             for stripe in stripes_between(below, *at).iter() {
                 let (from, before) = (next(below.position()), lowest[usize::from(stripe)]);
-                gaps[usize::from(stripe)] = Some(Gap { range: Range { stripes: Stripes::only(stripe), from, before }, since });
+                gaps[usize::from(stripe)] =
+                    Some(Gap { range: Range { stripes: Stripes::only(stripe), from, before }, since });
             }
         }
         gaps

@@ -292,9 +292,16 @@ impl Sender {
         }
         let chunks = batch.messages.len() as u16;
         // A checkpoint is made after its fragment has left, so the borrower may have missed it with its parent.
-        if (checkpoint..loan.range.from).contains(&cache.checkpoint.position()) && checkpoint != cache.checkpoint.position() {
+        if (checkpoint..loan.range.from).contains(&cache.checkpoint.position())
+            && checkpoint != cache.checkpoint.position()
+        {
             bytes += LEAST_WEIGHT;
-            batch.add(borrower, proved, Segment { fragments: Vec::new(), certificates: vec![cache.checkpoint.clone()] }, true);
+            batch.add(
+                borrower,
+                proved,
+                Segment { fragments: Vec::new(), certificates: vec![cache.checkpoint.clone()] },
+                true,
+            );
         }
         let rate = LOAN_BYTES_PER_S[usize::from(self.is_gateway)];
         self.lending.charge(Moment::from_micros(io.now), bytes.max(LEAST_WEIGHT) as u64, rate);

@@ -25,13 +25,15 @@ fn bulletins() -> Vec<Bulletin> {
     let (mut blocks, mut epochs) = (Vec::new(), Vec::new());
     let bulletin = |height: u64| {
         if height == 4 {
-            let (chain, liar) = (schedule.chain(), key(schedule.duty(Slot(0)).unwrap().leader));
-            let header = |count| SignedHeader::sign(chain, &liar, Header { sequence: 1, count, ..Header::genesis(chain) });
+            let (chain, liar) = (schedule.chain(), key(schedule.duty(Slot(1)).unwrap().leader));
+            let header =
+                |count| SignedHeader::sign(chain, &liar, Header { slot: Slot(1), sequence: 1, count, ..Header::genesis(chain) });
             let offence = Arc::new(Offence::ConflictingHeaders(header(1), header(2)));
             let report = Request::Report { offence, reporter: key(200).public() }.check(&schedule).unwrap();
             state.apply(report, height * BLOCK_MS).unwrap();
         }
-        let Ok(Outcome::Sealed(sealed)) = state.apply(Command::EndBlock { entropy: Hash::ZERO }, height * BLOCK_MS) else {
+        let Ok(Outcome::Sealed(sealed)) = state.apply(Command::EndBlock { entropy: Hash::ZERO }, height * BLOCK_MS)
+        else {
             panic!("a block is due");
         };
         blocks.push(sign(sealed.block, 99));
@@ -82,7 +84,10 @@ fn a_parent_that_forges_or_hides_anything_is_dropped() {
     for (n, lie) in lies.into_iter().enumerate() {
         let ((mut bench, parents), mut false_one) = (follower(), true_one.clone());
         lie(&mut false_one);
-        assert!(!give(&mut bench, parents[0], &false_one).1 && !bench.relay.parents().any(|key| key == parents[0]), "{n}");
+        assert!(
+            !give(&mut bench, parents[0], &false_one).1 && !bench.relay.parents().any(|key| key == parents[0]),
+            "{n}"
+        );
         assert!(give(&mut bench, parents[1], true_one).1);
     }
 }
@@ -93,10 +98,14 @@ fn a_follower_whose_parents_hold_a_bulletin_back_gets_it_from_a_gateway_within_s
     give(&mut bench, parents[0], &all[0]);
     let mut asked_early = 0;
     for tenths in 0..BLOCK_MS / 100 + 50 {
-        (0..).zip(&parents).for_each(|(stripe, key)| drop(bench.tell(*key, Message::Accept { stripe, path: Vec::new() })));
+        (0..)
+            .zip(&parents)
+            .for_each(|(stripe, key)| drop(bench.tell(*key, Message::Accept { stripe, path: Vec::new() })));
         for (to, message) in bench.wait(100).sent {
             match message {
-                Message::Hello { .. } if !parents.contains(&to) => _ = bench.tell(to, Message::Peers { contacts: Vec::new() }),
+                Message::Hello { .. } if !parents.contains(&to) => {
+                    _ = bench.tell(to, Message::Peers { contacts: Vec::new() })
+                }
                 Message::WantBulletin { above: 1 } if tenths < BLOCK_MS / 100 => asked_early += 1,
                 Message::WantBulletin { above: 1 } if !parents.contains(&to) => {
                     return assert!(give(&mut bench, to, &all[1]).1 && asked_early <= 1);
@@ -112,6 +121,8 @@ fn a_follower_whose_parents_hold_a_bulletin_back_gets_it_from_a_gateway_within_s
 fn a_node_answers_only_so_many_requests_and_only_with_news() {
     let mut bench = Bench::within(0, Schedule::new(genesis()));
     bench.relay.announce(Arc::new(bulletins().remove(1)));
-    let mut answers = |above| (0..500).map(|n| bench.tell(key(1_000 + n).public(), Message::WantBulletin { above }).sent.len()).sum();
-    assert_eq!([2, 1].map(&mut answers), [0_usize, 50]);
+    let mut answers = |above| {
+        (0..500).map(|n| bench.tell(key(1_000 + n).public(), Message::WantBulletin { above }).sent.len()).sum::<usize>()
+    };
+    assert_eq!([2, 1].map(&mut answers), [0, 50]);
 }

@@ -1,6 +1,7 @@
 //! One relay at a time, against peers that the tests play. Whole networks run in the lab's simulator.
 
 mod asking;
+mod bulletins;
 mod formats;
 mod legacy;
 mod places;
@@ -50,7 +51,8 @@ fn schedule_of(gateways: u32) -> Schedule {
         let (name, key, address) = (id.to_string(), key(id).public(), ADDRESS.to_string());
         Member { id, zone: format!("zone-{}", id % 4), name, key, address, api: String::new() }
     };
-    Schedule::new(Genesis::new("test", 0, Vec::new(), (0..gateways).map(member).collect()))
+    // Under these rules it also serves the trees of 0.5.0, which show what it does with shards.
+    Schedule::new(Genesis { version: 6, ..Genesis::new("test", 0, Vec::new(), (0..gateways).map(member).collect()) })
 }
 
 fn leader(slot: Slot) -> u32 {
@@ -88,6 +90,7 @@ struct Seen {
     sent: Vec<(PublicKey, Message)>,
     delivered: Vec<Bytes>,
     dialled: Vec<PublicKey>,
+    bulletins: usize,
 }
 
 impl Seen {
@@ -151,7 +154,11 @@ impl Bench {
 
     /// A follower that has settled in, and the gateway that it has as parent in each stripe.
     fn follower() -> (Bench, Vec<PublicKey>) {
-        let (mut bench, mut parents) = (Bench::new(100), Vec::new());
+        Bench::follower_within(schedule())
+    }
+
+    fn follower_within(schedule: Schedule) -> (Bench, Vec<PublicKey>) {
+        let (mut bench, mut parents) = (Bench::within(100, schedule), Vec::new());
         bench.wait(0);
         for (gateway, stripe, _) in bench.wait(100).subscriptions() {
             bench.tell(gateway, Message::Accept { stripe, path: Vec::new() });
@@ -177,6 +184,7 @@ impl Bench {
                     to.dedup();
                     seen.sent.extend(to.into_iter().map(|to| (to, message.clone())));
                 }
+                Output::Bulletin(_) => seen.bulletins += 1,
                 Output::Deliver(bytes) => seen.delivered.push(bytes),
                 Output::Address(key, _) => seen.dialled.push(key),
                 _ => {}

@@ -46,7 +46,7 @@ fn a_gateway_serves_a_bounded_number_and_prefers_relays() {
     let put_out = Message::Refuse { stripe: 2, leads: vec![Contact { key: relay, address: ADDRESS }] };
     let accepted = Message::Accept { stripe: 2, path: Vec::new() };
     assert_eq!(seen.sent, [(followers(2, false).nth(2).unwrap(), put_out), (relay, accepted)]);
-    bench.wait(3_500);
+    bench.wait(6_000);
     assert_eq!(bench.relay.stats().children, 0, "leases end");
 }
 
@@ -132,9 +132,9 @@ fn a_follower_leaves_a_parent_that_sends_junk_or_closes_a_loop() {
     let (me, home) = (key(100).public(), home_stripe(&key(100).public()));
     let (above, other) = (parents[usize::from(home)], (home + 1) % STRIPES);
     let seen = bench.tell(above, Message::Accept { stripe: home, path: vec![me, above] });
-    assert_eq!(seen.sent, [(above, Message::Leave { stripe: home, was_late: false })]);
-    let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x03\x04")]);
-    assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other, was_late: false })]);
+    assert_eq!(seen.sent, [(above, Message::Leave { stripe: home })]);
+    let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x03\x0c")]);
+    assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other })]);
     let asked = bench.wait(100).sent.into_iter().filter(|(_, message)| matches!(message, Message::Join { .. }));
     assert_eq!(asked.filter(|(to, _)| !parents.contains(to)).count(), 2);
 }
@@ -217,6 +217,6 @@ fn a_parent_keeps_its_place_after_a_message_of_an_unknown_kind() {
     let stats = bench.relay.stats();
     assert_eq!((stats.parents, stats.junk, stats.unknown), (5, 0, 4));
     // The last kind is known, and the next is not.
-    let last = join(0, Part::Leaf).encode(&[]);
+    let last = Message::WantBulletin { above: 0 }.encode(&[]);
     assert!(!Message::is_of_unknown_kind(&last) && Message::is_of_unknown_kind(&[last[0], last[1], last[2] + 1]));
 }

@@ -55,9 +55,20 @@ async fn a_follower_that_is_told_nothing_more_learns_of_a_slashing_from_the_ledg
 
 #[test]
 fn a_block_that_comes_late_leaves_less_patience_for_the_next() {
-    let (genesis, zero) = (Cluster::plan(1, 1, |genesis| genesis.block_ms = 12_000).genesis, tidewater_rules::Hash::ZERO);
+    let (genesis, zero) =
+        (Cluster::plan(1, 1, |genesis| genesis.block_ms = 12_000).genesis, tidewater_rules::Hash::ZERO);
     let tip = Chain::new(&genesis).tip.id();
-    let block = tidewater_rules::Block { height: 1, time_ms: 50_000, parent: zero, tip, settled: 0, fragment_count: 0, fragments_root: zero, state_root: zero, queue: None };
+    let block = tidewater_rules::Block {
+        height: 1,
+        time_ms: 50_000,
+        parent: zero,
+        tip,
+        settled: 0,
+        fragment_count: 0,
+        fragments_root: zero,
+        state_root: zero,
+        queue: None,
+    };
     let patience_s = |ledger_ms| tidewater_settle::bulletin_patience(&genesis, &block, ledger_ms, 0.5).as_secs();
     assert_eq!([0, 50_000, 60_000, 80_000].map(patience_s), [23, 23, 13, 0]);
 }

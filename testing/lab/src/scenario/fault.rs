@@ -140,7 +140,8 @@ impl Action {
 
     /// The node no longer counts as honest.
     pub fn is_lie(self) -> bool {
-        matches!(self, Action::Twin | Action::DropShards | Action::SpoilShards | Action::Complain) || self.lie().is_some()
+        matches!(self, Action::Twin | Action::DropShards | Action::SpoilShards | Action::Complain)
+            || self.lie().is_some()
     }
 
     pub fn changes_the_set(self) -> bool {

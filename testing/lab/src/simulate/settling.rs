@@ -105,7 +105,18 @@ pub struct Settling {
 impl Settling {
     pub fn new(host: usize, life: u32, rng: Xoshiro256PlusPlus) -> Settling {
         let (reports, listed, upload, catch_up) = Default::default();
-        Settling { host, life, block: None, patient_until: 0, slashings_told: 0, reports, listed, upload, catch_up, rng }
+        Settling {
+            host,
+            life,
+            block: None,
+            patient_until: 0,
+            slashings_told: 0,
+            reports,
+            listed,
+            upload,
+            catch_up,
+            rng,
+        }
     }
 
     fn scattered(&mut self, now: Nanos, ms: Range<u64>) -> Nanos {
@@ -158,7 +169,8 @@ impl Settling {
             return bulletin.height() == held.height && now < self.patient_until;
         };
         let mut schedule = host.installation.schedule.clone();
-        for epoch in bulletin.epochs.iter().filter(|epoch| epoch.value.end_slot > host.installation.schedule.end_slot()) {
+        for epoch in bulletin.epochs.iter().filter(|epoch| epoch.value.end_slot > host.installation.schedule.end_slot())
+        {
             if epoch.value.first_slot != schedule.end_slot() {
                 return false;
             }
