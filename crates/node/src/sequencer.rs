@@ -153,6 +153,7 @@ fn start(
 
     let (updates, updated) = mpsc::channel(1);
     tokio::spawn(settler.clone().run(log.clone(), updates));
+    tokio::spawn(hear_bulletins(core.clone(), settler.clone()));
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
     if let Some((promises, client, key)) = claiming {
@@ -221,6 +222,14 @@ async fn follow_ledger(core: Core, mut updates: mpsc::Receiver<Update>, mut chan
             }
             () = changed_addresses.next() => core.locate_peers(),
         }
+    }
+}
+
+async fn hear_bulletins(core: Core, settler: Settler) {
+    let mut bulletins = core.bulletins();
+    bulletins.mark_changed();
+    while bulletins.changed().await.is_ok() {
+        bulletins.borrow_and_update().iter().for_each(|bulletin| settler.hear(bulletin.clone()));
     }
 }
 

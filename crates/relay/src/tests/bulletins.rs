@@ -26,8 +26,9 @@ fn bulletins() -> Vec<Bulletin> {
     let bulletin = |height: u64| {
         if height == 4 {
             let (chain, liar) = (schedule.chain(), key(schedule.duty(Slot(1)).unwrap().leader));
-            let header =
-                |count| SignedHeader::sign(chain, &liar, Header { slot: Slot(1), sequence: 1, count, ..Header::genesis(chain) });
+            let header = |count| {
+                SignedHeader::sign(chain, &liar, Header { slot: Slot(1), sequence: 1, count, ..Header::genesis(chain) })
+            };
             let offence = Arc::new(Offence::ConflictingHeaders(header(1), header(2)));
             let report = Request::Report { offence, reporter: key(200).public() }.check(&schedule).unwrap();
             state.apply(report, height * BLOCK_MS).unwrap();

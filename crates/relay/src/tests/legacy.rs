@@ -50,8 +50,12 @@ fn among_old_gateways_a_follower_relays_shards_until_it_has_all_its_streams() {
     let mut sent = Vec::new();
     for _ in 0..40 {
         let seen = bench.wait(100);
-        for (gateway, stripe, _) in seen.subscriptions() {
-            bench.tell(gateway, Message::Accept { stripe, path: Vec::new() });
+        for (gateway, message) in seen.sent.clone() {
+            match message {
+                Message::Join { stripe, .. } => bench.tell(gateway, Message::Accept { stripe, path: Vec::new() }),
+                Message::Subscribe { stripe, .. } => bench.tell(gateway, Message::OldAccept { stripe, path: Vec::new() }),
+                _ => continue,
+            };
         }
         sent.extend(seen.sent);
     }

@@ -69,10 +69,6 @@ impl Replicas {
         self.ledger.state.block()
     }
 
-    pub fn settled_position(&self) -> Position {
-        self.latest().map(|block| block.tip.position).unwrap_or_default()
-    }
-
     /// Keeps or elects a leader, and seals a block if one is due. `verifier` is given its epochs.
     pub fn tend(&mut self, hosts: &Hosts, verifier: &Verifier) {
         let now = hosts.now();
