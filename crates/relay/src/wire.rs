@@ -1,13 +1,14 @@
 //! Messages between relays: the channel byte, a version byte, a Borsh value, and for shards a tail of raw bytes.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, Position, PublicKey, encode};
 
 use crate::{
-    bundle::{Bundle, Manifest, STRIPES, Stripe},
+    Bulletin,
+    bundle::{Bundle, Manifest, STRIPES, Stripe, home_stripe},
     legacy::OldPart,
 };
 
@@ -15,16 +16,27 @@ use crate::{
 pub const CHANNEL: u8 = 0x52;
 const VERSION: u8 = 3;
 /// The variants of [`Message`].
-const KINDS: u8 = 12;
+const KINDS: u8 = 17;
 
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
 /// The most addresses in one message.
 pub(crate) const MAX_CONTACTS: usize = 4;
 
-/// Whether a relay's message ends with the bytes of a shard or a chunk.
+/// Whether a relay's message passes something on: a shard, a chunk or a bulletin. For tools that play bad nodes.
 pub fn carries_shard(message: &Bytes) -> bool {
-    crate::streams::is_chunk(message) || matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
+    crate::streams::is_chunk(message)
+        || matches!(Message::decode(message), Some((Message::Shards { .. } | Message::Bulletin(_), _)))
+}
+
+/// Whether a relay's message gives up a place. For the same tools.
+pub fn is_leave(message: &Bytes) -> bool {
+    matches!(Message::decode(message), Some((Message::Leave { .. }, _)))
+}
+
+/// The complaint of a follower that claims to have children and nothing of the log. For the same tools.
+pub fn false_complaint(from: &PublicKey) -> Bytes {
+    Message::Join { stripe: home_stripe(from), part: Part::Feeder, stalled_at: Some(Position::default()) }.encode(&[])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,25 +86,22 @@ pub(crate) enum Message {
         bundle: Hash,
         indices: Vec<u8>,
     },
-    /// Between gateways: I have followers of 0.5.0, so send me even the bundles that I hold.
+    /// Between gateways: I feed the trees of 0.5.0, so send me even the bundles that I hold.
     Feeding,
-    /// How a follower of 0.5.0 joins.
+    /// This and the next three are 0.5.0's `Join`, `Accept`, `Refuse` and `Leave`, for trees that carry shards.
     Subscribe {
         stripe: Stripe,
         part: OldPart,
     },
-    /// `path` names the followers from below the gateway down to the sender.
-    Accept {
+    OldAccept {
         stripe: Stripe,
         path: Vec<PublicKey>,
     },
-    /// Refuses or ends a lease, and names followers that relay the stripe.
-    Refuse {
+    OldRefuse {
         stripe: Stripe,
         leads: Vec<Contact>,
     },
-    /// Ends a lease. Only 0.5.0 heeds `was_late`.
-    Leave {
+    OldLeave {
         stripe: Stripe,
         was_late: bool,
     },
@@ -116,6 +125,25 @@ pub(crate) enum Message {
         stripe: Stripe,
         part: Part,
         stalled_at: Option<Position>,
+    },
+    /// `path` names the followers from below the gateway down to the sender.
+    Accept {
+        stripe: Stripe,
+        path: Vec<PublicKey>,
+    },
+    /// Refuses or ends a lease, and names followers that relay the stripe.
+    Refuse {
+        stripe: Stripe,
+        leads: Vec<Contact>,
+    },
+    /// Ends a lease.
+    Leave {
+        stripe: Stripe,
+    },
+    Bulletin(Arc<Bulletin>),
+    /// Send me your bulletin, if it is higher.
+    WantBulletin {
+        above: u64,
     },
 }
 
@@ -154,11 +182,18 @@ impl Message {
             Message::Subscribe { stripe, .. }
             | Message::Renew { stripe, .. }
             | Message::Join { stripe, .. }
-            | Message::Leave { stripe, .. } => known(stripe),
-            Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
-            Message::Refuse { stripe, leads } => known(stripe) && few(leads),
+            | Message::Leave { stripe }
+            | Message::OldLeave { stripe, .. } => known(stripe),
+            Message::Accept { stripe, path } | Message::OldAccept { stripe, path } => {
+                known(stripe) && path.len() <= MAX_PATH
+            }
+            Message::Refuse { stripe, leads } | Message::OldRefuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),
-            Message::Feeding | Message::Goodbye | Message::Hello { .. } => true,
+            Message::Feeding
+            | Message::Goodbye
+            | Message::Hello { .. }
+            | Message::Bulletin(_)
+            | Message::WantBulletin { .. } => true,
         }
     }
 }
