@@ -24,15 +24,7 @@ pub trait Journal: Send {
 pub trait StoredLog: Send + Sync {
     fn backlog_bytes(&self) -> u64;
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError>;
-    fn read_stripes(&self, read: Read) -> Result<Segment, ReadError> {
-        let after = match read.from.sequence.checked_sub(1) {
-            Some(sequence) => Position { sequence, ..read.from },
-            None => Position { slot: read.from.slot.saturating_sub(1), sequence: u32::MAX },
-        };
-        let mut page = self.read_after(after, 5 * read.bytes)?;
-        page.fragments.retain(|fragment| read.stripes.carry(fragment.id().position));
-        Ok(page)
-    }
+    fn read_stripes(&self, read: Read) -> Result<Segment, ReadError>;
     fn offer_copy(&self, _: &Arc<Fragment>) -> bool {
         false
     }

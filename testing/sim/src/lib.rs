@@ -34,6 +34,7 @@ mod service;
 mod settled;
 mod spells;
 mod statements;
+mod streams;
 mod successors;
 mod tape;
 mod world;

@@ -7,6 +7,7 @@ use std::{
 
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use tidewater_node::{Journal, StoredLog};
+use tidewater_relay::Read;
 use tidewater_rules::{
     Backing, Certificate, ChainId, Fragment, Hash, Position, Promise, Record, Recovered, Segment, Slot, VALIDITY_SLOTS,
 };
@@ -326,6 +327,10 @@ pub struct StoredFragments {
 }
 
 impl Storage {
+    fn certificate(&self, fragment: &Fragment) -> Option<&Arc<Certificate>> {
+        self.certificates.get(&fragment.id().position).filter(|found| found.header == *fragment.header())
+    }
+
     pub fn replay(&self, share: Share) -> impl Iterator<Item = Result<Arc<Fragment>, ReadError>> + use<> {
         let (log, first_slot) = (&self.disk.log, self.disk.checkpoint().position().slot.saturating_sub(VALIDITY_SLOTS));
         let first = log.partition_point(|fragment| fragment.header().slot < first_slot);
@@ -347,11 +352,18 @@ impl StoredLog for StoredFragments {
         self.commons.bytes_through(last) + first.size() as u64 - self.commons.bytes_through(first)
     }
 
+    fn read_stripes(&self, read: Read) -> Result<Segment, ReadError> {
+        let storage = self.storage.lock().unwrap();
+        let mut page = storage.disk.read_stripes(read);
+        page.certificates.extend(page.fragments.iter().filter_map(|fragment| storage.certificate(fragment)).cloned());
+        charge(Unit::StoredByte, page.size());
+        charge(Unit::DecodedByte, page.size());
+        Ok(page)
+    }
+
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {
         let storage = self.storage.lock().unwrap();
-        let certificate = |fragment: &Arc<Fragment>| {
-            storage.certificates.get(&fragment.id().position).filter(|found| found.header == *fragment.header())
-        };
+        let certificate = |fragment: &Arc<Fragment>| storage.certificate(fragment);
         // It ends on a certificate, unless that takes more than twice as much.
         let certified = |bytes| {
             let fragments = within(storage.final_above(after), bytes);
