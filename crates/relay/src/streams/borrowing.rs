@@ -32,16 +32,20 @@ const HALF_LIFE: u64 = 1_000 * MS;
 const LIVE: u64 = 300 * MS;
 /// A follower that is behind has nothing to do once its other stripes have brought nothing for this long.
 const QUIET: u64 = 40 * MS;
+/// It then waits until the parent has sent nothing for the first of these, or the gap is as old as the second.
+const PATIENCE: (u64, u64) = (250 * MS, 1_000 * MS);
+/// And it holds a loan against the parent only after this much of its silence.
+const BLAMELESS: u64 = 500 * MS;
 /// After this long without progress every stripe is overdue: on a busy chain, and on an idle one.
 const SILENCES: [u64; 2] = [150 * MS, 600 * MS];
 /// How long a lender has to answer, and then for each chunk.
 const ANSWER: u64 = 100 * MS;
 const TRANSFER: u64 = 200 * MS;
-/// So many lenders are tried without a pause. It then doubles up to a limit.
+/// So many lenders are tried without a pause. It then doubles with every third, up to a limit.
 const EAGER_TRIES: u32 = 3;
 const PAUSES: (u64, u64) = (25 * MS, 800 * MS);
 /// After so many, the parent is complained of.
-const VAIN_TRIES: u32 = 2;
+const VAIN_TRIES: u32 = 1;
 /// Nobody is asked while a large chunk still arrives. But a peer may trickle on purpose, so that holds only this long.
 const TRICKLE: u64 = 4_000 * MS;
 /// Loans begin at this size, and double for as long as they help.
@@ -51,8 +55,11 @@ const REMEMBERED_LENDERS: usize = 24;
 /// The borrowing of one stripe, or of all.
 #[derive(Default)]
 struct Need {
+    is_of_all: bool,
     /// The last who was asked, and how many chunks it has promised and delivered.
     lender: Option<PublicKey>,
+    /// The last who has helped.
+    helper: Option<PublicKey>,
     promised: Option<u16>,
     delivered: u16,
     has_helped: bool,
@@ -71,7 +78,10 @@ struct Need {
 
 impl Need {
     fn pause(&self) -> u64 {
-        self.tries.checked_sub(EAGER_TRIES).map_or(0, |more| (PAUSES.0 << more.min(8)).min(PAUSES.1))
+        // A silence is most often the chain's own, which all followers meet at once.
+        let doublings =
+            if self.is_of_all { self.tries.checked_sub(1) } else { (self.tries / EAGER_TRIES).checked_sub(1) };
+        doublings.map_or(0, |doublings| (PAUSES.0 << doublings.min(8)).min(PAUSES.1))
     }
 
     /// Sets the time of the next request by how far the loan is.
@@ -111,7 +121,7 @@ impl Borrower {
     /// Whether a loan counts against the parent. One that is behind too is doing its best for as long as it delivers.
     pub fn is_to_blame(&self, now: u64, stripe: Stripe) -> bool {
         let need = &self.needs[usize::from(stripe)];
-        self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + knob!("BLAME", 500) * MS
+        self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
     }
 
     pub fn has_asked(&self, key: &PublicKey) -> bool {
@@ -142,7 +152,9 @@ impl Borrower {
             self.resumed_at = now;
         }
         new.iter().for_each(|stripe| {
- let need = &mut self.needs[usize::from(stripe)]; (need.grew_at, need.is_fresh) = (now, !is_old);});
+            let need = &mut self.needs[usize::from(stripe)];
+            (need.grew_at, need.is_fresh) = (now, !is_old);
+        });
         if is_from_parent {
             (self.needs[at].is_on_loan, self.needs[at].fed_at) = (false, now);
         } else if !is_news {
@@ -185,7 +197,7 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay * knob!("DELAY", 1);
+            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
@@ -195,13 +207,13 @@ impl Borrower {
             } else {
                 self.ask(io, cache, family, place, gap.range);
             }
-            due = due.min(self.needs[place].ask_at + io.read_delay * knob!("DELAY", 1));
+            due = due.min(self.needs[place].ask_at + io.read_delay);
         }
         (due, in_vain)
     }
 
     fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
-        let (need, wait) = (&self.needs[place], knob!("WAIT", 100) * MS + self.slack(now));
+        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
@@ -221,23 +233,32 @@ impl Borrower {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        let quiet_at = others.map(|(_, other)| other.grew_at + knob!("QUIET", 40) * MS).fold(overdue_at, u64::max);
+        let quiet_at = others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max);
         // A parent that delivers is given longer, but one that is much slower than the others must not set the pace.
-        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + knob!("BEHIND", 250) * MS).min(gap.since + knob!("CAP", 1000) * MS))
+        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + PATIENCE.0).min(gap.since + PATIENCE.1))
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {
         let others = self.parents.iter().enumerate().filter(|(at, _)| *at != place).filter_map(|(_, parent)| parent.0);
-        knob!("BUSY", 1) == 1 && !self.is_live(now) && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
+        !self.is_live(now) && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
     }
 
     fn ask(&mut self, io: &mut Io, cache: &Cache, family: &Family, place: usize, range: Range) {
         let need = &mut self.needs[place];
-        let helper = need.lender.filter(|_| need.has_helped);
-        let lender = helper.or_else(|| next_lender(io, family, place, need.tries, need.lender));
+        need.helper = need.lender.filter(|_| need.has_helped).or(need.helper);
+        let helper = need.helper.filter(|_| need.tries.is_multiple_of(4));
+        let lender = helper.or_else(|| {
+            next_lender(
+                io,
+                family,
+                place,
+                (need.tries - need.tries / 4).saturating_sub(need.helper.is_some().into()),
+                need.lender,
+            )
+        });
         need.streak = if need.has_helped { need.streak + 1 } else { 0 };
         (need.lender, need.promised, need.delivered, need.has_helped) = (lender, None, 0, false);
-        (need.tries, need.asked_at) = (need.tries.saturating_add(1), io.now);
+        (need.tries, need.asked_at, need.is_of_all) = (need.tries.saturating_add(1), io.now, place == ALL);
         need.ask_at = io.now + ANSWER.max(need.pause());
         let Some(lender) = lender else { return };
         if !self.lenders.contains(&lender) {
@@ -245,7 +266,6 @@ impl Borrower {
             self.lenders.push_front(lender);
         }
         let bytes = MAX_LOAN_BYTES.min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
-        tr!(io, "borrow p{} {}.{} from {:02x}{:02x} tries {} bytes {}", place, range.from.slot.0, range.from.sequence, lender.0[0], lender.0[1], need.tries, bytes); //TRACE
         let request = Message::Borrow { range, bytes, checkpoint: cache.checkpoint.position() };
         io.send(vec![lender], Delivery::Urgent, request.encode());
     }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{MS, bundle::Stripe, io::Io};
 
-pub(super) const MAX_WINDOW_BYTES: usize = 8 << 20;
+pub(super) const MAX_WINDOW_BYTES: usize = 2 << 20;
 pub(super) const MAX_LOAN_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 512 << 10;
 /// A chunk that has been here this long is old.
@@ -28,6 +28,8 @@ const LOAN_BYTES_PER_S: [u64; 2] = [24_000_000, 6_000_000];
 /// How far either rate may be overdrawn.
 const BURST: Span = Span::from_ms(150);
 const MAX_LOANS_FROM_DISK: usize = 4;
+/// A child that has been silent for this long was cut off, and the transport has given up what was on its way.
+const CUT_OFF: u64 = 1_800 * MS;
 /// The pause after the disk has had nothing for a child. It borrows meanwhile.
 const REREAD: u64 = 300 * MS;
 
@@ -195,7 +197,7 @@ impl Sender {
                 reread_at: 0,
             }),
         };
-        if stream.cursor.generation != cursor.generation || now >= stream.heard_at + knob!("LOST", 1800) * MS {
+        if stream.cursor.generation != cursor.generation || now >= stream.heard_at + CUT_OFF {
             (stream.from, stream.told) = (next(cursor.taken), Slot(0));
             stream.outstanding.clear();
         }

@@ -175,7 +175,10 @@ fn first_requests(follower: &mut Follower, mut then: impl FnMut(&mut Follower, P
 fn a_follower_fetches_only_once_the_relay_is_of_no_use_and_then_seldom() {
     let mut follower = Follower::holding(1);
     follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held().clone());
-    assert_eq!(first_requests(&mut follower, |follower, from| follower.take(from, &Segment::default())), [1_500, 3_080]);
+    assert_eq!(
+        first_requests(&mut follower, |follower, from| follower.take(from, &Segment::default())),
+        [1_500, 3_080]
+    );
 }
 
 #[test]
@@ -189,8 +192,9 @@ fn a_request_waits_for_the_bundles_under_way_but_not_for_later_ones() {
         !asker.sent().is_empty()
     };
     assert!(!asks_at(100, 90));
-    assert!(!asks_at(300, 90));
-    assert!(asks_at(400, 110));
+    assert!(!asks_at(300, 290));
+    assert!(!asks_at(500, 290));
+    assert!(asks_at(600, 310));
 }
 
 /// The relay has shown both followers a saved fragment that then lost. The fork is up to three pages above the checkpoint.
