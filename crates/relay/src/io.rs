@@ -130,7 +130,9 @@ impl Io {
     pub fn tell(&mut self, to: PublicKey, message: Message) {
         let message = if self.speaks_old { message.into_old() } else { message };
         let delivery = match message {
-            Message::Want { .. } | Message::Join { stalled_at: Some(_), .. } => Delivery::Urgent,
+            Message::Want { .. } | Message::Join { .. } | Message::Accept { .. } | Message::Refuse { .. } => {
+                Delivery::Urgent
+            }
             _ => Delivery::Bulk,
         };
         self.send(vec![to], delivery, message.encode(&[]));

@@ -129,7 +129,7 @@ impl Relay {
         if self.legacy.is_member {
             self.legacy.parents.own = Own { has_children: !self.legacy.children.is_empty(), ..self.parents.own };
             // Asking quiet parents for a sign of life also renews the leases, since shards do not count as one.
-            self.legacy.parents.review(&mut self.io, self.streams.taken());
+            self.legacy.parents.review(&mut self.io);
         }
     }
 

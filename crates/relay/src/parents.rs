@@ -23,9 +23,12 @@ const QUIET: u64 = 2_000 * MS;
 const PROBE: u64 = 400 * MS;
 /// It is dropped after this long without one, even if no other is found.
 const GONE: u64 = 3_500 * MS;
-/// The top of a tree complains first, and each level below this much later.
-const COMPLAINT_PER_LEVEL: u64 = 100 * MS;
-/// A new parent is not replaced for lateness before this, so that an overloaded network does not churn.
+/// All stripes count as stalled when no chunk has come for this long, and for so many of the usual pauses between two.
+const SILENCE: u64 = 70 * MS;
+const SILENT_PAUSES: u64 = 4;
+/// A leaf complains this much later than those that relay, so that one of them has the spare place by then.
+const LEAF_DELAY: u64 = 25 * MS;
+/// A new parent that delivers is not replaced for lateness before this, so that an overloaded network does not churn.
 const TENURE: u64 = 1_000 * MS;
 /// Each chunk that a lender brings first adds `STRIKE` to a score that loses a fifth at every chunk. Four in a row reach `TOO_LATE`.
 const STRIKE: u32 = 100;
@@ -53,13 +56,15 @@ struct Parent {
     /// From then on it is asked for a sign of life.
     doubted_at: u64,
     lateness: u32,
+    has_delivered: bool,
     climb_at: u64,
     climb_every: u64,
 }
 
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
-        now >= self.doubted_at + 2 * PROBE || (self.lateness >= TOO_LATE && now >= self.since + TENURE)
+        now >= self.doubted_at + 2 * PROBE
+            || (self.lateness >= TOO_LATE && (now >= self.since + TENURE || !self.has_delivered))
     }
 
     fn hear(&mut self, now: u64) {
@@ -94,17 +99,24 @@ struct Search {
 struct Feed {
     parent: Option<Parent>,
     search: Option<Search>,
-    /// The first and the last report of the stripe's latest stall.
-    stalled: Option<(u64, u64)>,
+    /// Since when the stripe is known to be stalled, and whether that has yet to be acted on.
+    stalled_since: Option<u64>,
+    is_reported: bool,
     /// When the parent may next be asked for a sign of life, and when a search may next complain.
     probe_at: u64,
     complain_at: u64,
 }
 
 impl Feed {
-    /// Since when the stripe has been stalled, if it still is.
-    fn stalled_since(&self, now: u64) -> Option<u64> {
-        self.stalled.filter(|(_, last)| now < last + PROBE).map(|(first, _)| first)
+    /// When a reported stall is acted on. The followers just below the top complain first, since they can mend it for all.
+    fn complaint_at(&self, relays: bool) -> Option<u64> {
+        let since = self.stalled_since.filter(|_| self.is_reported)?;
+        let delay = match self.parent.as_ref().map(|parent| parent.path.len() as u64) {
+            Some(1) if !relays => LEAF_DELAY,
+            Some(1) | None => 0,
+            Some(levels) => levels.saturating_sub(1).max(1) * PROBE,
+        };
+        Some(self.complain_at.max(since + delay))
     }
 
     fn parent_named(&mut self, key: &PublicKey) -> Option<&mut Parent> {
@@ -129,8 +141,9 @@ pub(crate) struct Own {
 pub(crate) struct Parents {
     feeds: [Feed; STRIPES as usize],
     shunned: Shunned,
-    /// The stripe in which this node would feed others, if any.
-    relayed: Option<Stripe>,
+    /// When the last new chunk came, until a silence has followed it, and a moving average of the pauses.
+    fed_at: Option<u64>,
+    usual_pause: u64,
     pub own: Own,
 }
 
@@ -187,32 +200,57 @@ impl Parents {
 
     /// Scores the parent of `stripe` on a new chunk, which it or a lender has brought first.
     pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool) {
+        let pause = self.fed_at.replace(now).map_or(self.silence(), |before| now - before);
+        self.usual_pause = (15 * self.usual_pause + pause) / 16;
         let feed = &mut self.feeds[usize::from(stripe)];
-        feed.stalled = None;
+        feed.stalled_since = None;
+        // This node may have been the one that stood still.
+        feed.search.take_if(|search| was_first && search.aim == Aim::Complain);
         if let Some(parent) = feed.parent.as_mut().filter(|parent| parent.since < now) {
             parent.lateness = parent.lateness * 4 / 5 + if was_first { 0 } else { STRIKE };
+            parent.has_delivered |= was_first;
         }
+    }
+
+    fn silence(&self) -> u64 {
+        SILENCE.max(SILENT_PAUSES * self.usual_pause)
     }
 
     /// Notes that neither the parent nor the lenders bring a stripe. Call it for as long as that lasts.
     pub fn complain(&mut self, now: u64, stripe: Stripe) {
         let feed = &mut self.feeds[usize::from(stripe)];
-        let since = feed.stalled_since(now).unwrap_or(now);
-        feed.stalled = Some((since, now));
-        if let Some(parent) = feed.parent.as_mut().filter(|parent| parent.heard < since) {
-            parent.doubted_at = parent.doubted_at.min(now);
+        feed.stalled_since.get_or_insert(now);
+        feed.is_reported = true;
+    }
+
+    /// Acts on the stalls that are due.
+    fn act_on_stalls(&mut self, io: &mut Io, taken: Position) {
+        let silence = self.silence();
+        if self.fed_at.take_if(|at| io.read_until() >= *at + silence).is_some() {
+            let is_below_top = |stripe: &Stripe| self.path(*stripe).is_some_and(|path| path.len() == 1);
+            Vec::from_iter((0..STRIPES).filter(is_below_top))
+                .into_iter()
+                .for_each(|stripe| self.complain(io.now, stripe));
         }
-        // One that a gateway feeds tells only that gateway, when it asks for a sign of life.
-        let levels = feed.parent.as_ref().map_or(Some(0), |parent| parent.path.len().checked_sub(1));
-        if self.relayed == Some(stripe)
-            && now >= feed.complain_at
-            && levels.is_some_and(|levels| now >= since + levels as u64 * COMPLAINT_PER_LEVEL)
-        {
-            feed.complain_at = now + PROBE;
-            let aim = feed.search.as_ref().map(|search| search.aim).filter(|aim| *aim == Aim::Replace);
-            let asked = feed.search.take().map(|search| search.asked).unwrap_or_default();
-            feed.search =
-                Some(Search { asked, aim: aim.unwrap_or(Aim::Complain), complains: true, ..Search::default() });
+        for stripe in 0..STRIPES {
+            let (part, feed) = (self.part(&io.me, stripe), &mut self.feeds[usize::from(stripe)]);
+            if feed.complaint_at(part != Part::Leaf).is_none_or(|at| at > io.now) {
+                continue;
+            }
+            (feed.is_reported, feed.complain_at) = (false, io.now + PROBE);
+            if let Some(parent) = feed.parent.as_mut().filter(|parent| Some(parent.heard) < feed.stalled_since) {
+                parent.doubted_at = parent.doubted_at.min(io.now);
+            }
+            match feed.parent.as_ref().map(|parent| (parent.key, parent.path.len())) {
+                // Its gateway then knows that it is no use at the top.
+                Some((gateway, 0)) => io.tell(gateway, Message::Join { stripe, part, stalled_at: Some(taken) }),
+                Some((_, 2..)) | None if part == Part::Leaf => {}
+                _ => {
+                    let aim = feed.search.take().map(|search| search.aim).filter(|aim| *aim == Aim::Replace);
+                    feed.search =
+                        Some(Search { aim: aim.unwrap_or(Aim::Complain), complains: true, ..Search::default() });
+                }
+            }
         }
     }
 
@@ -256,6 +294,7 @@ impl Parents {
             heard: now,
             doubted_at: now + QUIET,
             lateness: 0,
+            has_delivered: false,
             climb_at: io.in_about(*CLIMB.start()),
             climb_every: *CLIMB.start(),
         };
@@ -265,7 +304,7 @@ impl Parents {
             }
             io.tell(old.key, Message::Leave { stripe });
         }
-        (feed.search, feed.stalled) = (None, None);
+        (feed.search, feed.stalled_since, feed.complain_at) = (None, None, 0);
         io.stats.parent_changes += 1;
     }
 
@@ -298,20 +337,19 @@ impl Parents {
         }
     }
 
-    /// Asks quiet parents for a sign of life, and starts and stops searches. The node's log ends at `taken`.
-    pub fn review(&mut self, io: &mut Io, taken: Position) {
+    /// Asks quiet parents for a sign of life, and starts and stops searches.
+    pub fn review(&mut self, io: &mut Io) {
         self.shunned.expire(io.now);
-        self.relayed = (0..STRIPES).find(|stripe| self.part(&io.me, *stripe) != Part::Leaf);
         for stripe in 0..STRIPES {
             let part = self.part(&io.me, stripe);
             let feed = &mut self.feeds[usize::from(stripe)];
             feed.parent.take_if(|parent| io.read_until() >= parent.heard + GONE);
-            if let Some(parent) = &feed.parent {
-                let stalled_at = feed.stalled_since(io.now).filter(|_| parent.path.is_empty()).map(|_| taken);
-                if io.now >= feed.probe_at && (io.read_until() >= parent.doubted_at || stalled_at.is_some()) {
-                    feed.probe_at = io.now + PROBE + io.read_delay;
-                    io.tell(parent.key, Message::Join { stripe, part, stalled_at });
-                }
+            if let Some(parent) = &feed.parent
+                && io.now >= feed.probe_at
+                && io.read_until() >= parent.doubted_at
+            {
+                feed.probe_at = io.now + PROBE + io.read_delay;
+                io.tell(parent.key, Message::Join { stripe, part, stalled_at: None });
             }
             let high_enough = if part == Part::Leaf { DEEP } else { 1 };
             match feed.parent.as_mut().filter(|parent| !parent.is_failing(io.read_until())) {
@@ -328,13 +366,18 @@ impl Parents {
         }
     }
 
-    /// When a search next has someone to ask.
-    pub fn deadline(&self) -> Option<u64> {
-        self.feeds.iter().filter_map(|feed| Some(feed.search.as_ref()?.next_at)).min()
+    /// When [`Parents::search`] next has something to do.
+    pub fn deadline(&self, io: &Io) -> Option<u64> {
+        let searches = self.feeds.iter().filter_map(|feed| Some(feed.search.as_ref()?.next_at));
+        let stalls = (0..)
+            .zip(&self.feeds)
+            .filter_map(|(stripe, feed)| feed.complaint_at(self.part(&io.me, stripe) != Part::Leaf));
+        searches.chain(stalls).chain(self.fed_at.map(|at| at + self.silence() + io.read_delay)).min()
     }
 
-    /// Takes the next step of each search that is due.
+    /// Takes the next step of each search that is due. The node's log ends at `taken`.
     pub fn search(&mut self, io: &mut Io, gateways: &Gateways, sample: &Sample, taken: Position) {
+        self.act_on_stalls(io, taken);
         for stripe in 0..STRIPES {
             let at = usize::from(stripe);
             let Some(mut search) = self.feeds[at].search.take_if(|search| search.next_at <= io.now) else { continue };

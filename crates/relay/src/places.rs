@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A complaint counts if the follower lacks what the gateway has had for this long. So a pause of the chain moves nobody.
-const OVERDUE: u64 = 150 * MS;
+const OVERDUE: u64 = 60 * MS;
 /// How long the spare place is held. The old children are fed meanwhile, so their trees have no gap.
 const TRIAL: u64 = 2_000 * MS;
 /// An honest follower may complain this often before a stall is mended.

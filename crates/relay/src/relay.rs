@@ -320,7 +320,7 @@ impl Relay {
     }
 
     fn search_at(&self) -> Option<u64> {
-        let due = self.parents.deadline().into_iter().chain(self.legacy.parents.deadline()).min()?;
+        let due = self.parents.deadline(&self.io).into_iter().chain(self.legacy.parents.deadline(&self.io)).min()?;
         Some(due.max(self.gateways.zones.ready_at()))
     }
 
@@ -344,7 +344,7 @@ impl Relay {
             self.gateways.zones.scout(io);
             self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
-            self.parents.review(io, self.streams.taken());
+            self.parents.review(io);
             self.ask_for_bulletin();
         }
         self.in_old_words(Relay::review_old_trees);

@@ -53,7 +53,9 @@ fn among_old_gateways_a_follower_relays_shards_until_it_has_all_its_streams() {
         for (gateway, message) in seen.sent.clone() {
             match message {
                 Message::Join { stripe, .. } => bench.tell(gateway, Message::Accept { stripe, path: Vec::new() }),
-                Message::Subscribe { stripe, .. } => bench.tell(gateway, Message::OldAccept { stripe, path: Vec::new() }),
+                Message::Subscribe { stripe, .. } => {
+                    bench.tell(gateway, Message::OldAccept { stripe, path: Vec::new() })
+                }
                 _ => continue,
             };
         }

@@ -68,7 +68,7 @@ fn a_complaint_moves_nobody_unless_the_gateway_has_had_more_for_a_while() {
     let mut top = Top::new(|n| n as u8);
     assert_eq!(top.ask(1, Some(END)), Some(vec![]));
     top.bench.relay.places.log_grew(top.bench.now.at.micros(), Position { sequence: 10, ..END }, 100);
-    top.wait(100);
+    top.wait(50);
     assert_eq!(top.ask(1, Some(END)), Some(vec![]));
     top.wait(100);
     assert_eq!(top.ask(1, Some(END)), None);
@@ -126,7 +126,7 @@ fn complaint(levels: u32) -> (usize, PublicKey, Bench) {
     let ((mut bench, parents), home) = (Bench::follower(), home_stripe(&key(100).public()));
     let path = Vec::from_iter((0..levels).map(|n| key(300 + n).public()));
     bench.tell(parents[usize::from(home)], Message::Accept { stripe: home, path });
-    for tenths in 0..10 {
+    for tenths in 0..20 {
         (0..STRIPES).for_each(|stripe| bench.relay.parents.complain(bench.now.at.micros(), stripe));
         for (to, message) in bench.wait(100).sent {
             if matches!(message, Message::Join { stripe, stalled_at: Some(_), .. } if stripe == home) {
@@ -140,7 +140,7 @@ fn complaint(levels: u32) -> (usize, PublicKey, Bench) {
 
 #[test]
 fn the_top_of_a_tree_complains_first() {
-    assert_eq!([0, 1, 2, 4].map(|levels| complaint(levels).0), [0, 0, 1, 3]);
+    assert_eq!([0, 1, 2, 4].map(|levels| complaint(levels).0), [3, 0, 3, 11]);
 }
 
 #[test]
@@ -149,4 +149,19 @@ fn a_follower_whose_complaint_names_no_lead_stays_where_it_is() {
     let parents = Vec::from_iter(bench.relay.parents());
     bench.tell(gateway, Message::Refuse { stripe: home, leads: Vec::new() });
     assert!(bench.wait(200).subscriptions().iter().all(|(to, ..)| parents.contains(to)));
+}
+
+#[test]
+fn a_silence_makes_a_follower_below_the_top_complain_but_it_declines_the_place_if_its_parent_delivers_meanwhile() {
+    let ((mut bench, parents), home) = (Bench::follower(), home_stripe(&key(100).public()));
+    let parent = parents[usize::from(home)];
+    bench.tell(parent, Message::Accept { stripe: home, path: vec![key(300).public()] });
+    for _ in 0..30 {
+        bench.relay.parents.score(bench.now.at.micros(), home, true);
+        assert_eq!(bench.wait(15).subscriptions(), []);
+    }
+    let [(gateway, ..)] = bench.wait(60).subscriptions()[..] else { panic!("one complaint") };
+    bench.relay.parents.score(bench.now.at.micros(), home, true);
+    let sent = bench.tell(gateway, Message::Accept { stripe: home, path: Vec::new() }).sent;
+    assert_eq!(sent, [(gateway, Message::Leave { stripe: home })]);
 }
