@@ -141,8 +141,9 @@ pub(crate) struct Own {
 pub(crate) struct Parents {
     feeds: [Feed; STRIPES as usize],
     shunned: Shunned,
-    /// When the last new chunk came, until a silence has followed it, and a moving average of the pauses.
-    fed_at: Option<u64>,
+    /// When the last new chunk came, whether no silence has followed it yet, and a moving average of the pauses.
+    fed_at: u64,
+    is_fed: bool,
     usual_pause: u64,
     pub own: Own,
 }
@@ -200,7 +201,8 @@ impl Parents {
 
     /// Scores the parent of `stripe` on a new chunk, which it or a lender has brought first.
     pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool) {
-        let pause = self.fed_at.replace(now).map_or(self.silence(), |before| now - before);
+        let pause = (now - std::mem::replace(&mut self.fed_at, now)).min(PROBE);
+        self.is_fed = true;
         self.usual_pause = (15 * self.usual_pause + pause) / 16;
         let feed = &mut self.feeds[usize::from(stripe)];
         feed.stalled_since = None;
@@ -212,8 +214,8 @@ impl Parents {
         }
     }
 
-    fn silence(&self) -> u64 {
-        SILENCE.max(SILENT_PAUSES * self.usual_pause)
+    fn silent_at(&self, io: &Io) -> Option<u64> {
+        self.is_fed.then(|| self.fed_at + SILENCE.max(SILENT_PAUSES * self.usual_pause) + io.read_delay)
     }
 
     /// Notes that neither the parent nor the lenders bring a stripe. Call it for as long as that lasts.
@@ -225,8 +227,8 @@ impl Parents {
 
     /// Acts on the stalls that are due.
     fn act_on_stalls(&mut self, io: &mut Io, taken: Position) {
-        let silence = self.silence();
-        if self.fed_at.take_if(|at| io.read_until() >= *at + silence).is_some() {
+        if self.silent_at(io).is_some_and(|at| at <= io.now) {
+            self.is_fed = false;
             let is_below_top = |stripe: &Stripe| self.path(*stripe).is_some_and(|path| path.len() == 1);
             Vec::from_iter((0..STRIPES).filter(is_below_top))
                 .into_iter()
@@ -304,7 +306,9 @@ impl Parents {
             }
             io.tell(old.key, Message::Leave { stripe });
         }
-        (feed.search, feed.stalled_since, feed.complain_at) = (None, None, 0);
+        // After a complaint the new parent has something to send at once.
+        feed.is_reported = feed.search.take().is_some_and(|search| search.complains);
+        (feed.stalled_since, feed.complain_at) = (feed.is_reported.then_some(now + SILENCE), 0);
         io.stats.parent_changes += 1;
     }
 
@@ -372,7 +376,7 @@ impl Parents {
         let stalls = (0..)
             .zip(&self.feeds)
             .filter_map(|(stripe, feed)| feed.complaint_at(self.part(&io.me, stripe) != Part::Leaf));
-        searches.chain(stalls).chain(self.fed_at.map(|at| at + self.silence() + io.read_delay)).min()
+        searches.chain(stalls).chain(self.silent_at(io)).min()
     }
 
     /// Takes the next step of each search that is due. The node's log ends at `taken`.

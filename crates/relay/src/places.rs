@@ -21,6 +21,8 @@ use crate::{
 const OVERDUE: u64 = 60 * MS;
 /// How long the spare place is held. The old children are fed meanwhile, so their trees have no gap.
 const TRIAL: u64 = 2_000 * MS;
+/// Those who met the same stall complain within this time, and are sent to the first. A later complaint shows that it has not helped.
+const GRACE: u64 = 60 * MS;
 /// An honest follower may complain this often before a stall is mended.
 const FEW_COMPLAINTS: usize = 2;
 const MEMORY: u64 = 60_000 * MS;
@@ -29,7 +31,7 @@ const SECOND: u64 = 1_000 * MS;
 
 #[derive(Default)]
 pub(crate) struct Places {
-    /// By stripe, who has the spare place and until when.
+    /// By stripe, who has the spare place and since when.
     spares: [Option<(PublicKey, u64)>; STRIPES as usize],
     /// Oldest first.
     complaints: VecDeque<(u64, Source, PublicKey)>,
@@ -115,20 +117,27 @@ impl Relay {
             let complaints = &mut self.places.complaints;
             complaints.drain(..complaints.len().saturating_sub(MAX_REMEMBERED - 1));
             complaints.push_back((now, new.source(), key));
-            let spare = self.spare(stripe);
-            opens_spare = !self.children.has(&key, stripe)
-                && spare.is_none_or(|spare| self.places.noise(&new) < self.places.noise(spare));
+            let is_fresh = self.places.spares[usize::from(stripe)].is_some_and(|(_, since)| now < since + GRACE);
+            let gives_way = |spare| (self.places.noise(&new), is_fresh) < (self.places.noise(spare), true);
+            opens_spare = !self.children.has(&key, stripe) && self.spare(stripe).is_none_or(gives_way);
         }
         let mut offer = self.offer(stripe, stalled_at.is_some());
+        let ousted = offer.reserved.filter(|_| opens_spare);
         if opens_spare {
-            self.places.spares[usize::from(stripe)] = Some((key, now + TRIAL));
-            offer.reserved.into_iter().for_each(|noisier| self.children.refuse(&mut self.io, noisier, stripe, &offer));
-            offer.fanout = self.gateway_fanout(stripe) + 1;
+            self.places.spares[usize::from(stripe)] = Some((key, now));
+            offer.fanout += 1;
         } else if self.gateways.seated() && stalled_at.is_some() && !is_heeded {
             // Another parent would not help.
             offer.unnamed = self.children.of(stripe).collect();
         }
         self.children.admit(&mut self.io, new, &offer);
+        ousted.into_iter().for_each(|holder| self.refuse(holder, stripe));
+    }
+
+    fn refuse(&mut self, key: PublicKey, stripe: Stripe) {
+        self.children.leave(&key, stripe);
+        let offer = self.offer(stripe, false);
+        self.children.refuse(&mut self.io, key, stripe, &offer);
     }
 
     /// Takes a child's cursor as a sign that it wants to stay. Returns whether it has a lease, and tells it if not.
@@ -138,10 +147,7 @@ impl Relay {
         match knows_path {
             Some(true) => {}
             Some(false) => self.io.tell(key, Message::Accept { stripe, path }),
-            None => {
-                let offer = self.offer(stripe, false);
-                self.children.refuse(&mut self.io, key, stripe, &offer);
-            }
+            None => self.refuse(key, stripe),
         }
         knows_path.is_some()
     }
@@ -153,7 +159,8 @@ impl Relay {
         places.bytes_per_s = (places.bytes_per_s * 99 / 100).max(last_second);
         while places.complaints.pop_front_if(|(at, ..)| *at + MEMORY <= now).is_some() {}
         for stripe in 0..STRIPES {
-            let tried = self.places.spares[usize::from(stripe)].take_if(|(_, until)| *until <= now).map(|(key, _)| key);
+            let tried =
+                self.places.spares[usize::from(stripe)].take_if(|(_, since)| *since + TRIAL <= now).map(|(key, _)| key);
             let spare = self.spare(stripe).map(|spare| spare.contact.key);
             while self.children.of(stripe).count() > self.gateway_fanout(stripe) + usize::from(spare.is_some()) {
                 let merit = |child: &&Child| {
@@ -162,8 +169,7 @@ impl Relay {
                 };
                 let others = self.children.in_stripe(stripe).filter(|child| Some(child.contact.key) != spare);
                 let Some(worst) = others.min_by_key(merit).map(|child| child.contact.key) else { break };
-                let offer = self.offer(stripe, false);
-                self.children.refuse(&mut self.io, worst, stripe, &offer);
+                self.refuse(worst, stripe);
             }
         }
     }

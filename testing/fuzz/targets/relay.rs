@@ -31,7 +31,7 @@ static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let mut samples: Vec<_> = std::iter::from_fn(|| leader.poll()).flat_map(sent).collect();
     let version = samples[0][1];
     samples.extend(
-        (0..11).flat_map(|tag| [0, 1, 4, 5, 33].map(|zeros| [&[CHANNEL, version, tag][..], &vec![0; zeros]].concat())),
+        (0..17).flat_map(|tag| [0, 1, 4, 5, 33].map(|zeros| [&[CHANNEL, version, tag][..], &vec![0; zeros]].concat())),
     );
     samples
 });

@@ -142,7 +142,9 @@ impl Borrower {
             self.resumed_at = now;
         }
         new.iter().for_each(|stripe| {
- let need = &mut self.needs[usize::from(stripe)]; (need.grew_at, need.is_fresh) = (now, !is_old);});
+            let need = &mut self.needs[usize::from(stripe)];
+            (need.grew_at, need.is_fresh) = (now, !is_old);
+        });
         if is_from_parent {
             (self.needs[at].is_on_loan, self.needs[at].fed_at) = (false, now);
         } else if !is_news {
@@ -185,7 +187,8 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay * knob!("DELAY", 1);
+            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at)
+                + io.read_delay * knob!("DELAY", 1);
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
@@ -223,12 +226,17 @@ impl Borrower {
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
         let quiet_at = others.map(|(_, other)| other.grew_at + knob!("QUIET", 40) * MS).fold(overdue_at, u64::max);
         // A parent that delivers is given longer, but one that is much slower than the others must not set the pace.
-        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + knob!("BEHIND", 250) * MS).min(gap.since + knob!("CAP", 1000) * MS))
+        quiet_at.max(
+            (need.fed_at.max(self.resumed_at).max(adopted_at) + knob!("BEHIND", 250) * MS)
+                .min(gap.since + knob!("CAP", 1000) * MS),
+        )
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {
         let others = self.parents.iter().enumerate().filter(|(at, _)| *at != place).filter_map(|(_, parent)| parent.0);
-        knob!("BUSY", 1) == 1 && !self.is_live(now) && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
+        knob!("BUSY", 1) == 1
+            && !self.is_live(now)
+            && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
     }
 
     fn ask(&mut self, io: &mut Io, cache: &Cache, family: &Family, place: usize, range: Range) {
@@ -245,7 +253,17 @@ impl Borrower {
             self.lenders.push_front(lender);
         }
         let bytes = MAX_LOAN_BYTES.min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
-        tr!(io, "borrow p{} {}.{} from {:02x}{:02x} tries {} bytes {}", place, range.from.slot.0, range.from.sequence, lender.0[0], lender.0[1], need.tries, bytes); //TRACE
+        tr!(
+            io,
+            "borrow p{} {}.{} from {:02x}{:02x} tries {} bytes {}",
+            place,
+            range.from.slot.0,
+            range.from.sequence,
+            lender.0[0],
+            lender.0[1],
+            need.tries,
+            bytes
+        ); //TRACE
         let request = Message::Borrow { range, bytes, checkpoint: cache.checkpoint.position() };
         io.send(vec![lender], Delivery::Urgent, request.encode());
     }

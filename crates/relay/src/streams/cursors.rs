@@ -55,7 +55,13 @@ impl Cursors {
             if is_new {
                 told.generation = io.rng.random();
             }
-            let window = if self.is_paused { 0 } else { knob!("WIN", 1024) as usize * 1024 * if stripe == home_stripe(&io.me) { knob!("OWN", 2) as usize } else { 1 } };
+            let window = if self.is_paused {
+                0
+            } else {
+                knob!("WIN", 1024) as usize
+                    * 1024
+                    * if stripe == home_stripe(&io.me) { knob!("OWN", 2) as usize } else { 1 }
+            };
             let is_awaited = is_new || window != told.window || *advance >= knob!("STEP", 256) as usize * 1024;
             // One that is nearly due goes with this turn, which saves a wake-up.
             if is_awaited || io.now >= told.at + renew * 3 / 4 {
@@ -63,7 +69,17 @@ impl Cursors {
                 let cursor = Cursor { stripe, generation, taken, window: window as u32 };
                 // While the stream is live, the next cursor comes long before the window is full.
                 let delivery = if is_new || (is_awaited && !is_live) { Delivery::Urgent } else { Delivery::Gossip };
-                tr!(io, "cursor s{} new={} to {:02x}{:02x} taken {}.{} {:?}", stripe, is_new, parent.0[0], parent.0[1], taken.slot.0, taken.sequence, delivery); //TRACE
+                tr!(
+                    io,
+                    "cursor s{} new={} to {:02x}{:02x} taken {}.{} {:?}",
+                    stripe,
+                    is_new,
+                    parent.0[0],
+                    parent.0[1],
+                    taken.slot.0,
+                    taken.sequence,
+                    delivery
+                ); //TRACE
                 io.send(vec![parent], delivery, Message::Cursor { cursor, part }.encode());
                 (told.at, told.window, *advance) = (io.now, window, 0);
             }

@@ -6,7 +6,13 @@
 
 macro_rules! tr { ($io:expr, $($a:tt)*) => { if *crate::streams::TRACE { eprintln!("T {} {:02x}{:02x} {}", $io.now / 1000, $io.me.0[0], $io.me.0[1], format!($($a)*)) } } } //TRACE
 static TRACE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRACE").is_ok()); //TRACE
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} } //TRACE
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
+        *V
+    }};
+} //TRACE
 mod borrowing;
 mod cache;
 mod cursors;
@@ -153,7 +159,31 @@ impl Relay {
         if self.parents.keys().all(|parent| parent != chunk.from) {
             self.io.stats.bytes_borrowed += chunk.bytes.len() as u64;
         }
-        if let Some(f) = segment.fragments.first() { let p = f.id().position; tr!(self.io, "chunk s{} {}.{}+{} {}B from {:02x}{:02x} {} old={} dup={} taken {}.{}", stripe_at(p), p.slot.0, p.sequence, segment.fragments.len(), chunk.bytes.len(), chunk.from.0[0], chunk.from.0[1], if self.parents.of(stripe_at(p)) == Some(chunk.from) {"parent"} else {"LOAN"}, chunk.is_old, p <= self.streams.taken() || self.streams.cache.shelf.chunk(wire::Range{stripes: Stripes::ALL, from: p, before: cache::next(p)}, 0).is_some(), self.streams.taken().slot.0, self.streams.taken().sequence); } //TRACE
+        if let Some(f) = segment.fragments.first() {
+            let p = f.id().position;
+            tr!(
+                self.io,
+                "chunk s{} {}.{}+{} {}B from {:02x}{:02x} {} old={} dup={} taken {}.{}",
+                stripe_at(p),
+                p.slot.0,
+                p.sequence,
+                segment.fragments.len(),
+                chunk.bytes.len(),
+                chunk.from.0[0],
+                chunk.from.0[1],
+                if self.parents.of(stripe_at(p)) == Some(chunk.from) { "parent" } else { "LOAN" },
+                chunk.is_old,
+                p <= self.streams.taken()
+                    || self
+                        .streams
+                        .cache
+                        .shelf
+                        .chunk(wire::Range { stripes: Stripes::ALL, from: p, before: cache::next(p) }, 0)
+                        .is_some(),
+                self.streams.taken().slot.0,
+                self.streams.taken().sequence
+            );
+        } //TRACE
         for stripe in self.streams.take(self.io.now, chunk, segment).iter() {
             let was_first = self.parents.of(stripe) == Some(chunk.from);
             if was_first || self.streams.borrower.is_to_blame(self.io.now, stripe) {

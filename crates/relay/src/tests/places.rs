@@ -64,6 +64,14 @@ fn a_complaint_gets_the_spare_place_at_once_and_the_old_childs_after_a_trial() {
 }
 
 #[test]
+fn a_liar_that_complains_once_does_not_hold_the_spare_against_the_next_complaint() {
+    let mut top = Top::new(|n| n as u8);
+    assert_eq!(top.ask(1, Some(STALLED)), None);
+    top.wait(70);
+    assert_eq!([top.ask(2, Some(STALLED)), top.ask(1, None)], [None, Some(vec![2])]);
+}
+
+#[test]
 fn a_complaint_moves_nobody_unless_the_gateway_has_had_more_for_a_while() {
     let mut top = Top::new(|n| n as u8);
     assert_eq!(top.ask(1, Some(END)), Some(vec![]));

@@ -115,6 +115,29 @@ fn followers_that_fail_in_every_way_do_not_stall_the_rest() {
     a_fifth_of_followers_fail(&["kill", "throttle", "spoil-shards", "drop-shards"]);
 }
 
+/// Each gateway feeds one follower, and all of those go bad at once. They hold back the ledger's news too.
+fn the_top_of_every_tree_fails(action: &str) {
+    let fault = format!("fault=[{{ at_s = 2, target = 'top-followers', count = 30, action = '{action}' }}]");
+    let played =
+        play_with(&["gateways=20", "node.network.relay_fanout=1", "duration_s=8", "warmup_s=4", &fault], |_| {});
+    let mut lags = played.findings.lags.clone();
+    lags.0.retain(|node, _| played.is_sound(node));
+    let lag_ms = lags.behind(&played.findings.saving).quantile_ms(0.99).unwrap();
+    assert!(lag_ms <= 250.0, "{lag_ms} ms");
+    assert_eq!(played.report.follower_ledger_calls_per_s, Some(0.0));
+    assert!(most(played.metric(Role::Gateway, "tidewater_relay_children")) <= 2.0);
+}
+
+#[test]
+fn followers_that_withhold_at_the_top_do_not_stall_the_rest() {
+    the_top_of_every_tree_fails("drop-shards");
+}
+
+#[test]
+fn followers_that_complain_all_the_time_do_not_stall_the_rest() {
+    the_top_of_every_tree_fails("complain");
+}
+
 /// The witnesses' disks stall, so MiBs wait for their receipts, and then the leader dies.
 fn take_over_a_long_tail(network: &str) {
     let faults = "fault=[
