@@ -7,7 +7,7 @@ use tidewater_rules::{
 use tidewater_messages::segment;
 
 use super::*;
-use crate::{Now, Span};
+use crate::Now;
 
 fn key(n: GatewayId) -> SecretKey {
     SecretKey::from_seed([n as u8; 32])
