@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     MS,
-    bundle::{STRIPES, Stripe},
+    bundle::{STRIPES, Stripe, home_stripe},
     io::Io,
 };
 
@@ -272,9 +272,12 @@ impl Borrower {
 }
 
 /// The other parents hold the whole log, and their links are up to speed. Then come the sample, the stripe's own parent, whose
-/// chunk may have been lost, and last a gateway.
+/// chunk may have been lost, and last a gateway. In a silence the own parent is that of the stripe which this node relays.
 fn next_lender(io: &mut Io, family: &Family, place: usize, tries: u32, last: Option<PublicKey>) -> Option<PublicKey> {
-    let (own, others) = (family.parents.get(place).copied().flatten(), family.parents.iter().flatten());
+    let (own, others) = (
+        family.parents[if place == ALL { home_stripe(&io.me).into() } else { place }],
+        family.parents.iter().flatten(),
+    );
     let own = Vec::from_iter(own.map(|(key, _)| key));
     let mut others = Vec::from_iter(others.map(|(key, _)| *key));
     others.retain(|key| !own.contains(key) && !family.gateways.contains(key));
