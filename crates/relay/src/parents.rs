@@ -427,11 +427,13 @@ impl Parents {
                 return Some(io.dial(lead));
             }
         }
-        // Gateways give the highest places. Known followers are the way in when the gateways cannot be reached.
+        // Gateways give the highest places. Known followers are the way in when the gateways cannot be reached, unless
+        // they have nothing to lend either: a tree whose top moved below them would be left without one.
         let relays = sample.followers().filter(|known| home_stripe(&known.key) == stripe && fit(&known.key));
         if search.tries >= 3
             && search.tries % 2 == 1
             && search.aim == Aim::Replace
+            && (self.feeds[usize::from(stripe)].stalled_since.is_none() || self.fed_at == 0)
             && let Some(known) = relays.choose(&mut io.rng)
         {
             return Some(io.dial(known));
