@@ -14,6 +14,7 @@ use crate::{
     handshake::Keys,
     inbound::Inbound,
     message::SMALL_BYTES,
+    offload::Riders,
     on_tick,
     outbound::{Block, Departure, Outbound},
     output::Output,
@@ -32,8 +33,10 @@ const SPARE_PORT_FOR: Micros = 300 * SECOND;
 const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
 /// A ping that a link's traffic has put off falls on this grid, so that all sessions look in one wake-up.
 const HEED_GRID: Micros = 250 * MS;
-/// For a peer with priority, and for any other. That is often late because it is overloaded, and each probe wakes it.
-const MAX_PROBE_INTERVAL: (Micros, Micros) = (200 * MS, SECOND);
+const MAX_PROBE_INTERVAL: Micros = 200 * MS;
+/// So many unanswered probes are an outage. For this long after its end, reports tell of that and not of a short queue.
+const OUTAGE_PROBES: u32 = 5;
+const AFTERMATH: Micros = 300 * MS;
 /// How long a peer may leave us unanswered before we stop sending messages, and before the session ends.
 const SILENT_AFTER: Micros = SECOND;
 const DEAD_AFTER: Micros = 10 * SECOND;
@@ -56,11 +59,6 @@ pub struct Step<'a> {
 impl Step<'_> {
     fn ask_every(&self) -> Micros {
         if self.path.priority { ASK_EVERY.0 } else { ASK_EVERY.1 }
-    }
-
-    /// How many copies of a probe to send. Behind a limit on packets, more would only be dropped together.
-    pub fn persistence(&self, unanswered: u32) -> usize {
-        if self.path.throttle.spacing(self.now).is_some() { 2 } else { persistence(unanswered as usize) }
     }
 
     /// How many copies of a report or probe to send.
@@ -94,12 +92,11 @@ pub struct Session {
     outbound: [Outbound; 3],
     transmissions: Transmissions,
     estimator: Estimator,
-    /// The throttle lets only pings leave before this.
-    free_at: Micros,
     unanswered_since: Micros,
     ask_at: Micros,
     probe_at: Micros,
     probes: u32,
+    aftermath_until: Micros,
 
     inbound: [Inbound; 3],
     reporter: Reporter,
@@ -121,11 +118,11 @@ impl Session {
             outbound: Default::default(),
             transmissions: Transmissions::new(),
             estimator: Estimator::default(),
-            free_at: 0,
             unanswered_since: NEVER,
             ask_at: now,
             probe_at: NEVER,
             probes: 0,
+            aftermath_until: 0,
             inbound: Class::ALL.map(|_| Inbound::new(&shared.pool)),
             reporter: Reporter::new(now),
         }
@@ -227,9 +224,6 @@ impl Session {
     /// Sends if there are new blocks, or if shards or a report are due.
     pub fn send_if_due(&mut self, step: &mut Step) {
         let now = step.now;
-        if now < self.free_at {
-            return;
-        }
         if now >= self.reporter.deadline() {
             let copies = if self.reporter.is_awaited(now) || !step.path.priority { step.copies() } else { 1 };
             self.send(step, false, copies);
@@ -242,9 +236,9 @@ impl Session {
     fn send(&mut self, step: &mut Step, ask: bool, mut report_copies: usize) {
         let (now, shared) = (step.now, step.shared);
         let room = shared.config.datagram_bytes - DATAGRAM_OVERHEAD_BYTES;
+        let is_check = ask && self.probes > 0 || report_copies > 0 && self.reporter.is_asked;
         let mut packer = std::mem::take(&mut step.out.packer);
-        let most_shards = step.path.throttle.burst(now).unwrap_or(usize::MAX);
-        let packed = self.transmissions.pack(now, &shared.pacer, most_shards, room, &mut packer);
+        let packed = self.transmissions.pack(now, &shared.pacer, room, &mut packer);
         if report_copies > 0 {
             report_copies = report_copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize));
         } else if !packer.is_empty() && self.reporter.may_ride(now) {
@@ -269,18 +263,18 @@ impl Session {
                 self.expect_report(now, step.path.timeout(Class::Urgent));
             }
             let (first, offers_link, mut line_bytes) = (self.next_number, self.offers.own, 0);
+            let mut riders = step.path.offload.begin_send(now, is_check);
             packer.drain(|frames, padding| {
                 let follows = line_bytes > 0;
                 line_bytes += frames.len() + padding + DATAGRAM_OVERHEAD_BYTES + UDP_IP_HEADER_BYTES;
-                self.seal(step.out, |body| {
+                self.seal(step.out, &mut riders, |body| {
                     Body::encode_header(body, [ask, follows, offers_link], Stamp::at(now));
                     body.extend_from_slice(frames);
                     body.resize(body.len() + padding, 0);
                 });
             });
             let datagrams = (self.next_number - first) as usize;
-            self.estimator.on_send(now, first, datagrams, line_bytes);
-            self.free_at = step.path.throttle.pay_for_blocks(now, datagrams);
+            self.estimator.on_send(now, first, datagrams, line_bytes, riders);
             shared.pacer.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
             step.out.exempt_from_ration(packed.long_gossip_bytes);
@@ -305,18 +299,20 @@ impl Session {
         }
     }
 
-    fn seal(&mut self, out: &mut Output, write_body: impl FnOnce(&mut Vec<u8>)) {
+    fn seal(&mut self, out: &mut Output, riders: &mut Riders, write_body: impl FnOnce(&mut Vec<u8>)) {
         let number = self.next_number;
         if number >= LAST_NUMBER {
             return;
         }
         self.next_number += 1;
-        out.datagram(self.route, |wire| self.keys.cipher.seal(Kind::Sealed, self.id, number, wire, write_body));
+        riders.add(out, self.route, number, |wire| {
+            self.keys.cipher.seal(Kind::Sealed, self.id, number, wire, write_body)
+        });
     }
 
     /// Asks the peer for a report.
     pub fn ping(&mut self, step: &mut Step) {
-        let copies = step.copies().max(step.persistence(self.probes));
+        let copies = step.copies().max(persistence(self.probes as usize));
         self.send(step, true, copies);
     }
 
@@ -374,6 +370,9 @@ impl Session {
         let overdue =
             Departure { at: now.saturating_sub(step.path.loss_delay()).max(overtaken_at), number: report.seen };
         let mut probe_at = NEVER;
+        if self.probes >= OUTAGE_PROBES {
+            self.aftermath_until = now + AFTERMATH;
+        }
         (self.probes, self.ask_at) = (0, now + step.ask_every());
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
@@ -381,7 +380,7 @@ impl Session {
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
-            if class == Class::Bulk {
+            if class == Class::Bulk && now >= self.aftermath_until {
                 let needed = self.outbound[lane].needed_bytes(&lost);
                 step.path.on_bulk_losses(now, acknowledged, needed, self.outbound[lane].bytes());
             }
@@ -429,11 +428,9 @@ impl Session {
             self.transmissions.replace(now, burst, Plan::at_once(1, persistence(self.probes as usize)));
         }
         self.ping(step);
-        let (doublings, longest) = match step.path.priority {
-            true => (self.probes / 2, MAX_PROBE_INTERVAL.0),
-            false => (self.probes, MAX_PROBE_INTERVAL.1),
-        };
-        self.probe_at = on_tick(now + ((step.path.loss_delay() + 5 * MS) << doublings.min(8)).min(longest));
+        // A peer without priority is often late because it is overloaded, and each probe wakes it.
+        let doublings = if step.path.priority { self.probes / 2 } else { self.probes };
+        self.probe_at = on_tick(now + ((step.path.loss_delay() + 5 * MS) << doublings.min(8)).min(MAX_PROBE_INTERVAL));
     }
 
     pub fn on_timer(&mut self, step: &mut Step) {
@@ -446,7 +443,7 @@ impl Session {
 
     pub fn deadline(&self) -> Micros {
         let lazy = self.inbound.iter().map(Inbound::deadline).fold(self.ends_at(), Micros::min);
-        let send_at = self.reporter.deadline().min(self.transmissions.deadline()).max(self.free_at);
+        let send_at = self.reporter.deadline().min(self.transmissions.deadline());
         on_tick(lazy).min(self.probe_at).min(send_at)
     }
 }
