@@ -87,6 +87,7 @@ impl Oracle {
         let vote = match message {
             Message::Vote(vote) => vote,
             Message::Compact(_) => return self.count("outline"),
+            Message::Pool { .. } => return self.count("pool"),
             Message::Lacking { .. } => return self.count("copy lacking"),
             Message::Forward { copied: true, entries, .. } if is_miscopied(entries) => return self.count("false copy"),
             other => return self.handoffs.sent(other),
