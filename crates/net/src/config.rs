@@ -29,8 +29,6 @@ pub struct Config {
     /// Shields the peers with priority from the rest. Those share this rate for all but long `Gossip`, which is never
     /// repaired and so is for the caller to limit. Their handshakes get a thread of low priority.
     pub ration_bytes_per_s: Option<u64>,
-    /// Has no effect.
-    pub spaced: bool,
 }
 
 impl Config {
@@ -49,7 +47,6 @@ impl Config {
             bulk_bytes_per_s: 100_000_000,
             line_bytes_per_s: None,
             ration_bytes_per_s: None,
-            spaced: false,
         }
     }
 

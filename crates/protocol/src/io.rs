@@ -118,8 +118,6 @@ pub struct Status {
     pub known: u64,
     /// The same for the highest one that it holds.
     pub held: u64,
-    /// It has nearly as much above a gap in its log as a follower can keep.
-    pub is_nearly_full: bool,
     /// How long ago the log last grew.
     pub idle_ms: u64,
     /// Submissions that are not saved yet.

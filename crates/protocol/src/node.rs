@@ -260,7 +260,6 @@ impl Machine for Node {
             slot: chain.running(),
             known: chain.best().header.end_index(),
             held: chain.held().header.end_index(),
-            is_nearly_full: chain.is_nearly_full(),
             idle_ms: idle.ms(),
             safe_to_stop: true,
             ..Status::default()

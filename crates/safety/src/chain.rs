@@ -21,7 +21,7 @@ use crate::{Core, Effect};
 const MAX_LOOSE_BYTES: usize = 384 << 20;
 /// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
 pub const MAX_LOOSE_FRAGMENTS: usize = 32_768;
-/// A follower that cannot close a gap drops what lies above it at this size already. It stops asking for more well before.
+/// A follower that cannot close a gap drops what lies above it at this size already.
 const MAX_AHEAD_BYTES: usize = 128 << 20;
 /// No fragment but an empty opening or closing is signed or witnessed this far past the last checkpoint. A final promise has the
 /// headers up to its checkpoint, and a claim for it has to fit a request.
@@ -205,12 +205,6 @@ impl Chain {
         let children = open.flat_map(|(_, children)| children).map(|child| &self.links[child].fragment);
         let tops = children.map(|child| (child.id().position, child.header().parent));
         tops.filter(|(above, _)| *above > self.held_id.position).min().map(|(_, top)| top)
-    }
-
-    /// Whether a follower has nearly as much above a gap as it can keep.
-    pub fn is_nearly_full(&self) -> bool {
-        self.best.position() > self.held.position()
-            && (self.loose_bytes > MAX_AHEAD_BYTES / 4 * 3 || self.loose_fragments > MAX_LOOSE_FRAGMENTS / 4 * 3)
     }
 
     fn place_in_log(&self, id: &FragmentId) -> Option<usize> {
