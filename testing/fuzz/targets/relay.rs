@@ -33,6 +33,10 @@ static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     samples.extend(
         (0..17).flat_map(|tag| [0, 1, 4, 5, 33].map(|zeros| [&[CHANNEL, version, tag][..], &vec![0; zeros]].concat())),
     );
+    // The streams' cursor, request, answer and chunk.
+    let borrow = [&[1, 31][..], &[0; 12], &[255; 16], &[0; 12]].concat();
+    let cursor = [&[0; 18][..], &[255; 4], &[1]].concat();
+    samples.extend([cursor, borrow, vec![2, 1, 0, 0], vec![3; 9]].map(|body| [vec![CHANNEL, 4], body].concat()));
     samples
 });
 
