@@ -83,8 +83,9 @@ fn a_fifth_of_followers_fail(actions: &[&str]) {
     let lag_ms = lags.behind(&played.findings.saving).quantile_ms(0.99).unwrap();
     assert!(lag_ms <= 250.0, "{lag_ms} ms");
     assert!(played.report.proof_max_ms.is_some());
-    let missed = played.missed_percent(Role::Follower);
-    assert!(missed < 0.1, "{missed}%");
+    let fetched = played.metric(Role::Follower, "tidewater_fetched_bytes_total");
+    let missed = 100.0 * fetched.iter().sum::<f64>() / fetched.len() as f64 / played.log_bytes();
+    assert!(missed < 0.1, "{missed}% of the log had to be fetched");
     let sent = most(played.metric(Role::Follower, "tidewater_relay_sent_bytes_total")) / played.log_bytes();
     assert!(sent <= 3.1, "a follower sent {sent} times the log");
     assert!(most(played.metric(Role::Follower, "tidewater_relay_depth")) > 0.0, "followers must have relayed");
