@@ -51,8 +51,7 @@ impl Source for LinkReader {
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
             (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
             // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.
-            let usual = self.checked_bytes_per_ms * self.rest as usize / 1_000;
-            self.inbound.take(messages, &self.allowances, tidewater_rules::trial("inline").map_or(usual, |n| n as usize));
+            self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * self.rest as usize / 1_000);
         }
     }
 
@@ -63,12 +62,7 @@ impl Source for LinkReader {
             watch.at_most(Duration::from_micros(due.saturating_sub(now)));
         }
         self.rest = (links.usual_round_trip().unwrap_or(0) / RESTS_PER_TRIP).clamp(RESTS.0, RESTS.1);
-        if let Some(rest) = tidewater_rules::trial("rest") {
-            self.rest = rest;
-        }
-        if tidewater_rules::trial("spin").is_some_and(|spin| now < self.found_at + spin) {
-            watch.at_most(Duration::ZERO);
-        } else if 3 * self.spacing < 2 * self.rest && now < self.found_at + self.rest {
+        if 3 * self.spacing < 2 * self.rest && now < self.found_at + self.rest {
             watch.at_most(Duration::from_micros(self.found_at + self.rest - now));
         } else {
             links.watch(watch);

@@ -168,19 +168,7 @@ impl Core {
 
     /// Has the node's loop read its clients' streams. They [submit](Core::submit) what they find.
     pub fn attend(&self, clients: Box<dyn Source>) {
-        if tidewater_rules::trial("clients").is_none() {
-            return self.shared.protocol.attend(clients);
-        }
-        struct Idle;
-        impl crate::event_loop::Turns for Idle {
-            type Input = ();
-            fn turn(&mut self, _: Vec<()>) -> u64 {
-                u64::MAX
-            }
-        }
-        let reader = EventLoop::<Idle>::new(self.shared.runtime);
-        reader.attend(clients);
-        reader.start("clients", Idle).unwrap();
+        self.shared.protocol.attend(clients);
     }
 
     /// Queues transactions whose chain and signature have been checked, in order. An error refuses them all.

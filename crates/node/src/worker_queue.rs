@@ -121,7 +121,7 @@ impl<T: Send + 'static> WorkerQueue<T> {
 
     /// Lets go of the lock before it wakes a thread, which may take this one's core at once.
     fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * tidewater_rules::trial("wake").map_or(WAKE_BYTES, |n| n as usize) {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
             return;
         }
         if let Some(place) = state.idle.pop() {

@@ -25,7 +25,7 @@ pub fn all() -> impl Iterator<Item = (&'static str, &'static dyn Scheme)> {
 }
 
 pub(crate) fn fastest() -> &'static dyn Scheme {
-    all().find(|(name, _)| crate::trial("avx2").is_none() || *name == "avx2").expect("the libraries run anywhere").1
+    all().next().expect("the libraries run anywhere").1
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -89,13 +89,3 @@ pub const MAX_LIARS: usize = 2;
 pub const MIN_GATEWAYS: usize = WitnessRule::SMALL.witnesses + 1;
 /// The largest gateway set.
 pub const MAX_GATEWAYS: usize = 256;
-
-/// A trial's switch, from `TW_X=name=number,name`.
-pub fn trial(name: &str) -> Option<u64> {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        let text = std::env::var("TW_X").unwrap_or_default();
-        let parts = text.split(',').map(|part| part.split_once('=').unwrap_or((part, "1")));
-        parts.map(|(name, value)| (name.to_string(), value.parse().unwrap_or(1))).collect()
-    });
-    ALL.iter().find(|(known, _)| known == name).map(|(_, value)| *value)
-}

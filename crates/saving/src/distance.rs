@@ -59,18 +59,12 @@ impl Distance {
 
     /// The least time between a gateway's batches.
     pub fn batch_period(self) -> Span {
-        if let Some(micros) = tidewater_rules::trial("piece") {
-            return Span::from_micros(micros);
-        }
         (self.round_trip * self.batch_sixths / 6).clamp(BATCH_PERIODS.0, BATCH_PERIODS.1).max(self.shortest_tick)
             + self.easing()
     }
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
-        if let Some(micros) = tidewater_rules::trial("cut") {
-            return Span::from_micros(micros);
-        }
         (self.round_trip / 4).clamp(CUT_PERIODS.0, CUT_PERIODS.1).max(self.shortest_tick) + self.easing() / 4
     }
 
