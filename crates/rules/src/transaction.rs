@@ -42,7 +42,7 @@ pub fn first_valid_slot(expiry: Slot) -> Slot {
 /// The transaction that another must follow in the log.
 ///
 /// Witnesses file ids by expiry, and forget them then. So the expiry is named too, and no successor is valid beyond it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
 pub struct Predecessor {
     pub id: Hash,
     pub expiry: Slot,

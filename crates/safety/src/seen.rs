@@ -17,7 +17,7 @@ use tidewater_rules::{
     Basis, ChainId, Entries, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS,
 };
 
-use self::table::Table;
+use self::table::{Room, Table};
 use crate::{Chain, Core};
 
 /// What a leader and its witnesses know a repeat by. It is the whole id: a user chooses both transactions of a pair, so `n` bits
@@ -72,11 +72,7 @@ impl Draft<'_> {
         let ids = Vec::from_iter(pieces.flat_map(Entries::iter).map(|(id, entry)| (id, entry.expiry())));
         self.entries.reserve(ids.len());
         self.expiries.reserve(ids.len());
-        for run in ids.chunk_by(|one, next| one.1 == next.1) {
-            if let Some(table) = self.seen.tables.get(&run[0].1) {
-                std::hint::black_box(run.iter().fold(0, |all, (id, _)| all | table.touch(&key(id))));
-            }
-        }
+        self.seen.prefetch(&ids, |(id, expiry)| (**id, *expiry));
     }
 
     /// Whether a transaction would be valid as the next entry, unless the draft has it already.
@@ -145,6 +141,7 @@ impl fmt::Debug for RecentIds {
 pub struct Seen {
     /// By expiry slot.
     tables: BTreeMap<Slot, Table>,
+    room: Room,
     /// The branch above the checkpoint whose ids are in the tables.
     branch: VecDeque<Arc<Fragment>>,
     /// The final fragments that may hold a transaction that has not expired.
@@ -159,6 +156,15 @@ impl Seen {
     pub fn index_of(&self, id: &Hash, expiry: Slot) -> Option<u64> {
         let low = self.tables.get(&expiry)?.get(&key(id))?;
         Some(self.len - u64::from((self.len as u32).wrapping_sub(low)))
+    }
+
+    /// Brings the cells of these items' ids into the cache together, which takes a fraction of the time of one after another.
+    pub fn prefetch<T>(&self, items: &[T], id_and_expiry: impl Fn(&T) -> (Hash, Slot)) {
+        for run in items.chunk_by(|one, next| id_and_expiry(one).1 == id_and_expiry(next).1) {
+            if let Some(table) = self.tables.get(&id_and_expiry(&run[0]).1) {
+                std::hint::black_box(run.iter().fold(0, |all, item| all | table.touch(&key(&id_and_expiry(item).0))));
+            }
+        }
     }
 
     fn has(&self, Predecessor { id, expiry }: Predecessor) -> bool {
@@ -176,17 +182,14 @@ impl Seen {
         // The newest table starts as large as the last has become, so that it seldom grows.
         let newest = self.tables.last_key_value().filter(|(slot, _)| **slot < expiry);
         let expected = newest.map_or(0, |(_, table)| table.len());
-        self.tables.entry(expiry).or_insert_with(|| Table::with_capacity(expected))
+        self.tables.entry(expiry).or_insert_with(|| self.room.take_table(expected))
     }
 
     /// Files a fragment's ids, and says why an entry is invalid, if one is.
     fn add(&mut self, fragment: &Fragment) -> Option<&'static str> {
         let entries = fragment.entries().iter().map(|(id, transaction)| (transaction.expiry(), id, transaction));
         let (entries, mut index, mut flaw) = (Vec::from_iter(entries), fragment.header().first_index, None);
-        for run in entries.chunk_by(|one, next| one.0 == next.0) {
-            let table = self.table(run[0].0);
-            std::hint::black_box(run.iter().fold(0, |all, (_, id, _)| all | table.touch(&key(id))));
-        }
+        self.prefetch(&entries, |(expiry, id, _)| (**id, *expiry));
         for run in entries.chunk_by(|one, next| one.0 == next.0 && next.2.after().is_none()) {
             if run[0].2.after().is_some_and(|after| !self.has(after)) {
                 flaw = Some("an entry is not behind its predecessor");
@@ -199,6 +202,7 @@ impl Seen {
                 index += 1;
             }
         }
+        self.room.extend(entries.len());
         self.len = fragment.header().end_index();
         flaw
     }

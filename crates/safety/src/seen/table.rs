@@ -12,12 +12,35 @@ use super::Key;
 /// Ids are kept in chunks of this many, so that they never move.
 const CHUNK: usize = 1_024;
 const LEAST_CELLS: usize = 16;
+const CELLS_FOR_AN_ID: usize = 2;
 
 /// Part of an id's hash, which also fixes where its cell belongs, and how many ids the table had with it. Empty if that is 0.
 #[derive(Clone, Copy, Default)]
 struct Cell {
     tag: u32,
     ordinal: u32,
+}
+
+/// The empty cells of a table to come. Fresh memory takes microseconds for each page, so clearing a whole table's at once would
+/// hold every gateway up at the same moment.
+#[derive(Default)]
+pub(super) struct Room(Vec<Cell>);
+
+impl Room {
+    /// Clears the cells for so many more ids, as far as they were foreseen.
+    pub fn extend(&mut self, ids: usize) {
+        self.0.resize(self.0.capacity().min(self.0.len() + CELLS_FOR_AN_ID * ids), Cell::default());
+    }
+
+    /// A table for so many ids. The next is foreseen to be a little larger.
+    pub fn take_table(&mut self, ids: usize) -> Table {
+        let count = LEAST_CELLS.max(CELLS_FOR_AN_ID * ids);
+        // A small table must not keep a large room.
+        let mut cells = if self.0.capacity() <= 2 * count { std::mem::take(&mut self.0) } else { Vec::new() };
+        cells.resize(count, Cell::default());
+        self.0.reserve_exact((count + count / 4).saturating_sub(self.0.len()));
+        Table { cells, chunks: Vec::new(), len: 0, hasher: RandomState::default() }
+    }
 }
 
 pub(super) struct Table {
@@ -30,11 +53,6 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub fn with_capacity(ids: usize) -> Table {
-        let cells = vec![Cell::default(); LEAST_CELLS.max(2 * ids)];
-        Table { cells, chunks: Vec::new(), len: 0, hasher: RandomState::default() }
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }
@@ -144,7 +162,7 @@ mod tests {
     fn it_agrees_with_a_map_through_growth_repeats_and_removals() {
         let random = |seed: u32| u32::from_le_bytes(*Hash::of(&seed.to_le_bytes()).0.first_chunk().unwrap());
         let key = |name: u32| Key(Hash::of(&name.to_be_bytes()).0);
-        let (mut table, mut model, mut index) = (Table::with_capacity(0), BTreeMap::new(), 0);
+        let (mut table, mut model, mut index) = (Room::default().take_table(0), BTreeMap::new(), 0);
         for round in 0..60 {
             for name in (0..random(round) % 300).map(|n| random(1_000 * round + n) % 4_000) {
                 assert_eq!(table.push(key(name), index), *model.entry(name).or_insert(index) == index);
@@ -159,9 +177,20 @@ mod tests {
     }
 
     #[test]
+    fn a_table_takes_the_cells_that_were_cleared_for_it_unless_it_is_much_smaller() {
+        let mut room = Room::default();
+        room.take_table(1_000);
+        (0..100).for_each(|_| room.extend(10));
+        let (cleared, count) = (room.0.as_ptr(), room.0.len());
+        assert!(room.take_table(100).cells.capacity() < count && room.0.len() == count);
+        let table = room.take_table(1_000);
+        assert_eq!((table.cells.as_ptr(), table.cells.len()), (cleared, count));
+    }
+
+    #[test]
     fn ids_with_the_same_tag_are_told_apart() {
         let key = |name: u32| Key(std::array::from_fn(|at| name.to_le_bytes()[at % 4]));
-        let (mut table, mut tags) = (Table::with_capacity(0), BTreeMap::new());
+        let (mut table, mut tags) = (Room::default().take_table(0), BTreeMap::new());
         let (one, other) = (0..).find_map(|name| Some((tags.insert(table.tag(&key(name)), name)?, name))).unwrap();
         assert!(table.push(key(one), 1) && table.get(&key(other)).is_none() && table.push(key(other), 2));
         assert_eq!([one, other].map(|name| table.get(&key(name))), [Some(1), Some(2)]);

@@ -4,7 +4,10 @@
 //! (start-time fair queueing). A client within its even share is never held, so it does not wait behind another's bytes.
 //! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for a limited wait.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
+use std::{
+    collections::{BTreeSet, VecDeque, hash_map::Entry},
+    hash::Hash,
+};
 
 use foldhash::HashMap;
 use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, PublicKey, Transaction};
@@ -75,22 +78,22 @@ impl Amount {
     }
 }
 
-/// Some transactions, in all and by sender.
-#[derive(Default)]
-pub(crate) struct Usage {
-    total: Amount,
-    by_sender: HashMap<PublicKey, usize>,
+/// How many there are of each kind.
+struct Counts<K>(HashMap<K, usize>);
+
+impl<K> Default for Counts<K> {
+    fn default() -> Self {
+        Counts(HashMap::default())
+    }
 }
 
-impl Usage {
-    pub fn add(&mut self, transaction: &Transaction) {
-        self.total.add(transaction);
-        *self.by_sender.entry(transaction.fields().sender()).or_default() += 1;
+impl<K: Eq + Hash> Counts<K> {
+    fn add(&mut self, kind: K) {
+        *self.0.entry(kind).or_default() += 1;
     }
 
-    fn remove(&mut self, transaction: &Transaction) {
-        self.total.remove(transaction);
-        if let Entry::Occupied(mut count) = self.by_sender.entry(transaction.fields().sender()) {
+    fn remove(&mut self, kind: K) {
+        if let Entry::Occupied(mut count) = self.0.entry(kind) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
                 count.remove();
@@ -98,8 +101,31 @@ impl Usage {
         }
     }
 
+    fn of(&self, kind: K) -> usize {
+        self.0.get(&kind).copied().unwrap_or(0)
+    }
+}
+
+/// Some transactions, in all and by sender.
+#[derive(Default)]
+pub(crate) struct Usage {
+    total: Amount,
+    by_sender: Counts<PublicKey>,
+}
+
+impl Usage {
+    pub fn add(&mut self, transaction: &Transaction) {
+        self.total.add(transaction);
+        self.by_sender.add(transaction.fields().sender());
+    }
+
+    fn remove(&mut self, transaction: &Transaction) {
+        self.total.remove(transaction);
+        self.by_sender.remove(transaction.fields().sender());
+    }
+
     fn of_sender(&self, transaction: &Transaction) -> usize {
-        self.by_sender.get(&transaction.fields().sender()).copied().unwrap_or(0)
+        self.by_sender.of(transaction.fields().sender())
     }
 }
 
@@ -131,8 +157,9 @@ pub(crate) struct Clients {
     accounts: HashMap<Client, Account>,
     /// The clients that have something held, by their turns. One whose own window is full is out until it has room.
     turns: BTreeSet<(u64, Client)>,
-    /// How often each client has each transaction held.
-    names: BTreeMap<(Predecessor, Client), usize>,
+    /// How often each transaction is held, in all and by each client.
+    names: Counts<Predecessor>,
+    clients_names: Counts<(Predecessor, Client)>,
     /// The clients that must send nothing now, since it would overtake an orphan of theirs.
     held_up: BTreeSet<Client>,
     /// The turn that was served last.
@@ -166,11 +193,11 @@ impl Clients {
     }
 
     pub fn holds(&self, name: Predecessor) -> bool {
-        self.names.range((name, Client::Address(0))..).next().is_some_and(|((held, _), _)| *held == name)
+        self.names.of(name) > 0
     }
 
     pub fn holds_for(&self, client: Client, name: Predecessor) -> bool {
-        self.names.contains_key(&(name, client))
+        self.clients_names.of((name, client)) > 0
     }
 
     pub fn deadline(&self) -> Moment {
@@ -278,7 +305,9 @@ impl Clients {
         }
         account.waiting.add(&submission.transaction);
         self.waiting.add(&submission.transaction);
-        *self.names.entry(((&submission.transaction).into(), client)).or_default() += 1;
+        let name = Predecessor::from(&submission.transaction);
+        self.names.add(name);
+        self.clients_names.add((name, client));
         account.held.push_back((now, submission));
         None
     }
@@ -325,9 +354,8 @@ impl Clients {
     }
 
     fn end_hold(&mut self, Submission { client, transaction, .. }: &Submission) {
-        let key = (transaction.into(), *client);
-        let left = self.names.remove(&key).map_or(0, |count| count - 1);
-        self.names.extend((left > 0).then_some((key, left)));
+        self.names.remove(transaction.into());
+        self.clients_names.remove((transaction.into(), *client));
         self.end_wait(*client, transaction, 0);
     }
 
