@@ -19,6 +19,7 @@ use tidewater_runtime::{
 use crate::{
     checkup,
     driver::Command,
+    polling::Polling,
     queue::Bounds,
     relaying::Job,
     shared::Shared,
@@ -119,6 +120,10 @@ impl Inbound {
             }),
             starvation: Mutex::default(),
         }
+    }
+
+    pub fn set_polling(&self, polling: Arc<Polling>) {
+        self.transactions.set_polling(polling);
     }
 
     fn has_room_for_proof(&self, bytes: usize) -> bool {
