@@ -49,7 +49,7 @@ impl ClientThread {
             Output::Saved { tickets, .. } | Output::Signed { tickets, .. } if tickets.len() <= SHORT_ANSWER_TICKETS => {
                 self.event_loop.give(answer)
             }
-            // Refusals and repeats come one by one, and often by the thousand.
+            // Repeats are found one by one, and often by the thousand.
             _ => self.event_loop.leave_to_own_thread(answer),
         }
     }

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Core, Environment, Parts, Role, Unconnected,
+    ClientThread, Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
     answering::AnswerQueue,
     attendance,
@@ -119,8 +119,10 @@ fn start(
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
     let answers = if gateway { Answers::of_gateway() } else { Answers::default() };
-    let clients = answers.clone();
-    let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| clients.deliver(answer)));
+    let routes = answers.clone();
+    let clients = ClientThread::new(Runtime::system(), move |answer| routes.deliver(answer));
+    let writer_of_answers = clients.clone();
+    let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| writer_of_answers.answer(answer)));
     let changed_addresses = names.changes();
     let parts = Parts {
         key: key.clone(),
@@ -181,6 +183,7 @@ fn start(
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
         core: core.clone(),
+        clients,
         log,
         settler,
         ledger: tidewater_ledger_client::PageCache::new(

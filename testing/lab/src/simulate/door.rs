@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
     task::Waker,
     time::Duration,
 };
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidewater_api::Limits;
 use tidewater_client::stream::{Answer, Placed, Run};
 use tidewater_net::Bucket;
-use tidewater_node::{Audience, Core};
+use tidewater_node::{Audience, ClientThread, Core};
 use tidewater_protocol::{Client, Event, Output, Submission, Ticket};
 use tidewater_rules::{Backing, ChainId, Hash, Offence, Refusal, SignedHeader, Slot, Transaction, merkle::Tree};
 use tidewater_runtime::{Micros, Source, Watch};
@@ -91,7 +91,7 @@ struct State {
     next_round_at: Micros,
     pressed_until: Micros,
     is_open: bool,
-    /// The node's loop, while it waits for something to read or for a check.
+    /// The node's thread for clients, while it waits for something to read or for a check.
     watcher: Option<Waker>,
 }
 
@@ -100,6 +100,7 @@ pub struct Door {
     limits: Limits,
     chain: ChainId,
     storage: Arc<Mutex<Storage>>,
+    thread: ClientThread,
 }
 
 struct Streams(Arc<Door>, Core);
@@ -135,12 +136,20 @@ impl Source for Streams {
 
 impl Door {
     pub fn new(limits: Limits, chain: ChainId, storage: Arc<Mutex<Storage>>) -> Arc<Door> {
-        Arc::new(Door { state: Mutex::default(), limits, chain, storage })
+        Arc::new_cyclic(|door: &Weak<Door>| {
+            let door = door.clone();
+            let thread = ClientThread::new(RUNTIME, move |answer| {
+                if let Some(door) = door.upgrade() {
+                    door.deliver(answer);
+                }
+            });
+            Door { state: Mutex::default(), limits, chain, storage, thread }
+        })
     }
 
     pub fn open(self: &Arc<Self>, core: Core) {
         self.state.lock().unwrap().is_open = true;
-        core.attend(Box::new(Streams(self.clone(), core.clone())));
+        self.thread.start(&core, Box::new(Streams(self.clone(), core.clone())));
     }
 
     /// Takes a write into the kernel's buffer. False if there is no such stream.
@@ -168,12 +177,13 @@ impl Door {
 
     /// Checks a small round on this thread, and has others check a large one.
     fn check(self: &Arc<Self>, submissions: Vec<(Ticket, Transaction)>) -> Round {
-        let threads = (submissions.len() / SHARE).clamp(1, CORES);
+        let is_small = submissions.len() <= self.chain.checks_per_ms();
+        let threads = if is_small { 1 } else { (submissions.len() / SHARE).clamp(1, CORES) };
         let shares = submissions.chunks(submissions.len().div_ceil(threads).max(1));
         let mut verdicts = vec![None; shares.len()];
         for (place, share) in shares.enumerate().rev() {
             let share: Vec<Transaction> = share.iter().map(|(_, transaction)| transaction.clone()).collect();
-            if submissions.len() <= SHARE {
+            if is_small {
                 verdicts[0] = Some(checked(&self.chain, share));
                 continue;
             }
@@ -396,7 +406,7 @@ pub struct Inside(Arc<Door>, Arc<Promises>);
 
 impl Inside {
     pub fn new(door: Arc<Door>) -> Inside {
-        Inside(door.clone(), Promises::start(door.storage.clone(), move |answer| door.deliver(answer)))
+        Inside(door.clone(), Promises::start(door.storage.clone(), move |answer| door.thread.answer(answer)))
     }
 }
 
