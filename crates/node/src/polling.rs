@@ -19,26 +19,41 @@ const LASTS: Micros = 20_000;
 const LOOK_EVERY: Micros = 1_000;
 /// The time between two looks for work, which leaves the locks to those who bring some.
 const PAUSE: Micros = 8;
+/// A virtual machine's idle cores may be busy with its neighbours' work, and polling then makes the waits longer. So it stops
+/// for a while once the polling threads together have been kept off their cores for this much of a second, or this long at once.
+const LOST_PER_S: Micros = 150_000;
+const LOST_AT_ONCE: Micros = 50_000;
+const BACKOFF: Micros = 2_000_000;
+/// An interrupt takes less.
+const LEAST_LOSS: Micros = 100;
+
+struct Signs {
+    /// What may still come at a quiet rate, and the time that may still be lost.
+    quiet: Bucket,
+    bearable_loss: Bucket,
+    next_look: Micros,
+}
 
 pub struct Polling {
     runtime: Runtime,
     cores: usize,
     until: AtomicU64,
-    /// What may still come at a quiet rate, and when the machine's load was last looked at.
-    load: Mutex<(Bucket, Micros)>,
+    signs: Mutex<Signs>,
 }
 
 impl Polling {
     pub fn new(runtime: Runtime) -> Polling {
-        let load = Mutex::new((Bucket::new(QUIET_BYTES_PER_S, BURST_BYTES), 0));
-        Polling { runtime, cores: runtime.cores(), until: AtomicU64::new(0), load }
+        let (quiet, bearable_loss) =
+            (Bucket::new(QUIET_BYTES_PER_S, BURST_BYTES), Bucket::new(LOST_PER_S, LOST_AT_ONCE));
+        let signs = Mutex::new(Signs { quiet, bearable_loss, next_look: 0 });
+        Polling { runtime, cores: runtime.cores(), until: AtomicU64::new(0), signs }
     }
 
     /// Messages have come from nearby gateways.
     pub fn follow_load(&self, now: Micros, bytes: usize) {
-        let (quiet, looked_at) = &mut *self.load.lock();
-        if !quiet.admit(now, bytes) && now >= *looked_at + LOOK_EVERY {
-            *looked_at = now;
+        let Signs { quiet, next_look, .. } = &mut *self.signs.lock();
+        if !quiet.admit(now, bytes) && now >= *next_look {
+            *next_look = now + LOOK_EVERY;
             self.follow_machine(now, self.runtime.runnable_threads());
         }
     }
@@ -52,15 +67,28 @@ impl Polling {
         }
     }
 
+    fn note_loss(&self, now: Micros, lost: Micros) {
+        let Signs { bearable_loss, next_look, .. } = &mut *self.signs.lock();
+        if !bearable_loss.admit(now, lost.min(LOST_AT_ONCE) as usize) {
+            *next_look = now + BACKOFF;
+            self.until.store(0, Relaxed);
+        }
+    }
+
     pub fn is_on(&self) -> bool {
         self.runtime.micros() < self.until.load(Relaxed)
     }
 
     /// Keeps the core until the next look is due, and says when that was.
     pub fn pause(&self) -> Micros {
-        let until = self.runtime.micros() + PAUSE;
-        while self.runtime.micros() < until {
+        let mut now = self.runtime.micros();
+        let until = now + PAUSE;
+        while now < until {
             (0..16).for_each(|_| std::hint::spin_loop());
+            now = self.runtime.micros();
+        }
+        if now - until >= LEAST_LOSS {
+            self.note_loss(now, now - until);
         }
         until
     }
@@ -69,7 +97,9 @@ impl Polling {
 #[cfg(test)]
 impl Polling {
     pub fn always(runtime: Runtime) -> std::sync::Arc<Polling> {
-        Polling { until: AtomicU64::new(u64::MAX), ..Polling::new(runtime) }.into()
+        let polling = Polling { until: AtomicU64::new(u64::MAX), ..Polling::new(runtime) };
+        polling.signs.lock().bearable_loss = Bucket::new(1 << 30, 1 << 30);
+        polling.into()
     }
 
     pub fn end(&self) {
@@ -90,6 +120,24 @@ mod tests {
         };
         let looks = [(0, Some(13)), (1, Some(12)), (2, Some(16)), (3, Some(17)), (4, Some(1)), (5, None)];
         assert_eq!(looks.map(until), [0, 1 + LASTS, 1 + LASTS, 0, 4 + LASTS, 0]);
+    }
+
+    #[test]
+    fn it_backs_off_while_its_threads_lose_their_cores() {
+        let polled_ms = |lost_each_ms: Micros| {
+            let polling = Polling { cores: 1 << 20, ..Polling::new(Runtime::system()) };
+            let polls = |now: &Micros| {
+                polling.follow_load(*now, QUIET_BYTES_PER_S as usize / 10);
+                let is_on = *now < polling.until.load(Relaxed);
+                if is_on {
+                    polling.note_loss(*now, lost_each_ms);
+                }
+                is_on
+            };
+            (0..10_000).map(|ms| 1_000 * ms).filter(polls).count()
+        };
+        assert!(polled_ms(100) > 9_800);
+        assert!((400..800).contains(&polled_ms(600)));
     }
 
     #[test]
