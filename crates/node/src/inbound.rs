@@ -203,6 +203,10 @@ impl Inbound {
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_VOTE_BYTES),
+            // Far ahead of its copies, it would only have the leader asked for them.
+            Some(Channel::Transactions) if wire::is_bare_compact(bytes) && !self.transactions.has_backlog() => {
+                (&self.votes, INLINE_VOTE_BYTES)
+            }
             Some(Channel::Transactions) => (&self.transactions, transaction_bytes),
             Some(Channel::Log) => (&self.log, 0),
         };

@@ -110,6 +110,11 @@ impl<T: Send + 'static> WorkerQueue<T> {
         self.state.lock().queue.bytes()
     }
 
+    /// Whether more waits than a thread takes at once.
+    pub fn has_backlog(&self) -> bool {
+        self.state.lock().queue.bytes() > self.spec.batch_bytes
+    }
+
     /// Never waits. Returns whether there was room.
     #[must_use]
     pub fn push(self: &Arc<Self>, from: PublicKey, item: T, bytes: usize) -> bool {
