@@ -55,3 +55,16 @@ give their receipts again. [Otherwise its holders claim](holders-claim.md). The 
 ## Tests
 
 `answering::tests` has one for each row. `saving::what_an_earlier_process_forwarded_goes_to_the_next_leader_unless_the_log_keeps_it` covers the resending. `simulate` now runs this code, on a modelled folder that outlives a kill and is cut by a power loss.
+
+## Figures
+
+**We expected half a millisecond on a LAN, and measured no gain.** These are `lan` on disk, for 6 s each and in turn, on 32 cores without IFMA. Cells are p50 / p99 in ms, and processor seconds for a million.
+
+| Seed | Before (`0d8a1391`) | After (`1ab16445`, whose other change does not bear on a LAN) |
+| --- | --- | --- |
+| 561 | 10.9 / 62.5, 314 | 6.0 / 25.3, 282 |
+| 562 | 6.3 / 24.1, 291 | 6.2 / 27.1, 288 |
+| 563 | 5.6 / 20.5, 273 | 6.1 / 24.3, 296 |
+
+The first run of all was slow in `peak` too, so do not read a gain into it. Our guess for the rest, untested: the thread that wrote also sent the answers, which the loop now does, and a gateway wakes the writer twice for each batch.
+[`peak` on disk](the-way-back.md) did not change beyond its noise either. What is gained is a mode and a file less, and that a stalled write holds up no answer.

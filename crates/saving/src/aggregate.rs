@@ -20,6 +20,8 @@ use tidewater_time::{Moment, Span};
 const TRAILING: Span = Span::from_ms(40);
 /// One that has sent none for this long, since another answered a fragment that it has not, is taken for lost.
 const LOST: Span = Span::from_ms(250);
+/// On a LAN, so many may each collect for their own users. That spares the leader's loop, and the answer a leg.
+const FEW_WITNESSES: usize = 7;
 const MAX_PENDING: usize = 256;
 
 /// The leader's choice of aggregators.
@@ -73,14 +75,15 @@ impl Routes {
     pub fn aggregator(&self, ctx: &Context, gateway: GatewayId) -> GatewayId {
         let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
+        let own = working().find(|id| *id == gateway);
         if ctx.distance.is_short() || gateway == self.leader {
-            return self.leader;
+            return own.filter(|_| self.witnesses.len() <= FEW_WITNESSES).unwrap_or(self.leader);
         }
         let sound = || working().filter(|id| !self.weak.contains(id));
         let near = || sound().filter(|id| ctx.share_a_zone(*id, gateway));
         // The answers are much of an aggregator's packets, so the witnesses share them.
         let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, sound()));
-        working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
+        own.or_else(other).unwrap_or(self.leader)
     }
 }
 
