@@ -27,6 +27,8 @@ const WORTHWHILE_GAIN: f64 = 0.003;
 pub const HEAVY_RATE: f32 = 0.05;
 /// Losses spare parts of sends if their runs end inside one at least this share as often as chance would have it.
 const SPARING_SHARE: f32 = 0.5;
+/// That is assumed until so many such runs are lacking. Sends of one datagram show nothing, and the assumption brings longer ones.
+const SPARING_PRIOR: f32 = 1.5;
 /// How many datagrams of its own evidence the node-wide prior is worth to a link.
 const PRIOR_WEIGHT: f32 = 1000.0;
 const MEMORY_DATAGRAMS: f32 = 4000.0;
@@ -128,7 +130,7 @@ impl Loss {
         // One standard error on top, which matters only while there is little evidence.
         let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
         let send_stay = 1.0 - all.bursts / all.lost_sends;
-        let is_by_datagram = all.ended_inside > SPARING_SHARE * all.inside_by_chance;
+        let is_by_datagram = all.ended_inside + SPARING_PRIOR > SPARING_SHARE * all.inside_by_chance;
         Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_by_datagram }
     }
 

@@ -29,8 +29,9 @@ const MARGIN: f64 = 0.04;
 const PERIODS_OF_DROPS: u32 = 5;
 /// Loss counts as usual only if no cut follows within this many, since a line that fills begins by dropping a little.
 const USUAL_AFTER_PERIODS: usize = 12;
-/// If so many cuts have not helped, the line loses that much by itself.
-const CUTS_IN_VAIN: u32 = 3;
+/// If so many cuts have not helped, the line loses that much by itself: as a rule, and if the node is still
+/// sending as many packets into what may be a limit.
+const CUTS_IN_VAIN: (u32, u32) = (3, 8);
 /// The rate is set so that the queue drains in this time, but to no less than three quarters of the line.
 const DRAIN_WITHIN: Micros = 150 * MS;
 const MAX_DRAIN_SHARE: f64 = 0.25;
@@ -85,6 +86,8 @@ struct Reading {
     queueing: Micros,
     round_trip: Micros,
     missing_share: f64,
+    /// With no peer left out. It alone compares across rates, since few datagrams leave some peers far worse off by chance.
+    total_share: f64,
     sent_bytes_per_s: f64,
     arrived_bytes_per_s: f64,
 }
@@ -102,6 +105,7 @@ impl Period {
             queueing: queues[(queues.len() - 1) / 4],
             missing_share: sum(&samples[MAX_LIARS.min(samples.len() / 2)..]).missing_share(),
             round_trip: self.least_round_trip.unwrap_or(0),
+            total_share: sum(&samples).missing_share(),
             sent_bytes_per_s,
             arrived_bytes_per_s: sent_bytes_per_s * sum(&samples).arrived_bytes as f64
                 / self.watched_bytes.max(1) as f64,
@@ -127,8 +131,10 @@ pub struct Rate {
     /// How many periods have lately had drops, and how many in a row have raised the rate.
     drops: u32,
     raises: u32,
-    /// The share that went missing at the first cut, and how many cuts there have been, while the drops go on.
-    cuts: Option<(f64, u32)>,
+    /// The mean over those with drops.
+    carried_bytes_per_s: f64,
+    /// The period of the first cut, and how many cuts there have been, while the drops go on.
+    cuts: Option<(Reading, u32)>,
     /// Until then, reports tell of the rate before a cut.
     deaf_until: Micros,
 }
@@ -148,6 +154,7 @@ impl Rate {
             shares: VecDeque::new(),
             drops: 0,
             raises: 0,
+            carried_bytes_per_s: 0.0,
             cuts: None,
             deaf_until: 0,
         }
@@ -171,7 +178,12 @@ impl Rate {
 
     /// The most loss that redundancy should make up for. On a line that has run full, more would feed on its own drops.
     pub fn most_loss(&self) -> f32 {
-        self.measured_bytes_per_s.map_or(1.0, |_| (self.usual_share * 4.0 / 3.0) as f32)
+        self.measured_bytes_per_s.map_or(1.0, |_| self.own_loss() as f32)
+    }
+
+    /// The usual share leaves out the peers that were worst off, if only by chance.
+    fn own_loss(&self) -> f64 {
+        (self.usual_share * 4.0 / 3.0).min(0.5)
     }
 
     /// A `watched` peer is one whose reports are heard.
@@ -220,8 +232,7 @@ impl Rate {
         // What one period has sent shows only in the next one's reports.
         let sent_bytes_per_s = reading.sent_bytes_per_s.min(previous.sent_bytes_per_s);
         let is_used_up = sent_bytes_per_s >= USED_UP * self.bytes_per_s;
-        let arrived_bytes_per_s = reading.arrived_bytes_per_s.midpoint(previous.arrived_bytes_per_s);
-        let carried_bytes_per_s = arrived_bytes_per_s / (1.0 - self.usual_share);
+        let carried_bytes_per_s = reading.arrived_bytes_per_s / (1.0 - self.own_loss());
         let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
@@ -243,13 +254,14 @@ impl Rate {
             return;
         } else if is_dropping || is_overflowing {
             (self.drops, self.raises) = (self.drops + 1, 0);
+            self.carried_bytes_per_s += (carried_bytes_per_s - self.carried_bytes_per_s) / f64::from(self.drops);
             if self.drops >= PERIODS_OF_DROPS {
-                self.cut(now, reading, carried_bytes_per_s, drained(carried_bytes_per_s));
+                self.cut(now, reading, drained(self.carried_bytes_per_s));
             }
             return;
         }
         self.drops = self.drops.saturating_sub(2);
-        self.cuts.take_if(|(first_share, _)| missing_share < *first_share / 2.0);
+        self.cuts.take_if(|(first, _)| reading.total_share < first.total_share / 2.0);
         if is_queued || !is_used_up {
             self.raises = 0;
         } else if queueing < QUEUE_BEGINS {
@@ -259,23 +271,26 @@ impl Rate {
         }
     }
 
-    fn cut(&mut self, now: Micros, reading: Reading, carried_bytes_per_s: f64, to_bytes_per_s: f64) {
+    fn cut(&mut self, now: Micros, reading: Reading, to_bytes_per_s: f64) {
         (self.drops, self.deaf_until) = (PERIODS_OF_DROPS / 2, now + reading.round_trip);
         self.shares.clear();
         if self.cuts.is_none() {
             self.memory = if self.was_full(now) { MEMORY.1 } else { MEMORY.0 };
         }
-        let (first_share, cuts) = self.cuts.get_or_insert((reading.missing_share, 0));
+        let (first, cuts) = self.cuts.get_or_insert((reading, 0));
         *cuts += 1;
-        let has_helped = reading.missing_share < *first_share - 0.2 * first_share.min(1.0 - *first_share);
+        let has_slowed = reading.sent_bytes_per_s < 0.6 * first.sent_bytes_per_s;
+        let is_tried = *cuts >= if has_slowed || reading.queueing >= QUEUED { CUTS_IN_VAIN.0 } else { CUTS_IN_VAIN.1 };
+        let share = first.total_share;
+        let has_helped = reading.total_share < share - 0.2 * share.min(1.0 - share);
         let may_be_own = reading.queueing < if reading.missing_share < SUSPECT_SHARE { DEEP_QUEUE } else { QUEUED };
-        if *cuts >= CUTS_IN_VAIN && !has_helped && may_be_own {
-            (self.usual_share, self.cuts, self.memory) = (reading.missing_share.min(0.9), None, 0);
+        if is_tried && !has_helped && may_be_own {
+            (self.usual_share, self.cuts, self.memory) = (share.min(0.9), None, 0);
             return self.forget();
         }
         // Reports come in lumps, which can make it seem that more was carried than was sent.
-        self.measured_bytes_per_s =
-            Some(carried_bytes_per_s.clamp(LEAST_BYTES_PER_S, self.bytes_per_s.max(LEAST_BYTES_PER_S)));
+        let most = self.bytes_per_s.max(self.measured_bytes_per_s.unwrap_or(0.0));
+        self.measured_bytes_per_s = Some(self.carried_bytes_per_s.min(most).max(LEAST_BYTES_PER_S));
         self.set(to_bytes_per_s.max(LEAST_BYTES_PER_S).min(self.bytes_per_s));
         self.proved_at = now;
     }

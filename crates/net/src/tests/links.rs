@@ -117,6 +117,20 @@ fn steady_sends_share_the_parity_that_outlasts_runs_of_losses() {
     assert!(datagrams < 20 && delays.len() == 4000 && delays[3960] <= 6 * MS, "{datagrams}, {:?}", delays.get(3960));
 }
 
+/// Sends of one datagram cannot show whether whole sends are lost, and echoes of them would each take a send.
+#[test]
+fn a_thin_link_does_not_take_single_losses_for_lost_sends() {
+    for seed in 0..16 {
+        let mut world = linked(2);
+        world.random.seed(seed);
+        delays(&mut world, Effort::Sure, 300, 12 * MS, 2000);
+        world.set_loss(0.2, 1.0);
+        let before = world.sends;
+        delays(&mut world, Effort::Sure, 300, 12 * MS, 1000);
+        assert!(world.sends - before < 1500, "{} sends with seed {seed}", world.sends - before);
+    }
+}
+
 #[test]
 fn top_ups_mend_lost_sends_in_a_pause() {
     let mut world = linked(2);
