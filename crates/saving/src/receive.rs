@@ -34,7 +34,8 @@ impl Saving {
                 if is_open && ctx.leads(slot) =>
             {
                 if start < to {
-                    state.intake.add(from, stream, (start, to), Batch { entries, relies_on, copied }, signed);
+                    let batch = Batch { entries, relies_on, copied_by: copied.then_some(from) };
+                    state.intake.add(from, stream, (start, to), batch, signed);
                 } else {
                     for (start, to) in state.intake.gaps(from, stream, to) {
                         ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
@@ -42,7 +43,21 @@ impl Saving {
                 }
             }
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
-                state.copies.add(from, start..to, entries);
+                state.copies.add(from, from, start..to, entries);
+            }
+            Message::ToHub { batch, .. } if is_open && batch.origin == from => state.hub.add(ctx, &state.duty, batch),
+            Message::Pooled { to, .. } => self.outbox.route.pooling.confirmed(from, slot, to),
+            Message::Pool { batches, copied, .. } if is_open && ctx.leads(slot) => {
+                for batch in batches {
+                    if ctx.secret_with(batch.origin).is_some_and(|secret| batch.is_authentic(&secret, slot)) {
+                        state.intake.add_pooled(batch, copied.then_some(from));
+                    }
+                }
+            }
+            Message::Pool { batches, copied: true, .. } if is_filling => {
+                for batch in batches {
+                    state.copies.add(from, batch.origin, batch.from..batch.to, batch.entries);
+                }
             }
             Message::Compact(compact) if is_filling && from_leader => state.copies.expect(ctx, compact),
             Message::Lacking { position, shares } if state.duty.involves(from) => {
