@@ -1,0 +1,56 @@
+# One rule for the line's rate
+
+## The problem
+
+The pacer guessed the line's rate from delay. Longer routes and hosts that pause also cause delay, so four more mechanisms undid its false cuts, and two more caught the full lines that it missed. On rented machines a false cut turned a hiccup into an overload.
+The gate for removing one was that every fault test of whole nodes still passes.
+
+## The rule
+
+The rate is cut to what arrives when most peers have missed datagrams for five periods of 50 ms: over a third, or more than usual beside a queue. If three cuts do not help, that loss becomes the usual one and the rate is restored.
+While a cut lasts, parity is planned for the usual loss only, which is what ends the runaway behind a limit on packets.
+
+| Mechanism | Verdict |
+| --- | --- |
+| Trials that tell distance from a queue | Gone. Nothing is cut for distance, and the case with 180 ms of slow growth now passes. |
+| Excuses for hiccups | Gone. A hiccup of 200 ms is over before a cut. |
+| The check for overrun | Part of the rule |
+| The throttle for each peer, its joint lulls, and its ticks | Gone. Ticks follow the rate. |
+| A link's share of parity, the shrinking of its window, and the rule for quiet links' counts | Gone |
+| The spacer | Gone. The pacer's lowest tiers space those sends. |
+| The choke of `Bulk` | Kept, untried. [It was needed before](finding-a-full-line.md#which-controls-can-go), and followers have no other way to find a thin line. |
+| The link's own "peer is down" | Kept, untried. It is ten lines, and bounds the link's own backlog. |
+| The probe before a turn | Kept. Without it (`5f02099e`) the test of a thin leader passed eight seeds of eight, but there the gateway's own users fill its line. One with few users, or behind a hub, would find out only by leading. That was not tried. |
+
+## Variants
+
+These are the lab's own tests in `simulate`, with the switches of `4479bdd4`. *Thin* is the worst p99 of any second in ms, beside a gateway on 20 Mbit/s, with a limit of 50. *Slow* is the longest gap in ms with all on 5 Mbit/s, with a limit of 2,000.
+
+| Periods of drops beside a queue; first memory | Thin | Slow |
+| --- | --- | --- |
+| Before | 34 to 38 | 593 to 1,175 |
+| 5; 1 s | 35 to 291 | 1,510 to 2,007 |
+| 2; 1 s | 34 to 195 | 798 to 1,884 |
+| 2; 8 s | 34 to 35 | 278 to 1,884 |
+| 2; 8 s, and a growing delay cuts too | 35 to 38 | 621 to 1,886 |
+| 3; 8 s, and one cut makes the rate known (eight seeds) | 34 to 36 | 325 to 2,332 |
+| **5; the same (chosen)** | 34 to 36 | 402 to 1,815 |
+
+We had guessed that the speed of the cut mattered, and that a short memory would make false cuts cheap. It was the other way round. With two periods, a delay of 200 ms at 20% loss was also cut by chance.
+
+## What went wrong on the way
+
+- **"Delay never cuts" failed a case.** In `gateway-on-a-full-line-with-a-deep-queue-leads-again` the queue holds a second, and the thin gateway's users waited 30 s. We think that sessions fell silent before enough was dropped.
+  So a queue of over 300 ms that still grows counts as dropping, and a long queue keeps a cut from lapsing.
+- **Cuts were judged on reports from before them,** and so seemed in vain. Judging now waits a round trip.
+- **The usual loss crept up** behind a limit on packets. It now leaves out the 600 ms before a cut, and stands still for a minute after one.
+- **Leaving out the worst peers biases a small sample low,** so sending less seemed to help. That comparison now uses all peers.
+- **A link never dropped stale messages behind a long one,** since it began each next one before it looked at its age. Late cuts had hidden that.
+
+## The price
+
+- A flood is met later. Lines drop 63,000 datagrams on average over 48 seeds, where four seeds had 13,000 to 84,000 before. Eight of the 48 paused for over 300 ms, and nine may.
+- Senders do not slow down for one limited peer. It drops 60% of what it is sent, which are copies, and its p90 stays under 1 ms.
+- Behind a limit on packets, fetches no longer have an assured share.
+- With a limit on all gateways, the case passes, but the drops do not end. In two runs on crowded cores, 27 and 36% were still dropped 10 to 40 s after the surge, with a p99 of 388 and 887 ms. The throttle had [none, and 70 ms](packet-limits.md#the-real-case).
+  The transport's own test does recover, and we have not traced the difference.
