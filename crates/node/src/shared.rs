@@ -10,9 +10,10 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_names::Names;
 use tidewater_net::{Class, Links, Network};
 use tidewater_protocol::{Input, Message, Moment, Status, UnreadyReason, check};
+use tidewater_relay::Bulletin;
 use tidewater_rules::{FragmentId, Position, PublicKey, Schedule};
 use tidewater_runtime::Runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     blame,
@@ -24,7 +25,7 @@ use crate::{
     metrics::Metrics,
     outlets::StoredLog,
     peers::Peers,
-    relaying::Relayer,
+    relaying::{Relayer, Unrelayed},
     wire,
 };
 
@@ -47,12 +48,13 @@ pub struct Shared {
     pub calls: Calls,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
-    /// The size of the shards that wait in a follower's lane.
-    pub unread_bytes: AtomicUsize,
+    pub unrelayed_records: Mutex<Unrelayed>,
     /// See [`Input::Assembling`].
     pub assembling_since: Mutex<Option<Moment>>,
     /// See [`tidewater_protocol::NetEstimate`].
     pub unrelayed_bytes: AtomicUsize,
+    /// The latest that the relay has had.
+    pub bulletin: watch::Sender<Option<Arc<Bulletin>>>,
     pub failures: mpsc::Sender<Error>,
 }
 

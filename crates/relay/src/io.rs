@@ -1,6 +1,6 @@
 //! What goes into a relay and what comes out.
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -9,7 +9,7 @@ use tidewater_protocol::Delivery;
 use tidewater_rules::{PublicKey, SecretKey};
 
 use crate::{
-    Datagrams, Parcel,
+    Bulletin, Datagrams, Parcel,
     wire::{Contact, Message},
 };
 
@@ -45,6 +45,8 @@ pub enum Output {
     Plain(Datagrams),
     /// A bundle that the leader of a recent slot has signed. What it holds is unchecked.
     Deliver(Bytes),
+    /// The ledger's latest news, verified.
+    Bulletin(Arc<Bulletin>),
     /// Where a follower is said to be. A message for it follows.
     Address(PublicKey, SocketAddr),
     /// A new random sample of nodes that have answered lately.
@@ -64,14 +66,15 @@ pub struct Stats {
     pub top_ups_asked: u64,
     pub repairs_asked: u64,
     pub repairs_served: u64,
+    /// Of the chunks that came from others than a parent, and that went to others than a child.
+    pub bytes_borrowed: u64,
+    pub bytes_lent: u64,
     /// Malformed or forged messages.
     pub junk: u64,
     /// Messages of a kind that only a later release knows.
     pub unknown: u64,
     /// Shards dropped for their slot, or because their leader was over its rate.
     pub refused: u64,
-    /// Times that a follower has had more to read than it could.
-    pub overloads: u64,
     pub parent_changes: u64,
     pub parents: usize,
     /// How many more a follower needs to get all of the log from the relay.
@@ -91,6 +94,8 @@ pub(crate) struct Io {
     pub read_delay: u64,
     /// See [`crate::Relay::set_interner`].
     pub intern: Box<dyn Fn(Bytes) -> Bytes + Send>,
+    /// What it tells is about the trees of 0.5.0.
+    pub speaks_old: bool,
     pub rng: Xoshiro256PlusPlus,
     pub stats: Stats,
     pub outputs: VecDeque<Output>,
@@ -103,6 +108,7 @@ impl Io {
             now,
             read_delay: 0,
             intern: Box::new(|bytes| bytes),
+            speaks_old: false,
             rng: SeedableRng::seed_from_u64(seed),
             stats: Stats::default(),
             outputs: VecDeque::new(),
@@ -122,13 +128,14 @@ impl Io {
     }
 
     pub fn tell(&mut self, to: PublicKey, message: Message) {
-        let delivery = if matches!(message, Message::Want { .. }) { Delivery::Urgent } else { Delivery::Bulk };
+        let message = if self.speaks_old { message.into_old() } else { message };
+        let delivery = match message {
+            Message::Want { .. } | Message::Join { .. } | Message::Accept { .. } | Message::Refuse { .. } => {
+                Delivery::Urgent
+            }
+            _ => Delivery::Bulk,
+        };
         self.send(vec![to], delivery, message.encode(&[]));
-    }
-
-    /// Says something that is said again soon, and so is not worth an acknowledgement.
-    pub fn mention(&mut self, to: PublicKey, message: Message) {
-        self.send(vec![to], Delivery::Gossip, message.encode(&[]));
     }
 
     /// Announces the address of a follower that is about to be told something.

@@ -1,7 +1,10 @@
 //! One relay at a time, against peers that the tests play. Whole networks run in the lab's simulator.
 
 mod asking;
+mod bulletins;
 mod formats;
+mod legacy;
+mod places;
 mod shards;
 mod spreading;
 mod trees;
@@ -11,11 +14,12 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_protocol::{Moment, Now, Span};
-use tidewater_rules::{Genesis, Hash, Member, PublicKey, Purpose, SLOT_MS, Schedule, SecretKey, Slot};
+use tidewater_rules::{Genesis, Hash, Member, Position, PublicKey, Purpose, SLOT_MS, Schedule, SecretKey, Slot};
 
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Relay,
-    bundle::{Bundle, Cut, STRIPES, Stripe, data_shards_for, home_stripe, standby_stripe},
+    bundle::{Bundle, Cut, STRIPES, Stripe, data_shards_for, home_stripe},
+    legacy::OldPart,
     wire::{Contact, Errand, Message, Part},
 };
 
@@ -47,7 +51,8 @@ fn schedule_of(gateways: u32) -> Schedule {
         let (name, key, address) = (id.to_string(), key(id).public(), ADDRESS.to_string());
         Member { id, zone: format!("zone-{}", id % 4), name, key, address, api: String::new() }
     };
-    Schedule::new(Genesis::new("test", 0, Vec::new(), (0..gateways).map(member).collect()))
+    // Under these rules it also serves the trees of 0.5.0, which show what it does with shards.
+    Schedule::new(Genesis { version: 6, ..Genesis::new("test", 0, Vec::new(), (0..gateways).map(member).collect()) })
 }
 
 fn leader(slot: Slot) -> u32 {
@@ -71,8 +76,13 @@ fn cut(signer: u32, slot: Slot, bytes: &Bytes) -> Vec<Bytes> {
     messages(bundle(signer, slot, bytes, &[], 8))
 }
 
+fn join(stripe: Stripe, part: Part) -> Message {
+    Message::Join { stripe, part, stalled_at: None }
+}
+
+/// From a follower of 0.5.0.
 fn subscribe(stripe: Stripe) -> Message {
-    Message::Subscribe { stripe, part: Part::Leaf }
+    Message::Subscribe { stripe, part: OldPart::Leaf }
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -80,6 +90,7 @@ struct Seen {
     sent: Vec<(PublicKey, Message)>,
     delivered: Vec<Bytes>,
     dialled: Vec<PublicKey>,
+    bulletins: usize,
 }
 
 impl Seen {
@@ -112,7 +123,7 @@ impl Seen {
     /// Who was asked for what, in which stripe.
     fn subscriptions(&self) -> Vec<(PublicKey, Stripe, Part)> {
         let subscription = |(parent, message): &(PublicKey, Message)| match *message {
-            Message::Subscribe { stripe, part } => Some((*parent, stripe, part)),
+            Message::Join { stripe, part, .. } => Some((*parent, stripe, part)),
             _ => None,
         };
         self.sent.iter().filter_map(subscription).collect()
@@ -134,7 +145,7 @@ impl Bench {
         Bench { relay: Relay::new(Config::new(key(n), 7), schedule, now), now }
     }
 
-    /// A gateway that does not lead, with one child in stripe 0.
+    /// A gateway that does not lead, with one child of 0.5.0 in stripe 0.
     fn gateway() -> (Bench, PublicKey) {
         let (mut bench, child) = (Bench::new((leader(SLOT) + 1) % 8), key(100).public());
         bench.tell(child, subscribe(0));
@@ -143,7 +154,11 @@ impl Bench {
 
     /// A follower that has settled in, and the gateway that it has as parent in each stripe.
     fn follower() -> (Bench, Vec<PublicKey>) {
-        let (mut bench, mut parents) = (Bench::new(100), Vec::new());
+        Bench::follower_within(schedule())
+    }
+
+    fn follower_within(schedule: Schedule) -> (Bench, Vec<PublicKey>) {
+        let (mut bench, mut parents) = (Bench::within(100, schedule), Vec::new());
         bench.wait(0);
         for (gateway, stripe, _) in bench.wait(100).subscriptions() {
             bench.tell(gateway, Message::Accept { stripe, path: Vec::new() });
@@ -158,6 +173,7 @@ impl Bench {
         let mut seen = Seen::default();
         while let Some(output) = self.relay.poll() {
             match output {
+                Output::Send { message, .. } if crate::streams::is_for_streams(&message) => {}
                 Output::Send { to, message, .. } => {
                     let message = Message::decode(&message).expect("a relay sends only what it would accept").0;
                     seen.sent.extend(to.into_iter().map(|to| (to, message.clone())));
@@ -168,9 +184,10 @@ impl Bench {
                     to.dedup();
                     seen.sent.extend(to.into_iter().map(|to| (to, message.clone())));
                 }
+                Output::Bulletin(_) => seen.bulletins += 1,
                 Output::Deliver(bytes) => seen.delivered.push(bytes),
                 Output::Address(key, _) => seen.dialled.push(key),
-                Output::Peers(_) | Output::Plain(_) => {}
+                _ => {}
             }
         }
         seen
