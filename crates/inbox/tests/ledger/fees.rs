@@ -81,7 +81,7 @@ impl World {
 fn a_signer_pays_beyond_its_allowance_and_half_goes_to_the_leader_and_all_witnesses() {
     let mut world = charging();
     let total = world.bill(FREE + 10 * MIB);
-    let (duty, gateway) = (world.schedule().duty(total.slot).unwrap().clone(), world.bystander(total.slot));
+    let (duty, gateway) = (*world.schedule().duty(total.slot).unwrap(), world.bystander(total.slot));
     world.fund(gateway, FUNDS);
     for bytes in [MIB, total.bytes] {
         world.hand_in(Total { gateway, bytes, ..total }).unwrap();
