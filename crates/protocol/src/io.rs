@@ -61,6 +61,8 @@ pub enum Input {
     Assembling(Option<Moment>),
     /// A gateway is given this in each turn.
     Net(NetEstimate),
+    /// The least round trip to each gateway that it has a link with. It is given this twice a second.
+    RoundTrips(Vec<(GatewayId, Span)>),
     /// For how long the machine has kept the sleeping loop from waking, since the last such input.
     Stalled(Span),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
@@ -116,8 +118,6 @@ pub struct Status {
     pub known: u64,
     /// The same for the highest one that it holds.
     pub held: u64,
-    /// It has nearly as much above a gap in its log as a follower can keep.
-    pub is_nearly_full: bool,
     /// How long ago the log last grew.
     pub idle_ms: u64,
     /// Submissions that are not saved yet.
