@@ -17,3 +17,16 @@ The runs had 600,000 entries in 30 s. The engine had one core, and the adapter s
 The cure is that such entries cost their sender something, or that gateways refuse them.
 
 Funded transfers through the adapter ran at 4,720 a second with the adapter of 0.5.0, and at 4,550 and 4,930 with this one, on the same engine (`cargo bench --bench transfers -- 100000 24000`). That is within the noise.
+
+## With the open block, and with admission
+
+[The open block](ethereum-open-block.md) spreads the same work over the slot, and a receipt no longer waits for the slot's last junk. These are single runs at the release's optimisation, on cores that others shared.
+
+| Variant | Saved of 600,000 | A funded wallet's longest wait |
+| --- | --: | --: |
+| Before (cfc83538) | All | 23.2 s |
+| The open block (a291f865) | All | 2.8 s |
+| The same, and the flooded gateway asks the adapter | At most 3,138, the wallet's own included | Most waits were under 50 ms; the longest was not kept |
+
+Without admission the adapter still recovers each sender, so a larger flood will put it behind.
+Admission does not stop a funded account from sending nonces past a gap, or copies of a transaction that has not been read back yet.
