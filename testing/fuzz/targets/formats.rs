@@ -27,7 +27,7 @@ fn verify<T: BorshSerialize + BorshDeserialize + Verify>(bytes: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((format, bytes)) = input.split_first() else { return };
-    match format % 20 {
+    match format % 21 {
         0 => verify::<Message>(bytes),
         1 => verify::<Segment>(bytes),
         2 => verify::<Promise>(bytes),
@@ -58,6 +58,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         16 => recent::records(bytes).for_each(drop),
         17 => _ = decode::<tidewater_inbox::Command>(bytes),
         18 => _ = decode::<tidewater_inbox::Outcome>(bytes),
+        20 => _ = decode::<tidewater_rules::Genesis>(bytes).map(|genesis| genesis.validate()),
         _ => {
             let mut edits = edits(bytes, TAPE.messages.len()).peekable();
             let Some(mut message) = edits.peek().map(|(number, _)| TAPE.messages[*number].2.clone()) else { return };
