@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_runtime::{Alarm, Next, Runtime, Source, Watch};
 
 use self::stalls::Stalls;
+use crate::polling::Polling;
 
 /// Inputs that can be refused are, once this much is waiting.
 const MAX_WAITING_BYTES: usize = 64 << 20;
@@ -73,6 +74,8 @@ struct Waiting<I> {
     /// When the machine wants its next turn, and when the sources want to be read if nothing ends the sleep sooner.
     due: u64,
     read_at: u64,
+    /// See [`EventLoop::call_by`].
+    called_by: u64,
     /// What the timer is set for, unless it has fired.
     alarm: Option<u64>,
     stalls: Stalls,
@@ -107,6 +110,7 @@ pub struct EventLoop<T: Turns> {
     /// Wakes the event loop's own thread.
     timer: OnceLock<Arc<dyn Alarm>>,
     brake: OnceLock<Box<dyn Brake>>,
+    polling: OnceLock<Arc<Polling>>,
     runtime: Runtime,
 }
 
@@ -121,17 +125,27 @@ impl<T: Turns> EventLoop<T> {
             taken: true,
             due: 0,
             read_at: u64::MAX,
+            called_by: u64::MAX,
             alarm: None,
 
             stalls: Stalls::default(),
         };
-        let (sources, machine, timer, brake) = Default::default();
-        Arc::new(EventLoop { sources, waiting: Mutex::new(waiting), machine, timer, brake, runtime })
+        let (sources, machine, timer, brake, polling) = Default::default();
+        Arc::new(EventLoop { sources, waiting: Mutex::new(waiting), machine, timer, brake, polling, runtime })
     }
 
     /// Only the first call counts.
     pub fn set_brake(&self, brake: impl Brake + 'static) {
         self.brake.get_or_init(|| Box::new(brake));
+    }
+
+    /// While it is on, the loop's thread keeps the turn and polls. Only the first call counts.
+    pub fn set_polling(&self, polling: Arc<Polling>) {
+        self.polling.get_or_init(|| polling);
+    }
+
+    pub fn polling(&self) -> Option<&Arc<Polling>> {
+        self.polling.get()
     }
 
     fn applied_brake(&self) -> Option<&dyn Brake> {
@@ -162,6 +176,13 @@ impl<T: Turns> EventLoop<T> {
     fn rouse(&self) {
         let waiting = &mut *self.waiting.lock();
         waiting.read_at = 0;
+        self.set_timer(waiting);
+    }
+
+    /// Makes sure that a turn begins between now and `at`. Unlike with an input, the caller never takes it itself.
+    pub fn call_by(&self, at: u64) {
+        let waiting = &mut *self.waiting.lock();
+        (waiting.called_by, waiting.due) = (waiting.called_by.min(at), waiting.due.min(at));
         self.set_timer(waiting);
     }
 
@@ -210,6 +231,16 @@ impl<T: Turns> EventLoop<T> {
         self.add(vec![input], 0);
     }
 
+    /// Like [`EventLoop::give`], but the caller never takes the turn.
+    pub fn leave_to_own_thread(self: &Arc<Self>, input: T::Input) {
+        let event_loop = self.clone();
+        self.runtime.then(move || {
+            let waiting = &mut *event_loop.waiting.lock();
+            waiting.inputs.push(input);
+            event_loop.set_timer(waiting);
+        });
+    }
+
     fn add(self: &Arc<Self>, mut inputs: Vec<T::Input>, bytes: usize) {
         self.change(move |waiting| {
             waiting.bytes += bytes;
@@ -242,7 +273,7 @@ impl<T: Turns> EventLoop<T> {
     /// Returns when the next turn is due, or `None` after [`EventLoop::stop`].
     fn turn(&self, mut waiting: MutexGuard<Waiting<T::Input>>) -> Option<u64> {
         waiting.taken = true;
-        waiting.bytes = 0;
+        (waiting.bytes, waiting.called_by) = (0, u64::MAX);
         let mut inputs = std::mem::take(&mut waiting.inputs);
         waiting.strangers.take(&mut inputs);
         drop(waiting);
@@ -250,7 +281,7 @@ impl<T: Turns> EventLoop<T> {
     }
 
     fn leave(&self, waiting: &mut Waiting<T::Input>, due: u64) {
-        (waiting.taken, waiting.due) = (false, due);
+        (waiting.taken, waiting.due) = (false, due.min(waiting.called_by));
         self.set_timer(waiting);
     }
 
@@ -288,7 +319,8 @@ impl<T: Turns> EventLoop<T> {
                         MutexGuard::unlocked(&mut waiting, || brake.wait());
                     }
                     let Some(due) = self.turn(waiting) else { return Next::Never };
-                    self.waiting.lock().due = due;
+                    let waiting = &mut *self.waiting.lock();
+                    waiting.due = due.min(waiting.called_by);
                 }
             }
             Phase::Rest => {
@@ -301,6 +333,12 @@ impl<T: Turns> EventLoop<T> {
                 waiting.read_at = waiting.read_at.min(limit);
                 let has_work = *has_turn && (!waiting.is_empty() || now >= waiting.due);
                 if !has_work && now < waiting.read_at {
+                    if let Some(polling) = self.polling().filter(|polling| polling.is_on()) {
+                        waiting.stalls.sleep(self.runtime.micros());
+                        let until = MutexGuard::unlocked(&mut waiting, || polling.pause());
+                        waiting.stalls.wake(self.runtime.micros(), Some(until));
+                        return Next::Now;
+                    }
                     waiting.taken &= !std::mem::take(has_turn);
                     self.set_timer(&mut waiting);
                     waiting.stalls.sleep(self.runtime.micros());
@@ -355,6 +393,24 @@ mod tests {
             let mut names: Vec<_> = (0..4).map(|_| heard.recv_timeout(Duration::from_secs(20)).unwrap()).collect();
             names.sort();
             assert_eq!(names, [0, 1, 2, 3]);
+        }
+    }
+
+    #[test]
+    fn no_input_and_no_deadline_is_lost_when_polling_ends() {
+        for round in 0..100 {
+            let (runtime, (rung, heard)) = (Runtime::system(), mpsc::channel());
+            let (event_loop, polling) = (EventLoop::new(runtime), Polling::always(runtime));
+            event_loop.set_polling(polling.clone());
+            event_loop.start("test", Alarms { runtime, pending: Vec::new(), rung }).unwrap();
+            for name in 0..4 {
+                event_loop.give((runtime.micros() + 300, name));
+                event_loop.leave_to_own_thread((0, name));
+                if name == round % 4 {
+                    polling.end();
+                }
+                assert!((0..2).all(|_| heard.recv_timeout(Duration::from_secs(20)) == Ok(name)));
+            }
         }
     }
 

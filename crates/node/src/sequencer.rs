@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Core, Environment, Parts, Role, Unconnected,
+    ClientThread, Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
     answering::AnswerQueue,
     attendance,
@@ -118,9 +118,10 @@ fn start(
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
     let answers = if gateway { Answers::of_gateway() } else { Answers::default() };
-    let clients = answers.clone();
-    let runtime = Runtime::system();
-    let answered = AnswerQueue::new(runtime, log.clone(), move |answer| clients.deliver(answer));
+    let (runtime, routes) = (Runtime::system(), answers.clone());
+    let clients = ClientThread::new(runtime, move |answer| routes.deliver(answer));
+    let thread = clients.clone();
+    let answered = AnswerQueue::new(runtime, log.clone(), move |answer| thread.answer(answer));
     let changed_addresses = names.changes();
     let parts = Parts {
         key: key.clone(),
@@ -153,6 +154,7 @@ fn start(
 
     let (updates, updated) = mpsc::channel(1);
     tokio::spawn(settler.clone().run(log.clone(), updates));
+    tokio::spawn(hear_bulletins(core.clone(), settler.clone()));
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
     if let Some((promises, client, key)) = claiming {
@@ -180,6 +182,7 @@ fn start(
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
         core: core.clone(),
+        clients,
         log,
         settler,
         ledger: tidewater_ledger_client::PageCache::new(
@@ -221,6 +224,14 @@ async fn follow_ledger(core: Core, mut updates: mpsc::Receiver<Update>, mut chan
             }
             () = changed_addresses.next() => core.locate_peers(),
         }
+    }
+}
+
+async fn hear_bulletins(core: Core, settler: Settler) {
+    let mut bulletins = core.bulletins();
+    bulletins.mark_changed();
+    while bulletins.changed().await.is_ok() {
+        bulletins.borrow_and_update().iter().for_each(|bulletin| settler.hear(bulletin.clone()));
     }
 }
 

@@ -1,27 +1,42 @@
 //! Messages between relays: the channel byte, a version byte, a Borsh value, and for shards a tail of raw bytes.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, PublicKey, encode};
+use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, Position, PublicKey, encode};
 
-use crate::bundle::{Bundle, Manifest, STRIPES, Stripe};
+use crate::{
+    Bulletin,
+    bundle::{Bundle, Manifest, STRIPES, Stripe, home_stripe},
+    legacy::OldPart,
+};
 
 /// The first byte of every relay message, by which a node tells them from the protocol's.
 pub const CHANNEL: u8 = 0x52;
 const VERSION: u8 = 3;
 /// The variants of [`Message`].
-const KINDS: u8 = 11;
+const KINDS: u8 = 17;
 
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
 /// The most addresses in one message.
 pub(crate) const MAX_CONTACTS: usize = 4;
 
-/// Whether a relay's message ends with the bytes of a shard.
+/// Whether a relay's message passes something on: a shard, a chunk or a bulletin. For tools that play bad nodes.
 pub fn carries_shard(message: &Bytes) -> bool {
-    matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
+    crate::streams::is_chunk(message)
+        || matches!(Message::decode(message), Some((Message::Shards { .. } | Message::Bulletin(_), _)))
+}
+
+/// Whether a relay's message gives up a place. For the same tools.
+pub fn is_leave(message: &Bytes) -> bool {
+    matches!(Message::decode(message), Some((Message::Leave { .. }, _)))
+}
+
+/// The complaint of a follower that claims to have children and nothing of the log. For the same tools.
+pub fn false_complaint(from: &PublicKey) -> Bytes {
+    Message::Join { stripe: home_stripe(from), part: Part::Feeder, stalled_at: Some(Position::default()) }.encode(&[])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,7 +55,7 @@ impl Contact {
 /// Why shards are sent.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Errand {
-    /// As a matter of course, by a spreader or a parent.
+    /// As a matter of course, by a spreader.
     Push,
     /// They were asked for.
     Answer,
@@ -48,29 +63,14 @@ pub(crate) enum Errand {
     Spread { to: Vec<GatewayId> },
 }
 
-/// What a child is in a stripe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What a child is in a stripe. A later one has the better claim to a high place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Part {
-    /// It wants the shards of a large bundle only when it asks.
-    Standby,
     Leaf,
     /// It could feed children of its own, and has none yet.
     Reserve,
     /// It feeds children.
     Feeder,
-    /// It keeps its place, and wants no shard.
-    Resting,
-}
-
-impl Part {
-    /// Whether it gets a bundle's shards unasked.
-    pub fn is_fed(self, is_large: bool) -> bool {
-        self != Part::Resting && !(is_large && self == Part::Standby)
-    }
-
-    pub fn relays(self) -> bool {
-        matches!(self, Part::Reserve | Part::Feeder)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,25 +86,22 @@ pub(crate) enum Message {
         bundle: Hash,
         indices: Vec<u8>,
     },
-    /// Between gateways: I have followers, so send me even the bundles that I hold.
+    /// Between gateways: I feed the trees of 0.5.0, so send me even the bundles that I hold.
     Feeding,
-    /// Starts or renews a lease on a stripe.
+    /// This and the next three are 0.5.0's `Join`, `Accept`, `Refuse` and `Leave`, for trees that carry shards.
     Subscribe {
         stripe: Stripe,
-        part: Part,
+        part: OldPart,
     },
-    /// `path` names the followers from below the gateway down to the sender.
-    Accept {
+    OldAccept {
         stripe: Stripe,
         path: Vec<PublicKey>,
     },
-    /// Refuses or ends a lease, and names followers that relay the stripe.
-    Refuse {
+    OldRefuse {
         stripe: Stripe,
         leads: Vec<Contact>,
     },
-    /// Ends a lease. `was_late` if the receiver has fed the sender too slowly.
-    Leave {
+    OldLeave {
         stripe: Stripe,
         was_late: bool,
     },
@@ -117,10 +114,36 @@ pub(crate) enum Message {
     },
     /// The sender has dropped the receiver from its sample.
     Goodbye,
-    /// As [`Message::Subscribe`], from a child that is being fed. It is answered only if something has changed.
+    /// How a follower of 0.5.0 renews its lease.
     Renew {
         stripe: Stripe,
+        part: OldPart,
+    },
+    /// Asks for a lease on a stripe, or whether it still holds. With `stalled_at` it is a *complaint*: the sender's log ends
+    /// there, and nobody gives it more.
+    Join {
+        stripe: Stripe,
         part: Part,
+        stalled_at: Option<Position>,
+    },
+    /// `path` names the followers from below the gateway down to the sender.
+    Accept {
+        stripe: Stripe,
+        path: Vec<PublicKey>,
+    },
+    /// Refuses or ends a lease, and names followers that relay the stripe.
+    Refuse {
+        stripe: Stripe,
+        leads: Vec<Contact>,
+    },
+    /// Ends a lease.
+    Leave {
+        stripe: Stripe,
+    },
+    Bulletin(Arc<Bulletin>),
+    /// Send me your bulletin, if it is higher.
+    WantBulletin {
+        above: u64,
     },
 }
 
@@ -156,13 +179,21 @@ impl Message {
             Message::Shards { manifest, indices, .. } => manifest.admits(indices, tail),
             _ if tail > 0 => false,
             Message::Want { indices, .. } => indices.len() <= u64::BITS as usize,
-            Message::Subscribe { stripe, .. } | Message::Renew { stripe, .. } | Message::Leave { stripe, .. } => {
-                known(stripe)
+            Message::Subscribe { stripe, .. }
+            | Message::Renew { stripe, .. }
+            | Message::Join { stripe, .. }
+            | Message::Leave { stripe }
+            | Message::OldLeave { stripe, .. } => known(stripe),
+            Message::Accept { stripe, path } | Message::OldAccept { stripe, path } => {
+                known(stripe) && path.len() <= MAX_PATH
             }
-            Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
-            Message::Refuse { stripe, leads } => known(stripe) && few(leads),
+            Message::Refuse { stripe, leads } | Message::OldRefuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),
-            Message::Feeding | Message::Goodbye | Message::Hello { .. } => true,
+            Message::Feeding
+            | Message::Goodbye
+            | Message::Hello { .. }
+            | Message::Bulletin(_)
+            | Message::WantBulletin { .. } => true,
         }
     }
 }
