@@ -107,8 +107,8 @@ pub(crate) struct Aggregator {
 
 impl Aggregator {
     pub fn propose(&mut self, ctx: &Context, duty: &Duty, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
-        // A narrow line has no room for second answers.
-        let places = if ctx.uplink.is_narrow() { 1 } else { 2 };
+        // A line below 100 Mbit/s has no room for second answers.
+        let places = if ctx.uplink.time_for(12_500) > Span::from_ms(1) { 1 } else { 2 };
         let is_mine = |origin: &Origin| aggregators_of(ctx, duty, origin).take(places).any(|id| Some(id) == ctx.me);
         origins.retain(|origin| is_mine(origin) && Some(origin.gateway) != ctx.me);
         // Runs that overlap would let a leader have each id sent hundreds of times.

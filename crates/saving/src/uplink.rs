@@ -64,14 +64,6 @@ impl Uplink {
         rate.map_or(Span::ZERO, |rate| Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1)))
     }
 
-    pub fn is_narrow(&self) -> bool {
-        self.time_for(12_500) > Span::from_ms(1)
-    }
-
-    pub fn pace(&self, usual: Span) -> Span {
-        usual
-    }
-
     /// It has met transactions of these `sizes`, which come to `bytes` at most.
     pub fn meet(&mut self, now: Moment, bytes: usize, sizes: impl Iterator<Item = usize>) {
         let is_large = |bytes: &usize| *bytes > LARGE_BYTES / 2;

@@ -224,9 +224,7 @@ impl Repair {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
-            want.next_at = ctx.now
-                + ctx.saving.uplink.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
-                + slack / 2;
+            want.next_at = ctx.now + RETRY.doubled((want.tries / 2 + u32::from(tip.is_none())).min(3)) + slack / 2;
             want.tries += 1;
             let Some(source) = self.guide.filter(|_| want.tries <= GUIDED_TRIES).or_else(|| ctx.pick(&want.sources))
             else {
