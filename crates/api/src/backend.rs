@@ -22,7 +22,7 @@ pub struct Identity {
 
 /// The API calls these on its async threads, so none may block for longer than a turn of the protocol.
 pub trait Backend: Send + Sync + 'static {
-    /// Has the node's thread for clients read the binary streams.
+    /// Has the node's loop read the binary streams.
     fn attend(&self, clients: Box<dyn Source>);
     /// Queues transactions whose chain and signature have been checked, in order. An error refuses them all.
     fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal>;

@@ -1,4 +1,4 @@
-//! Reads all binary streams, on the node's thread for clients.
+//! Reads all binary streams, for the node's loop.
 //!
 //! The protocol forwards transactions at intervals, so waking for each as it arrives would gain nothing. After each
 //! interval, a round reads every stream that has something, and checks and submits it all as one batch.
@@ -41,7 +41,7 @@ const ROUND_BYTES: usize = 1 << 20;
 const BUSY_BYTES: usize = 16 << 10;
 /// Another thread joins the check for each this many transactions, which take ten times as long as waking it.
 const SHARE: usize = 128;
-/// Answers wait while this thread checks. So a round with more than this, or over a millisecond of signatures, is left to others.
+/// A round with over half a millisecond of signatures, or more than this, is checked off the loop.
 const INLINE_BYTES: usize = 128 << 10;
 
 /// Clones share everything.
@@ -112,7 +112,7 @@ impl Source for Rounds {
         let Some((_, stream)) = round.streams.first().filter(|_| !round.tickets.is_empty()) else { return };
         let server = stream.peer.server.clone();
         self.due = started + if more { Duration::ZERO } else { server.answers.gathering() };
-        if round.tickets.len() <= server.chain.checks_per_ms() && bytes <= INLINE_BYTES {
+        if round.tickets.len() <= server.chain.checks_per_ms() / 2 && bytes <= INLINE_BYTES {
             let verdicts = Transaction::check_each(&server.chain, &round.transactions);
             return round.submit(&server, verdicts);
         }

@@ -15,14 +15,13 @@ use tidewater_runtime::Source;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
-use crate::{ClientThread, Core, attendance, checkup::hearing, metrics, registration::OwnRegistration};
+use crate::{Core, attendance, checkup::hearing, metrics, registration::OwnRegistration};
 
 /// Taking the status holds up the protocol, so clients get one that is up to this old.
 const STATUS_MICROS: u64 = 2_000;
 
 pub struct NodeBackend {
     pub core: Core,
-    pub clients: ClientThread,
     pub log: Log,
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::PageCache,
@@ -85,8 +84,8 @@ impl NodeBackend {
 }
 
 impl Backend for NodeBackend {
-    fn attend(&self, streams: Box<dyn Source>) {
-        self.clients.start(&self.core, streams);
+    fn attend(&self, clients: Box<dyn Source>) {
+        self.core.attend(clients);
     }
 
     fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal> {

@@ -16,7 +16,6 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_runtime::{Alarm, Next, Runtime, Source, Watch};
 
 use self::stalls::Stalls;
-use crate::polling::Polling;
 
 /// Inputs that can be refused are, once this much is waiting.
 const MAX_WAITING_BYTES: usize = 64 << 20;
@@ -110,7 +109,6 @@ pub struct EventLoop<T: Turns> {
     /// Wakes the event loop's own thread.
     timer: OnceLock<Arc<dyn Alarm>>,
     brake: OnceLock<Box<dyn Brake>>,
-    polling: OnceLock<Arc<Polling>>,
     runtime: Runtime,
 }
 
@@ -130,22 +128,13 @@ impl<T: Turns> EventLoop<T> {
 
             stalls: Stalls::default(),
         };
-        let (sources, machine, timer, brake, polling) = Default::default();
-        Arc::new(EventLoop { sources, waiting: Mutex::new(waiting), machine, timer, brake, polling, runtime })
+        let (sources, machine, timer, brake) = Default::default();
+        Arc::new(EventLoop { sources, waiting: Mutex::new(waiting), machine, timer, brake, runtime })
     }
 
     /// Only the first call counts.
     pub fn set_brake(&self, brake: impl Brake + 'static) {
         self.brake.get_or_init(|| Box::new(brake));
-    }
-
-    /// While it is on, the loop's thread keeps the turn and polls. Only the first call counts.
-    pub fn set_polling(&self, polling: Arc<Polling>) {
-        self.polling.get_or_init(|| polling);
-    }
-
-    pub fn polling(&self) -> Option<&Arc<Polling>> {
-        self.polling.get()
     }
 
     fn applied_brake(&self) -> Option<&dyn Brake> {
@@ -229,16 +218,6 @@ impl<T: Turns> EventLoop<T> {
     /// Like [`EventLoop::offer`], for an input that must not be lost and whose source limits how many there are.
     pub fn give(self: &Arc<Self>, input: T::Input) {
         self.add(vec![input], 0);
-    }
-
-    /// Like [`EventLoop::give`], but the caller never takes the turn.
-    pub fn leave_to_own_thread(self: &Arc<Self>, input: T::Input) {
-        let event_loop = self.clone();
-        self.runtime.then(move || {
-            let waiting = &mut *event_loop.waiting.lock();
-            waiting.inputs.push(input);
-            event_loop.set_timer(waiting);
-        });
     }
 
     fn add(self: &Arc<Self>, mut inputs: Vec<T::Input>, bytes: usize) {
@@ -333,12 +312,6 @@ impl<T: Turns> EventLoop<T> {
                 waiting.read_at = waiting.read_at.min(limit);
                 let has_work = *has_turn && (!waiting.is_empty() || now >= waiting.due);
                 if !has_work && now < waiting.read_at {
-                    if let Some(polling) = self.polling().filter(|polling| polling.is_on()) {
-                        waiting.stalls.sleep(self.runtime.micros());
-                        let until = MutexGuard::unlocked(&mut waiting, || polling.pause());
-                        waiting.stalls.wake(self.runtime.micros(), Some(until));
-                        return Next::Now;
-                    }
                     waiting.taken &= !std::mem::take(has_turn);
                     self.set_timer(&mut waiting);
                     waiting.stalls.sleep(self.runtime.micros());
@@ -393,24 +366,6 @@ mod tests {
             let mut names: Vec<_> = (0..4).map(|_| heard.recv_timeout(Duration::from_secs(20)).unwrap()).collect();
             names.sort();
             assert_eq!(names, [0, 1, 2, 3]);
-        }
-    }
-
-    #[test]
-    fn no_input_and_no_deadline_is_lost_when_polling_ends() {
-        for round in 0..100 {
-            let (runtime, (rung, heard)) = (Runtime::system(), mpsc::channel());
-            let (event_loop, polling) = (EventLoop::new(runtime), Polling::always(runtime));
-            event_loop.set_polling(polling.clone());
-            event_loop.start("test", Alarms { runtime, pending: Vec::new(), rung }).unwrap();
-            for name in 0..4 {
-                event_loop.give((runtime.micros() + 300, name));
-                event_loop.leave_to_own_thread((0, name));
-                if name == round % 4 {
-                    polling.end();
-                }
-                assert!((0..2).all(|_| heard.recv_timeout(Duration::from_secs(20)) == Ok(name)));
-            }
         }
     }
 

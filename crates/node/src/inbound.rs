@@ -19,7 +19,6 @@ use tidewater_runtime::{
 use crate::{
     checkup,
     driver::Command,
-    polling::Polling,
     queue::Bounds,
     relaying::Job,
     shared::Shared,
@@ -122,10 +121,6 @@ impl Inbound {
         }
     }
 
-    pub fn set_polling(&self, polling: Arc<Polling>) {
-        self.transactions.set_polling(polling);
-    }
-
     fn has_room_for_proof(&self, bytes: usize) -> bool {
         self.strangers_proofs.lock().admit(self.shared.clocks.micros(), bytes.max(4 << 10))
     }
@@ -202,10 +197,6 @@ impl Inbound {
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_VOTE_BYTES),
-            // Far ahead of its copies, it would only have the leader asked for them.
-            Some(Channel::Transactions) if wire::is_bare_compact(bytes) && !self.transactions.has_backlog() => {
-                (&self.votes, INLINE_VOTE_BYTES)
-            }
             Some(Channel::Transactions) => (&self.transactions, transaction_bytes),
             Some(Channel::Log) => (&self.log, 0),
         };

@@ -1,8 +1,7 @@
 //! The links between gateways, as the loop reads them.
 //!
 //! Each reading costs a wake-up, a turn and a batch of signatures, whatever it finds. So a busy loop rests between two, for a
-//! small share of the distance, and a quiet one wakes for each arrival. Where that share is less than a wake-up takes, a busy
-//! one [polls](crate::polling).
+//! small share of the distance, and a quiet one wakes for each arrival.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,15 +9,12 @@ use tidewater_runtime::{Source, Watch};
 
 use crate::{
     inbound::{Allowances, Inbound},
-    polling::Polling,
     shared::Shared,
 };
 
 /// A rest is this part of the round trip between gateways, within these bounds in microseconds.
 const RESTS_PER_TRIP: u64 = 24;
 const RESTS: (u64, u64) = (100, 1_000);
-/// Receipts and answers wait while the loop checks users' signatures, so it does that for no longer than a wake-up takes.
-const CHECKING_MICROS: usize = 100;
 const TYPICAL_TRANSACTION_BYTES: usize = 200;
 
 pub struct LinkReader {
@@ -29,18 +25,12 @@ pub struct LinkReader {
     found_at: u64,
     spacing: u64,
     rest: u64,
-    polling: Arc<Polling>,
-    /// The most of users' transactions that it checks in one reading.
-    checked_bytes: usize,
+    checked_bytes_per_ms: usize,
 }
 
 impl LinkReader {
     pub fn new(shared: Arc<Shared>, inbound: Arc<Inbound>) -> LinkReader {
-        let checked_bytes =
-            shared.schedule().chain().checks_per_ms() * TYPICAL_TRANSACTION_BYTES * CHECKING_MICROS / 1_000;
-        let polling = Arc::new(Polling::new(shared.runtime));
-        shared.protocol.set_polling(polling.clone());
-        inbound.set_polling(polling.clone());
+        let checked_bytes_per_ms = shared.schedule().chain().checks_per_ms() * TYPICAL_TRANSACTION_BYTES;
         LinkReader {
             shared,
             inbound,
@@ -48,8 +38,7 @@ impl LinkReader {
             found_at: 0,
             spacing: RESTS.1,
             rest: RESTS.0,
-            polling,
-            checked_bytes,
+            checked_bytes_per_ms,
         }
     }
 }
@@ -61,10 +50,8 @@ impl Source for LinkReader {
             let now = self.shared.runtime.micros();
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
             (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
-            if self.rest == RESTS.0 {
-                self.polling.follow_load(now, messages.iter().map(|(_, bytes)| bytes.len()).sum());
-            }
-            self.inbound.take(messages, &self.allowances, if self.polling.is_on() { 0 } else { self.checked_bytes });
+            // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.
+            self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * self.rest as usize / 1_000);
         }
     }
 

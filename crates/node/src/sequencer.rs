@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    ClientThread, Config, Core, Environment, Parts, Role, Unconnected,
+    Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
     answering::AnswerQueue,
     attendance,
@@ -118,10 +118,9 @@ fn start(
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
     let answers = if gateway { Answers::of_gateway() } else { Answers::default() };
-    let (runtime, routes) = (Runtime::system(), answers.clone());
-    let clients = ClientThread::new(runtime, move |answer| routes.deliver(answer));
-    let thread = clients.clone();
-    let answered = AnswerQueue::new(runtime, log.clone(), move |answer| thread.answer(answer));
+    let clients = answers.clone();
+    let runtime = Runtime::system();
+    let answered = AnswerQueue::new(runtime, log.clone(), move |answer| clients.deliver(answer));
     let changed_addresses = names.changes();
     let parts = Parts {
         key: key.clone(),
@@ -182,7 +181,6 @@ fn start(
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
         core: core.clone(),
-        clients,
         log,
         settler,
         ledger: tidewater_ledger_client::PageCache::new(

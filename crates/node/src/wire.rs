@@ -6,9 +6,6 @@ use tidewater_protocol::{Delivery, Message};
 
 /// A longer message never takes the lane of votes.
 const MAX_VOTE_BYTES: usize = 16 << 10;
-/// Borsh's number for [`Message::Compact`], and the size of one with a share for each of 256 gateways.
-const COMPACT: u8 = 16;
-const MAX_BARE_COMPACT_BYTES: usize = 4 << 10;
 
 /// The high four bits are the version of the encoding, and the rest of the message is a Borsh [`Message`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,12 +55,6 @@ impl Channel {
     }
 }
 
-/// Whether a message of [`Channel::Transactions`] seems to be a compact fragment that inlines nothing. A liar can pass some
-/// thirty signatures off as one, which is fewer than a vote's channel takes.
-pub fn is_bare_compact(bytes: &[u8]) -> bool {
-    bytes.len() <= MAX_BARE_COMPACT_BYTES && bytes.get(1) == Some(&COMPACT) && bytes.ends_with(&[0; 4])
-}
-
 pub fn encode(message: &Message) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + borsh::object_length(message).unwrap_or(0));
     bytes.push(0);
@@ -102,8 +93,7 @@ pub fn class(delivery: Delivery) -> Class {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tidewater_protocol::CompactFragment;
-    use tidewater_rules::{Certificate, ChainId, Entries, Hash, Position, SecretKey, Segment, Slot, Transaction};
+    use tidewater_rules::{Certificate, ChainId, Hash, Position, Segment, Slot};
 
     use super::*;
 
@@ -128,18 +118,6 @@ mod tests {
             }
         }
         assert_eq!(Channel::claimed(&[tidewater_relay::CHANNEL]), None);
-    }
-
-    #[test]
-    fn a_compact_fragment_is_bare_until_it_inlines_a_transaction() {
-        let chain = ChainId::new(Hash::ZERO);
-        let transaction = Transaction::sign(&chain, &SecretKey::from_seed([1; 32]), 0, Slot(1), b"").unwrap();
-        let is_bare = |rest| {
-            let compact = CompactFragment { header: Certificate::genesis(&chain).header, shares: Vec::new(), rest };
-            is_bare_compact(&encode(&Message::Compact(compact.into())))
-        };
-        assert_eq!([Entries::default(), Entries::from_iter([&transaction])].map(is_bare), [true, false]);
-        assert!(!samples().iter().any(|sample| is_bare_compact(sample)));
     }
 
     #[test]

@@ -1,16 +1,13 @@
 //! A queue with its own threads, which start when first needed and take work in batches.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_net::Bucket;
 use tidewater_rules::PublicKey;
 use tidewater_runtime::{Next, Priority, Runtime, Thread};
 
-use crate::{
-    polling::Polling,
-    queue::{Bounds, Queue, RoundRobin},
-};
+use crate::queue::{Bounds, Queue, RoundRobin};
 
 /// A wake-up costs about as much as checking ten signatures, so a further thread joins only for this much work for each
 /// thread that is busy already.
@@ -47,8 +44,6 @@ struct State<T> {
     threads: Vec<Arc<dyn Thread>>,
     /// The places in `threads` of those that wait for work, the last to finish on top.
     idle: Vec<usize>,
-    /// The place of the one that has no work and polls for it.
-    poller: Option<usize>,
 }
 
 impl<T> State<T> {
@@ -64,7 +59,6 @@ pub struct WorkerQueue<T> {
     state: Mutex<State<T>>,
     runtime: Runtime,
     work: Work<T>,
-    polling: OnceLock<Arc<Polling>>,
 }
 
 impl<T: Send + 'static> WorkerQueue<T> {
@@ -90,25 +84,16 @@ impl<T: Send + 'static> WorkerQueue<T> {
     fn with(runtime: Runtime, spec: Spec, queue: Waiting<T>, work: Work<T>) -> Arc<WorkerQueue<T>> {
         Arc::new(WorkerQueue {
             spec,
-            state: Mutex::new(State { queue, threads: Vec::new(), idle: Vec::new(), poller: None }),
+            state: Mutex::new(State { queue, threads: Vec::new(), idle: Vec::new() }),
             runtime,
             work,
-            polling: OnceLock::new(),
         })
-    }
-
-    /// While it is on, one thread polls for work. Only the first call counts.
-    pub fn set_polling(&self, polling: Arc<Polling>) {
-        self.polling.get_or_init(|| polling);
     }
 
     pub fn name(&self) -> &'static str {
         self.spec.name
     }
 
-    /// Whether more waits than a thread takes at once.
-    pub fn has_backlog(&self) -> bool {
-        self.state.lock().queue.bytes() > self.spec.batch_bytes
     }
 
     /// Never waits. Returns whether there was room.
@@ -134,10 +119,7 @@ impl<T: Send + 'static> WorkerQueue<T> {
 
     /// Lets go of the lock before it wakes a thread, which may take this one's core at once.
     fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
-        if state.poller.is_some()
-            || state.busy() == self.spec.threads
-            || state.queue.bytes() <= state.busy() * WAKE_BYTES
-        {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
             return;
         }
         if let Some(place) = state.idle.pop() {
@@ -159,7 +141,6 @@ impl<T: Send + 'static> WorkerQueue<T> {
         if state.idle.contains(&place) {
             return Next::WhenWoken;
         }
-        state.poller.take_if(|poller| *poller == place);
         let batch = match &mut state.queue {
             Waiting::InOrder(queue) => queue.take(self.spec.batch_bytes),
             Waiting::Paced(queue, pace) => {
@@ -172,12 +153,6 @@ impl<T: Send + 'static> WorkerQueue<T> {
             }
         };
         if batch.is_empty() {
-            if let Some(polling) = self.polling.get().filter(|polling| state.poller.is_none() && polling.is_on()) {
-                state.poller = Some(place);
-                drop(state);
-                polling.pause();
-                return Next::Now;
-            }
             state.idle.push(place);
             return Next::WhenWoken;
         }
@@ -223,23 +198,6 @@ mod tests {
             all_inside.wait();
         }
         assert_eq!(lane.state.lock().threads.len(), 3);
-    }
-
-    #[test]
-    fn a_polling_lane_loses_nothing_and_keeps_only_one_thread_awake() {
-        let (all_inside, runtime) = (Arc::new(Barrier::new(4)), Runtime::system());
-        let (barrier, polling) = (all_inside.clone(), Polling::always(runtime));
-        let lane = WorkerQueue::new(runtime, spec(3), move |_| _ = barrier.wait());
-        lane.set_polling(polling.clone());
-        for _ in 0..50 {
-            assert!((0..3).all(|_| lane.push(PublicKey([0; 32]), (), 100_000)));
-            all_inside.wait();
-        }
-        let wait_for_idle = |count| while lane.state.lock().idle.len() != count {};
-        wait_for_idle(2);
-        assert!(lane.state.lock().poller.is_some());
-        polling.end();
-        wait_for_idle(3);
     }
 
     #[test]

@@ -144,14 +144,6 @@ impl Runtime {
         }
     }
 
-    /// How many threads of the whole machine run or wait for a core just now, if the kernel tells. A simulator does not.
-    pub fn runnable_threads(self) -> Option<usize> {
-        match self {
-            Runtime::System { .. } => system::runnable_threads(),
-            Runtime::Simulated(_) => None,
-        }
-    }
-
     /// Returns equal bytes. Thousands of simulated nodes that keep the same ones then keep one copy.
     #[inline]
     pub fn intern(self, bytes: Bytes) -> Bytes {

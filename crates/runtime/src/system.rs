@@ -4,7 +4,7 @@ use std::{
     fs::File,
     io,
     os::{fd::OwnedFd, unix::fs::FileExt},
-    sync::{Arc, LazyLock, Mutex},
+    sync::{Arc, Mutex},
     task::Waker,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -122,14 +122,6 @@ pub fn waited_for_core() -> Option<Micros> {
     let mut line = [0; 64];
     let length = SCHEDSTAT.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
     Some(str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()? / 1_000)
-}
-
-/// The caller is one of them, so a count of none is a sandbox's stand-in.
-pub fn runnable_threads() -> Option<usize> {
-    static LOADAVG: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/loadavg").ok());
-    let mut line = [0; 64];
-    let length = LOADAVG.as_ref()?.read_at(&mut line, 0).ok()?;
-    str::from_utf8(&line[..length]).ok()?.split([' ', '/']).nth(3)?.parse().ok().filter(|count| *count > 0)
 }
 
 #[cfg(test)]

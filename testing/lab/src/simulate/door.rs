@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex},
     task::Waker,
     time::Duration,
 };
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidewater_api::Limits;
 use tidewater_client::stream::{Answer, Placed, Run};
 use tidewater_net::Bucket;
-use tidewater_node::{AnswerQueue, Audience, ClientThread, Core};
+use tidewater_node::{AnswerQueue, Audience, Core};
 use tidewater_protocol::{Client, Event, Output, Submission, Ticket};
 use tidewater_rules::{Backing, ChainId, Hash, Offence, Refusal, SignedHeader, Slot, Transaction, merkle::Tree};
 use tidewater_runtime::{Micros, Source, Watch};
@@ -91,7 +91,7 @@ struct State {
     next_round_at: Micros,
     pressed_until: Micros,
     is_open: bool,
-    /// The node's thread for clients, while it waits for something to read or for a check.
+    /// The node's loop, while it waits for something to read or for a check.
     watcher: Option<Waker>,
 }
 
@@ -100,7 +100,6 @@ pub struct Door {
     limits: Limits,
     chain: ChainId,
     storage: Arc<Mutex<Storage>>,
-    thread: ClientThread,
 }
 
 struct Streams(Arc<Door>, Core);
@@ -136,20 +135,12 @@ impl Source for Streams {
 
 impl Door {
     pub fn new(limits: Limits, chain: ChainId, storage: Arc<Mutex<Storage>>) -> Arc<Door> {
-        Arc::new_cyclic(|door: &Weak<Door>| {
-            let door = door.clone();
-            let thread = ClientThread::new(RUNTIME, move |answer| {
-                if let Some(door) = door.upgrade() {
-                    door.deliver(answer);
-                }
-            });
-            Door { state: Mutex::default(), limits, chain, storage, thread }
-        })
+        Arc::new(Door { state: Mutex::default(), limits, chain, storage })
     }
 
     pub fn open(self: &Arc<Self>, core: Core) {
         self.state.lock().unwrap().is_open = true;
-        self.thread.start(&core, Box::new(Streams(self.clone(), core.clone())));
+        core.attend(Box::new(Streams(self.clone(), core.clone())));
     }
 
     /// Takes a write into the kernel's buffer. False if there is no such stream.
@@ -177,13 +168,12 @@ impl Door {
 
     /// Checks a small round on this thread, and has others check a large one.
     fn check(self: &Arc<Self>, submissions: Vec<(Ticket, Transaction)>) -> Round {
-        let is_small = submissions.len() <= self.chain.checks_per_ms();
-        let threads = if is_small { 1 } else { (submissions.len() / SHARE).clamp(1, CORES) };
+        let threads = (submissions.len() / SHARE).clamp(1, CORES);
         let shares = submissions.chunks(submissions.len().div_ceil(threads).max(1));
         let mut verdicts = vec![None; shares.len()];
         for (place, share) in shares.enumerate().rev() {
             let share: Vec<Transaction> = share.iter().map(|(_, transaction)| transaction.clone()).collect();
-            if is_small {
+            if submissions.len() <= SHARE {
                 verdicts[0] = Some(checked(&self.chain, share));
                 continue;
             }
@@ -407,7 +397,7 @@ pub struct Inside(Arc<Door>, pub Arc<AnswerQueue>);
 impl Inside {
     pub fn new(door: Arc<Door>) -> Inside {
         let log = ModelLog(door.storage.clone());
-        Inside(door.clone(), AnswerQueue::new(RUNTIME, log, move |answer| door.thread.answer(answer)))
+        Inside(door.clone(), AnswerQueue::new(RUNTIME, log, move |answer| door.deliver(answer)))
     }
 }
 
