@@ -94,8 +94,6 @@ impl<T: Send + 'static> WorkerQueue<T> {
         self.spec.name
     }
 
-    }
-
     /// Never waits. Returns whether there was room.
     #[must_use]
     pub fn push(self: &Arc<Self>, from: PublicKey, item: T, bytes: usize) -> bool {
