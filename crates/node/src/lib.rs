@@ -51,6 +51,7 @@ mod wire;
 mod wiring;
 mod worker_queue;
 
+pub use answering::{AnswerQueue, PromisedLog};
 pub use checkup::calling::Caller;
 pub use clients::ClientThread;
 pub use config::{Config, Role};
@@ -62,5 +63,6 @@ pub use first_boot::{FirstBoot, init};
 pub use marks::{Mark, Moment, marking};
 pub use outlets::{Audience, Journal, StoredLog};
 pub use process::run;
+pub use promises::Promises;
 pub use replay::replay;
 pub use wiring::{Core, DecodeBundle, Parts, Unconnected};

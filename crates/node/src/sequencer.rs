@@ -24,8 +24,7 @@ use crate::{
     attendance,
     backend::{NodeBackend, ask_inbox, watch_ledger},
     checkup::{calling, hearing},
-    claiming::Claiming,
-    data_folder,
+    claiming, data_folder,
     incarnation::Incarnations,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
@@ -119,15 +118,15 @@ fn start(
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
     let answers = if gateway { Answers::of_gateway() } else { Answers::default() };
-    let routes = answers.clone();
-    let clients = ClientThread::new(Runtime::system(), move |answer| routes.deliver(answer));
-    let writer_of_answers = clients.clone();
-    let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| writer_of_answers.answer(answer)));
+    let (runtime, routes) = (Runtime::system(), answers.clone());
+    let clients = ClientThread::new(runtime, move |answer| routes.deliver(answer));
+    let thread = clients.clone();
+    let answered = AnswerQueue::new(runtime, log.clone(), move |answer| thread.answer(answer));
     let changed_addresses = names.changes();
     let parts = Parts {
         key: key.clone(),
         schedule: settler.schedule(),
-        runtime: Runtime::system(),
+        runtime,
         entropy: Entropy::system(),
         clock,
         names,
@@ -158,9 +157,8 @@ fn start(
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
     if let Some((promises, client, key)) = claiming {
-        let answered = answered.clone();
-        Claiming { core: core.clone(), key, log: log.clone(), settler: settler.clone(), answered, promises, client }
-            .start()?;
+        claiming::start(&core, key, settler.clone(), promises.book.clone(), client)?;
+        answered.start(&core, promises)?;
     }
     let timekeeper = settler.clone();
     tokio::spawn(warnings::of_clock(move || timekeeper.clock_offsets()));
