@@ -46,7 +46,7 @@ impl Polling {
     /// `runnable` counts the threads of the whole machine, so a node that may use only some of its cores errs towards sleep.
     fn follow_machine(&self, now: Micros, runnable: Option<usize>) {
         match runnable {
-            Some(runnable) if 4 * runnable <= 3 * self.cores => self.until.store(now + LASTS, Relaxed),
+            Some(runnable) if 100 * runnable <= tidewater_rules::ed25519::trial("spare").unwrap_or(75) as usize * self.cores => self.until.store(now + LASTS, Relaxed),
             Some(runnable) if runnable <= self.cores => {}
             _ => self.until.store(0, Relaxed),
         }
