@@ -46,7 +46,7 @@ impl ClientThread {
     /// Never waits. The clients' limits on submissions bound how many answers there are.
     pub fn answer(&self, answer: Output) {
         match &answer {
-            Output::Saved { tickets, .. } | Output::Signed { tickets, .. } if tickets.len() <= SHORT_ANSWER_TICKETS => {
+            Output::Saved { tickets, .. } | Output::Signed { tickets, .. } if tickets.len() <= SHORT_ANSWER_TICKETS || tidewater_rules::ed25519::trial("oneloop").is_some() => {
                 self.event_loop.give(answer)
             }
             // Repeats are found one by one, and often by the thousand.
@@ -56,10 +56,10 @@ impl ClientThread {
 
     /// The `streams` [submit](Core::submit) what they find. The node stops if the thread cannot start.
     pub fn start(&self, core: &Core, streams: Box<dyn Source>) {
-        if let Some(polling) = core.shared.protocol.polling() {
+        if let Some(polling) = core.shared.protocol.polling().filter(|_| tidewater_rules::ed25519::trial("noc").is_none()) {
             self.event_loop.set_polling(polling.clone());
         }
-        self.event_loop.attend(streams);
+        if tidewater_rules::ed25519::trial("oneloop").is_some() { core.attend(streams) } else { self.event_loop.attend(streams) }
         if let Err(error) = self.event_loop.start("clients", Writer(self.write.clone())) {
             core.shared.fail(Error::new(error).context("cannot start the thread for clients"));
         }

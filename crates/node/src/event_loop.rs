@@ -29,6 +29,43 @@ const SLACK_MICROS: u64 = 20;
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
 
+/// Notes a step that takes over a millisecond.
+struct Lap(&'static str, Option<[i64; 5]>);
+
+fn usage() -> [i64; 5] {
+    // SAFETY: the calls only fill these plain structures.
+    unsafe {
+        let (mut used, mut wall, mut cpu): (libc::rusage, libc::timespec, libc::timespec) = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &mut used);
+        libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut wall);
+        libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut cpu);
+        let micros = |time: libc::timespec| time.tv_sec * 1_000_000 + time.tv_nsec / 1_000;
+        [micros(wall), micros(cpu), used.ru_minflt, used.ru_nvcsw, used.ru_nivcsw]
+    }
+}
+
+impl Lap {
+    fn new(name: &'static str) -> Lap {
+        Lap(name, tidewater_rules::ed25519::trial("trace").map(|_| usage()))
+    }
+}
+
+impl Drop for Lap {
+    fn drop(&mut self) {
+        use std::io::Write;
+        let Some(before) = self.1 else { return };
+        let after = usage();
+        let [wall, cpu, faults, slept, pushed]: [i64; 5] = std::array::from_fn(|n| after[n] - before[n]);
+        if wall > 1_000 {
+            // SAFETY: it has no arguments.
+            let thread = unsafe { libc::gettid() };
+            let line = format!("{thread} {} {} {wall} {cpu} {faults} {slept} {pushed}\n", self.0, before[0]);
+            let path = std::env::var("TW_LAPS").unwrap();
+            _ = std::fs::File::options().create(true).append(true).open(path).and_then(|mut file| file.write_all(line.as_bytes()));
+        }
+    }
+}
+
 pub trait Turns: Send + 'static {
     type Input: Send + 'static;
     /// Users wait for its turns, so a background thread leaves them to the event loop's own.
@@ -267,6 +304,7 @@ impl<T: Turns> EventLoop<T> {
         let mut inputs = std::mem::take(&mut waiting.inputs);
         waiting.strangers.take(&mut inputs);
         drop(waiting);
+        let _lap = T::URGENT.then(|| Lap::new("turn"));
         self.machine.lock().as_mut().map(|machine| machine.turn(inputs))
     }
 
@@ -300,6 +338,7 @@ impl<T: Turns> EventLoop<T> {
                 let fired = waiting.alarm.take_if(|at| *at <= now);
                 waiting.stalls.wake(now, fired);
                 drop(waiting);
+                let _lap = T::URGENT.then(|| Lap::new("read"));
                 self.sources.lock().iter_mut().for_each(|source| source.read());
             }
             Phase::Turn => {

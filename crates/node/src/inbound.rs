@@ -204,7 +204,7 @@ impl Inbound {
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_VOTE_BYTES),
             // Far ahead of its copies, it would only have the leader asked for them.
-            Some(Channel::Transactions) if wire::is_bare_compact(bytes) && !self.transactions.has_backlog() => {
+            Some(Channel::Transactions) if tidewater_rules::ed25519::trial("oneloop").is_none() && wire::is_bare_compact(bytes) && !self.transactions.has_backlog() => {
                 (&self.votes, INLINE_VOTE_BYTES)
             }
             Some(Channel::Transactions) => (&self.transactions, transaction_bytes),

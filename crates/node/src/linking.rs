@@ -40,7 +40,7 @@ impl LinkReader {
             shared.schedule().chain().checks_per_ms() * TYPICAL_TRANSACTION_BYTES * CHECKING_MICROS / 1_000;
         let polling = Arc::new(Polling::new(shared.runtime));
         shared.protocol.set_polling(polling.clone());
-        inbound.set_polling(polling.clone());
+        if tidewater_rules::ed25519::trial("nol").is_none() { inbound.set_polling(polling.clone()); }
         LinkReader {
             shared,
             inbound,
@@ -64,7 +64,7 @@ impl Source for LinkReader {
             if self.rest == RESTS.0 {
                 self.polling.follow_load(now, messages.iter().map(|(_, bytes)| bytes.len()).sum());
             }
-            self.inbound.take(messages, &self.allowances, if self.polling.is_on() { 0 } else { self.checked_bytes });
+            self.inbound.take(messages, &self.allowances, tidewater_rules::ed25519::trial("inline").map_or(if self.polling.is_on() { 0 } else if tidewater_rules::ed25519::trial("oneloop").is_some() { self.checked_bytes * self.rest as usize / 100 } else { self.checked_bytes }, |n| n as usize));
         }
     }
 

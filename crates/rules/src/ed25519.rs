@@ -25,7 +25,7 @@ pub fn all() -> impl Iterator<Item = (&'static str, &'static dyn Scheme)> {
 }
 
 pub(crate) fn fastest() -> &'static dyn Scheme {
-    all().next().expect("the libraries run anywhere").1
+    all().find(|(name, _)| trial("avx2").is_none() || *name == "avx2").expect("the libraries run anywhere").1
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -154,4 +154,14 @@ impl Scheme for Zebra {
         checks.iter().for_each(|check| batch.queue(item(check)));
         batch.verify(rand::rng()).is_ok()
     }
+}
+
+/// A trial's switch, from `TW_X=name=number,name`.
+pub fn trial(name: &str) -> Option<u64> {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        let text = std::env::var("TW_X").unwrap_or_default();
+        let parts = text.split(',').map(|part| part.split_once('=').unwrap_or((part, "1")));
+        parts.map(|(name, value)| (name.to_string(), value.parse().unwrap_or(1))).collect()
+    });
+    ALL.iter().find(|(known, _)| known == name).map(|(_, value)| *value)
 }
