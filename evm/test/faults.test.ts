@@ -10,23 +10,9 @@ import { promisify } from "node:util";
 import { Devnet, until } from "@tidewater/testing";
 import { type Hex, keccak256, type LocalAccount, toHex } from "viem";
 
-import { Copy } from "./copy.js";
+import { Copy, insist } from "./copy.js";
 import { LAB, PATIENCE_MS, Program, TIDEWATER } from "./programs.js";
-import { type Answer, call, funded, payment, post, range, Refusal, unfunded } from "./wallet.js";
-
-const UNAVAILABLE = -32002;
-
-/** Repeats a call while the adapter or its engine is down. Any other refusal is a failure. */
-async function insist<T = Hex>(copy: Copy, method: string, ...params: unknown[]): Promise<T> {
-  const attempt = async () => {
-    try {
-      return { result: await call<T>(copy.url, method, ...params) };
-    } catch (error) {
-      if (error instanceof Refusal && error.code !== UNAVAILABLE) throw error;
-    }
-  };
-  return (await until(method, attempt, PATIENCE_MS)).result;
-}
+import { type Answer, call, funded, payment, post, range, unfunded } from "./wallet.js";
 
 async function block(copy: Copy, which: string | number): Promise<{ number: number; hash: Hex; transactions: Hex[] }> {
   const tag = typeof which === "number" ? toHex(which) : which;
@@ -81,7 +67,7 @@ test("two engines agree on every block through killed leaders, rewinds and crash
 
   await t.test("private calls never reach the engine", async () => {
     const methods = ["debug_setHead", "admin_nodeInfo", "txpool_content", "engine_getPayloadV4", "eth_sendTransaction"];
-    const driving = ["testing_buildBlockV1", "engine_newPayloadV4", "engine_forkchoiceUpdatedV3"];
+    const driving = ["tw_openBlock", "tw_closeBlock", "tw_chooseHead"];
     const calls = [...methods, ...driving].map((method, id) => ({ id, method, params: ["0x0"] }));
     const alone = await Promise.all(calls.map((each) => post(calm.url, JSON.stringify(each))));
     const batched = await post<Answer[]>(calm.url, JSON.stringify(calls));
