@@ -41,8 +41,6 @@ impl Saving {
     pub fn admit(&mut self, scope: &mut Scope, submissions: Vec<Submission>) {
         self.release_held(scope);
         let (conditions, nothing) = (self.conditions(scope), Usage::default());
-        self.seen
-            .prefetch(&submissions, |Submission { transaction, .. }| (transaction.id(), transaction.fields().expiry()));
         for submission in submissions {
             let Submission { ticket, client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
