@@ -25,7 +25,7 @@ A gateway in `lan` sees 40,000 transactions and 1,300 fragments a second. These 
 | The rest, where no function has over 15 | 231 | about 40, at 1 µs a transaction |
 | **Total** | **652** | **about 210** |
 
-The lanes take another 510. No function of the protocol has more than 4, so we left the leader's message to itself and its second poll alone.
+The lanes take another 510. No function of the protocol has more than 7, so we left the leader's message to itself and its second poll alone.
 
 ## What a slow step does
 
@@ -69,7 +69,7 @@ The share that the host stole is in brackets. It explains more than any variant 
 | | the same with periods of 0.25 and 0.4 ms | 12.6 / 41.2 (14) | 451 |
 | | Only the loop polls | 8.8 / 28.2 (14) | 393 |
 
-Seven more runs of `265a20ab` had 30 to 44% stolen and medians of 24 to 97 ms, and tell the variants apart no further.
+Eight more runs of `265a20ab` had 30 to 44% stolen and medians of 24 to 97 ms, and tell the variants apart no further.
 
 In all three rounds of `d1ad1ec6`, more was stolen from the new threads than from the old. We suppose that each further wake-up of an idle core is a further wait for the host.
 
@@ -92,7 +92,7 @@ The threads tied on a quiet host, for 7 to 10% more processor time, and lost eve
 ## Wrong guesses
 
 - That a full loop made the tail. A loop that never has to wait for work is always "busy".
-- That one good run with one polling thread would carry over to three. We shipped that before the run that refuted it.
+- That one good run with one polling thread would carry over to three. We merged that before the run that refuted it.
 - That page faults made the spells. Huge pages removed them and gained nothing: 31 faults took 189 ms.
 
 ## Signatures: computed, and not built
