@@ -286,8 +286,9 @@ impl Repair {
         if ctx.me.is_none() && is_latest {
             self.guide = leads_on.then_some(from);
         }
-        let is_prompted =
-            if ctx.me.is_some() { news || self.seeking_fork || is_part } else { leads_on && self.resume.is_some() };
+        // The trees of 0.5.0 leave many short gaps, each of which takes a request.
+        let lacks_more = self.resume.is_some() || chain.best().position() > chain.held().position();
+        let is_prompted = if ctx.me.is_some() { news || self.seeking_fork || is_part } else { leads_on && lacks_more };
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
             if is_prompted && (tip.is_some() || is_latest) {
                 (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { Span::ZERO } else { GAP_WAIT }), 1);
