@@ -14,7 +14,7 @@ use tidewater_rules::{Genesis, Hash, Invalid, Level, Promise, SignedBlock, Signe
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    Error, Preconfirmation, Rpc, Subscription, Verifier,
+    Error, Preconfirmation, Ranking, Rpc, Subscription, Verifier,
     address::Address,
     allowance::Allowance,
     clock::Reading,
@@ -27,7 +27,7 @@ use crate::{
 /// The most epochs that one piece of evidence may make the client fetch.
 const MAX_FETCHES: usize = 1024;
 
-/// Talks to one node at a time, and moves to the next when it fails, stays silent or shows bad evidence.
+/// Talks to one node at a time, and moves to the next when it fails, is slow or shows bad evidence. A send that is late also goes to a second.
 ///
 /// Clones share their connections, epochs and choice of node.
 #[derive(Clone)]
@@ -37,6 +37,8 @@ pub struct Client {
     /// For each node, that for the signed level and that for the others.
     pipelines: Arc<[[Pipeline; 2]]>,
     current: Arc<AtomicUsize>,
+    pub(crate) ranking: Arc<Mutex<Ranking>>,
+    pub(crate) made: Instant,
     pub(crate) reading: Arc<Mutex<Option<Reading>>>,
     /// Held by the one call that takes a new reading.
     pub(crate) reading_turn: Arc<tokio::sync::Mutex<()>>,
@@ -87,6 +89,8 @@ impl Client {
         Ok(Client {
             verifier: Arc::new(Verifier::new(genesis)),
             pipelines: nodes.iter().map(pipelines).collect(),
+            ranking: Arc::new(Ranking::new(nodes.len()).into()),
+            made: Instant::now(),
             nodes: nodes.into(),
             current: Arc::default(),
             reading: Arc::default(),
@@ -121,12 +125,20 @@ impl Client {
 
     /// Each node once, from the one in use.
     pub(crate) fn round(&self) -> impl Iterator<Item = (usize, Rpc)> + Send + use<> {
-        let (nodes, first) = (self.nodes.clone(), self.current.load(Relaxed));
+        self.round_from(self.place_in_use())
+    }
+
+    pub(crate) fn round_from(&self, first: usize) -> impl Iterator<Item = (usize, Rpc)> + Send + use<> {
+        let nodes = self.nodes.clone();
         (first..nodes.len()).chain(0..first).map(move |place| (place, nodes[place].clone()))
     }
 
     pub(crate) fn place_in_use(&self) -> usize {
         self.current.load(Relaxed)
+    }
+
+    pub(crate) fn has_one_node(&self) -> bool {
+        self.nodes.len() == 1
     }
 
     pub(crate) fn node(&self, place: usize) -> &Rpc {
@@ -140,9 +152,16 @@ impl Client {
     /// Leaves a node, unless a concurrent call has left it already.
     pub(crate) fn leave(&self, place: usize) {
         let _ = self.current.compare_exchange(place, (place + 1) % self.nodes.len(), Relaxed, Relaxed);
+        let (mut ranking, now) = self.ranking();
+        ranking.leave(now, place);
     }
 
     pub(crate) fn return_to(&self, place: usize) {
+        self.ranking().0.restore(place);
+        self.use_place(place);
+    }
+
+    pub(crate) fn use_place(&self, place: usize) {
         self.current.store(place, Relaxed);
     }
 

@@ -6,12 +6,17 @@
 mod batch;
 mod shared_stream;
 
-use std::{collections::VecDeque, io, sync::Mutex, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tidewater_rules::{Level, Promise, Transaction};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot},
     time::Instant,
 };
 
@@ -39,6 +44,7 @@ pub(crate) struct Pipeline {
     level: Level,
     /// Unbounded in type only: each offer has a call that waits for it.
     offers: Mutex<Option<mpsc::UnboundedSender<Offer>>>,
+    reconnect: Arc<Notify>,
 }
 
 /// Dropping it withdraws the transaction, unless that has left.
@@ -53,7 +59,12 @@ impl Offered {
 
 impl Pipeline {
     pub fn new(node: Rpc, level: Level) -> Pipeline {
-        Pipeline { node, level, offers: Mutex::default() }
+        Pipeline { node, level, offers: Mutex::default(), reconnect: Arc::default() }
+    }
+
+    /// Gives up its connections. What waits on its stream fails, and is then sent again.
+    pub fn reconnect(&self) {
+        self.reconnect.notify_one();
     }
 
     /// Transactions leave in the order of these calls.
@@ -69,7 +80,10 @@ impl Pipeline {
     fn start(&self) -> mpsc::UnboundedSender<Offer> {
         let ((sender, offers), (queue, calls)) = (mpsc::unbounded_channel(), Default::default());
         let link = Link::Closed { until: Instant::now() };
-        tokio::spawn(Driver { node: self.node.clone(), level: self.level, queue, calls, link }.run(offers));
+        tokio::spawn(
+            Driver { node: self.node.clone(), level: self.level, queue, calls, link }
+                .run(offers, self.reconnect.clone()),
+        );
         sender
     }
 }
@@ -109,17 +123,25 @@ struct Driver {
 
 impl Driver {
     /// Ends with the last clone of the client.
-    async fn run(mut self, mut offers: mpsc::UnboundedReceiver<Offer>) {
+    async fn run(mut self, mut offers: mpsc::UnboundedReceiver<Offer>, reconnect: Arc<Notify>) {
         let mut fresh = Vec::new();
         loop {
             tokio::select! {
                 count = offers.recv_many(&mut fresh, OFFERS_PER_TURN) => if count == 0 { return },
                 Some(()) = self.calls.next() => {}
                 () = self.link.advance() => {}
+                () = reconnect.notified() => self.reconnect(),
             }
             self.queue.extend(fresh.drain(..));
             self.open_if_busy();
             self.dispatch();
+        }
+    }
+
+    fn reconnect(&mut self) {
+        self.node = self.node.reconnected();
+        if let Link::Open(mut stream) = std::mem::replace(&mut self.link, Link::Closed { until: Instant::now() }) {
+            stream.fail(&io::Error::other("new connections answer sooner than its stream"));
         }
     }
 

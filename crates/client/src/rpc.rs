@@ -78,18 +78,26 @@ pub struct Rpc {
     http: legacy::Client<Connector, Full<Bytes>>,
 }
 
+fn pool(address: &Address) -> legacy::Client<Connector, Full<Bytes>> {
+    let mut builder = legacy::Client::builder(TokioExecutor::new());
+    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIME).build(address.connector.clone())
+}
+
 impl Rpc {
     pub fn new(url: &str) -> io::Result<Rpc> {
         let address = Address::parse(url)?;
-        let mut builder = legacy::Client::builder(TokioExecutor::new());
-        builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIME);
         Ok(Rpc {
-            http: builder.build(address.connector.clone()),
+            http: pool(&address),
             address,
             allowance: Allowance::default(),
             received: Arc::default(),
             max_response_bytes: MAX_RESPONSE_BYTES,
         })
+    }
+
+    /// The same node over connections of its own, which a load balancer may lead elsewhere.
+    pub(crate) fn reconnected(&self) -> Rpc {
+        Rpc { http: pool(&self.address), ..self.clone() }
     }
 
     pub fn url(&self) -> String {

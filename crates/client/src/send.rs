@@ -5,7 +5,7 @@
 
 use std::{slice, time::Duration};
 
-use futures_util::StreamExt;
+use futures_util::{StreamExt, future::Either};
 use tidewater_rules::{Level, Promise, Refusal, SecretKey, Transaction};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -158,14 +158,21 @@ impl Client {
         let (transaction, deadline) = (delivery.transaction, delivery.deadline);
         let (mut failure, mut patience, mut is_checked) = (None::<Error>, self.patience, false);
         let mut late = Late::new(self);
+        // Only the first offer is hedged. A second copy of a large transaction would split a slow line.
+        let mut may_hedge = level == Level::Saved && is_small(transaction) && delivery.broken.is_none();
         loop {
             let (mut pause, mut said_expired) = (None::<u64>, false);
-            for (place, node) in self.round() {
+            for (place, node) in self.round_from(if may_hedge { self.first_place() } else { self.place_in_use() }) {
                 let wait = patience.min(deadline.saturating_duration_since(Instant::now()));
                 let offer = async {
                     let (call, turn) = self.offer(place, transaction, level, wait);
                     let (_, promise) = late.turn(call, turn).await.ok_or_else(|| node.silent(turn))??;
                     self.check_offered(&node, promise, transaction, level).await
+                };
+                let offer = if std::mem::take(&mut may_hedge) {
+                    Either::Left(self.hedged(place, transaction, offer, &mut delivery.has_left))
+                } else {
+                    Either::Right(offer)
                 };
                 // Checking its promise can take a round of the nodes.
                 let offered = timeout_at(deadline + self.patience + 5 * PAUSE, offer).await;
@@ -263,7 +270,7 @@ impl Client {
         wait: Duration,
     ) -> (impl Future<Output = Result<(usize, Promise), Error>> + use<'a>, Duration) {
         let (node, bytes, limit) = (self.node(place), 2 * transaction.bytes().len(), wait + 5 * PAUSE);
-        let is_small = bytes <= SMALL_CALL_BYTES;
+        let is_small = is_small(transaction);
         let call = async move {
             let promise = if is_small {
                 let answer = self.pipeline(place, level).offer(transaction, wait).answer();
@@ -277,6 +284,10 @@ impl Client {
         };
         (call, if is_small { limit } else { Duration::MAX })
     }
+}
+
+fn is_small(transaction: &Transaction) -> bool {
+    2 * transaction.bytes().len() <= SMALL_CALL_BYTES
 }
 
 fn says_not_taken(error: &Error) -> bool {

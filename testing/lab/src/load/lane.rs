@@ -9,7 +9,7 @@ use std::{
 use tidewater_client::stream::{Answer, Placed};
 use tidewater_rules::{Level, Refusal};
 
-use super::{Setting, Signed};
+use super::{Setting, Signed, hedging::Hedging};
 use crate::{
     measure::Histogram,
     record::{PATIENCE_US, Sent},
@@ -82,6 +82,7 @@ pub struct Lane<D: Dialer> {
     hog: Option<u8>,
     gateways: Vec<Gateway<D::Stream>>,
     pub dialer: D,
+    hedging: Option<Hedging>,
     attempts: Vec<Attempt>,
     outcome: Outcome,
     /// By the count of `CHORES_US` at which they are due: which transactions to try again, unless a later sending has
@@ -102,14 +103,16 @@ impl<D: Dialer> Lane<D> {
         let gateway = |_| Gateway { link: None, owed: 0, heard_us: 0, newest_saved: 0, probe_us: None };
         let sent: Vec<Sent> =
             traffic.ids.iter().zip(&traffic.offers).map(|(id, offer)| Sent::new(*id, *offer)).collect();
+        let hog = traffic.offers.first().and_then(|offer| offer.hog);
         Lane {
+            hedging: setting.hedging.as_ref().filter(|_| hog.is_none()).map(|zones| Hedging::new(zones, sent.len())),
             gateways: setting.gateways.iter().map(gateway).collect(),
             dialer,
             attempts: vec![Attempt::default(); sent.len()],
             timers: BTreeMap::new(),
             // Moving the answers when they grow would stall the sending.
             outcome: Outcome { answers: Vec::with_capacity(2 * sent.len()), sent, lateness: Histogram::default() },
-            hog: traffic.offers.first().and_then(|offer| offer.hog),
+            hog,
             oldest: 0,
             in_time: 0,
             next: 0,
@@ -151,6 +154,7 @@ impl<D: Dialer> Lane<D> {
             self.chores();
             self.chores_us = self.now_us + CHORES_US;
         }
+        self.hedge_what_is_due();
         let behind = self.retry_what_is_due();
         self.flush();
         if behind { self.now_us } else { self.next_due_us().min(self.chores_us) + 1 }
@@ -178,7 +182,10 @@ impl<D: Dialer> Lane<D> {
         while let Some(offer) = self.traffic.offers.get(self.next).filter(|offer| offer.due_us < self.now_us).copied() {
             let n = self.next;
             self.next += 1;
-            let gateway = self.route(n, None).unwrap_or(offer.gateway.into());
+            let has_failed = |gateway: usize| self.gateways[gateway].probe_us.is_some();
+            let ranked = self.hedging.as_mut().map(|hedging| hedging.route(self.now_us, n, offer.gateway, has_failed));
+            let gateway = ranked.filter(|gateway| !has_failed(*gateway)).or_else(|| self.route(n, None));
+            let gateway = gateway.unwrap_or(offer.gateway.into());
             if self.hog.is_some() && self.gateways[gateway].link.as_ref().is_some_and(Stream::is_full) {
                 self.attempts[n].done = true;
                 continue;
@@ -190,6 +197,13 @@ impl<D: Dialer> Lane<D> {
             }
         }
         self.setting.live.sent.fetch_add((self.next - first) as u64, Ordering::Relaxed);
+    }
+
+    fn hedge_what_is_due(&mut self) {
+        let is_open =
+            |n: usize| !self.attempts[n].done && self.attempts[n].retries == 0 && self.attempts[n].gateway.is_some();
+        let due = self.hedging.as_mut().map(|hedging| hedging.due(self.now_us, is_open));
+        due.into_iter().flatten().for_each(|(n, gateway)| _ = self.send(n, gateway));
     }
 
     /// The sender's own gateway, or else the first that has not failed from a place that depends on the sender.
@@ -322,6 +336,7 @@ impl<D: Dialer> Lane<D> {
     fn finish(&mut self, gateway: usize, tag: u64) {
         if let Some((n, _)) = self.answered(gateway, tag).filter(|(n, _)| !self.attempts[*n].done) {
             self.attempts[n].done = true;
+            self.hedging.iter_mut().for_each(|hedging| hedging.note_saved(self.now_us, n, gateway));
             self.gateways[gateway].newest_saved = n.max(self.gateways[gateway].newest_saved);
             if self.hog.is_none() {
                 self.setting.live.note_saved(self.now_us - self.traffic.offers[n].due_us);

@@ -72,8 +72,15 @@ fn send_to(manner: Manner) -> Record {
         address
     };
     let gateways = vec![listen(manner), listen(Manner::Saves)];
-    let setting =
-        Setting { gateways, slack_us: 0, round_us: 60, signed_notices: false, keeper: None, live: Arc::default() };
+    let setting = Setting {
+        gateways,
+        hedging: None,
+        slack_us: 0,
+        round_us: 60,
+        signed_notices: false,
+        keeper: None,
+        live: Arc::default(),
+    };
     let offer = |nonce| Offer {
         due_us: nonce,
         nonce,

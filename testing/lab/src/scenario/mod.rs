@@ -123,6 +123,9 @@ pub struct Traffic {
     pub payload_bytes: Vec<(usize, f64)>,
     pub resend_percent: f64,
     pub invalid_percent: f64,
+    /// Clients hedge and rank gateways as the shipped libraries do. It is off so that figures show the chain's own tail, and compare
+    /// with earlier releases'. Report both: journal/hedging.md.
+    pub hedging: bool,
     /// Sign and check this much at a time while the run goes on, instead of all before and after it.
     pub stretch_s: Option<f64>,
 }
@@ -137,6 +140,7 @@ impl Default for Traffic {
             payload_bytes: vec![(48, 0.6), (96, 0.35), (400, 0.05)],
             resend_percent: 0.0,
             invalid_percent: 0.0,
+            hedging: false,
             stretch_s: None,
         }
     }
