@@ -212,7 +212,16 @@ export class Client {
     const wait = level === "signed" ? level : "saved";
     const sendingMs = uploadMs(2 * bytes.length);
     const attempt = sendingMs > 0 ? uploader(transaction, wait) : (peer: Peer) => this.#offer(peer, transaction, wait);
-    const promised = await this.#nodes.ask({ ...left(), uploadMs: sendingMs }, attempt).catch((error: unknown) => {
+    const lone = {
+      attempt: (peer: Peer) => new Pipeline(peer.url, this.verifier, wait).offer(peer, transaction),
+      hasWon: (url: string) => this.#pipelines.saved.get(url)?.doubt(),
+    };
+    // A second copy of a large transaction would split a slow line.
+    const isHedged = wait === "saved" && sendingMs === 0;
+    const asked = isHedged
+      ? this.#nodes.send(left(), attempt, lone)
+      : this.#nodes.ask({ ...left(), uploadMs: sendingMs }, attempt);
+    const promised = await asked.catch((error: unknown) => {
       this.#clock.forget();
       if (!(error instanceof NoAnswerError)) throw error;
       return this.#recover(transaction, error, options, left());

@@ -1,6 +1,7 @@
 import { withoutSecrets } from "./address.js";
 import { NoAnswerError, NodeError } from "./errors.js";
 import { Peer } from "./peer.js";
+import { Ranking } from "./ranking.js";
 import { isTimeout, sleep, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
@@ -20,6 +21,11 @@ export interface Patience {
   signal?: AbortSignal;
 }
 
+export interface Lone<T> {
+  attempt: (peer: Peer) => Promise<T>;
+  hasWon: (url: string) => void;
+}
+
 /** For the steps of one call, each of which gets what the earlier ones have left of its time. */
 export function shared(patience: Patience): () => Patience {
   const began = performance.now();
@@ -31,6 +37,7 @@ const isHttp = (url: string): boolean => URL.canParse(url) && /^https?:/.test(ur
 /** Failover among nodes, none of which is trusted. */
 export class Nodes {
   #urls: string[];
+  readonly #ranking: Ranking;
 
   constructor(
     urls: readonly string[],
@@ -38,6 +45,7 @@ export class Nodes {
     private readonly onSilence?: (url: string) => void,
   ) {
     this.#urls = [...new Set(urls)];
+    this.#ranking = new Ranking(this.#urls);
     const bad = this.#urls.find((url) => !isHttp(url));
     if (bad !== undefined) throw new TypeError(`${JSON.stringify(withoutSecrets(bad))} is not an http or https URL`);
     if (urls.length === 0) throw new TypeError("a client needs at least one node");
@@ -106,12 +114,51 @@ export class Nodes {
 
   /** Moves a node to the back of the line. */
   demote(url: string) {
+    this.#ranking.leave(performance.now(), url);
     this.#urls = [...this.#urls.filter((other) => other !== url), url];
   }
 
   #demoteSilent(url: string) {
     this.demote(url);
     this.onSilence?.(url);
+  }
+
+  /**
+   * Like `ask`, from the best gateway on. If that is late, a second gets the same bytes. With one node, `lone` makes that
+   * attempt over a new connection, and is told if it has won.
+   */
+  send<T>(patience: Patience, attempt: (peer: Peer) => Promise<T>, lone: Lone<T>): Promise<T> {
+    const [ranking, began] = [this.#ranking, performance.now()];
+    const [delayMs, best] = [ranking.delayMs, ranking.best(began)];
+    ranking.noteSend(began);
+    if (delayMs && best && best !== this.first) this.promote(best);
+    let tries = 0;
+    return this.ask(patience, (peer) => {
+      if (tries++ > 0) return attempt(peer);
+      return new Promise<T>((resolve, reject) => {
+        let [isOver, timer] = [false, undefined as ReturnType<typeof setTimeout> | undefined];
+        const answered = (byHedge: boolean) => (answer: T) => {
+          const now = performance.now();
+          if (!isOver && ranking.noteAnswer(now, peer.url, now - began, byHedge)) {
+            if (this.count === 1) lone.hasWon(peer.url);
+            else this.demote(peer.url);
+          }
+          isOver = true;
+          resolve(answer);
+        };
+        const hedge = () => {
+          if (peer.signal.aborted) return;
+          const url = ranking.hedge(performance.now(), peer.url);
+          if (!url) return void (timer = setTimeout(hedge, delayMs));
+          const second = (url === peer.url ? lone.attempt : attempt)(new Peer(url, this.verifier, peer.signal));
+          second.then(answered(true), () => peer.signal.aborted || ranking.leave(performance.now(), url));
+        };
+        if (delayMs) timer = setTimeout(hedge, delayMs);
+        void attempt(peer)
+          .finally(() => clearTimeout(timer))
+          .then(answered(false), reject);
+      });
+    });
   }
 
   /**

@@ -48,6 +48,11 @@ export class Pipeline {
     return promised;
   }
 
+  /** Ends its stream if that stays silent. */
+  doubt() {
+    this.#stream?.doubt();
+  }
+
   /** Transactions that leave together share a fragment, whose certificate costs as much to check as twenty do to sign. */
   #flushSoon() {
     if (this.#isFlushDue) return;

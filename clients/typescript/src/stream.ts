@@ -19,6 +19,8 @@ const IDLE_MS = 15_000;
 /** A gateway answers within 90 s. Ending the stream after that bounds what it remembers. */
 const MAX_AGE_MS = 100_000;
 const REVIEW_MS = 250;
+/** When the whole chain resumes, a new connection can be first by chance. The stream then answers within this time too. */
+const DOUBT_MS = 100;
 const MAX_UNWRITTEN_BYTES = 256 << 10;
 
 export interface Offer {
@@ -51,6 +53,7 @@ export class Stream {
   readonly #review = setInterval(() => this.#checkTime(), REVIEW_MS) as unknown as Timer;
   #nextTag = 0;
   #quietSince = performance.now();
+  #doubtedAt = -Infinity;
 
   constructor(private readonly socket: Socket) {
     this.#review.unref();
@@ -58,6 +61,11 @@ export class Stream {
 
   get hasRoom(): boolean {
     return this.socket.writableLength < MAX_UNWRITTEN_BYTES;
+  }
+
+  /** A new connection has answered sooner. */
+  doubt() {
+    if (this.#doubtedAt < this.#quietSince) this.#doubtedAt = performance.now();
   }
 
   write(offers: readonly Offer[]) {
@@ -130,7 +138,8 @@ export class Stream {
     const [all, now] = [[...this.#pending.values()], performance.now()];
     const [oldest] = all;
     const limit = oldest ? SILENCE_MS + uploadMs(oldest.offer.transaction.bytes.length) : IDLE_MS;
-    if (now - this.#quietSince > limit || now - (oldest?.sentAt ?? now) > MAX_AGE_MS)
+    const isOutrun = this.#doubtedAt > this.#quietSince && now - this.#doubtedAt > DOUBT_MS;
+    if (isOutrun || now - this.#quietSince > limit || now - (oldest?.sentAt ?? now) > MAX_AGE_MS)
       this.socket.destroy(new Error("its stream gives no answer"));
     if (all.every(({ offer }) => offer.peer.signal.aborted)) this.#review.unref();
   }

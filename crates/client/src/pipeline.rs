@@ -62,7 +62,7 @@ impl Pipeline {
         Pipeline { node, level, offers: Mutex::default(), reconnect: Arc::default() }
     }
 
-    /// Gives up its connections. What waits on its stream fails, and is then sent again.
+    /// A new connection has answered sooner than these. So it gives them up, and its stream too if that stays silent.
     pub fn reconnect(&self) {
         self.reconnect.notify_one();
     }
@@ -140,8 +140,8 @@ impl Driver {
 
     fn reconnect(&mut self) {
         self.node = self.node.reconnected();
-        if let Link::Open(mut stream) = std::mem::replace(&mut self.link, Link::Closed { until: Instant::now() }) {
-            stream.fail(&io::Error::other("new connections answer sooner than its stream"));
+        if let Link::Open(stream) = &mut self.link {
+            stream.doubt();
         }
     }
 

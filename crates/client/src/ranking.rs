@@ -36,7 +36,8 @@ struct Standing {
 /// Times are since any fixed moment.
 pub struct Ranking {
     gateways: Vec<Standing>,
-    usual_wait: Option<Duration>,
+    /// With the time of its last step.
+    usual_wait: Option<(Duration, Duration)>,
     /// Hedges that the recent sends have earned, less those that were made. It fades towards the spare ones.
     budget: f64,
     budget_at: Duration,
@@ -61,7 +62,7 @@ impl Ranking {
 
     /// How long a send waits before it is hedged. `None` until one has been answered.
     pub fn delay(&self) -> Option<Duration> {
-        self.usual_wait.map(|usual| LEAST_DELAY.max(2 * usual))
+        self.usual_wait.map(|(usual, _)| LEAST_DELAY.max(2 * usual))
     }
 
     pub fn note_send(&mut self, now: Duration) {
@@ -93,13 +94,18 @@ impl Ranking {
         Some(second)
     }
 
-    /// A send through `first` has been saved after `wait`. Returns whether that gateway is now to be left.
+    /// A send through `first` has been saved after `wait`. Returns whether that gateway is now to be left, or a lone one's connections.
     pub fn note_answer(&mut self, now: Duration, first: usize, wait: Duration, by_hedge: bool) -> bool {
-        let usual = self
-            .usual_wait
-            .map_or(wait, |usual| usual.mul_f64(1.0 + STEP * if wait < usual { QUANTILE - 1.0 } else { QUANTILE }));
-        self.usual_wait = Some(usual.max(Duration::from_micros(100)));
-        // One pause makes many sends late at once, so a busy client would count it far more often than a quiet one.
+        // One pause makes many sends late at once. So that a busy client does not count it far more often than a quiet one,
+        // each kind of answer counts once in a usual wait.
+        let (usual, at) = self.usual_wait.get_or_insert((wait.max(LEAST_DELAY / 2), now));
+        if now >= *at + *usual {
+            (*usual, *at) = (usual.mul_f64(1.0 + STEP * if wait < *usual { QUANTILE - 1.0 } else { QUANTILE }), now);
+        }
+        let usual = *usual;
+        if self.gateways.len() == 1 {
+            return by_hedge;
+        }
         let gateway = &mut self.gateways[first];
         let counted_at = &mut gateway.counted_at[usize::from(by_hedge)];
         if gateway.rests_until > now || counted_at.is_some_and(|at| now < at + usual) {
@@ -118,9 +124,7 @@ impl Ranking {
     pub fn leave(&mut self, now: Duration, place: usize) {
         let is_alone = self.gateways.len() == 1;
         let gateway = &mut self.gateways[place];
-        if is_alone {
-            gateway.doubt = 0.0;
-        } else if gateway.rests_until <= now {
+        if !is_alone && gateway.rests_until <= now {
             let has_served_long = now - gateway.rests_until > gateway.rest;
             gateway.rest =
                 if has_served_long { FIRST_REST } else { (4 * gateway.rest).clamp(FIRST_REST, LONGEST_REST) };
@@ -163,7 +167,7 @@ mod tests {
                 Some(delay + wait_ms(ranking.hedge(now, first).inspect(|_| hedges += 1)?, now + delay) * MS)
             });
             let wait = hedged.map_or(own, |hedged| hedged.min(own));
-            answers.insert((now + wait, first, wait, wait < own));
+            answers.insert((now + wait, first, wait, wait + MS < own));
             waits.push(wait);
         }
         (waits, hedges)
@@ -183,7 +187,8 @@ mod tests {
     #[test]
     fn a_slow_chain_costs_a_tenth_more_sends_at_most_and_no_gateway_its_place() {
         let mut ranking = Ranking::new(4);
-        let (waits, hedges) = play(&mut ranking, 1_000, 20, |_, at| if at.as_millis() % 200 < 100 { 30 } else { 300 });
+        let stalls = |_, at: Duration| 30 + (299 - at.as_millis() as u32 % 300).saturating_sub(100);
+        let (waits, hedges) = play(&mut ranking, 1_000, 20, stalls);
         assert!((1_500..waits.len() as u32 / 10 + 40).contains(&hedges), "{hedges}");
         assert_eq!(ranking.awake(Duration::from_secs(20)).count(), 4);
     }

@@ -20,6 +20,8 @@ use crate::{
 const MAX_UNWRITTEN_BYTES: usize = 256 << 10;
 /// A gateway answers within 90 s. Ending the stream after that bounds what it remembers.
 const MAX_AGE: Duration = Duration::from_secs(100);
+/// When the whole chain resumes, a new connection can be first by chance. The stream then answers within this time too.
+const DOUBT: Duration = Duration::from_millis(100);
 const REVIEW: Duration = Duration::from_millis(500);
 
 /// It stays when its caller has gone, since its id is needed to check the answers of its neighbours.
@@ -39,6 +41,7 @@ pub(super) struct SharedStream {
     pending: VecDeque<Option<Pending>>,
     first_tag: u64,
     quiet_since: Instant,
+    doubted_at: Option<Instant>,
     review: Interval,
 }
 
@@ -46,7 +49,21 @@ impl SharedStream {
     pub fn new((sender, receiver): (Sender, Receiver), node: Rpc) -> SharedStream {
         let (mut review, pending) = (interval(REVIEW), VecDeque::new());
         review.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        SharedStream { node, sender, receiver, pending, first_tag: 0, quiet_since: Instant::now(), review }
+        SharedStream {
+            node,
+            sender,
+            receiver,
+            pending,
+            first_tag: 0,
+            quiet_since: Instant::now(),
+            doubted_at: None,
+            review,
+        }
+    }
+
+    pub fn doubt(&mut self) {
+        self.doubted_at.take_if(|at| *at < self.quiet_since);
+        self.doubted_at.get_or_insert_with(Instant::now);
     }
 
     pub fn has_room(&self) -> bool {
@@ -83,7 +100,8 @@ impl SharedStream {
             Some(Some(oldest)) => self.quiet_since.elapsed() > oldest.silence || oldest.sent_at.elapsed() > MAX_AGE,
             _ => self.quiet_since.elapsed() > IDLE_TIME,
         };
-        if is_over { Err(invalid("its stream gives no answer")) } else { Ok(()) }
+        let is_outrun = self.doubted_at.is_some_and(|at| at > self.quiet_since && at.elapsed() > DOUBT);
+        if is_over || is_outrun { Err(invalid("its stream gives no answer")) } else { Ok(()) }
     }
 
     fn place(&self, tag: u64) -> Option<usize> {
