@@ -29,3 +29,7 @@ Other guests took 3 to 23% of the median machine's time, which changed from run 
 
 The leader that sends whole bodies was the best on one machine, and is by far the worst here. These machines drop packets once one of them sends about 100,000 datagrams a second, whatever its line is said to carry.
 At three times the peak, one hub for each zone probably meets that limit too: it sends a quarter of the log eleven times. So no single machine may do the fanning out.
+
+## The second build
+
+The fanning out is now spread over more hubs, the transport is leaner, and answers no longer wait for their record. Does that hold three times the peak? And how much of the tail do clients that hedge take away on slow hosts, which one machine does not have?
