@@ -182,3 +182,25 @@ async fn nothing_is_signed_by_the_local_clock_alone() {
     let signed = client.with_timeout(Duration::from_millis(300)).sign(&user(), 0, b"pay").await;
     assert!(matches!(signed, Err(tidewater_client::Error::NoAnswer { .. })));
 }
+
+#[tokio::test]
+async fn late_sends_go_through_a_second_gateway_and_the_client_is_back_at_its_first_later() {
+    let world = World::new();
+    world.save(&world.transactions(1, 0));
+    let (first, second) = (Node::start(&world), Node::start(&world));
+    // Nothing but a hedge can leave a silent gateway before this is over.
+    let client = client(&[&first, &second]).with_patience(Duration::from_secs(50));
+    let send = async || {
+        let transaction = &world.transactions(1, 0)[0];
+        let promise = tokio::time::timeout(Duration::from_secs(20), client.submit(transaction, Level::Saved)).await;
+        assert_eq!(promise.expect("it has waited for a silent gateway").unwrap().id, transaction.id());
+    };
+    send().await;
+    let first = first.acting(Conduct::Ignoring);
+    for _ in 0..8 {
+        send().await;
+    }
+    let (_first, _second) = (first.acting(Conduct::Honest), second.acting(Conduct::Ignoring));
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    send().await;
+}
