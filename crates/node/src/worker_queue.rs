@@ -106,10 +106,6 @@ impl<T: Send + 'static> WorkerQueue<T> {
         self.spec.name
     }
 
-    pub fn waiting_bytes(&self) -> usize {
-        self.state.lock().queue.bytes()
-    }
-
     /// Whether more waits than a thread takes at once.
     pub fn has_backlog(&self) -> bool {
         self.state.lock().queue.bytes() > self.spec.batch_bytes
