@@ -58,11 +58,10 @@ export class Ranking {
   /** Where to hedge a send that is late at `first`, if the budget allows. A lone gateway is its own stand-in. */
   hedge(now: number, first: string): string | undefined {
     this.#fadeBudget(now);
-    const isFree = this.#standing(first).restsUntil > now;
-    if (!isFree && this.#budget.left < 1) return undefined;
+    if (this.#budget.left < 1) return undefined;
     const others = [...this.#awake(now)].filter((url) => url !== first).slice(0, STAND_INS);
     const second = this.#gateways.size === 1 ? first : others[this.#hedges++ % others.length];
-    if (second && !isFree) this.#budget.left--;
+    if (second) this.#budget.left--;
     return second;
   }
 

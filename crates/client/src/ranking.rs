@@ -76,7 +76,7 @@ impl Ranking {
         self.budget = SPARE_HEDGES + (self.budget - SPARE_HEDGES) * (-passed.as_secs_f64() / BUDGET_MEMORY_S).exp();
     }
 
-    /// Where to hedge a send that is late at `first`. `None` while the budget is spent, unless that gateway has been left for a better one.
+    /// Where to hedge a send that is late at `first`. `None` while the budget is spent.
     ///
     /// A lone gateway is its own stand-in, since it may be a load balancer.
     pub fn hedge(&mut self, now: Duration, first: usize) -> Option<usize> {
@@ -87,9 +87,7 @@ impl Ranking {
             count => others.nth(self.hedges % count)?,
         };
         drop(others);
-        if self.gateways[first].rests_until <= now {
-            self.budget = Some(self.budget - 1.0).filter(|left| *left >= 0.0)?;
-        }
+        self.budget = Some(self.budget - 1.0).filter(|left| *left >= 0.0)?;
         self.hedges += 1;
         Some(second)
     }
