@@ -24,8 +24,6 @@ const LONGEST_REST: Duration = Duration::from_secs(60);
 /// Hedges take turns among this many, so that one slow stand-in cannot cover for a slow gateway.
 const STAND_INS: usize = 3;
 
-thread_local!(static SCOUT: bool = std::env::var("SCOUT").is_ok());
-
 #[derive(Clone, Default)]
 struct Standing {
     doubt: f64,
@@ -44,20 +42,12 @@ pub struct Ranking {
     budget: f64,
     budget_at: Duration,
     hedges: usize,
-    hedged_at: Duration,
 }
 
 impl Ranking {
     pub fn new(gateways: usize) -> Ranking {
         let gateways = vec![Standing::default(); gateways];
-        Ranking {
-            gateways,
-            usual_wait: None,
-            budget: SPARE_HEDGES,
-            budget_at: Duration::ZERO,
-            hedges: 0,
-            hedged_at: Duration::ZERO,
-        }
+        Ranking { gateways, usual_wait: None, budget: SPARE_HEDGES, budget_at: Duration::ZERO, hedges: 0 }
     }
 
     /// Those that do not rest, by preference.
@@ -91,14 +81,6 @@ impl Ranking {
     /// A lone gateway is its own stand-in, since it may be a load balancer.
     pub fn hedge(&mut self, now: Duration, first: usize) -> Option<usize> {
         self.fade_budget(now);
-        if SCOUT.with(|scout| *scout) {
-            let (usual, [_, won_at]) = (self.usual_wait?.0, self.gateways[first].counted_at);
-            let has_won = won_at.is_some_and(|at| now < at + 3 * usual) || self.gateways[first].rests_until > now;
-            if !has_won && now < self.hedged_at + usual / 4 {
-                return None;
-            }
-            self.hedged_at = now;
-        }
         let mut others = self.awake(now).filter(move |place| *place != first).take(STAND_INS);
         let second = match others.clone().count() {
             0 => (self.gateways.len() == 1).then_some(first)?,
@@ -129,7 +111,7 @@ impl Ranking {
         }
         *counted_at = Some(now);
         gateway.doubt = if by_hedge { gateway.doubt + 1.0 } else { gateway.doubt * FORGIVING };
-        let is_slow = gateway.doubt >= MAX_DOUBT && std::env::var("STAY").is_err();
+        let is_slow = gateway.doubt >= MAX_DOUBT;
         if is_slow {
             self.leave(now, first);
         }
