@@ -1,5 +1,6 @@
 //! Takes wallets' transactions to the gateways, each account's in the order of its nonces, and sees them through.
 
+mod admission;
 mod backlog;
 mod follow;
 mod queue;
@@ -24,7 +25,10 @@ use tokio::{
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-pub use self::backlog::{Held, PENDING_BLOCKS, Ticket};
+pub use self::{
+    admission::Candidate,
+    backlog::{Held, PENDING_BLOCKS, Ticket},
+};
 use self::{
     backlog::{Backlog, keeping_nonce},
     queue::Verdict,
@@ -126,7 +130,7 @@ impl Pool {
     pub async fn submit(self: &Arc<Self>, raw: &Bytes, holds_up_reads: bool) -> Result<Ticket, RpcError> {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let signed = Signed::recover(&transaction, raw.clone());
-        let signed = Arc::new(signed.ok_or_else(|| RpcError::refused("invalid sender: bad signature"))?);
+        let signed = Arc::new(signed.ok_or_else(RpcError::bad_signature)?);
         if let Some(repeated) = self.sent_in_turn(&signed.hash) {
             return Ok(repeated);
         }
@@ -164,6 +168,8 @@ impl Pool {
             }
             // Before the verdict, since another adapter's entry can be read at any time.
             let mut earlier = account.wait_for_turn(claim.nonce);
+            // The open block may have paid the account.
+            turn.state.take_if(|(then, _)| *then != heads.executed());
             let judge = |head: &Block, state: &State| {
                 check_limits(transaction, head).map_err(refused)?;
                 let backlog = self.backlog.lock();
@@ -271,12 +277,11 @@ impl Pool {
             loop {
                 if let Some(head) = heads.current() {
                     let executed = heads.executed();
-                    let state = match *known {
-                        Some((then, state)) if then == executed => state,
-                        _ => self.states.read(address).await?,
-                    };
-                    if state.progress >= executed.progress {
-                        *known = Some((executed, state));
+                    if known.is_none_or(|(then, _)| !then.is_in_block_of(executed)) {
+                        let state = self.states.read(address).await?;
+                        *known = (state.progress >= executed.progress).then_some((executed, state));
+                    }
+                    if let Some((_, state)) = *known {
                         let seen = look(&head, &state);
                         if !heads.has_changed() {
                             return Ok(seen);
