@@ -1,5 +1,7 @@
 # An answer waits for nothing but receipts
 
+**This was built (`f675f2fd`), measured and [taken out again](#why-it-was-taken-out).** "Now" below means that commit.
+
 ## Problem
 
 A saved answer [waited for another thread](bugs/mapped-file-kills-a-gateway.md) to write its record into a file that outlives the process. That is a wake-up and a write on every answer's way. A write that took 50 ms switched to a second mode,
@@ -68,3 +70,10 @@ give their receipts again. [Otherwise its holders claim](holders-claim.md). The 
 
 The first run of all was slow in `peak` too, so do not read a gain into it. Our guess for the rest, untested: the thread that wrote also sent the answers, which the loop now does, and a gateway wakes the writer twice for each batch.
 [`peak` on disk](the-way-back.md) did not change beyond its noise either. What is gained is a mode and a file less, and that a stalled write holds up no answer.
+
+## Why it was taken out
+
+The condition was that a gateway's duty to claim gets no weaker, and two rows above are weaker. That might have been worth a large gain, but one machine showed none.
+On [64 machines](routes-on-64-machines.md) the answer's stage was about 1 ms shorter than 0.5.0's, of 33, and the transport had changed too. Release 0.5.0 also could not read the new records, which an operator needs to go back before version 7.
+
+So an answer still waits for one write that needs no sync, and `simulate` still leaves that out. The untried way to have both is the file in shared memory.

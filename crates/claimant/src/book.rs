@@ -1,9 +1,6 @@
 //! The promises that a gateway still answers for.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
     ArmVote, Backing, Certificate, FragmentId, GatewayId, Header, Position, Slot, Transaction, VALIDITY_SLOTS, Vote,
@@ -11,7 +8,7 @@ use tidewater_rules::{
 
 use crate::{
     Given,
-    file::{self, Restored, Stored},
+    file::{self, Stored},
     given::{Key, Role},
     usage::Usage,
 };
@@ -39,13 +36,12 @@ pub struct Book {
     evicted: Vec<Arc<Given>>,
     /// The slot in which the ledger's settled log ends.
     settled_slot: Slot,
-    final_slot: Slot,
 }
 
 impl Book {
     pub fn new(max_bytes: usize) -> Book {
-        let (saved, signed, arms, receipts, usage, evicted, settled_slot, final_slot) = Default::default();
-        Book { saved, signed, arms, receipts, usage, max_bytes, evicted, settled_slot, final_slot }
+        let (saved, signed, arms, receipts, usage) = Default::default();
+        Book { saved, signed, arms, receipts, usage, max_bytes, evicted: Vec::new(), settled_slot: Slot(0) }
     }
 
     fn shelf(&mut self, given: &Given) -> &mut BTreeMap<Key, Held> {
@@ -148,30 +144,16 @@ impl Book {
         self.stored_arms(slot).into_iter().chain(records).flatten().collect()
     }
 
-    /// Takes in the file of a slot, as far as it is whole.
-    pub fn restore(&mut self, slot: Slot, file: &[u8]) -> Restored {
-        let (mut restored, mut by_id, mut is_damaged) = (Restored::default(), HashMap::new(), false);
+    /// Takes in the file of a slot, as far as it is whole. Gives the records that are new.
+    pub fn restore(&mut self, slot: Slot, file: &[u8]) -> Vec<Arc<Given>> {
+        let mut new = Vec::new();
         for record in file::decode_all(slot, file) {
             match record {
-                Stored::Given(mut given) => {
-                    given.fill_in(&by_id);
-                    let given = Arc::<Given>::from(given);
-                    restored.new.extend(self.hold(given.clone()).then_some(given));
-                }
+                Stored::Given(given) => new.extend(self.hold(given.clone()).then_some(given)),
                 Stored::Arms(votes) => self.hold_arms(votes),
-                Stored::Forwarded { transactions, is_whole } => {
-                    by_id.extend(transactions.iter().map(|transaction| (transaction.id(), transaction.clone())));
-                    is_damaged |= !is_whole;
-                    restored.forwarded.extend(transactions.into_iter().filter(|_| !is_damaged));
-                }
             }
         }
-        restored
-    }
-
-    /// The slot in which the final log ended at the last review.
-    pub fn final_slot(&self) -> Slot {
-        self.final_slot
+        new
     }
 
     /// The records that have gone for want of room since the last call.
@@ -181,7 +163,6 @@ impl Book {
 
     /// Drops the records whose fragments are in the final log, which ends at `tip`. The others up to there become suspects.
     pub fn review(&mut self, tip: Position, is_final: impl Fn(&Header) -> bool) {
-        self.final_slot = tip.slot;
         for shelf in [&mut self.saved, &mut self.signed] {
             shelf.retain(|key, held| {
                 if held.is_finished && held.given.slot().saturating_add(VALIDITY_SLOTS) < tip.slot {

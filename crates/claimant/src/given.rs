@@ -1,7 +1,5 @@
 //! The record of promises from one fragment.
 
-use std::collections::HashMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     Backing, Fragment, FragmentId, GatewayId, Hash, Level, Promise, SignedHeader, Slot, Transaction, Vote, merkle::Tree,
@@ -83,33 +81,7 @@ impl Given {
 
     /// The form in which it is appended to its slot's file.
     pub fn stored(&self) -> Vec<u8> {
-        let mut file = Vec::new();
-        crate::Forwarded::default().store_after(self, &mut file);
-        file
-    }
-
-    fn id_at(&self, offset: u32) -> Option<&Hash> {
-        self.ids.get(offset.checked_sub(self.first_offset)? as usize)
-    }
-
-    /// What encodes as this does, but with no bytes for the transactions that are stored elsewhere.
-    pub(crate) fn without(&self, is_stored: impl Fn(&Hash) -> bool) -> impl BorshSerialize {
-        let Given { header, backing, first_offset, ids, path, transactions, role: _ } = self;
-        let transactions = Vec::from_iter(transactions.iter().map(|(offset, bytes)| {
-            (*offset, if self.id_at(*offset).is_some_and(&is_stored) { &[][..] } else { &bytes[..] })
-        }));
-        (header, backing, first_offset, ids, path, transactions)
-    }
-
-    /// Puts back the bytes that [`Given::without`] has left out.
-    pub(crate) fn fill_in(&mut self, stored: &HashMap<Hash, Transaction>) {
-        let mut transactions = std::mem::take(&mut self.transactions);
-        for (offset, bytes) in &mut transactions {
-            if let Some(found) = self.id_at(*offset).and_then(|id| stored.get(id)) {
-                *bytes = found.bytes().to_vec();
-            }
-        }
-        self.transactions = transactions;
+        crate::file::encode_given(self)
     }
 
     /// False for most stored records that a crash has torn.
@@ -173,7 +145,7 @@ impl Given {
         let tree = self.tree();
         self.transactions.iter().filter_map(move |(offset, transaction)| {
             let promise = Promise {
-                id: *self.id_at(*offset)?,
+                id: *self.ids.get(offset.checked_sub(self.first_offset)? as usize)?,
                 index: self.header.first_index.checked_add(u64::from(*offset))?,
                 fragment: self.header,
                 path: tree.as_ref()?.path(*offset as usize..*offset as usize + 1),

@@ -18,5 +18,4 @@ mod usage;
 
 pub use book::Book;
 pub use claimant::{Claimant, Ledger, Unavailable};
-pub use file::{Forwarded, Restored};
 pub use given::{Given, Role};

@@ -90,12 +90,6 @@ pub enum Output {
         ticket: Ticket,
         refusal: Refusal,
     },
-    /// Its users' transactions that are on their way to the leader of `slot`, in order. They are stored while they travel, so
-    /// that no answer has to wait for that.
-    Forwarded {
-        slot: Slot,
-        transactions: Vec<Transaction>,
-    },
     /// Comes before each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
     Promised(Promised),
     /// The votes of an opening that is saved. A claim needs them if a takeover hides that whole slot.

@@ -1,33 +1,112 @@
-//! The thread with which a gateway claims for lost promises.
+//! The threads with which a gateway claims for lost promises. One keeps the promises, one stands in for that while the disk
+//! hangs, and one talks to the ledger.
 
-use std::{collections::VecDeque, io, sync::Arc, thread, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use tidewater_claimant::{Book, Claimant, Ledger, Unavailable};
 use tidewater_inbox::{Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error, Page};
-use tidewater_protocol::{Delivery, MAX_POOLED_RECEIPTS, Message};
+use tidewater_protocol::{Delivery, Input, MAX_POOLED_RECEIPTS, Message, Placed};
 use tidewater_rules::{
     ArmVote, Backing, Epoch, Fragment, FragmentId, Offence, Position, Promise, PublicKey, SecretKey, SignedBlock, Slot,
     Vote,
 };
 use tidewater_settle::Settler;
+use tidewater_store::Log;
 use tokio::runtime::Runtime;
 
-use crate::{Core, shared::Shared, wire};
+use crate::{
+    Core,
+    answering::{AnswerQueue, WRITE_PATIENCE},
+    promises::Promises,
+    shared::Shared,
+    wire,
+};
 
+/// The pause between two batches of saved promises.
+const BATCH_PAUSE: Duration = Duration::from_millis(100);
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// How often the claiming thread looks for a new block or a new suspect.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A loss is judged by the pages of its own position, of its slot's closing, of the next opening and of its winners.
 const CACHED_PAGES: usize = 4;
 
-/// Starts the thread. The `client` must not be shared, since its connections belong to that thread's own runtime.
-pub fn start(core: &Core, key: SecretKey, settler: Settler, book: Arc<Mutex<Book>>, client: Client) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let remote = Remote { shared: core.shared.clone(), book: book.clone(), runtime, client, pages: VecDeque::new() };
-    let claimant = Claimant::new(settler.schedule(), key);
-    thread::Builder::new().name("claims".into()).spawn(move || claim(claimant, remote, &book, &settler)).map(drop)
+/// What the threads need.
+pub struct Claiming {
+    pub core: Core,
+    pub key: SecretKey,
+    pub log: Log,
+    pub settler: Settler,
+    pub answered: Arc<AnswerQueue>,
+    pub promises: Promises,
+    /// It must not be shared, since its connections belong to the claiming thread's own runtime.
+    pub client: Client,
+}
+
+impl Claiming {
+    pub fn start(self) -> io::Result<()> {
+        let Claiming { core, key, log, settler, answered, mut promises, client } = self;
+        // This also makes the first recent file. `keep` reports a failure that lasts.
+        _ = answered.store(&mut promises, Duration::ZERO);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let book = promises.book.clone();
+        let shared = core.shared.clone();
+        let remote = Remote { shared: shared.clone(), book: book.clone(), runtime, client, pages: VecDeque::new() };
+        let earlier = book.lock().transactions().into_iter();
+        let earlier = earlier.map(|(fragment, index, transaction)| Placed { transaction, fragment, index });
+        let resume = Input::Resume(earlier.collect());
+        // A promise's record outlives a crash that the journal's copy of its certificate may not.
+        let certificates = book.lock().certificates_above(log.checkpoint().position());
+        let message = |certificate| Message::Certified { certificate, vote: false };
+        let messages = certificates.into_iter().map(|certificate| (shared.me, message(certificate)));
+        shared.check(messages.collect()).into_iter().for_each(|checked| shared.give(checked));
+        let (writer, watched, watched_book) = (answered.clone(), answered.clone(), book.clone());
+        thread::Builder::new().name("departures".into()).spawn(move || {
+            loop {
+                writer.held.write(Duration::MAX);
+            }
+        })?;
+        thread::Builder::new().name("answers".into()).spawn(move || {
+            loop {
+                thread::sleep(WRITE_PATIENCE);
+                watched.held.watch_write(Instant::now());
+                watched.hold_in_memory(&watched_book, Instant::now());
+            }
+        })?;
+        thread::Builder::new().name("promises".into()).spawn(move || keep(&core.shared, &log, &answered, promises))?;
+        let claimant = Claimant::new(settler.schedule(), key);
+        thread::Builder::new().name("claims".into()).spawn(move || claim(claimant, remote, &book, &settler))?;
+        shared.give(resume);
+        Ok(())
+    }
+}
+
+fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promises) {
+    let mut reviewed_at = Instant::now();
+    let mut warned = false;
+    loop {
+        let (mut stored, dropped) = answered.store(&mut promises, BATCH_PAUSE);
+        (0..dropped).for_each(|_| shared.metrics.overflowed("promises"));
+        if reviewed_at.elapsed() >= REVIEW_EVERY {
+            reviewed_at = Instant::now();
+            promises.book.lock().review(log.checkpoint().position(), |header| log.is_final(header));
+            stored = stored.and(promises.tidy());
+            warned &= stored.is_err();
+        }
+        if let Err(error) = stored
+            && !std::mem::replace(&mut warned, true)
+        {
+            tracing::warn!(%error, "cannot store the promises given out, so a restart would leave their claims to users");
+        }
+    }
 }
 
 fn claim(mut claimant: Claimant, mut ledger: Remote, book: &Mutex<Book>, settler: &Settler) {

@@ -277,7 +277,6 @@ impl Driver {
             | Output::Signed { .. }
             | Output::Found { .. }
             | Output::Refused { .. }
-            | Output::Forwarded { .. }
             | Output::Promised(_)
             | Output::Errand(_)
             | Output::Arms(_)

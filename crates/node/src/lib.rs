@@ -49,7 +49,6 @@ mod wire;
 mod wiring;
 mod worker_queue;
 
-pub use answering::{AnswerQueue, PromisedLog};
 pub use checkup::calling::Caller;
 pub use config::{Config, Role};
 pub use data_folder::{inspect_folder, mark_move};
@@ -60,6 +59,5 @@ pub use first_boot::{FirstBoot, init};
 pub use marks::{Mark, Moment, marking};
 pub use outlets::{Audience, Journal, StoredLog};
 pub use process::run;
-pub use promises::Promises;
 pub use replay::replay;
 pub use wiring::{Core, DecodeBundle, Parts, Unconnected};

@@ -24,7 +24,8 @@ use crate::{
     attendance,
     backend::{NodeBackend, ask_inbox, watch_ledger},
     checkup::{calling, hearing},
-    claiming, data_folder,
+    claiming::Claiming,
+    data_folder,
     incarnation::Incarnations,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
@@ -119,13 +120,12 @@ fn start(
     let settler = Settler::open(settler, ledger.clone());
     let answers = if gateway { Answers::of_gateway() } else { Answers::default() };
     let clients = answers.clone();
-    let runtime = Runtime::system();
-    let answered = AnswerQueue::new(runtime, log.clone(), move |answer| clients.deliver(answer));
+    let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| clients.deliver(answer)));
     let changed_addresses = names.changes();
     let parts = Parts {
         key: key.clone(),
         schedule: settler.schedule(),
-        runtime,
+        runtime: Runtime::system(),
         entropy: Entropy::system(),
         clock,
         names,
@@ -157,8 +157,9 @@ fn start(
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
     if let Some((promises, client, key)) = claiming {
-        claiming::start(&core, key, settler.clone(), promises.book.clone(), client)?;
-        answered.start(&core, promises)?;
+        let answered = answered.clone();
+        Claiming { core: core.clone(), key, log: log.clone(), settler: settler.clone(), answered, promises, client }
+            .start()?;
     }
     let timekeeper = settler.clone();
     tokio::spawn(warnings::of_clock(move || timekeeper.clock_offsets()));

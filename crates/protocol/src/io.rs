@@ -51,8 +51,6 @@ pub enum Input {
     Replay(Box<crate::RecentIds>),
     /// What an earlier process of this gateway has promised, in the order of the log. It is ordered again if it loses.
     Resume(Vec<Placed>),
-    /// After that, what else it has forwarded, in order. It may have answered for those just before it ended.
-    Resend(Vec<tidewater_rules::Transaction>),
     /// How many bytes of the log are saved but not settled.
     Backlog(u64),
     /// About how late the node reads what arrives, for want of a core. It fetches that much later.

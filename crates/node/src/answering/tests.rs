@@ -1,12 +1,9 @@
-use std::{
-    sync::{Arc, mpsc},
-    time::Duration,
-};
+use std::sync::{Arc, mpsc};
 
 use tempfile::TempDir;
 use tidewater_faultdisk::FaultDisk;
 use tidewater_rules::{
-    Backing, Certificate, ChainId, Fragment, Hash, Header, Position, Record, SecretKey, Transaction, VoteKind, Votes,
+    Backing, Certificate, ChainId, Fragment, Hash, Header, Record, SecretKey, Transaction, VoteKind, Votes,
 };
 use tidewater_store::{Notice, Options, OsDisk, Owner, Store, Writer};
 
@@ -31,31 +28,20 @@ impl Rig {
         let (dir, (sent, answers)) = (tempfile::tempdir().unwrap(), mpsc::channel());
         let owner = Owner { chain: ChainId::new(Hash::ZERO), key: SecretKey::from_seed([1; 32]).public() };
         let (writer, log, _) = Store::open(dir.path(), &owner, Options::default(), Arc::new(OsDisk)).unwrap();
-        let queue = AnswerQueue::new(Runtime::system(), log, move |answer| {
+        let queue = Arc::new(AnswerQueue::new(log, move |answer| {
             on_answer();
             sent.send(answer).unwrap();
-        });
+        }));
         Rig { writer, queue, promises: Promises::open(disk.clone(), dir.path()), disk, answers, dir }
     }
 
-    fn write(&self) {
-        self.queue.write(&self.promises.files);
-    }
-
     fn store(&mut self) -> io::Result<()> {
-        self.write();
-        self.queue.store(&mut self.promises).0
-    }
-
-    /// What a new process would send again if the log lacks it: those with a record, and the rest.
-    fn resent(&self) -> [Vec<Transaction>; 2] {
-        let promises = Promises::open(Arc::new(OsDisk), self.dir.path());
-        let promised = promises.book.lock().transactions().into_iter().map(|(.., sent)| sent).collect();
-        [promised, promises.files.forwarded()]
+        self.queue.store(&mut self.promises, Duration::ZERO).0
     }
 
     /// The slot of each answer that has left since the last call, and whether it is saved.
     fn given(&self) -> Vec<(u64, bool)> {
+        self.queue.held.write(Duration::ZERO);
         Vec::from_iter(self.answers.try_iter().map(|answer| match answer {
             Output::Signed { header, .. } => (header.slot.0, false),
             Output::Saved { header, .. } => (header.slot.0, true),
@@ -120,7 +106,7 @@ fn a_signed_promise_leaves_only_once_its_record_is_synced() {
         assert_eq!(rig.given().len(), given, "in slot {slot}");
     }
     sign(&rig.queue, Slot(4));
-    rig.queue.hold_in_memory(&rig.promises.book, Micros::MAX);
+    rig.queue.hold_in_memory(&rig.promises.book, Instant::now() + 2 * DISK_PATIENCE);
     sign(&rig.queue, Slot(5));
     assert_eq!(rig.given(), [], "a disk that hangs lets none out");
 }
@@ -186,7 +172,7 @@ fn a_dropped_fragment_is_on_disk_before_the_journal_goes_on_and_is_not_ordered_a
         rig.writer.append(Record::Votes(Votes::default()));
         rig.writer.sync(1);
         if hangs {
-            rig.queue.hold_in_memory(&rig.promises.book, Micros::MAX);
+            rig.queue.hold_in_memory(&rig.promises.book, Instant::now() + 2 * DISK_PATIENCE);
         }
         assert!(notices.recv_timeout(Duration::from_millis(200)).is_err());
         rig.store().unwrap();
@@ -220,136 +206,66 @@ fn a_saved_promise_outlives_a_power_cut_from_the_next_batch_on() {
     }
 }
 
-/// Forwards the entry of such a fragment, and gives both.
-fn forward(queue: &AnswerQueue, slot: u64, sequence: u32) -> (Arc<Fragment>, Transaction) {
-    let fragment = fragment(Slot(slot), sequence, 10_000 + 100 * slot as usize + sequence as usize);
-    let sent = fragment.entries().transactions().next().unwrap();
-    queue.push(Output::Forwarded { slot: Slot(slot), transactions: vec![sent.clone()] });
-    (fragment, sent)
-}
-
 #[test]
-fn a_crash_as_an_answer_leaves_keeps_its_transaction_and_a_later_one_its_record_with_no_sync() {
-    let rig = Rig::new();
-    rig.disk.set_failing_syncs(true);
-    let [(fragment, first), (_, second)] = [0, 1].map(|sequence| forward(&rig.queue, 7, sequence));
-    rig.write();
-    answer(&rig.queue, &fragment, receipts(&fragment), 0);
-    assert_eq!(rig.given(), [(7, true)]);
-    let (path, both) = (rig.dir.path().join("promises/7"), vec![first.clone(), second.clone()]);
-    let at_the_answer = std::fs::read(&path).unwrap();
-    rig.write();
-    assert!(std::fs::metadata(&path).unwrap().len() < 25_000, "each transaction is written once");
-    for _restart in 0..2 {
-        assert_eq!(rig.resent(), [vec![first.clone()], vec![second.clone()]]);
-    }
-    std::fs::write(&path, at_the_answer).unwrap();
-    assert_eq!(rig.resent(), [Vec::new(), both]);
-}
-
-#[test]
-fn transactions_stay_until_the_final_log_is_past_their_slot_and_an_earlier_process_s_until_they_expire() {
+fn a_saved_promise_leaves_with_no_sync_and_outlives_the_process_from_then_on() {
     let mut rig = Rig::new();
-    let kept = |promises: &mut Promises, slot| {
-        promises.book.lock().review(Position { slot: Slot(slot), sequence: 0 }, |_| true);
-        promises.tidy().unwrap();
-        promises.files.forwarded().len()
-    };
-    [7, 8].into_iter().for_each(|slot| _ = forward(&rig.queue, slot, 0));
-    rig.write();
-    assert_eq!([7, 8].map(|slot| kept(&mut rig.promises, slot)), [2, 1]);
-    let mut restarted = Promises::open(Arc::new(OsDisk), rig.dir.path());
-    assert_eq!([9, 40, 41].map(|slot| kept(&mut restarted, slot)), [1, 1, 0]);
-    assert_eq!(std::fs::read_dir(rig.dir.path().join("promises")).unwrap().count(), 0);
+    // The recent files take turns several times, and the last batch is never written.
+    for sequence in 0..30 {
+        if sequence % 6 == 0 {
+            rig.store().unwrap();
+        }
+        let fragment = fragment(Slot(7), sequence, 100_000 + sequence as usize);
+        answer(&rig.queue, &fragment, receipts(&fragment), 0);
+        assert_eq!(rig.given(), [(7, true)]);
+    }
+    rig.disk.set_full(true);
+    assert_eq!(Promises::open(rig.disk.clone(), rig.dir.path()).book.lock().transactions().len(), 30);
+    assert_eq!(rig.stored(7).len(), 30, "a start on a full disk has kept them");
+    assert_eq!(std::fs::read_dir(rig.dir.path().join("promises")).unwrap().count(), 1);
+    assert_eq!(rig.stored(7).len(), 30);
 }
 
 #[test]
-fn no_transaction_is_sent_again_without_those_before_it() {
+fn a_saved_promise_does_not_leave_before_its_record_is_written() {
     let mut rig = Rig::new();
-    let mut all = Vec::new();
-    for sequence in 0..3 {
-        rig.disk.set_full(sequence == 1);
-        all.push(forward(&rig.queue, 7, sequence).1);
-        rig.write();
-    }
-    let path = rig.dir.path().join("promises/7");
-    assert!(std::fs::metadata(&path).unwrap().len() < 20_000, "nothing follows a write that has failed");
     rig.store().unwrap();
-    all.push(forward(&rig.queue, 7, 3).1);
-    let (last, promised) = forward(&rig.queue, 7, 4);
-    rig.write();
-    forward(&rig.queue, 7, 5);
-    answer(&rig.queue, &last, receipts(&last), 0);
-    rig.write();
-    let mut file = std::fs::read(&path).unwrap();
-    file[35_000] ^= 1;
-    std::fs::write(&path, file).unwrap();
-    assert_eq!(rig.resent(), [vec![promised], all[..3].to_vec()]);
-}
-
-#[test]
-fn a_queue_that_overflows_stores_no_later_transaction_for_that_slot() {
-    let rig = Rig::new();
-    let first = forward(&rig.queue, 7, 0).1;
-    rig.queue.state.lock().forwarded.bytes = MAX_QUEUED_BYTES;
-    forward(&rig.queue, 7, 1);
-    rig.write();
-    let [_, next] = [7, 8].map(|slot| forward(&rig.queue, slot, 2).1);
-    rig.write();
-    assert_eq!(rig.resent()[1], [first, next]);
-}
-
-#[test]
-fn records_reach_the_kernel_while_a_sync_takes_long() {
-    let Rig { queue, mut promises, disk, dir, answers: _answers, .. } = Rig::new();
-    let (files, size) = (promises.files.clone(), || std::fs::metadata(dir.path().join("promises/7")).unwrap().len());
-    promise(&queue, Slot(7));
-    queue.write(&files);
-    let (before, storing) = (size(), queue.clone());
-    disk.set_sync_time(Duration::from_secs(2));
-    let syncer = std::thread::spawn(move || storing.store(&mut promises).0.unwrap());
-    std::thread::sleep(Duration::from_millis(100));
-    forward(&queue, 7, 1);
-    queue.write(&files);
-    assert!(size() > before && !syncer.is_finished());
-    disk.set_sync_time(Duration::ZERO);
-    syncer.join().unwrap();
-}
-
-#[test]
-fn saved_answers_leave_and_can_be_claimed_for_while_a_write_hangs() {
-    let mut rig = Rig::new();
-    rig.disk.set_hung(true);
     promise(&rig.queue, Slot(7));
-    let (queue, files) = (rig.queue.clone(), rig.promises.files.clone());
-    let writer = std::thread::spawn(move || queue.write(&files));
-    while rig.promises.book.lock().transactions().is_empty() {
-        std::thread::yield_now();
+    assert!(rig.answers.try_recv().is_err() && !rig.queue.is_empty());
+    assert_eq!((rig.given().len(), rig.stored(7).len()), (1, 1));
+}
+
+/// As when a full disk cannot copy a shared block. A store to a memory map would end the process.
+#[test]
+fn a_gateway_outlives_the_loss_of_the_blocks_of_its_recent_file() {
+    let mut rig = Rig::new();
+    rig.store().unwrap();
+    for file in std::fs::read_dir(rig.dir.path().join("promises")).unwrap() {
+        std::fs::write(file.unwrap().path(), b"").unwrap();
+    }
+    rig.disk.set_full(true);
+    promise(&rig.queue, Slot(7));
+    assert_eq!(rig.given(), [(7, true)]);
+}
+
+#[test]
+fn saved_answers_leave_in_order_while_a_write_hangs() {
+    let mut rig = Rig::new();
+    rig.store().unwrap();
+    let (hang, hung) = mpsc::channel::<()>();
+    rig.queue.held.queue_write(0, move || _ = hung.recv());
+    promise(&rig.queue, Slot(7));
+    let queue = rig.queue.clone();
+    let writer = std::thread::spawn(move || queue.held.write(Duration::ZERO));
+    while !rig.queue.is_empty() {
+        rig.queue.held.watch_write(Instant::now() + WRITE_PATIENCE);
+        std::thread::sleep(Duration::from_millis(1));
     }
     promise(&rig.queue, Slot(8));
-    assert_eq!(rig.given(), [(7, true), (8, true)]);
-    rig.queue.hold_in_memory(&rig.promises.book, Micros::MAX);
-    assert!(rig.promises.book.lock().transactions().len() == 2 && !writer.is_finished());
-    rig.disk.set_hung(false);
+    assert!(rig.queue.is_empty() && !writer.is_finished());
+    drop(hang);
     writer.join().unwrap();
-    rig.store().unwrap();
+    assert_eq!(rig.given(), [(7, true), (8, true)]);
     assert_eq!([7, 8].map(|slot| rig.stored(slot).len()), [1, 1]);
-}
-
-#[test]
-fn the_recent_file_of_an_earlier_release_opens_and_outlives_a_start_on_a_full_disk() {
-    let (rig, fragment) = (Rig::new(), fragment(Slot(7), 0, 3));
-    let entries = Vec::from_iter((0..).zip(fragment.entries().transactions()));
-    let given = Given::new(*fragment.header(), receipts(&fragment), fragment.tree(), &entries).unwrap();
-    let record = tidewater_rules::encode(&given);
-    let file = tidewater_rules::encode(&(tidewater_store::checksum(7, &record), Slot(7), &record, [0u8; 64]));
-    std::fs::write(rig.dir.path().join("promises/recent-1"), file).unwrap();
-    rig.disk.set_full(true);
-    assert_eq!(Promises::open(rig.disk.clone(), rig.dir.path()).book.lock().transactions().len(), 1);
-    for _restart in 0..2 {
-        assert_eq!(rig.stored(7), [Arc::new(given.clone())]);
-        assert_eq!(std::fs::read_dir(rig.dir.path().join("promises")).unwrap().count(), 1);
-    }
 }
 
 #[test]
@@ -369,10 +285,10 @@ fn a_record_whose_sync_has_failed_is_written_again() {
 fn a_gateway_can_claim_while_its_disk_hangs_or_is_full_and_stores_all_afterwards() {
     let mut rig = Rig::new();
     rig.disk.set_full(true);
-    rig.queue.state.lock().writing_since = Some(0);
+    assert!(rig.store().is_err());
     [6, 7].into_iter().for_each(|slot| promise(&rig.queue, Slot(slot)));
     assert_eq!(rig.given().len(), 2);
-    rig.queue.hold_in_memory(&rig.promises.book, Micros::MAX);
+    rig.queue.hold_in_memory(&rig.promises.book, Instant::now() + 2 * DISK_PATIENCE);
     assert_eq!(rig.promises.book.lock().transactions().len(), 2);
 
     promise(&rig.queue, Slot(8));

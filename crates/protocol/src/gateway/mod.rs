@@ -204,10 +204,6 @@ impl Gateway {
                 let (saving, mut scope) = self.saving(base);
                 saving.resume(&mut scope, promised);
             }
-            (Input::Resend(forwarded), _) => {
-                let (saving, mut scope) = self.saving(base);
-                saving.resend(&mut scope, forwarded);
-            }
             (Input::WantSigned(wanted), _) => self.saving.want_signed(wanted),
             (Input::Block(block), _) => base.ctx.block = Some(block),
             (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,

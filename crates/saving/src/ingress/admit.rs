@@ -93,23 +93,6 @@ impl Saving {
         self.outbox.recover_each(scope.ctx, scope.chain, &self.seen);
     }
 
-    /// Takes back what an earlier process has forwarded with no record of an answer. It is kept as if it had been promised.
-    pub fn resend(&mut self, scope: &mut Scope, forwarded: Vec<Transaction>) {
-        for transaction in forwarded {
-            match self.judge_by_log(scope.chain, &transaction) {
-                Verdict::Take if !self.outbox.holds(&transaction.id()) => {
-                    self.outbox.push(scope.ctx, FORMER_CLIENTS, None, transaction);
-                }
-                Verdict::Found(index) if let Some(holder) = scope.chain.unfinal_holder(index) => {
-                    self.outbox.keep_saved(scope.ctx, FORMER_CLIENTS, transaction, holder, index);
-                }
-                _ => {}
-            }
-        }
-        // Finds the successors among them whose predecessors are missing.
-        self.outbox.recover_each(scope.ctx, scope.chain, &self.seen);
-    }
-
     /// Takes up another gateway's appeal, for those of its transactions that the running leader is bound to order.
     pub(crate) fn hear_appeal(&mut self, scope: &mut Scope, from: GatewayId, entries: &Entries) {
         if self.closed(scope.ctx, scope.chain, scope.view).is_some()

@@ -148,31 +148,6 @@ fn what_an_earlier_process_promised_goes_to_the_next_leader_if_it_loses_before_o
 }
 
 #[test]
-fn what_an_earlier_process_forwarded_goes_to_the_next_leader_unless_the_log_keeps_it() {
-    for (kept, loses_first) in [(0, false), (0, true), (1, false), (1, true), (2, false), (2, true)] {
-        let (mut earlier, mut gateway, mut leader) = (Rig::voting(), Rig::voting(), Rig::voting());
-        let (genesis, all) = (gateway.base.chain.held().header.header, gateway.transactions(2, 0));
-        all.iter().for_each(|sent| earlier.saving.outbox.push(&earlier.base.ctx.saving, CLIENT, None, sent.clone()));
-        earlier.base.ctx.now += 1_000 * MS;
-        earlier.saving.outbox.forward(&mut earlier.base.ctx.saving, Some(Slot(1)), None, false);
-        let stored = Vec::from_iter(earlier.base.ctx.outputs().drain(..).flat_map(|output| match output {
-            tidewater_messages::Output::Forwarded { transactions, .. } => transactions,
-            _ => Vec::new(),
-        }));
-        if !loses_first {
-            gateway.with(|saving, scope| saving.resend(scope, stored.clone()));
-        }
-        let winner = open(&mut leader, Slot(1), &genesis, &all[..kept]);
-        open(&mut gateway, Slot(1), &genesis, &all[..kept]);
-        open(&mut gateway, Slot(2), &winner, &[]);
-        if loses_first {
-            gateway.with(|saving, scope| saving.resend(scope, stored));
-        }
-        assert_eq!(taken(&mut gateway, &mut leader), all[kept..]);
-    }
-}
-
-#[test]
 fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
     let mut rig = Rig::voting();
     for transaction in rig.transactions(10, 100_000) {

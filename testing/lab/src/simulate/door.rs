@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidewater_api::Limits;
 use tidewater_client::stream::{Answer, Placed, Run};
 use tidewater_net::Bucket;
-use tidewater_node::{AnswerQueue, Audience, Core};
+use tidewater_node::{Audience, Core};
 use tidewater_protocol::{Client, Event, Output, Submission, Ticket};
 use tidewater_rules::{Backing, ChainId, Hash, Offence, Refusal, SignedHeader, Slot, Transaction, merkle::Tree};
 use tidewater_runtime::{Micros, Source, Watch};
@@ -22,7 +22,7 @@ use super::{
     clients::{Answers, Caller, Submissions},
     costs::Unit,
     processor::CORES,
-    promises::ModelLog,
+    promises::Promises,
     step::{Effect, Outward, RUNTIME, cause, charge},
     storage::Storage,
 };
@@ -392,12 +392,11 @@ impl Door {
 }
 
 /// The door, as the core sees it.
-pub struct Inside(Arc<Door>, pub Arc<AnswerQueue>);
+pub struct Inside(Arc<Door>, Arc<Promises>);
 
 impl Inside {
     pub fn new(door: Arc<Door>) -> Inside {
-        let log = ModelLog(door.storage.clone());
-        Inside(door.clone(), AnswerQueue::new(RUNTIME, log, move |answer| door.deliver(answer)))
+        Inside(door.clone(), Promises::start(door.storage.clone(), move |answer| door.deliver(answer)))
     }
 }
 

@@ -18,7 +18,6 @@ use super::{
     costs::Hardware,
     door::{Door, Inside},
     processor::Processor,
-    promises,
     socket::Socket,
     step::{self, Charged, Circumstances, RUNTIME},
     storage::{OpenJournal, Storage, StoredFragments},
@@ -123,8 +122,6 @@ impl Process {
         let start = move |recent_ids: anyhow::Result<RecentIds>| {
             let random = Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed));
             let recovered = storage.lock().unwrap().recover();
-            let inside = Inside::new(door.clone());
-            let (answers, promises) = (inside.1.clone(), gateway.then(|| promises::open(storage.clone())));
             let parts = Parts {
                 key,
                 schedule,
@@ -136,7 +133,7 @@ impl Process {
                 log: Box::new(StoredFragments { storage, commons: commons.clone() }),
                 recovered,
                 recent_ids: recent_ids.expect("memory can be read"),
-                audience: Box::new(inside),
+                audience: Box::new(Inside::new(door.clone())),
                 machine: wrapping(wings.clone()),
                 relayed: Box::new(move |message| switches.borrow().relayed(message)),
                 decode_bundle: bundle_decoder(commons, gateway),
@@ -146,7 +143,6 @@ impl Process {
             RUNTIME.then(move || match unconnected.and_then(|unconnected| unconnected.connect(socket)) {
                 Ok(core) => {
                     wings.network.get_or_init(|| core.network());
-                    promises.into_iter().for_each(|kept| answers.start(&core, kept).expect("simulated threads start"));
                     door.open(core.clone());
                     started.get_or_init(|| core);
                 }

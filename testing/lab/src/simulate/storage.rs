@@ -19,7 +19,6 @@ use super::{
     MS, Nanos,
     commons::{Commons, private_copy},
     costs::Unit,
-    promises::Folder,
     step::{Effect, RUNTIME, cause, charge, hardware},
 };
 use crate::scenario::Action;
@@ -34,7 +33,6 @@ const SLOW_SYNC: Nanos = 200 * MS;
 #[derive(Clone)]
 pub struct Storage {
     pub disk: Disk,
-    pub promises: Folder,
     /// How many records the kernel has been given.
     written: usize,
     /// The disk is damaged, so that recovery cannot vouch for the votes on it.
@@ -57,7 +55,6 @@ impl Storage {
         Storage {
             written: disk.len(),
             disk,
-            promises: Folder::default(),
             votes_lost: false,
             certificates: BTreeMap::new(),
             settled: Position::default(),
@@ -99,16 +96,13 @@ impl Storage {
     /// Loses what a process that ends now had only in its memory, or without power, what was not synced.
     pub fn end_process(&mut self, power_lost: bool) {
         self.keep_only(if power_lost { self.disk.synced() } else { self.written });
-        if power_lost {
-            self.promises.cut_power();
-        }
     }
 
     /// A corrupt journal is cut at a random record.
     pub fn harm(&mut self, action: Action) {
         let kept = if action == Action::Corrupt { self.rng.random_range(0..self.disk.len().max(1)) } else { 0 };
         self.keep_only(kept);
-        (self.votes_lost, self.promises) = (true, Folder::default());
+        self.votes_lost = true;
     }
 
     pub fn recover(&self) -> Recovered {

@@ -6,7 +6,7 @@ use tidewater_rules::{Hash, Header, Position, Slot};
 
 use super::Outbox;
 use crate::Context;
-use tidewater_messages::{Delivery, Output, PooledBatch};
+use tidewater_messages::{Delivery, PooledBatch};
 use tidewater_time::{MS, Moment, Span};
 
 /// The most that a gateway sends beyond what the leader has taken.
@@ -188,7 +188,7 @@ impl Outbox {
         let mut to = from.max(self.first_waiting).min(limit);
         let (mut batch, mut bytes, mut oldest) = (Vec::new(), 0, None);
         // Every gateway sends what it has adopted, and the witnesses need it only once.
-        let (mut has_adopted, mut own) = (false, Vec::new());
+        let mut has_adopted = false;
         let most = most.min(BATCH_BYTES).min(self.send_window_bytes(ctx) / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
@@ -203,7 +203,6 @@ impl Outbox {
                 }
                 bytes += item.transaction.bytes().len();
                 batch.push(&item.transaction);
-                own.extend((!item.is_adopted()).then(|| item.transaction.clone()));
             }
         }
         let has_holes = (batch.len() as u64) < to.saturating_sub(from);
@@ -215,9 +214,6 @@ impl Outbox {
             Copying::NotInlined if !has_adopted => self.route.send(ctx, slot, batch),
             Copying::Repeat => ctx.send(ctx.leader(slot), Delivery::Repeat, batch.into_forward(slot, false)),
             _ => ctx.send(ctx.leader(slot), Delivery::Urgent, batch.into_forward(slot, false)),
-        }
-        if !own.is_empty() {
-            ctx.outputs().push(Output::Forwarded { slot, transactions: own });
         }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
