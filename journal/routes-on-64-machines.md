@@ -33,3 +33,15 @@ At three times the peak, one hub for each zone probably meets that limit too: it
 ## The second build
 
 The fanning out is now spread over more hubs, the transport is leaner, and answers no longer wait for their record. Does that hold three times the peak? And how much of the tail do clients that hedge take away on slow hosts, which one machine does not have?
+
+`c0ecb5be` ran in turn with 0.5.0, on quieter hosts: the median one lost 2 to 5% of its time, and the worst 42 to 64%. No promise was broken. One host of the second run of 0.5.0 gave no results.
+
+| | 0.5.0 | `c0ecb5be` | The floor |
+| --- | --- | --- | --- |
+| 40,000 a second at 20% loss | 36 / 243 | 34 / 163 | 20 / 37 to 44 |
+| Again, with another seed | 42 / 150 | 33 / 59 | 19 / 31 to 53 |
+| A gateway's cores | 0.47 | 0.53 | |
+| 120,000 a second, no loss | **47 / 246** | **168, and 1.5% refused** | 18 / 32 to 35 |
+| Packets that the machines dropped in that run | 182,000 | 752,000 | |
+
+So hubs gain at the peak, mostly because batches can leave sooner. At three times the peak this build is far worse than the release, and more hubs did not cure that. [Hedging](hedging.md#on-64-machines) has its own entry.
