@@ -187,10 +187,11 @@ pub enum Message {
         batches: Vec<PooledBatch>,
         copied: bool,
     },
-    /// Hub to gateway: its batch that ends at offset `to` has left.
+    /// Hub to gateway: its batch that ends at offset `to` has left. With `is_full`, the hub could not afford copies.
     Pooled {
         slot: Slot,
         to: u64,
+        is_full: bool,
     },
 }
 

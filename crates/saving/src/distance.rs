@@ -1,7 +1,8 @@
 //! How long batches and fragments are gathered. It follows from the distance between gateways and from the line.
 //!
 //! Each batch and each fragment costs the same messages whatever it holds, so gathering may add a fixed share to the trip.
-//! No wait enters into it, since longer batches would then feed on the delay that they cause.
+//! In a large set with no hubs, a wait far beyond what the distance explains lengthens them, so that saturated gateways on duty get
+//! fewer messages.
 
 use tidewater_time::Span;
 
@@ -9,6 +10,10 @@ use crate::Loss;
 
 const BATCH_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
+/// Sound gateways save within three and a half round trips, or this.
+const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
+/// The batch period grows by a third of any longer wait, up to this, and the cut period by a quarter of that.
+const MAX_EASING: Span = Span::from_ms(28);
 /// A busy hub takes this long to answer, however near it is.
 const LEAST_HUB_MARGIN: Span = Span::from_ms(3);
 /// Within this round trip, a further leg costs less than the messages that would save it.
@@ -26,6 +31,8 @@ pub struct Distance {
     pub round_trip: Span,
     pub present_round_trip: Span,
     pub shortest_tick: Span,
+    /// How long its transactions have lately taken from forwarded to saved.
+    pub(crate) wait: Span,
     pub(crate) loss: Loss,
     pub(crate) gateways: usize,
     /// It has neighbours that pool batches.
@@ -35,8 +42,8 @@ pub struct Distance {
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        let (present_round_trip, shortest_tick, loss, gateways, has_hubs) = Default::default();
-        Distance { round_trip: Span::from_ms(12), present_round_trip, shortest_tick, loss, gateways, has_hubs }
+        let (present_round_trip, shortest_tick, wait, loss, gateways, has_hubs) = Default::default();
+        Distance { round_trip: Span::from_ms(12), present_round_trip, shortest_tick, wait, loss, gateways, has_hubs }
     }
 }
 
@@ -55,7 +62,7 @@ impl Distance {
             _ if self.has_hubs => 3 + 2 * in_runs,
             gateways => 4 + 2 * u64::from(gateways > MANY_GATEWAYS) + 2 * is_heavy + 4 * in_runs,
         };
-        self.period(twelfths, BATCH_PERIODS)
+        self.period(twelfths, BATCH_PERIODS) + self.easing()
     }
 
     /// The least time between a hub's pools.
@@ -65,7 +72,12 @@ impl Distance {
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
-        self.period(3, CUT_PERIODS)
+        self.period(3, CUT_PERIODS) + self.easing() / 4
+    }
+
+    fn easing(self) -> Span {
+        let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
+        if self.gateways > MANY_GATEWAYS && !self.has_hubs { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
     /// How long a hub has to confirm a batch, beyond the round trip to it.
@@ -92,6 +104,16 @@ impl Distance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_wait_beyond_the_distance_lengthens_the_periods_and_only_without_hubs() {
+        let periods_ms = |(wait_ms, has_hubs)| {
+            let distance = Distance { wait: Span::from_ms(wait_ms), gateways: 64, has_hubs, ..Distance::default() };
+            (distance.batch_period().ms(), distance.cut_period().ms())
+        };
+        let cases = [(0, false), (42, false), (78, false), (500, false), (500, true)];
+        assert_eq!(cases.map(periods_ms), [(6, 3), (6, 3), (18, 6), (34, 10), (3, 3)]);
+    }
 
     #[test]
     fn the_timers_allow_for_a_long_round_trip_before_it_counts_as_distance() {

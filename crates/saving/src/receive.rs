@@ -46,7 +46,7 @@ impl Saving {
                 state.copies.add(from, from, start..to, entries);
             }
             Message::ToHub { batch, .. } if is_open && batch.origin == from => state.hub.add(ctx, &state.duty, batch),
-            Message::Pooled { to, .. } => self.outbox.route.pooling.confirmed(from, slot, to),
+            Message::Pooled { to, is_full, .. } => self.outbox.route.pooling.confirmed(from, slot, to, is_full),
             Message::Pool { batches, copied, .. } if is_open && ctx.leads(slot) => {
                 for batch in batches {
                     if ctx.secret_with(batch.origin).is_some_and(|secret| batch.is_authentic(&secret, slot)) {

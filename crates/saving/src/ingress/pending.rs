@@ -381,6 +381,7 @@ impl Outbox {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 let trip = ctx.since(forwarded_at.max(submitted_at)).min(MAX_TRIP);
                 self.save_time = (7 * self.save_time + trip) / 8;
+                ctx.distance.wait = self.save_time.min(trip);
                 ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);

@@ -14,8 +14,8 @@ use tidewater_time::{Moment, Span};
 /// The leader inlines the bytes of this many gateways at most. That covers the liars, and under heavy loss, when any
 /// gateway's copies can fail, it keeps the leader's line from filling.
 const MAX_INLINED: usize = MAX_LIARS + 1;
-/// A copier is inlined for this long, and four times as long for each earlier lapse in the slot. So a hub that has stalled once
-/// does not load the leader's line for the whole slot, and a liar holds up saving three times at most.
+/// A hub is inlined for this long, and four times as long for each earlier lapse in the slot. So a hub that has stalled once
+/// does not load the leader's line for the whole slot, and a liar holds up saving three times at most. A gateway begins with 2 s.
 const FIRST_PAUSE: Span = Span::from_ms(125);
 /// A witness may ask for the shares that it lacks, and then for the rest if its copies turn out to be false.
 const MAX_REPLIES: usize = 2;
@@ -92,10 +92,9 @@ impl Compactor {
             let Some(copier) = sent.copiers[usize::from(place)].filter(|_| *replies == 1) else { continue };
             let lacked = sent.lacked.entry(copier).or_default();
             if lacked.insert(witness) && lacked.len() == duty.rule.spare() + 1 {
-                note_lapse(&mut self.lapses, ctx.now, copier);
+                note_lapse(&mut self.lapses, ctx.now, copier, copier != origin.gateway);
             }
         }
-        ctx.uplink.spend(ctx.now, entries.iter().map(|entry: &&Transaction| entry.bytes().len()).sum());
         ctx.send(
             [witness],
             Delivery::Urgent,
@@ -105,11 +104,11 @@ impl Compactor {
 }
 
 /// Puts the copier last. Lapses during its pause are those of fragments that were already on their way.
-fn note_lapse(lapses: &mut Vec<Lapse>, now: Moment, copier: GatewayId) {
+fn note_lapse(lapses: &mut Vec<Lapse>, now: Moment, copier: GatewayId, is_hub: bool) {
     let lapse = match lapses.extract_if(.., |lapse| lapse.copier == copier).next() {
         Some(running) if now < running.until => running,
         earlier => {
-            let count = earlier.map_or(0, |lapse| lapse.count);
+            let count = earlier.map_or(if is_hub { 0 } else { 2 }, |lapse| lapse.count);
             Lapse { copier, count: count + 1, until: now + FIRST_PAUSE.doubled(2 * count.min(4)) }
         }
     };

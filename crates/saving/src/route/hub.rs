@@ -1,7 +1,7 @@
 //! A hub: a gateway off duty that pools its neighbours' batches, and sends those on duty one stream in place of many.
 //!
 //! It checks no signature and keeps nothing that it has sent. It confirms a batch once that has left, and the origin
-//! [takes another way](super::pooling) if it does not. What is beyond its capacity goes to the leader alone.
+//! [takes another way](super::pooling) if it does not. What is beyond its capacity goes to the leader alone, and it says so.
 
 use tidewater_messages::{Delivery, MAX_BATCH_BYTES, Message, PooledBatch};
 use tidewater_rules::{Duty, Slot};
@@ -60,7 +60,7 @@ impl Hub {
         }
         send_to_duty(ctx, duty, copied, Message::Pool { slot, batches, copied });
         for (origin, to) in ends {
-            ctx.send([origin], Delivery::Redundant, Message::Pooled { slot, to });
+            ctx.send([origin], Delivery::Redundant, Message::Pooled { slot, to, is_full: !copied });
         }
     }
 }

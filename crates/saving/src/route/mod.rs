@@ -6,10 +6,10 @@
 //! | Gateway | Way | Messages to those on duty |
 //! | --- | --- | --- |
 //! | Quiet | The leader inlines its batches, whole or [coded] | One for each batch |
-//! | With many neighbours | A [hub] pools them, and copies the pool | Eleven for each pool |
+//! | With many neighbours, while most batches are short | A [hub] pools them, and copies the pool | Eleven for each pool |
 //! | Any other | It copies them itself | Eleven for each batch |
 //!
-//! No wait enters into that, and where two gateways disagree it only costs messages.
+//! No wait enters into that choice, and where two gateways disagree it only costs messages.
 
 pub mod coded;
 pub mod hub;
@@ -81,16 +81,8 @@ impl Route {
             self.inlined.charge(ctx.now, bytes as u64, 2 * allowance);
             return Way::Inlined;
         }
-        if bytes > MAX_POOLED_BYTES {
-            return Way::Copied;
-        }
-        let is_heavy = rate >= HEAVY_BYTES_PER_S;
-        match self.pooling.hub(ctx, slot, is_heavy) {
-            Some(hub) => Way::Pooled { hub },
-            // Its hubs are late, perhaps through its own strain, to which copies would add.
-            None if ctx.distance.has_hubs && (is_heavy || !self.pooling.is_steady) => Way::Inlined,
-            None => Way::Copied,
-        }
+        let hub = (bytes <= MAX_POOLED_BYTES).then(|| self.pooling.hub(ctx, slot, rate >= HEAVY_BYTES_PER_S));
+        hub.flatten().map_or(Way::Copied, |hub| Way::Pooled { hub })
     }
 
     /// Sends a new batch that the witnesses will need.

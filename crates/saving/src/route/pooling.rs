@@ -15,7 +15,11 @@ use crate::{Context, Peers, distance::FEW_GATEWAYS};
 /// Nodes of release 0.5.0 cannot read pools, and take no part under these rules.
 const POOL_RULES: u32 = 7;
 /// A hub for fewer gateways saves too few messages for the leg that it adds.
-const LEAST_POOLED: usize = 8;
+const LEAST_NEIGHBOURS: usize = 8;
+const LEAST_FOR_EACH_HUB: usize = 6;
+/// From this rate on, the average gateway's batch fills a datagram by itself. Hubs then save little, and are few machines with much
+/// to send. At three times the peak they collapsed where copies held: see journal/hubs.md.
+const SHORT_BYTES_PER_S: u64 = 190_000;
 /// A gateway whose timers are this much later than its median neighbour's, and a quarter, makes a poor hub.
 const STUTTER: Span = Span::from_micros(500);
 
@@ -36,8 +40,6 @@ struct Handed {
 pub(crate) struct Pooling {
     /// The neighbours that would make good hubs, which may include this gateway.
     candidates: Vec<GatewayId>,
-    /// This gateway's own timers and line are as good as theirs.
-    pub is_steady: bool,
     /// How many hubs the neighbours' load needs, and which of those this gateway uses.
     hubs: usize,
     turn: usize,
@@ -74,10 +76,11 @@ impl Pooling {
             let is_thin = (1..line / 2).contains(&said.line_bytes_per_s);
             !(is_thin || said.declines || u64::from(said.lateness_us) > most_late_us)
         });
-        self.is_steady = near.iter().any(|(id, _)| Some(*id) == ctx.me);
-        near.retain(|(_, said)| neighbours >= LEAST_POOLED.max(hubs) && rate(said) < HEAVY_BYTES_PER_S);
+        let are_batches_short = ctx.uplink.log_bytes_per_s < SHORT_BYTES_PER_S * peers.audience().len() as u64;
+        let is_worthwhile = are_batches_short && neighbours >= LEAST_NEIGHBOURS.max(LEAST_FOR_EACH_HUB * hubs);
+        near.retain(|(_, said)| is_worthwhile && rate(said) < HEAVY_BYTES_PER_S);
         let candidates = Vec::from_iter(near.into_iter().map(|(id, _)| id));
-        ctx.distance.has_hubs = !candidates.is_empty() && has_pools(ctx, slot);
+        ctx.distance.has_hubs = !candidates.is_empty() && slot > self.avoided_through && has_pools(ctx, slot);
         if is_large && !ctx.neighbours.is_empty() {
             ctx.prepare_secrets(peers.audience());
         }
@@ -116,8 +119,11 @@ impl Pooling {
         ctx.send([hub], Delivery::Urgent, Message::ToHub { slot, batch });
     }
 
-    /// `hub` says that the batch which ends at `to` has left.
-    pub fn confirmed(&mut self, hub: GatewayId, slot: Slot, to: u64) {
+    /// `hub` says that the batch which ends at `to` has left. A hub that `is_full` shows a surge sooner than any rate does.
+    pub fn confirmed(&mut self, hub: GatewayId, slot: Slot, to: u64, is_full: bool) {
+        if is_full && self.handed.iter().any(|handed| (handed.hub, handed.slot) == (hub, slot)) {
+            self.avoid_through(slot);
+        }
         self.handed.retain(|handed| (handed.hub, handed.slot, handed.to) != (hub, slot, to));
     }
 

@@ -113,6 +113,23 @@ fn a_gateway_with_few_neighbours_copies_its_own_batches_and_the_leader_gets_them
 }
 
 #[test]
+fn gateways_copy_their_own_batches_under_a_heavy_load_or_once_their_hub_is_full() {
+    let mut rig = member();
+    rig.base.ctx.saving.uplink.log_bytes_per_s = 8_000_000;
+    rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
+    assert_eq!(hub_of(&mut rig), None);
+    assert_eq!(hub_of(&mut gateway(rig.me, |_, said| Presence { forwarded_bytes_per_s: 400_000, ..said })), None);
+
+    let mut rig = member();
+    let hub = hub_of(&mut rig).unwrap();
+    forward(&mut rig, Span::ZERO, 0..1);
+    for (from, expected) in [(rig.leader, Some(hub)), (hub, None)] {
+        rig.hear(from, Message::Pooled { slot: SLOT, to: 1, is_full: true });
+        assert_eq!(hub_of(&mut rig), expected);
+    }
+}
+
+#[test]
 fn nothing_is_pooled_under_rules_that_older_nodes_share() {
     let mut rig = member();
     let genesis = Genesis { version: 6, ..rig.base.ctx.schedule.genesis().clone() };
@@ -137,9 +154,9 @@ fn a_late_hub_costs_one_short_wait_and_is_used_again_once_it_confirms() {
 
     let second = hub_of(&mut rig).unwrap();
     assert_ne!(second, hub);
-    rig.hear(second, Message::Pooled { slot: SLOT, to: 1 });
+    rig.hear(second, Message::Pooled { slot: SLOT, to: 1, is_full: false });
     assert_eq!(hub_of(&mut rig), Some(second));
-    rig.hear(hub, Message::Pooled { slot: SLOT, to: 1 });
+    rig.hear(hub, Message::Pooled { slot: SLOT, to: 1, is_full: false });
     assert_eq!(hub_of(&mut rig), Some(hub));
 }
 
@@ -148,7 +165,7 @@ fn a_hub_that_confirms_what_it_drops_is_left_once_the_leader_shows_the_gap() {
     let mut rig = member();
     let hub = hub_of(&mut rig).unwrap();
     forward(&mut rig, Span::ZERO, 0..1);
-    rig.hear(hub, Message::Pooled { slot: SLOT, to: 1 });
+    rig.hear(hub, Message::Pooled { slot: SLOT, to: 1, is_full: false });
     assert!(forward(&mut rig, 20 * MS, 0..0).is_empty());
     assert!(matches!(&forward(&mut rig, 40 * MS, 0..0)[..], [(_, Message::Forward { from: 1, to: 1, .. })]));
     assert_eq!(hub_of(&mut rig), Some(hub), "the leader may only be slow");
