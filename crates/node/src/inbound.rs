@@ -40,6 +40,8 @@ const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 const INLINE_VOTE_BYTES: usize = 16 << 10;
 /// So are shards up to this much, which is more than a bundle at the peak.
 const INLINE_SHARD_BYTES: usize = 384 << 10;
+/// And so are a follower's children's cursors and its peers' headers. A flood makes a round larger than this.
+const INLINE_STRANGER_BYTES: usize = 4 << 10;
 
 /// Where a message is decoded and checked.
 enum Route<'a> {
@@ -198,7 +200,9 @@ impl Inbound {
                 (&self.proofs, 0)
             }
             Some(Channel::Proofs) => (&self.strangers, 0),
-            _ if !shared.peers.is_gateway(from) => (&self.strangers, 0),
+            _ if !shared.peers.is_gateway(from) => {
+                (&self.strangers, if shared.gateway { 0 } else { INLINE_STRANGER_BYTES })
+            }
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_VOTE_BYTES),
