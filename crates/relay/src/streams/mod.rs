@@ -208,12 +208,6 @@ impl Relay {
     }
 
     pub(crate) fn tick_streams(&mut self) {
-        let knob = |n: &str, d: u64| std::env::var(n).map_or(d, |v| v.parse().unwrap());
-        if self.io.read_delay >= 50 * MS && !self.gateways.seated() && self.io.read_delay >= knob("STARVED", 100) * MS && self.children.len() as u64 > knob("LEAN", 99) {
-            let stripe = crate::bundle::home_stripe(&self.io.me);
-            let newest = self.children.in_stripe(stripe).rev().min_by_key(|child| child.rank()).map(|child| child.contact.key);
-            newest.into_iter().for_each(|key| self.children.refuse(&mut self.io, key, stripe, &Default::default()));
-        }
         self.streams.sender.keep_children(|key, stripe| self.children.has(key, stripe));
         let family = (!self.gateways.seated()).then(|| Family {
             parents: std::array::from_fn(|stripe| {
