@@ -16,7 +16,7 @@ pub(super) const LEAST_WEIGHT: usize = 2 << 10;
 /// A chunk takes no further fragment beyond this size.
 const CHUNK_BYTES: usize = 256 << 10;
 /// So much of the final log stays, which is more than a follower's windows. Children that are level thus need no disk.
-const KEPT_FINAL_BYTES: usize = 12 << 20;
+const KEPT_FINAL_BYTES: usize = 8 << 20;
 /// A follower takes in this much beyond its log, since an adopted tail has no certificates. Then it waits for its protocol.
 const MAX_LEAD_BYTES: usize = 16 << 20;
 /// Above the log it keeps that lead, its windows and its loans. Beyond this the highest fragments go.

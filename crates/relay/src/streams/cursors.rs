@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A stripe's window lasts 0.6 s at the peak. In its own stripe a follower has twice as much, to stay ahead of its children.
-pub(super) const WINDOW_BYTES: usize = 2 << 20;
+pub(super) const WINDOW_BYTES: usize = 1 << 20;
 /// A parent hears from its child at least this often.
 const RENEW: u64 = 800 * MS;
 /// After an outage the first cursor restarts the stream. So they come this often while the log stands still, for a time.
@@ -56,7 +56,7 @@ impl Cursors {
                 told.generation = io.rng.random();
             }
             let window = if self.is_paused { 0 } else { WINDOW_BYTES << usize::from(stripe == home_stripe(&io.me)) };
-            let is_awaited = is_new || window != told.window || *advance >= WINDOW_BYTES / 8;
+            let is_awaited = is_new || window != told.window || *advance >= WINDOW_BYTES / 4;
             // One that is nearly due goes with this turn, which saves a wake-up.
             if is_awaited || io.now >= told.at + renew * 3 / 4 {
                 let (generation, taken) = (told.generation, cache.taken.position());

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{MS, bundle::Stripe, io::Io};
 
-pub(super) const MAX_WINDOW_BYTES: usize = 4 << 20;
+pub(super) const MAX_WINDOW_BYTES: usize = 2 << 20;
 pub(super) const MAX_LOAN_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 512 << 10;
 /// A chunk that has been here this long is old.
