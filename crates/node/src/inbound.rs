@@ -33,6 +33,8 @@ const MIB: usize = 1 << 20;
 const MAX_TRANSACTION_THREADS: usize = 8;
 /// Strangers' proofs are checked ahead of other work at this rate, each counting as at least 4 KiB.
 const PROOF_BYTES_PER_S: u64 = 500_000;
+/// A stream stops without its cursors, and a busy gateway's background threads can wait for seconds. So these are read at once.
+const CURSORS_PER_S: u64 = 1_000;
 /// What all nodes that are not gateways may have handled together: twenty a second for each that has a place in the transport.
 const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 
@@ -86,6 +88,7 @@ pub struct Inbound {
     proofs: Arc<WorkerQueue<Bytes>>,
     /// Strangers' share of `proofs`.
     strangers_proofs: Mutex<Bucket>,
+    cursors: Mutex<Bucket>,
     /// Everything else from nodes that are not gateways.
     strangers: Arc<WorkerQueue<Bytes>>,
     starvation: Mutex<Starvation>,
@@ -120,12 +123,17 @@ impl Inbound {
             strangers: WorkerQueue::paced(shared.runtime, strangers, STRANGERS_MESSAGES_PER_S, move |batch| {
                 process_strangers(&own, batch)
             }),
+            cursors: Mutex::new(Bucket::new(CURSORS_PER_S, CURSORS_PER_S / 10)),
             starvation: Mutex::default(),
         }
     }
 
     pub fn set_polling(&self, polling: Arc<Polling>) {
         self.transactions.set_polling(polling);
+    }
+
+    fn has_room_for_cursor(&self) -> bool {
+        self.cursors.lock().admit(self.shared.clocks.micros(), 1)
     }
 
     fn has_room_for_proof(&self, bytes: usize) -> bool {
@@ -193,6 +201,9 @@ impl Inbound {
             // A follower that cannot keep up must not leave its backlog in the socket, where a proof would wait behind it.
             None if relayed && !shared.gateway && shared.network().is_feeder(from) => {
                 (&self.shards, INLINE_SHARD_BYTES)
+            }
+            None if shared.gateway && tidewater_relay::is_cursor(bytes) && self.has_room_for_cursor() => {
+                return Route::Here;
             }
             None if checkup::is_note(bytes) && shared.peers.is_gateway(from) => return Route::Here,
             None if !relayed && !checkup::is_note(bytes) => return Route::Nowhere,

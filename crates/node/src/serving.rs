@@ -37,16 +37,16 @@ fn reading_queue<T: Send + 'static>(
     shared: &Arc<Shared>,
     name: &'static str,
     each: usize,
+    priority: Priority,
     answer: fn(&Shared, PublicKey, T),
 ) -> Arc<WorkerQueue<T>> {
     let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: each * REQUEST_BYTES }, shared.clone());
-    let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
     WorkerQueue::new(shared.runtime, Spec { name, threads: 1, bounds, batch_bytes: 0, priority }, move |requests| {
         requests.into_iter().for_each(|(to, request)| answer(&shared, to, request));
     })
 }
 
-/// Reads for the relay's streams.
+/// Reads for the relay's streams. Whole trees wait for that, and the relay rations it, so it is not left to the background.
 pub struct StripeReader(PublicKey, Arc<WorkerQueue<Read>>);
 
 impl StripeReader {
@@ -56,7 +56,7 @@ impl StripeReader {
             shared.metrics.served_bytes.inc_by(page.as_ref().map_or(0, Segment::size) as u64);
             shared.relay.give(Job::Page(read, page));
         };
-        StripeReader(shared.me, reading_queue(shared, "serve-streams", 64, answer))
+        StripeReader(shared.me, reading_queue(shared, "serve-streams", 64, Priority::Lengthy, answer))
     }
 
     /// Returns whether there was room.
@@ -68,8 +68,9 @@ impl StripeReader {
 
 impl Server {
     pub fn new(shared: &Arc<Shared>) -> Server {
+        let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
         let [gateways, strangers] =
-            ["serve-gateways", "serve-strangers"].map(|name| reading_queue(shared, name, 1, serve));
+            ["serve-gateways", "serve-strangers"].map(|name| reading_queue(shared, name, 1, priority, serve));
         Server { shared: shared.clone(), gateways, strangers }
     }
 

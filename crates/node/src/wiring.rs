@@ -35,8 +35,9 @@ use crate::{
     shared::Shared,
 };
 
-/// All that a gateway sends to other nodes than gateways. A child that catches up at three times the peak takes a third of it.
-const FOLLOWERS_BYTES_PER_S: u64 = 24_000_000;
+/// All that a gateway sends to other nodes than gateways. Among few gateways each feeds all five stripes, and this
+/// carries three times the peak with the parity for heavy loss.
+const FOLLOWERS_BYTES_PER_S: u64 = 48_000_000;
 
 pub type DecodeBundle = Box<dyn Fn(&Bytes) -> Option<Segment> + Send + Sync>;
 
