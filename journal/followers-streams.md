@@ -1,6 +1,6 @@
 # Followers' streams
 
-This is a design with a measured prototype. **It is not built yet.**
+Live delivery and catching up are one mechanism, in `crates/relay/src/streams`. A measured prototype came first. [What is built](#what-the-build-measured) departs from it in places, and misses some targets.
 
 ## The problem
 
@@ -13,7 +13,7 @@ The lab could not show this. It gave one figure for lag, mixed restarted followe
 scripts/followers-table target/release
 ```
 
-All figures here are single runs at 20% loss, with seed 1, in virtual time unless they say otherwise. "Today" is `857df3ad`. The prototype's runs are shorter, as [listed below](#the-runs).
+All figures here are single runs at 20% loss, with seed 1, in virtual time unless they say otherwise. "Today" is `857df3ad`, before the streams. The prototype's runs are shorter, as [listed below](#the-runs).
 
 | Row | Today | Prototype | Target |
 | --- | --- | --- | --- |
@@ -77,7 +77,7 @@ A child gives its parent a cursor and a window, and the parent sends its stripe 
 
 ### Chunks
 
-The fragment at `(slot, sequence)` belongs to stripe `(slot + sequence / 4) % 5`. A **chunk** is up to four consecutive fragments of one stripe, at most 1 MiB unless it is a single one. A parent sends as much of it as it has, and never waits for the rest.
+The fragment at `(slot, sequence)` belongs to stripe `(slot + sequence / 4) % 5`. A **chunk** is a run of consecutive fragments of one stripe, at most 256 KiB unless it is a single one. A parent sends as much of it as it has, and never waits for the rest.
 There is no parity stripe.
 
 | Fragments in a chunk | Lag p50 / p99 | Wire ratio | Cores |
@@ -90,44 +90,29 @@ There is no parity stripe.
 The choice matters little. Four keeps the tail short, which each level of the trees adds to. These lines were unlimited, and a slower one favours small chunks too.
 
 A chunk is a `Segment`, so today's check verifies it by itself: the leader's signatures, the entries' roots, and the links within it. A node checks first, then passes the same bytes on, and then gives the fragments to its protocol. One that fails the check gets its sender banned.
-That does not show a fragment to be saved. As today, only a certificate moves the log. A chunk carries:
-
-- the last receipts among its fragments, and every checkpoint among them;
-- the newest checkpoint of that stripe that the child has not been sent, since a checkpoint is made after its fragment has left;
-- for a slot that is ahead of the clock, a certificate of that slot, as bundles do.
-
-A parent can leave fragments out, or send a leader's that were never saved. Either is a gap to the child, which asks another.
+That does not show a fragment to be saved. Only a certificate moves the log. A chunk carries the last receipts and every checkpoint among its fragments. A checkpoint that is made later follows by itself, in that fragment's stripe.
+A node keeps a fragment only if it has a certificate of that slot or a later one, so a parent adds its newest to a chunk that may need it.
 
 ### Cursors and windows
 
 ```text
-Cursor { stripe, generation, checkpoint: Position, taken: FragmentId, have: Position, window: u32, part }
-Borrow { stripe, checkpoint: Position, taken: FragmentId, have: Position, until: Position }
-Chunk  { stripe, generation, after: Position }, and a Segment as its tail
+Cursor { stripe, generation, taken: Position, window, part }
+Borrow { stripes, from, before, bytes, checkpoint }      Lent { stripes, chunks }
+Chunk  { is_old }, and a Segment as its tail
 ```
 
-`taken` is the end of what the child's protocol has connected to its log, in all stripes. `have` is how far it has this stripe. A chunk says that the stripe has nothing between `after` and its first fragment, so chunks can arrive in any order.
+`taken` is the end of what the child has without a gap, in all stripes. A parent keeps for each child how far it has sent, and the sizes of the chunks above `taken`. It sends while those are less than the window.
+`taken` runs at most 16 MiB ahead of the log, which lets an adopted tail through and makes a slow disk slow the stream.
 
-A parent keeps for each child what it has sent, and the sizes of the chunks above `taken`. It sends while those are less than the window, and at least one. So a slow processor or disk slows the stream, and nothing is dropped.
-The prototype counted from the last certificate. That would stop at an adopted tail that is longer than the window.
+The window is 1 MiB for a stripe, and twice that in the follower's own. A cursor goes after each 256 KiB, and every 0.8 s, and renews the lease. A node keeps its unfinal log and 8 MiB more in memory, and reads older fragments of just one stripe from its store.
+A gateway's source is its own saved log, with at least 15 ms between two sends.
 
-The window is 1 MiB for a stripe, and twice that in the follower's own, so 6 MiB in all. A cursor goes after each quarter of a window, and every 400 ms. It renews the lease, so `Renew` goes.
-The first and those while catching up are `Urgent`, and the rest `Gossip`. Smaller windows waste less under overload, but carry less: see [the open points](#not-settled).
+**The design had more: `have`, `after`, a hash in the cursor, and five rules for rewinds.** None was needed. Positions are dense and fragments name their parents, so a child sees its own gaps.
+A parent passes chunks on in whatever order they come, and one that arrives below what it has sent goes at once, outside the window. That one rule covers reordering, a parent that skips, and rivals:
 
-A node keeps the chunks above its second last checkpoint in memory, up to 32 MiB, and reads older ones from its store. The prototype read all five stripes there. The store's rows have the headers, so it can pass over four.
-A cursor below a node's first fragment gets `Refuse`. A follower that three parents refuse so reads the ledger.
-
-A gateway's source is its own saved log, with at least 15 ms between two sends. A witness then needs no shards for its followers.
-
-### Rewinds and rival branches
-
-This part was not in the prototype. Two branches can fill one position, so `taken` has a hash.
-
-1. A parent whose log reaches `taken.position` and has another fragment there starts again from the child's `checkpoint`. It does so once for each `generation`.
-2. A parent whose own log is rewound drops its chunks above the fork, and moves each child's place back to there.
-3. A child that is rewound, or gets a second fragment for a position, sets `have` to `taken` and raises `generation`. It ignores the `after` of older generations' chunks, and at most once a second starts again so.
-4. A fragment whose parent's hash is missing is a gap, even if that position is filled. The child borrows from its `checkpoint`.
-5. Every fragment that verifies goes to the protocol, so two for one position make a proof. Only the first is passed on. Proofs and the comparing of headers keep their own path.
+- The first fragment for a position is passed on. Every one goes to the protocol, so two make a proof.
+- Whatever the protocol puts in the log replaces the cached rival, and goes to the children as a late chunk.
+- A follower whose *saved* log has lost within one slot cannot find the fork by streams. After 1.5 s it fetches, with the gateways' code.
 
 ### Parity and pacing
 
@@ -156,12 +141,9 @@ The price is 0.1 of wire ratio and 20 ms of p99. **In bursts it is higher.** The
 
 ### Asking another
 
-A stripe is **overdue** when a later fragment has been here for 100 ms and one of this stripe is missing below it. While the parent is still delivering, the wait is four times that. After 150 ms with no new fragment at all, every stripe is overdue.
-
-The child then sends `Borrow` to one of its other parents, each in turn, and every fifth time to its sample. It goes back first to one that has helped. All of them hold the whole log, and have a session with it already.
-The lender sends what it has of the stripe up to `until`, within half a window. A loan lasts 100 ms, and a follower gives six at once.
-
-A parent gets a strike only when a lender's chunk has come first, and is replaced after four, as today. So when all are behind, nobody is blamed and the trees stand.
+A stripe is **overdue** when a later fragment has been here for 100 ms and one of this stripe is missing below it. When the log has stood still for 150 ms, or 600 on an idle chain, all are.
+The child then sends `Borrow` to another parent, its sample, the stripe's own parent, and last a gateway. The lender answers at once with what it has, and keeps no state. Loans begin at 256 KiB and double while they help.
+A parent gets a strike only when a lender's chunk has come first. The prototype's figures for the wait:
 
 | Wait | No fault: lag p50 / p99 | Wire ratio | Borrowed, Mbit/s | A fifth dead: the others' p99 |
 | --- | --- | --: | --: | --: |
@@ -171,7 +153,9 @@ A parent gets a strike only when a lender's chunk has come first, and is replace
 The longer wait all but ends needless loans, and still meets the target. Catching up was measured only with the shorter.
 
 **Under overload, borrowing fed itself.** What was overdue was only unread, and followers borrowed 15 Mbit/s. `8adc036f` added a follower's own lag to the wait, which took that to 4. But 500 followers then caught up at 13 MB/s and not 23,
-probably since trees that an outage has broken need their loans. So the lag is added only while the node reads over 50 ms late for want of a core (`78889507`). That has both gains.
+probably since trees that an outage has broken need their loans. 
+The build needs no clock for this. A chunk is marked *old* once it has waited 200 ms at any node. A follower that gets mostly old chunks is behind, and borrows only when its other stripes are quiet and the parent has sent nothing for 250 ms.
+So one that is limited by its own line or processor hardly borrows: 2 to 5% of its chunks under overload.
 
 ### The top places
 
@@ -180,8 +164,7 @@ When the followers at the top are gone, nobody below has anything to lend. Audit
 A follower whose parent is fed by a gateway, and that has borrowed twice in vain or heard nothing, complains to a gateway of its stripe. That gives it the **spare place** at once, and refers other seekers to it.
 Two seconds later the gateway drops its oldest child, and the spare place is free again. This alone mended the loss of all 20 top places, dead or withholding, and it replaces the audits.
 
-Anyone can complain, and so take a place. The prototype has no defence. Build these, and test them with a liar that complains all the time:
-the newcomer must have another address than the child that it replaces, and that child keeps its place if it complains within the two seconds. Its old stream runs until then, so its tree has no gap.
+Anyone can complain, and so take a place. `relay/src/places.rs` has the defence.
 
 ### Why a slow child or stripe holds up nobody
 
@@ -200,109 +183,57 @@ the newcomer must have another address than the child that it replaces, and that
 The stall is the one that an earlier, rougher patch had met. One stripe without a source stops every window. So a stripe must always have a second way, and that test belongs in CI first.
 A first try at slow children made them stutter on 0.16 core, and showed little (674 against 797 ms), since that left all followers short.
 
-### Gateways' caps
+### Rations
 
 | | Cap |
 | --- | --- |
-| Places | Today's, which is one among 64 gateways, and the spare one |
-| Loans | One at a time |
-| Bytes to followers | One ration in `net`, as `Bulk`. It is 8 MB/s today, and a place needs 8 for three times the peak. Make it 8 for each place. The prototype had 24 in all. |
-| Disk | The background thread that serves strangers today |
-| Messages | Cursors of children, and all else within today's 20,000 a second |
-
-### The ledger's blocks
-
-This part was not in the prototype. A follower calls the ledger for each block, for the time, and for epochs, slashings, proofs and adoption. All of these but the time and the adoption can be verified from the genesis.
-
-1. `Cursor` in a follower's own stripe also has `height`. A parent with a later block sends `Ledger { head, epochs, slashings }`: the next signed block after that height, any signed epochs that it announces, and the proved answer on slashings if that has changed. Gateways get these as today.
-2. `settle` takes them through the checks that it runs on the ledger's answers. A follower then passes them on. It keeps the last 64 blocks for that, and one that is further behind asks the ledger.
-3. `Head::epoch` and `Head::slashed` are unsigned, so a parent can hide either. A schedule that is about to end shows the first. Proofs flood by their own path, and a follower asks its other parents in turn, one for each block.
-4. With no block for a block's time and 5 s, a follower asks its other parents, then a gateway, and then the ledger. It does so at a random moment in the next block's time, and stops when a parent delivers again.
-5. Ledger time comes from the gateways' answers to `WantEnd`, and adoption is read only when a status asks for it. A stalled chain still sends followers to the board, since a sign-off may need their copies.
+| Old chunks to one child | 16 MB/s |
+| Loans | 24 MB/s from a follower, 6 from a gateway |
+| All that a gateway sends to followers | 48 MB/s on the wire. Among few gateways each feeds all five stripes, so the first choice of 24 carried only 16 MB/s of log. |
+| Cursors that a gateway reads at once | 1,000 a second. The rest wait with other strangers' messages. |
 
 ### An idle chain
 
-An idle leader's empty fragments reach a follower as one chunk for each bundle, where today there are two or three copies. Let a gateway pass on fragments without entries only every 400 ms, and give the silence of 150 ms only to a stream that had entries in the last second.
-With cursors once a second while nothing is overdue, that leaves about 15 messages a second of today's 58. This is arithmetic. A follower is unready after 1 s without news, so no longer pause will do.
+A gateway keeps empty fragments until they fill a chunk, or for 400 ms. It goes by the log and not by a timer, so all five stripes move together and nobody sees a gap. The streams then cost a follower at most 12 messages a second, where bundles took 50.
 
-### Beside 0.5.0
+## What the build measured
 
-The new messages are new kinds, which 0.5.0 ignores. A stream's `Subscribe` is one of them, so old and new followers form separate trees, and no node translates.
-`relay/src/legacy.rs` has all that the next release deletes:
+Single runs with seed 1, shortened as below. Each line adds one change to the last, with 60 followers in `all-behind`.
 
-- A new gateway still takes old followers as children and pushes their shards, and as leader heeds `Feeding`.
-- A new follower that has found no stream for 2 s also subscribes in the old way, as a leaf. It reads shards with the gateways' code, and offers streams to others as if it were a gateway.
-- Any node answers a follower's `Fetch` with one page, within the ration.
+| Change | MB/s | Wire ratio |
+| --- | --: | --: |
+| The first build (`d2a62d06`) | 16 | 1.85 |
+| No strikes while all are behind, and a probe when a silent peer is heard | 18 | 1.86 |
+| The transport probes every 200 ms and not every second, and a parent begins again after 1.8 s without a cursor | 21 | 1.84 |
+| Cursors every 120 ms in a stall, and "behind" judged by most stripes (`6d3ec43f`) | 21 | 1.73 |
+| The same with four windows in the own stripe, not kept | 18 | 2.06 |
+| A stalled top of a tree stays below its gateway, and leaner parity (`2f12d9fd`) | **32** | 1.62 |
 
-Old followers lose places as their peers upgrade, and fetch more. Nobody has tried this. `scenarios/upgrade.toml` needs enough followers to have two levels.
+**The wrong guess was that windows limit catching up.** The stream itself runs at 45 MB/s and more. Half of the time went before the first byte: sessions slept until their next probe, the transport took the outage for a full queue,
+and followers at the top had left their silent gateways for peers that were just as stalled.
 
-### What goes
+| Row | Before | Built | Target |
+| --- | --- | --- | --- |
+| All of 60 behind, MB/s | 3.5 | 32 | 26 |
+| All of 500 | 2.5 | **20**, level after 1.7 s | 26 |
+| All of 2,000 | | **not run** | 26 |
+| `all-cut-off`, level after | never | 3.4 s | 6 s |
+| `common-gap`, lag p99 | 8,552 ms | 705, in a run half as long | 2,500 |
+| `followers-overloaded` | never level | **the median is 4.9 s behind, 11 s after the surge** | level in 10 s |
+| Lines of 10 Mbit/s, 6.6 MB behind | | level after 13 s, where the line allows about 10 | |
+| Lines in the relay, and in fetching, without tests | 3,589 and 652 | **5,157** and 393 | fewer |
 
-The counts are estimates, without tests. Today the relay has 3,589 lines, and fetching with its helpers in the node about 1,070.
+## What stands in the way
 
-| Where | What | Lines |
-| --- | --- | --: |
-| `relay` | `audit.rs`; `Capacity`, rests and shedding; the standby; followers' requests for shards and their debt; the budgets; judging by bundles | 480 |
-| `relay` | Stripes of shards, `Feeding` and `feed_children`, once `legacy.rs` goes | 150 |
-| `protocol` | `repair/{gaps,pages,sources}.rs`, and followers' paging, back-off and serving above a gap in `repair.rs` | 360 |
-| `safety`, `node` | `stretch_after`, `is_nearly_full`, the backlog's half of `starvation.rs`, followers' parcels | 110 |
-| New | Streams, about 600, where the prototype has 400; the ledger's blocks, 150; `legacy.rs`, 50 beyond what moves there | +800 |
+**Overload.** The row needs 5.4 MB/s from followers on 0.17 core, and they take in 3.9. The guess was that those with eight children set the pace. But shedding children beyond five or four (`6221d59c`) gave 3.9 and 3.5,
+and the median follower's 0.063 core is close to the busiest one's 0.077. So all are probably full, with the tunnel taking the rest: it charges about 125 µs for a send and 8 for a datagram. What is left to try is fewer sends, above all reports.
+The prototype did better here, with 18 of 30 level within 16 s, and that difference is not explained. In it, windows of 512 and 256 KiB were worse than 1 MiB.
 
-Gateways keep `Fetch`, for handoffs and their own catching up.
-
-## Three engineers
-
-Land `streams/wire.rs` and these signatures first. `Streams` is free of I/O, like the rest of the relay, and `Relay` owns it.
-
-```rust
-// In: what the node has checked or stored.
-fn receive_chunk(&mut self, now: Now, from: PublicKey, head: ChunkHead, segment: Segment, bytes: Bytes);
-fn log_grew(&mut self, now: Now, saved: &Segment, taken: FragmentId);
-fn log_rewound(&mut self, now: Now, fork: FragmentId);
-fn read_done(&mut self, now: Now, stripe: Stripe, after: Position, chunks: Result<Vec<Segment>, Pruned>);
-fn ledger_grew(&mut self, now: Now, news: Arc<LedgerNews>);
-// Out, beside `Send`.
-Output::Check { from, head, bytes }     // decode and verify, then call receive_chunk
-Output::Read { stripe, after, bytes }   // from the store, off the loop
-Output::Ledger(Arc<LedgerNews>)
-// Between the streams and the trees.
-fn parent(&self, stripe) -> Option<PublicKey>;   fn is_child(&self, key, stripe) -> bool;
-fn score(&mut self, stripe, was_first: bool);    fn complain(&mut self, stripe);
-```
-
-| | Files | Done when |
-| --- | --- | --- |
-| Streams | `relay/src/streams/{wire,cache,sending,receiving,borrowing}.rs` | Tests of the state machine: any order of chunks, a stripe with no source, a slow child, a skipping parent, each rule of rewinds, and every bound |
-| Trees and gateways | `relay/src/{parents,children,gateways,legacy}.rs`, the deletions in `relay`, the lab's liars | The three rows of the bad fifth, a liar that complains, followers behind NAT, and the upgrade |
-| The node | `node/src/{relaying,serving,inbound}.rs`, a read by stripe in `store` and the lab, `settle`'s source of blocks, the deletions in `protocol` | No calls to the ledger, the `real` rows, restarts, and the rows of catching up |
-
-`protocol` must tell the relay what it has saved and connected without running the relay's turn inside its own, which would deadlock on `inspect`.
-
-## Not settled
-
-**Overload misses its target.** These are 30 followers on 0.17 core, of which the tunnel takes much. The surge ends at second 8.
-
-| Variant, of `8adc036f` unless named | Median age at second 20, s | Wire ratio | Borrowed, Mbit/s |
-| --- | --: | --: | --: |
-| `ef63871d`, whose wait ignores the lag (at second 18) | 7.4 | 1.83 | 15.1 |
-| Half the lag is added to the wait | 2.8 | 1.75 | 5.1 |
-| All of it, a wait of 100 ms, and chunks of 8 | 1.4 | 1.76 | 4.3 |
-| `78889507`, with chunks of 8 and cursors read at once | 2.0 | 1.78 | 4.7 |
-| The same, with windows of 512 KiB | 4.7 | 1.50 | 1.3 |
-| No borrowing, and chunks of 8 | 4.7 | 1.47 | 0.2 |
-| Half the lag, and windows of 512 KiB | 4.7 | 1.47 | 1.6 |
-| Half the lag, and windows of 256 KiB | 7.4 | 1.30 | 0.7 |
-
-Unlike today, they do recover. The guess was that smaller windows would help, by keeping the socket from overflowing. They left the processor partly idle instead. Here the ratio counts the whole log, so it is low for those that stay behind.
-The next guess was that cursors wait in the strangers' queue, but reading them at once changed nothing. What is left to try is the cost of each datagram, and why a ratio of 1.5 becomes 1.8 here.
-
-**500 followers catch up at 23 MB/s, not 26.** They are level 1.3 s after their return, and that includes finding their parents again. They are sent 2.25 times the log in that run, 12 Mbit/s of it as loans.
-
-One run with a leader killed at 1.9 s had a lag of 65 / 133, against 63 / 220 today. **Not tried at all:** 2,000 followers, lines under a gigabit, restarts, lying leaders, and real processes.
+**500 followers.** Each level adds its wake-up and a cursor's round trip to a run of only 1.3 s.
 
 ## The runs
 
-The prototype is `ef63871d`, and `8adc036f` and `78889507` change its waits. Start from the last. Its settings are variables such as `STREAMS_WAIT_MS=0`, and `crates/node/src/streams.rs` lists them. A gateway's fetches are unchanged there, and a follower's are dropped.
+The prototype is `ef63871d`, and `8adc036f` and `78889507` change its waits. Start from the last. Its settings are variables such as `STREAMS_WAIT_MS=0`, and `crates/node/src/streams.rs` lists them. The build's runs of catching up last 7 to 9 s.
 
 | Runs | Scenario and `--set` |
 | --- | --- |
