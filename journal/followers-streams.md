@@ -229,7 +229,20 @@ and followers at the top had left their silent gateways for peers that were just
 and the median follower's 0.063 core is close to the busiest one's 0.077. So all are probably full, with the tunnel taking the rest: it charges about 125 µs for a send and 8 for a datagram. What is left to try is fewer sends, above all reports.
 The prototype did better here, with 18 of 30 level within 16 s, and that difference is not explained. In it, windows of 512 and 256 KiB were worse than 1 MiB.
 
-**500 followers.** Each level adds its wake-up and a cursor's round trip to a run of only 1.3 s.
+**500 followers.** Windows of 2 MiB (`83a481a1`) gave 19 MB/s, so they are not the limit. Each level of the trees probably adds its own waking to a run of only 1.3 s. That was not traced.
+
+**Eight gateways.** Twenty followers that miss 16 MB catch up at 18.5 MB/s, and are sent 2.3 times the log. The gateways shed places as the rate rises, so most followers change parents just as they return.
+The test of this in `simulations.rs` is still expected to fail.
+
+**Real processes** ran only on four saturated threads, in the `dev` profile: 8 gateways and 12 followers at 2 MB/s. Half of the followers were down for 7 s, and a leader lied. No run had a violation.
+
+| | Lag p50 / p99 | Those that returned | Slowest proof, ms | A follower's cores |
+| --- | --- | --- | --: | --: |
+| Before the streams (`cfc83538`) | 323 / 6,226 | 4.0 MB/s, and two never level | 562 | 0.044 |
+| `f801fc6a` | 122 / 2,540 | 7.0 MB/s, level in 3.7 s | 140 | 0.049 |
+
+An earlier run beside a compiler left every follower seconds behind. Gateways read cursors and pages on background threads then, which is the likely cause, and `f801fc6a` changed that.
+An idle follower takes **0.023 core** with the lab's questions and its emulated network, and sends 0.5 Mbit/s. The streams are a small part of that, and the rest was not split. Nobody has measured the peak.
 
 ## The runs
 
