@@ -41,8 +41,6 @@ impl Saving {
     pub fn admit(&mut self, scope: &mut Scope, submissions: Vec<Submission>) {
         self.release_held(scope);
         let (conditions, nothing) = (self.conditions(scope), Usage::default());
-        self.seen
-            .prefetch(&submissions, |Submission { transaction, .. }| (transaction.id(), transaction.fields().expiry()));
         for submission in submissions {
             let Submission { ticket, client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
@@ -92,23 +90,6 @@ impl Saving {
                 self.outbox.keep_saved(scope.ctx, FORMER_CLIENTS, transaction, fragment, index);
             }
         }
-        self.outbox.recover_each(scope.ctx, scope.chain, &self.seen);
-    }
-
-    /// Takes back what an earlier process has forwarded with no record of an answer. It is kept as if it had been promised.
-    pub fn resend(&mut self, scope: &mut Scope, forwarded: Vec<Transaction>) {
-        for transaction in forwarded {
-            match self.judge_by_log(scope.chain, &transaction) {
-                Verdict::Take if !self.outbox.holds(&transaction.id()) => {
-                    self.outbox.push(scope.ctx, FORMER_CLIENTS, None, transaction);
-                }
-                Verdict::Found(index) if let Some(holder) = scope.chain.unfinal_holder(index) => {
-                    self.outbox.keep_saved(scope.ctx, FORMER_CLIENTS, transaction, holder, index);
-                }
-                _ => {}
-            }
-        }
-        // Finds the successors among them whose predecessors are missing.
         self.outbox.recover_each(scope.ctx, scope.chain, &self.seen);
     }
 
