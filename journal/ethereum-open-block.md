@@ -60,7 +60,7 @@ The engine also executed each block twice, to build it and to validate it. The n
 
 ## Figures
 
-All ran on four cores, with a devnet of twelve nodes and the load on the same four. The machine's load was 40 to 100, and other work took up to 43% of those cores.
+All ran on four cores, with a devnet of twelve nodes and the load on the same four. The machine's load was 40 to 180, and other work took up to 43% of those cores.
 
 | `cargo bench --bench transfers -- 150000 24000`, in turn | Engine alone | Through the adapter |
 | --- | --- | --- |
@@ -69,7 +69,7 @@ All ran on four cores, with a devnet of twelve nodes and the load on the same fo
 
 So the rate has not fallen, and the engine is no longer what limits it here. One earlier pair gave 5,890 and 5,400. That build (62d5af16) read most accounts twice, which a291f865 ended; the noise hides what that gained.
 
-| `evm/test/latency.ts`, medians of four runs of 15 sends | From the call | From the hash |
+| `evm/test/latency.ts`, medians of five runs of 15 sends | From the call | From the hash |
 | --- | --- | --- |
 | Stock viem | 45 to 79 ms | 3 to 5 ms |
 | Stock ethers | 351 to 375 ms | 14 to 15 ms |
@@ -77,7 +77,7 @@ So the rate has not fallen, and the engine is no longer what limits it here. One
 | `eth_sendRawTransactionSync` at 1,000 a second | Median, ms | p99, ms |
 | --- | --- | --- |
 | 57e35eb5 | 52, 54 | 250, 326 |
-| With our own fork choice and batched reads of receipts (9c79efca and later) | 69, 22, 27, 48, 65, 61, 39 | 359, 156, 159, 199, 327, 259, 158 |
+| With our own fork choice and batched reads of receipts (9c79efca and later) | 69, 22, 27, 48, 65, 61, 39, 140 | 359, 156, 159, 199, 327, 259, 158, 582 |
 | Only the hash, before and after | 13; 59 | 39; 281 |
 
 **The aim of a p99 of 100 ms is not met here.** The cores were 83 to 99% busy, half of that with the devnet, and the hash alone had a p99 of 281 ms when others shared them. In the calmest stretch, seven seconds had longest waits of 30 to 98 ms.

@@ -20,13 +20,13 @@ Funded transfers through the adapter ran at 4,720 a second with the adapter of 0
 
 ## With the open block, and with admission
 
-[The open block](ethereum-open-block.md) spreads the same work over the slot, and a receipt no longer waits for the slot's last junk. These are single runs at the release's optimisation, on cores that others shared.
+[The open block](ethereum-open-block.md) spreads the same work over the slot, and a receipt no longer waits for the slot's last junk. These runs were at the release's optimisation, on cores that others shared.
 
 | Variant | Saved of 600,000 | A funded wallet's longest wait |
 | --- | --: | --: |
 | Before (cfc83538) | All | 23.2 s |
-| The open block (a291f865) | All | 2.8 s |
+| The open block (a291f865), three runs | All | 2.8, 7.7 and 8.9 s |
 | The same, and the flooded gateway asks the adapter | At most 3,138, the wallet's own included | Most waits were under 50 ms; the longest was not kept |
 
-Without admission the adapter still recovers each sender, so a larger flood will put it behind.
+**Without admission the aim of 6 s is still missed.** The adapter recovers each sender, and fell behind in the two runs that had a load of over 100 on the machine.
 Admission does not stop a funded account from sending nonces past a gap, or copies of a transaction that has not been read back yet.
