@@ -13,6 +13,8 @@ use tidewater_time::Every;
 
 /// A follower does it less often: the relay shows it the saved branch anyway.
 const COMPARE_EVERY: [Span; 2] = [Span::from_ms(400), Span::from_ms(100)];
+/// A log that has not grown for this long has stalled. That leaves a follower several comparisons within a slot.
+pub(crate) const STALL: Span = Span::from_ms(700);
 /// For this long a proof also goes with each comparison, to reach nodes that the flood missed.
 const FRESH_FOR: Span = Span::from_ms(10_000);
 /// After that it goes at most this often, to reach those that were down or cut off.
@@ -233,7 +235,10 @@ impl EquivocationDetector {
         let gateway = ctx.pick(gateways);
         let peers = Vec::from_iter(ctx.keys(gateway).into_iter().chain(ctx.pick(sample)));
         let Some(peer) = ctx.pick(&peers) else { return };
-        let headers = self.watch.sample(ctx.saving.random());
+        let mut headers = self.watch.sample(ctx.saving.random());
+        if is_stalled {
+            headers.extend(Vec::from_iter(self.watch.loose_ends().filter(|end| !headers.contains(end))));
+        }
         if !headers.is_empty() {
             // A growing log shows the saved branch to everyone. In a stall only this exposes a rival, and most peers may be away.
             let others = sample.iter().copied().filter(|other| is_stalled && *other != peer);

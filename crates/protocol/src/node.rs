@@ -237,7 +237,7 @@ impl Machine for Node {
         if chain.held().header.slot + 1 >= ctx.schedule.genesis().slot_at(ctx.unix_ms) {
             self.live_slot = self.live_slot.max(chain.held().header.slot);
         }
-        let is_stalled = ctx.since(chain.progress_at) >= BEHIND;
+        let is_stalled = ctx.since(chain.progress_at) >= crate::evidence::STALL;
         evidence.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience), is_stalled);
         ctx.request_sync();
         std::mem::take(ctx.outputs())

@@ -157,6 +157,11 @@ impl Watch {
         offences
     }
 
+    /// A node that has holes in its log has many, and any may be a rival's.
+    pub fn loose_ends(&self) -> impl Iterator<Item = SignedHeader> {
+        self.loose_ends.iter().filter_map(|id| self.headers.get(id)).copied()
+    }
+
     /// Headers to compare with a peer's.
     ///
     /// Of two branches, the end of the shorter conflicts with a header of the longer, and a stray header is the end of

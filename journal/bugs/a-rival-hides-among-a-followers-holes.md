@@ -1,0 +1,9 @@
+# A rival header hides among a follower's holes
+
+**How it showed.** Once followers ran on streams, seed 43 of `a_proof_comes_within_a_slot_while_nearly_all_gateways_are_away` had its proof 2.7 s after the lie. So did 11 of 1,200 seeds of that scene.
+
+**Cause.** Nodes compare a few *loose ends*: headers whose child they do not know. A stray rival is one. Stripes leave a follower with holes when saving stops, so it has many loose ends, and the rival was sent only by luck.
+
+**A wrong guess.** We first thought that the follower had not met the one gateway that was left, and had it greet more of them. Seed 43 then passed, but 4 of 400 others failed where 2 had. It had only changed the draws, and was dropped.
+
+**Fix.** A node whose log has stalled sends all its loose ends, which are 16 at most. It does so after 0.7 s, where the wider comparing began after 1 s. One seed of the 1,200 still fails (609), and is not traced.
