@@ -64,6 +64,10 @@ The last column names the later entry that has superseded all or part of one. En
 | [hiccups](hiccups.md) | Which controls outlasted a stall or a moment of drops? | |
 | [signatures-without-ifma](signatures-without-ifma.md) | How cheap can signature checks get, and where does the rest of the time go? | |
 | [the-saving-crate](the-saving-crate.md) | Where does saving end, and the handoff begin? | |
+| [hubs](hubs.md) | Who sends the log to the leader and ten witnesses? | |
+| [the-way-back](the-way-back.md) | Can receipts and answers be pooled too? | |
+| [answers-wait-for-receipts](answers-wait-for-receipts.md) | Can an answer leave before its record is written? | |
+| [the-loop-only-decides](the-loop-only-decides.md) | Do clients and signatures belong on other threads? | |
 
 ## Transport and relay
 
@@ -86,6 +90,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [followers-that-fall-behind](followers-that-fall-behind.md) | Why did followers end without the log? | |
 | [relay-thin-and-lossy](relay-thin-and-lossy.md) | What does the relay do in a thin stream, under loss, and beside idle keys? | |
 | [followers-streams](followers-streams.md) | How can live delivery and catching up be one mechanism? | |
+| [one-rate](one-rate.md) | Can one rule find the line's rate? | |
+| [least-parity](least-parity.md) | What is the least parity that a leg's p99 allows? | |
+| [followers-trees](followers-trees.md) | How do followers mend the top of a tree, and hear of the ledger? | |
 
 ## Disks and machines
 
@@ -131,6 +138,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [packs](packs.md) | How does a replica keep its history in few files? | |
 | [replay-of-0-4-0](replay-of-0-4-0.md) | Does a ledger of 0.4.0 replay to the same state? | |
 | [when-a-replica-may-go-on](when-a-replica-may-go-on.md) | When may a restarted replica go on without the others? | |
+| [withdrawals](withdrawals.md) | How can money leave, when nothing is executed? | |
+| [fees](fees.md) | Who pays for the log's bytes? | |
 
 ## Clients
 
@@ -153,6 +162,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [ethereum-pending-from-the-log](ethereum-pending-from-the-log.md) | How do Ethereum adapters agree on what is pending? | |
 | [ethereum-unfunded-floods](ethereum-unfunded-floods.md) | What does a flood of unfunded transfers cost? | |
 | [whom-a-node-believes](whom-a-node-believes.md) | Whose address does a node believe, and whom does it trust? | |
+| [hedging](hedging.md) | When should a client send through a second gateway? | |
+| [ethereum-open-block](ethereum-open-block.md) | What may a receipt say before its block has closed? | |
 
 ## Checking
 
@@ -207,6 +218,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [baseline-of-0.5.0](baseline-of-0.5.0.md) | Where does 0.5.0 stand, beside tuned peers? | |
 | [where-the-time-goes](where-the-time-goes.md) | How far is the main job from its limit, phase by phase, and why are the last last? | |
 | [benchmark](benchmark.md) | How are builds and peers timed in turn? | |
+| [routes-on-64-machines](routes-on-64-machines.md) | Which route to the witnesses wins on separate machines? | |
+| [a-third-of-the-fleet](a-third-of-the-fleet.md) | Do followers' streams hold on real machines? | |
 
 ## Bugs
 
@@ -717,6 +730,11 @@ The last column names later entries that have changed or replaced the fix.
 | [Restored snapshots forked the ledger](bugs/snapshots-fork-the-ledger.md) | Fixed | |
 | [Each subscriber read the log from the disk for itself](bugs/subscribers-crawl-after-a-restart.md) | Fixed | |
 | [Takeovers allowed no time for the ledger](bugs/takeovers-ignore-the-ledger.md) | Fixed | |
-| [Two early transactions with one nonce both get a hash](bugs/two-early-nonces-both-get-a-hash.md) | **Open in part** | |
+| [Two early transactions with one nonce both get a hash](bugs/two-early-nonces-both-get-a-hash.md) | Fixed in version 7 | |
 | [Two tests raced the ledger's own timeouts](bugs/two-tests-race-the-ledgers-timeouts.md) | Fixed | |
 | [The lab reports violations when most gateways are cut off just after a lie](bugs/lab-blames-nodes-for-what-cut-off-gateways-hold.md) | **Open** | |
+| [A rival header hides among a follower's holes](bugs/a-rival-hides-among-a-followers-holes.md) | Fixed | |
+| [Ethereum blocks that are full by size lower the base fee](bugs/full-ethereum-blocks-lower-the-base-fee.md) | Fixed | |
+| [A new follower among old gateways closed one gap a second](bugs/new-follower-closes-one-gap-a-second.md) | Fixed | |
+| [Saving collapsed behind a driver that cuts segmented sends](bugs/segmented-sends-cut-in-silence.md) | Fixed | |
+| [A thin link under loss spent three sends on each message](bugs/thin-links-stuck-in-echoes.md) | Fixed | |

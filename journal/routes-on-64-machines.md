@@ -45,3 +45,15 @@ The fanning out is now spread over more hubs, the transport is leaner, and answe
 | Packets that the machines dropped in that run | 182,000 | 752,000 | |
 
 So hubs gain at the peak, mostly because batches can leave sooner. At three times the peak this build is far worse than the release, and more hubs did not cure that. [Hedging](hedging.md#on-64-machines) has its own entry.
+
+## The third build
+
+`ac2688e1` goes back to direct copies above about 60,000 transactions a second. It ran in turn with 0.5.0 at 120,000, on noisier hosts again: the median one lost 7 to 13%. One or two hosts of each second run gave no results in time.
+
+| | 0.5.0 | `ac2688e1` | The floor |
+| --- | --- | --- | --- |
+| First seed | 73 / 502 | 102 / 1,270 | 21 to 25 / 44 to 64 |
+| Second seed | 1,229, and 2% refused | 117 / 384 | 27 to 31 / 96 to 118 |
+
+It no longer collapsed, and the release did once, so neither wins. Both are far from the 50 that was asked for. **What stands in the way** is in the last column of [the table](where-the-time-goes.md):
+at that rate those on duty leave only a quarter of their four cores idle, and spend a third in the kernel, before any host takes its share.

@@ -61,3 +61,40 @@ The clocks were set once, and had drifted by some 4 ms at the third run.
 1. Those on duty are busy, and more with packets than with logic. Their loops run or wait for a core up to 90% of the time. So give them less to do: few, large streams, and signatures off the loop.
 2. The tail is the one gateway that a user depends on. So repeat the slow one's work: clients hedge, and a gateway off duty must have little to do.
 3. Nothing mostly waits for others, and the disk is a tenth of the typical wait. The three legs can stay.
+
+## With hubs and a leaner transport
+
+`6709be62` ran the middle column's scenario on another such set of machines, whose median one lost 8.5% of its time, against 7.7. Its floor was quieter, so not all of the gain is the code's. [Runs in turn](routes-on-64-machines.md#the-second-build) show about half.
+
+| 40,000 a second at 20% loss, with a killed leader and a liar | Before | Now |
+| --- | --- | --- |
+| **The wait** | 51 / 604 | **42 / 173** |
+| The limit | 25 / 60 | 21 / 34 |
+| Times the limit | 2.1 / 10 | 2.0 / 5.1 |
+| *One transaction* | | |
+| Its gateway reads and checks it | 4.9 / 2 | 1.4 / 8 |
+| Its client gives up on a gateway | 0.1 / 347 | 0 / 1 |
+| To the leader | 11.5 / 28 | **15.0 / 100** |
+| A handoff, and the leader's cut | 5.1 / 60 | 3.6 / 20 |
+| To the witnesses | 13.3 / 108 | 9.6 / 33 |
+| Their sync | 4.9 / 17 | 3.1 / 5 |
+| The answer | 10.9 / 180 | 9.2 / 54 |
+| *One fragment is on the disks of* | | |
+| half of its witnesses | 13.2 / 30 | 10.5 / 27 |
+| seven | 16.5 / 49 | 13.5 / 44 |
+| nine | 26.0 / 539 | 23.6 / 126 |
+| all ten | 82 / 1,019 | 49 / 368 |
+| Fragments that all ten synced | 65% | 97% |
+| *Share of all cores: leader, witness, off duty* | | |
+| Computing | 25, 19, 9% | 24, 19, 9% |
+| In the kernel | 40, 31, 17% | 35, 28, 18% |
+| Taken by other guests | 5, 12, 15% | 6, 14, 13% |
+| Idle, waiting for the disk | 4, 5, 4% | 5, 6, 4% |
+| Idle, waiting for messages | 26, 33, 56% | 30, 34, 56% |
+| The loop runs, and waits for a core | 91, 78, 21% | 87, 76, 24% |
+| Datagrams a second at the busiest on duty | 87,000 | 84,000 |
+
+The overload after a takeover is gone: the second after each had a p99 of 94 to 120. **The last are now last for a slower leader.** Half of the slowest waits were on their way to one whose host lost 12% of its time. The slowest witnesses are still those on the slowest hosts.
+
+**What stands in the way.** Those on duty are as busy as before, since the way in was only a third of the leader's datagrams. The rest are the relay's, compact fragments, votes and heartbeats. A loop that is taken up for 87% of the time turns each pause of its host into a queue.
+The way to the leader takes 15 ms here and 8 on quiet hosts, where a leg needs 5, so slow hubs seem to cost as well.
