@@ -37,13 +37,13 @@ Cells are p50 / p99 in ms, and then thousands of datagrams a second at the busie
 
 In that build a gateway above 1 MB a second still copied its own batches, since they are large already. The busiest had lost 45% of its time to other guests, and its interface dropped 73,000 packets.
 Every fragment had a share of it, so every fragment waited, all witnesses asked the leader, and the leader sent ten answers for each. With the coded way, a slow gateway delays only its own users.
-We read this from the hosts' counters and the stages, and did not trace it. `2dcf7796` changes five things for it. They were not timed one by one, since the simulator does not show the fault.
+We read this from the hosts' counters and the stages, and did not trace it. `2dcf7796` changed five things for it. They were not timed one by one, since the simulator does not show the fault.
 
 1. **The leader gets a batch last.** A busy sender spends much of its time between two of its eleven sends, so that is where its stalls fall. Now the leader orders nothing that the witnesses have not been sent.
 2. **No gateway with neighbours copies.** A heavy one takes all hubs in turn, so the busiest gateways send each byte once.
 3. **There is a hub for each 2 MB a second,** from the steadier half of the neighbours. One copies 40 MB a second at most, and sends the rest to the leader alone. So overload turns into the coded way.
 4. **A late batch goes to the leader alone.** Most often only the confirmation was late, or the gateway itself. Eleven more sends were the worst answer to that.
-5. **The leader codes sooner** in a large set, and what it supplies counts against its line.
+5. **The leader codes sooner** in a large set, where it has much else to send.
 
 ## The periods
 
@@ -59,7 +59,22 @@ Copies took 400 and 476 with batches every 9 ms, so hubs spend about a tenth mor
 
 Loss in bursts adds a fixed run of parity to each send, and filled the hubs' lines. Pools every 4 ms with batches every 7 gave 38.0 / 47.7, and every 6 with 5 gave 37.8 / 47.4. So both periods grow there, and pools go to the witnesses with light parity.
 
-The loop that lengthened the periods when waits grew is gone. It was there to spare those on duty the messages that hubs now remove.
+## Two wrong guesses
+
+**That more hubs would carry three times the peak.** With those five changes, 64 machines at 120,000 a second collapsed again, while 0.5.0 had 47 / 246 on the same hosts. The step in the load overflowed the hubs before any rate showed it,
+the leader coded, and its checks took 57% of a core in place of 40, probably for late batches that came twice. At that rate the average batch fills a datagram anyway. So since `0f05ecc5` gateways copy directly above 190 kB a second each,
+and as soon as their hub says that it is full. On noisy hosts that gave 102 / 1,270 and 117 / 384 with all saved, against 73 / 502 and one collapse for 0.5.0. That is no winner, and far from the target.
+
+**That hubs make the easing needless,** which is the loop that lengthens the periods when waits grow. These runs are of real processes on one 32-core machine without IFMA, which `peak` saturates, with data in memory.
+The other three of the six runs had 6 to 31% of their time stolen, and both builds collapsed in them.
+
+| | Before hubs, `e3a4fd78` | Hubs with no easing, `da90686b` |
+| --- | --- | --- |
+| `lan`, on disk | 5.8 / 19.1 | 5.4 / 16.2, and 5.8 / 17.0 |
+| `peak` | 41 / 101 | 56 / 157, and 87 / 278 |
+| `peak` at 20% loss | 50 / 102 | 899 / 9,732, and 199 / 1,360 |
+
+So the easing is back for hubs too, and lengthens their period and the wait for their confirmations. That has not been timed yet. If it is not enough, the next thing to try is a longer batch period.
 
 ## Smaller choices
 
@@ -77,6 +92,9 @@ The loop that lengthened the periods when waits grew is gone. It was there to sp
 
 The median is 8 ms above the floor in `simulate`, against a target of 3. Three places gather, for 1.5, 1 and 1.75 ms. The leg to the hub takes 1.5 there, and checks and turns on the leader and the witnesses the rest.
 With periods of 2, 1.5 and 2 it is still 7 above. So the periods cannot close the gap, and only less work for each turn can.
+
+Slow hubs do cost. On 64 machines under loss, the way to the leader took 7.7 ms on quiet hosts, and 15 when the median one lost 8.5% of its time. Before hubs it took 11.5 on such hosts.
+A hub that is late by less than the gateway's patience is never left.
 
 The leader's datagrams fell by only a quarter under loss. What is left is mostly the relay, heartbeats, receipts and compact fragments.
 

@@ -1,7 +1,7 @@
 //! How long batches and fragments are gathered. It follows from the distance between gateways and from the line.
 //!
 //! Each batch and each fragment costs the same messages whatever it holds, so gathering may add a fixed share to the trip.
-//! In a large set with no hubs, a wait far beyond what the distance explains lengthens them, so that saturated gateways on duty get
+//! In a large set, a wait far beyond what the distance explains lengthens them, so that saturated gateways on duty get
 //! fewer messages.
 
 use tidewater_time::Span;
@@ -12,7 +12,7 @@ const BATCH_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
 /// Sound gateways save within three and a half round trips, or this.
 const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
-/// The batch period grows by a third of any longer wait, up to this, and the cut period by a quarter of that.
+/// The batch period grows by a third of any longer wait, up to this, the pool period by half of that and the cut period by a quarter.
 const MAX_EASING: Span = Span::from_ms(28);
 /// A busy hub takes this long to answer, however near it is.
 const LEAST_HUB_MARGIN: Span = Span::from_ms(3);
@@ -67,7 +67,7 @@ impl Distance {
 
     /// The least time between a hub's pools.
     pub fn pool_period(self) -> Span {
-        self.period(if self.loss.is_heavy_in_runs() { 4 } else { 2 }, BATCH_PERIODS)
+        self.period(if self.loss.is_heavy_in_runs() { 4 } else { 2 }, BATCH_PERIODS) + self.easing() / 2
     }
 
     /// The least time between a leader's fragments.
@@ -77,12 +77,12 @@ impl Distance {
 
     fn easing(self) -> Span {
         let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
-        if self.gateways > MANY_GATEWAYS && !self.has_hubs { MAX_EASING.min(excess / 3) } else { Span::ZERO }
+        if self.gateways > MANY_GATEWAYS { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
-    /// How long a hub has to confirm a batch, beyond the round trip to it.
+    /// How long a hub has to confirm a batch, beyond the round trip to it. Under overload, early repeats would add to it.
     pub fn hub_patience(self) -> Span {
-        self.pool_period() + LEAST_HUB_MARGIN.max(self.round_trip / 3)
+        self.pool_period() + LEAST_HUB_MARGIN.max(self.round_trip / 3) + self.easing()
     }
 
     /// Whether a detour by a gateway that is this round `trip` away adds little to a wait.
@@ -106,13 +106,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_wait_beyond_the_distance_lengthens_the_periods_and_only_without_hubs() {
+    fn only_a_wait_beyond_the_distance_lengthens_the_periods() {
         let periods_ms = |(wait_ms, has_hubs)| {
             let distance = Distance { wait: Span::from_ms(wait_ms), gateways: 64, has_hubs, ..Distance::default() };
             (distance.batch_period().ms(), distance.cut_period().ms())
         };
         let cases = [(0, false), (42, false), (78, false), (500, false), (500, true)];
-        assert_eq!(cases.map(periods_ms), [(6, 3), (6, 3), (18, 6), (34, 10), (3, 3)]);
+        assert_eq!(cases.map(periods_ms), [(6, 3), (6, 3), (18, 6), (34, 10), (31, 10)]);
     }
 
     #[test]
