@@ -25,9 +25,6 @@ pub(crate) const FEW_GATEWAYS: usize = 16;
 /// In a larger one than this, they are most of what those on duty get, even with no loss.
 const MANY_GATEWAYS: usize = 48;
 
-/// A trial: `none` uses no hubs, and `slow` gives them the batch period of copies.
-pub(crate) static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TW_HUBS").unwrap_or_default());
-
 #[derive(Clone, Copy)]
 pub struct Distance {
     /// See [`crate::NetEstimate`].
@@ -62,7 +59,7 @@ impl Distance {
         let (is_heavy, in_runs) = (u64::from(self.loss.is_heavy()), u64::from(self.loss.is_heavy_in_runs()));
         let twelfths = match self.gateways {
             ..=FEW_GATEWAYS => 4,
-            _ if self.has_hubs && *TRIAL != "slow" => 3 + 2 * in_runs,
+            _ if self.has_hubs => 3 + 2 * in_runs,
             gateways => 4 + 2 * u64::from(gateways > MANY_GATEWAYS) + 2 * is_heavy + 4 * in_runs,
         };
         self.period(twelfths, BATCH_PERIODS) + self.easing()

@@ -77,7 +77,7 @@ impl Pooling {
             !(is_thin || said.declines || u64::from(said.lateness_us) > most_late_us)
         });
         let are_batches_short = ctx.uplink.log_bytes_per_s < SHORT_BYTES_PER_S * peers.audience().len() as u64;
-        let is_worthwhile = *crate::distance::TRIAL != "none" && are_batches_short && neighbours >= LEAST_NEIGHBOURS.max(LEAST_FOR_EACH_HUB * hubs);
+        let is_worthwhile = are_batches_short && neighbours >= LEAST_NEIGHBOURS.max(LEAST_FOR_EACH_HUB * hubs);
         near.retain(|(_, said)| is_worthwhile && rate(said) < HEAVY_BYTES_PER_S);
         let candidates = Vec::from_iter(near.into_iter().map(|(id, _)| id));
         ctx.distance.has_hubs = !candidates.is_empty() && slot > self.avoided_through && has_pools(ctx, slot);
