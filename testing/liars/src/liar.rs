@@ -7,13 +7,14 @@ use tidewater_protocol::{
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
-    Deed, Lie, appeals::FalseAppeals, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance, stage::Stage,
+    Deed, Lie, appeals::FalseAppeals, hub::Hub, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance, stage::Stage,
     wild, witness::Witness,
 };
 
 pub struct Liar {
     node: Node,
     stage: Stage,
+    hub: Hub,
     intake: Intake,
     leader: Leader,
     witness: Witness,
@@ -40,8 +41,8 @@ impl Liar {
             deeds: Default::default(),
             reported: Default::default(),
         };
-        let (intake, leader, witness, junk, nuisance) = Default::default();
-        Liar { node, stage, intake, leader, witness, junk, nuisance, appeals: FalseAppeals::default(), has_lied: false }
+        let (hub, intake, leader, witness, junk, nuisance, appeals) = Default::default();
+        Liar { node, stage, hub, intake, leader, witness, junk, nuisance, appeals, has_lied: false }
     }
 
     pub fn key(&self) -> PublicKey {
@@ -109,7 +110,7 @@ impl Machine for Liar {
             }
             _ => {}
         }
-        if let Some(input) = self.intake.admit(stage, input) {
+        if let Some(input) = self.hub.admit(stage, input).and_then(|input| self.intake.admit(stage, input)) {
             self.node.handle(now, input);
         }
     }
@@ -119,7 +120,7 @@ impl Machine for Liar {
             return self.node.poll(now);
         }
         (self.stage.now, self.stage.running, self.stage.alive) = (now, self.status(now).slot, self.alive(now));
-        for input in self.intake.release(&self.stage) {
+        for input in self.intake.release(&self.stage).into_iter().chain(self.hub.release(&self.stage)) {
             self.node.handle(now, input);
         }
         for mut output in self.node.poll(now) {
@@ -150,7 +151,7 @@ impl Machine for Liar {
 
     /// The honest node ticks often enough for the timers of most lies.
     fn deadline(&self) -> Moment {
-        self.node.deadline().min(self.nuisance.deadline(&self.stage))
+        self.node.deadline().min(self.nuisance.deadline(&self.stage)).min(self.hub.deadline())
     }
 
     fn status(&self, now: Now) -> Status {

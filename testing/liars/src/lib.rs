@@ -8,6 +8,7 @@ mod appeals;
 mod branch;
 mod contraband;
 mod fork;
+mod hub;
 mod intake;
 mod junk;
 mod leader;
@@ -71,6 +72,10 @@ pub enum Lie {
     ClaimNoSignOff,
     /// As leader, names no newer block of the ledger than it had when it began to lie.
     OldHeights,
+    /// As hub, confirms each batch at once, and passes each gateway's on far more slowly than they come.
+    TricklePools,
+    /// As hub, confirms each batch at once, and drops, repeats and reorders them.
+    ShufflePools,
 }
 
 /// Something that the honest node did not sign.

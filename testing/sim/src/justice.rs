@@ -104,6 +104,8 @@ impl World<'_> {
             (Lie::Misorder, Some(_)) => "successor put early",
             (Lie::Overtake, _) => "copy passed off as its own",
             (Lie::OldHeights, _) => "old height",
+            (Lie::TricklePools, _) => "trickle",
+            (Lie::ShufflePools, _) => "shuffle",
             (Lie::Junk, _) => "junk",
             (Lie::FloodProposals, _) => "flood of proposals",
             (Lie::FloodHeaders, _) => "flood of headers",

@@ -74,6 +74,8 @@ pub enum Action {
     Straddle,
     Censor,
     OldHeights,
+    TricklePools,
+    ShufflePools,
     Junk,
     DropShards,
     SpoilShards,
@@ -133,6 +135,8 @@ impl Action {
             Action::Lie | Action::Straddle => Lie::Lie,
             Action::Censor => Lie::Censor,
             Action::OldHeights => Lie::OldHeights,
+            Action::TricklePools => Lie::TricklePools,
+            Action::ShufflePools => Lie::ShufflePools,
             Action::Junk => Lie::Junk,
             _ => return None,
         })
