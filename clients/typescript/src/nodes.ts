@@ -146,14 +146,15 @@ export class Nodes {
           isOver = true;
           resolve(answer);
         };
-        const hedge = () => {
+        const hedge = (waitedMs: number) => {
           if (peer.signal.aborted) return;
           const url = ranking.hedge(performance.now(), peer.url);
-          if (!url) return void (timer = setTimeout(hedge, delayMs));
+          // While the whole chain stalls, thousands of sends wait here.
+          if (!url) return void (timer = setTimeout(() => hedge(2 * waitedMs), 2 * waitedMs));
           const second = (url === peer.url ? lone.attempt : attempt)(new Peer(url, this.verifier, peer.signal));
           second.then(answered(true), () => peer.signal.aborted || ranking.leave(performance.now(), url));
         };
-        if (delayMs) timer = setTimeout(hedge, delayMs);
+        if (delayMs) timer = setTimeout(() => hedge(delayMs), delayMs);
         void attempt(peer)
           .finally(() => clearTimeout(timer))
           .then(answered(false), reject);

@@ -10,6 +10,7 @@ import { vectorText } from "@tidewater/testing";
 import { list, parseJson, raw, struct, text, u64 } from "#internal/codec";
 import { type Answer, AnswerDecoder, failureOf, submission } from "#internal/frames";
 import { Nodes } from "#internal/nodes";
+import { Ranking } from "#internal/ranking";
 import { type Submitter, Window } from "#internal/window";
 
 import { Gateway, type Log, placed } from "./gateway.js";
@@ -105,6 +106,17 @@ test("no lie on a stream is passed on, and its sends move to the next gateway", 
     assertKept(promises, liar.log);
     assert(honest.seen.connections > 0 && promises.every(({ level }) => level === "saved"));
   }
+});
+
+test("a send that finds no stand-in seldom looks again", async (t) => {
+  const nodes = new Nodes(["http://a.invalid", "http://b.invalid"], new Client(genesis).verifier);
+  const send = (attempt: () => Promise<void>) =>
+    nodes.send({ timeoutMs: 10_000, hedgeMs: 5000 }, attempt, { attempt, hasWon: () => undefined });
+  await send(() => Promise.resolve());
+  nodes.demote("http://b.invalid");
+  const looks = t.mock.method(Ranking.prototype, "hedge");
+  await send(() => new Promise((resolve) => setTimeout(resolve, 600)));
+  assert(looks.mock.callCount() >= 1 && looks.mock.callCount() <= 7, `${looks.mock.callCount()} looks`);
 });
 
 /** A window before gateways that save only in order, of which `a` takes 300 and then does as `fail` says. */

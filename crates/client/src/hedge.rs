@@ -49,13 +49,15 @@ impl Client {
     }
 
     async fn hedge(&self, first: usize, transaction: &Transaction, has_left: &mut bool) -> Option<Promise> {
-        let delay = self.ranking().0.delay()?;
+        let mut delay = self.ranking().0.delay()?;
         let second = loop {
             sleep(delay).await;
             let (mut ranking, now) = self.ranking();
             if let Some(second) = ranking.hedge(now, first) {
                 break second;
             }
+            // While the whole chain stalls, thousands of sends wait here.
+            delay *= 2;
         };
         *has_left = true;
         // It seldom runs, so the many sends that wait do not each hold its room.
@@ -73,5 +75,32 @@ impl Client {
             self.pipeline(place, Level::Saved).offer(transaction, self.patience).answer().await?
         };
         self.check_offered(node, promise, transaction, Level::Saved).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use tidewater_rules::{SecretKey, Slot};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_send_that_finds_no_stand_in_seldom_looks_again() {
+        let genesis = serde_json::from_str(include_str!("../../../vectors/genesis.json")).unwrap();
+        let client = Client::new(genesis, ["http://a.invalid", "http://b.invalid"]).unwrap();
+        let key = SecretKey::from_seed([1; 32]);
+        let sent = Transaction::sign(client.verifier().chain(), &key, 0, Slot(9), b"pay").unwrap();
+        client.ranking().0.note_answer(Duration::ZERO, 0, Duration::from_millis(2), false);
+        client.leave(1);
+        let (mut has_left, mut wakes) = (false, 0);
+        let mut hedge = pin!(client.hedge(0, &sent, &mut has_left));
+        let counted = poll_fn(|context| {
+            wakes += 1;
+            hedge.as_mut().poll(context)
+        });
+        tokio::time::timeout(Duration::from_secs(1), counted).await.unwrap_err();
+        assert!((5..12).contains(&wakes), "{wakes}");
     }
 }
