@@ -32,6 +32,8 @@ const MIB: usize = 1 << 20;
 const MAX_TRANSACTION_THREADS: usize = 8;
 /// Strangers' proofs are checked ahead of other work at this rate, each counting as at least 4 KiB.
 const PROOF_BYTES_PER_S: u64 = 500_000;
+/// A stream stops without its cursors, and a busy gateway's background threads can wait for seconds. So these are read at once.
+const CURSORS_PER_S: u64 = 1_000;
 /// What all nodes that are not gateways may have handled together: twenty a second for each that has a place in the transport.
 const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 
@@ -39,6 +41,8 @@ const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 const INLINE_VOTE_BYTES: usize = 16 << 10;
 /// So are shards up to this much, which is more than a bundle at the peak.
 const INLINE_SHARD_BYTES: usize = 384 << 10;
+/// And so are a follower's children's cursors and its peers' headers. A flood makes a round larger than this.
+const INLINE_STRANGER_BYTES: usize = 4 << 10;
 
 /// Where a message is decoded and checked.
 enum Route<'a> {
@@ -83,6 +87,7 @@ pub struct Inbound {
     proofs: Arc<WorkerQueue<Bytes>>,
     /// Strangers' share of `proofs`.
     strangers_proofs: Mutex<Bucket>,
+    cursors: Mutex<Bucket>,
     /// Everything else from nodes that are not gateways.
     strangers: Arc<WorkerQueue<Bytes>>,
     starvation: Mutex<Starvation>,
@@ -117,8 +122,13 @@ impl Inbound {
             strangers: WorkerQueue::paced(shared.runtime, strangers, STRANGERS_MESSAGES_PER_S, move |batch| {
                 process_strangers(&own, batch)
             }),
+            cursors: Mutex::new(Bucket::new(CURSORS_PER_S, CURSORS_PER_S / 10)),
             starvation: Mutex::default(),
         }
+    }
+
+    fn has_room_for_cursor(&self) -> bool {
+        self.cursors.lock().admit(self.shared.clocks.micros(), 1)
     }
 
     fn has_room_for_proof(&self, bytes: usize) -> bool {
@@ -187,13 +197,18 @@ impl Inbound {
             None if relayed && !shared.gateway && shared.network().is_feeder(from) => {
                 (&self.shards, INLINE_SHARD_BYTES)
             }
+            None if shared.gateway && tidewater_relay::is_cursor(bytes) && self.has_room_for_cursor() => {
+                return Route::Here;
+            }
             None if checkup::is_note(bytes) && shared.peers.is_gateway(from) => return Route::Here,
             None if !relayed && !checkup::is_note(bytes) => return Route::Nowhere,
             Some(Channel::Proofs) if shared.peers.is_gateway(from) || self.has_room_for_proof(bytes.len()) => {
                 (&self.proofs, 0)
             }
             Some(Channel::Proofs) => (&self.strangers, 0),
-            _ if !shared.peers.is_gateway(from) => (&self.strangers, 0),
+            _ if !shared.peers.is_gateway(from) => {
+                (&self.strangers, if shared.gateway { 0 } else { INLINE_STRANGER_BYTES })
+            }
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_VOTE_BYTES),
