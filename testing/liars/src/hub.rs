@@ -28,7 +28,7 @@ impl Hub {
         let (Some(lie), Input::Message(checked)) = (lie, &input) else { return Some(input) };
         let Message::ToHub { slot, batch } = checked.message() else { return Some(input) };
         stage.report(lie, *slot, Vec::new());
-        stage.send(vec![checked.sender()], Message::Pooled { slot: *slot, to: batch.to });
+        stage.send(vec![checked.sender()], Message::Pooled { slot: *slot, to: batch.to, is_full: false });
         let now = stage.now.at;
         if lie == Lie::TricklePools {
             let next_at = self.next_at.entry(checked.sender()).or_default();

@@ -7,8 +7,8 @@ use tidewater_protocol::{
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
-    Deed, Lie, appeals::FalseAppeals, hub::Hub, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance, stage::Stage,
-    wild, witness::Witness,
+    Deed, Lie, appeals::FalseAppeals, hub::Hub, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance,
+    stage::Stage, wild, witness::Witness,
 };
 
 pub struct Liar {

@@ -175,6 +175,33 @@ fn a_hub_that_confirms_what_it_drops_is_left_once_the_leader_shows_the_gap() {
 }
 
 #[test]
+fn a_stream_that_moves_but_trails_leaves_its_hub_only_if_the_leader_lacks_an_old_batch() {
+    let mut rig = member();
+    let (hub, header) = (hub_of(&mut rig).unwrap(), Header { slot: SLOT, ..rig.base.chain.held().header.header });
+    // It sends a batch every 5 ms, and the leader takes one every 20.
+    let mut asked = Vec::new();
+    for n in 0..50 {
+        for (_, sent) in forward(&mut rig, 5 * MS, n..n + 1) {
+            match sent {
+                Message::ToHub { batch, .. } => {
+                    rig.hear(hub, Message::Pooled { slot: SLOT, to: batch.to, is_full: false })
+                }
+                Message::Forward { from, to, .. } => asked.push((from, to)),
+                _ => {}
+            }
+        }
+        rig.saving.outbox.taken(&rig.base.ctx.saving, &header, n as u64 / 4);
+    }
+    let [(overdue @ 20..30, end)] = asked[..] else { panic!("{asked:?}") };
+    assert_eq!(overdue, end);
+    rig.hear(rig.leader, Message::Gap { slot: SLOT, from: overdue, to: 50 });
+    assert!(sends(&mut rig).is_empty() && hub_of(&mut rig) == Some(hub), "the leader is only slow");
+    rig.hear(rig.leader, Message::Gap { slot: SLOT, from: 15, to: overdue });
+    assert!(matches!(&sends(&mut rig)[..], [(_, Message::Forward { from: 15, to: 50, .. })]));
+    assert_eq!(hub_of(&mut rig), None);
+}
+
+#[test]
 fn a_hub_pools_its_neighbours_own_batches_and_copies_them_up_to_its_capacity() {
     let mut rig = member();
     let [flooder, light] = [2, 4].map(|step| (rig.me + step) % GATEWAYS);

@@ -15,6 +15,8 @@ const LEAST_OPENING_BYTES: usize = 64 << 10;
 const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
+/// A hub is left if a batch has not reached the leader after this and a round trip. That is checked as often.
+const MAX_HUB_DELAY: Span = Span::from_ms(100);
 const BATCH_BYTES: usize = 32 * 1024;
 
 #[derive(Default)]
@@ -33,6 +35,10 @@ pub(super) struct Stream {
     probes: u32,
     /// How much it may still ask to have sent again, in answer to the last probe.
     resend_bytes: usize,
+    /// While a hub may hold some of it: how much had been sent at the last check, and when that was.
+    pooled: Option<(u64, Moment)>,
+    /// The leader has been asked whether it has all below this offset, which no sound hub would still hold.
+    overdue: u64,
 }
 
 impl Stream {
@@ -111,6 +117,9 @@ impl Outbox {
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
+            if Some(slot) != next {
+                self.check_hubs(ctx, slot, &mut stream);
+            }
             // More than this is waiting only if the send window has shrunk, or what was saved has lost.
             let most = if Some(slot) == next { self.opening_window(ctx) } else { WINDOW_BYTES };
             let window = (2 * self.send_window_bytes(ctx)).min(most);
@@ -130,6 +139,18 @@ impl Outbox {
         }
     }
 
+    /// Asks the leader about batches that left long ago. A hub that passes them on at a trickle never lets the stream stand still.
+    fn check_hubs(&mut self, ctx: &mut Context, slot: Slot, stream: &mut Stream) {
+        stream.pooled = stream.pooled.or(ctx.distance.has_hubs.then_some((stream.sent, ctx.now)));
+        let patience = MAX_HUB_DELAY + ctx.distance.round_trip + ctx.uplink.slack_for(stream.in_flight_bytes);
+        let Some((sent, _)) = stream.pooled.filter(|(_, at)| ctx.since(*at) > patience) else { return };
+        stream.pooled = Some((stream.sent, ctx.now));
+        if stream.taken.max(self.first_waiting) < sent {
+            self.send_batch(ctx, slot, sent..sent, 0, Copying::None);
+            (stream.overdue, stream.resend_bytes) = (sent, 2 * WINDOW_BYTES);
+        }
+    }
+
     /// What a leader gets before its slot runs: this gateway's traffic of a handoff's few trips. Whole windows from all gateways
     /// would crowd out the end of the log, which that leader needs before it can order any of them.
     fn opening_window(&self, ctx: &Context) -> usize {
@@ -146,9 +167,15 @@ impl Outbox {
     }
 
     /// Sends a part of a stream again, if the leader was asked what it lacks.
-    pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, to: u64) {
-        let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
-        if from <= stream.taken.max(self.first_waiting) {
+    pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, mut to: u64) {
+        let is_asked = |stream: &&mut Stream| stream.probes > 0 || from < stream.overdue;
+        let Some(stream) = self.streams.get_mut(&slot).filter(is_asked) else { return };
+        let is_held_back = from < stream.overdue;
+        if is_held_back {
+            // The hub may hold all the rest too.
+            (to, stream.pooled, stream.overdue) = (stream.sent, None, 0);
+        }
+        if is_held_back || from <= stream.taken.max(self.first_waiting) {
             // What the stream has been waiting for is lost, though a hub may have confirmed it.
             self.route.pooling.avoid_through(slot);
         }
