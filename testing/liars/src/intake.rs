@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
 };
 
-use tidewater_protocol::{Checked, Input, Message, Moment, Span, check};
+use tidewater_protocol::{Checked, Input, Message, Moment, PooledBatch, Span, check};
 use tidewater_rules::{Entries, PublicKey, Transaction};
 
 use crate::{Lie, stage::Stage};
@@ -46,7 +46,8 @@ impl Intake {
         crate::misorder::forward_alone(stage, &input);
         if stage.is_on(Lie::Overtake)
             && let Input::Message(checked) = &input
-            && let Message::Forward { slot, entries, copied: true, .. } = checked.message()
+            && let Message::Forward { slot, entries, copied: true, .. }
+            | Message::ToHub { slot, batch: PooledBatch { entries, .. } } = checked.message()
             && let Some(last) = entries.transactions().last().filter(|_| !stage.leads(*slot))
         {
             stage.report(Lie::Overtake, *slot, Vec::new());

@@ -64,7 +64,7 @@ pub enum Lie {
     FalseAppeals,
     /// As leader, leaves out all that one gateway forwards, and orders what that appeals.
     CensorOneGateway,
-    /// As witness, forwards the last transaction of each copy as if its own user had sent it.
+    /// As witness or hub, forwards the last transaction of each copy as if its own user had sent it.
     Overtake,
     /// As witness, sends the leader a successor without its predecessor. As leader, signs fragments that have one early.
     Misorder,
