@@ -18,13 +18,14 @@ use tokio::{
 };
 
 use crate::{
-    ClientThread, Config, Core, Environment, Parts, Role, Unconnected,
+    Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
     answering::AnswerQueue,
     attendance,
     backend::{NodeBackend, ask_inbox, watch_ledger},
     checkup::{calling, hearing},
-    claiming, data_folder,
+    claiming::Claiming,
+    data_folder,
     incarnation::Incarnations,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
@@ -118,15 +119,13 @@ fn start(
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
     let answers = if gateway { Answers::of_gateway() } else { Answers::default() };
-    let (runtime, routes) = (Runtime::system(), answers.clone());
-    let clients = ClientThread::new(runtime, move |answer| routes.deliver(answer));
-    let thread = clients.clone();
-    let answered = AnswerQueue::new(runtime, log.clone(), move |answer| thread.answer(answer));
+    let clients = answers.clone();
+    let answered = Arc::new(AnswerQueue::new(log.clone(), move |answer| clients.deliver(answer)));
     let changed_addresses = names.changes();
     let parts = Parts {
         key: key.clone(),
         schedule: settler.schedule(),
-        runtime,
+        runtime: Runtime::system(),
         entropy: Entropy::system(),
         clock,
         names,
@@ -158,8 +157,9 @@ fn start(
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
     if let Some((promises, client, key)) = claiming {
-        claiming::start(&core, key, settler.clone(), promises.book.clone(), client)?;
-        answered.start(&core, promises)?;
+        let answered = answered.clone();
+        Claiming { core: core.clone(), key, log: log.clone(), settler: settler.clone(), answered, promises, client }
+            .start()?;
     }
     let timekeeper = settler.clone();
     tokio::spawn(warnings::of_clock(move || timekeeper.clock_offsets()));
@@ -182,7 +182,6 @@ fn start(
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
         core: core.clone(),
-        clients,
         log,
         settler,
         ledger: tidewater_ledger_client::PageCache::new(
