@@ -38,3 +38,20 @@ Without a sign-off they gain no safety: a gateway that lacks answers signs nothi
 That wait ends with the partition, or with a sign-off that keeps what the cut-off gateway holds. It would take three new kinds of ledger entry, for questions, answers and stored generations, so they were not built.
 
 A sign-off of the running slot used to end the wait, which [left a gap](bugs/liars-hide-a-slot-after-a-sign-off.md). It now takes [one of the whole schedule](sign-off-of-the-whole-schedule.md).
+
+## Two new disks beside a quorum
+
+A is emptied while B is down. B then starts empty too, C is down, and B hears the other six of eight. A is unsure, so B waits for C or for the end of the schedule, which is six minutes. We looked again for a rule that lets B in, and found none that is safe.
+
+All that B and A can see also fits this history. A's lost run wished for a far slot. B's lost run counted that wish with its own, C's and three liars', and sealed. C wished only after A had last heard it, and D and E never did.
+If B now gave receipts below that slot, its old seal would leave them out. One later seal from D would complete a quorum with it.
+
+| Rule | Why it fails |
+| --- | --- |
+| A is sure once it has its own horizon, or has voted for a while | That bounds A's votes, and not its wishes. B's lost run can have outlived A's question without hearing it. |
+| A asks everyone again after B's question | Safe, but the only honest gateway that knows is C. |
+| Six answers show that no quorum has *voted* for the slot | Not yet. B's old seal stays valid, and D can add its own later. |
+| A wish counts for only 2.4 s | It can lie in a paused gateway's socket for any time. Safety would then rest on a clock. |
+| Votes name their generation, and witnesses refuse older ones | It might work. It changes signed bytes, the walk and the model check, and needs a new version of the rules. |
+
+So the wait stays. It ends as soon as C answers, which means that an operator should replace disks one at a time, with the other gateways up.
