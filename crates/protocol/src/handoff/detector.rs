@@ -45,6 +45,8 @@ pub(crate) struct Health {
     pub starved_for: Span,
     /// The running leader has passed over a transaction that it could order.
     pub passed_over: bool,
+    /// It is that leader, and can save nothing more.
+    pub resigns: bool,
     /// Why it could not lead or witness.
     pub unfit: Option<UnreadyReason>,
     /// Why it would rather not lead.
@@ -170,6 +172,11 @@ impl Detector {
     /// How long gateways nearby may take to give up on a leader too, and to say so.
     pub fn answer_time(&self) -> Span {
         ATTEMPT.max(self.patience() / 2)
+    }
+
+    /// What a leader allows its witnesses beyond their usual time.
+    pub fn witness_margin(&self) -> Span {
+        self.patience() / 4
     }
 
     /// The start of a slot counts as word from its leader.

@@ -13,6 +13,8 @@ use crate::{Moment, Span, node::Base, recovery::stall};
 /// A slot may start this many slots early after a clean handoff. Its leader then keeps the log for that much longer, and a
 /// transaction must expire later than that to be ordered.
 const CLEAN_EARLY_SLOTS: u64 = 6;
+/// So many leaders in a row are passed over for declining, and no more, since a long turn is a censor's chance.
+const MAX_DECLINED_SLOTS: u64 = 3;
 /// A gateway that has only just started cannot tell the dead from those that are starting too.
 const STARTING_EARLY_SLOTS: u64 = 2;
 /// A slot that opens long after its time is the last in which much of the backlog is valid. Windows need a few trips to open.
@@ -95,7 +97,7 @@ impl Succession<'_> {
 
     /// The near slots whose leaders have not declined. It is too late for that once votes are `committed` to a slot.
     fn willing(&self, slots: impl Iterator<Item = Slot>, committed: Slot) -> impl Iterator<Item = Slot> {
-        let near = slots.take_while(|slot| *slot <= self.due + CLEAN_EARLY_SLOTS);
+        let near = slots.take_while(|slot| *slot <= self.due + MAX_DECLINED_SLOTS);
         near.filter(move |slot| *slot == committed || !self.peers.leader_declines(&self.base.ctx, *slot))
     }
 
@@ -108,11 +110,17 @@ impl Succession<'_> {
         // A slot that falls further behind the clock could soon order nothing that is signed by the clock.
         let is_overdue = self.due > running + CLEAN_EARLY_SLOTS + 1;
         let early = match (self.is_starting, self.failed || is_overdue) {
-            (true, _) => STARTING_EARLY_SLOTS,
+            (true, _) => (self.slots_sat_out() + STARTING_EARLY_SLOTS).min(MAX_EARLY_SLOTS),
             (false, true) => MAX_EARLY_SLOTS,
             (false, false) => CLEAN_EARLY_SLOTS,
         };
         self.due + self.head_start_slots + early
+    }
+
+    /// How many coming slots a takeover must pass because restarted gateways sit them out. No wait brings those back.
+    fn slots_sat_out(&self) -> u64 {
+        let first = self.peers.first_armable(&self.base.ctx, self.base.chain.running()).filter(|_| self.failed);
+        first.map_or(0, |first| first.0.saturating_sub((self.due + self.head_start_slots).0))
     }
 
     /// No leader gets past a slot with too few witnesses, or with a saved fragment that nobody holds. Trying each in turn

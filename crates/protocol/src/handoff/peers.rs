@@ -26,6 +26,8 @@ struct Peer {
     /// How far its clock seemed behind on arrival. It keeps time by what it hears, so that is about a round trip.
     lag: Span,
     highest_wish: Slot,
+    /// The last slot of its own that it has resigned from.
+    resigned: Option<Slot>,
     /// It has started again since that presence.
     restarted: bool,
 }
@@ -95,6 +97,9 @@ impl PeerTable {
         self.starts.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
+        let slot = presence.held.slot;
+        let resigns = presence.declines && presence.give_up > slot && ctx.leader(slot) == Some(from);
+        let resigned = resigns.then_some(slot).max(old.and_then(|old| old.resigned));
         let own_ms = self.clock_ms(ctx);
         let age_ms = own_ms.saturating_sub(presence.chain_ms);
         let waited_ms = waited_ms(ctx, age_ms);
@@ -104,7 +109,7 @@ impl PeerTable {
         let (clocks, lag) =
             (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS + 2 * ctx.saving.distance.excess());
         let heard_at = ctx.now.saturating_sub(waited_ms * MS);
-        self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, restarted: false });
+        self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, resigned, restarted: false });
         news
     }
 
@@ -228,6 +233,11 @@ impl PeerTable {
         ctx.leader(slot).is_some_and(|leader| self.declines(leader))
     }
 
+    /// Whether the leader of `slot` has ever both declined and given up on it. It would not get a closing saved.
+    pub fn has_leader_resigned(&self, ctx: &Context, slot: Slot) -> bool {
+        ctx.leader(slot).and_then(|leader| self.peers.get(&leader)).is_some_and(|leader| leader.resigned == Some(slot))
+    }
+
     /// How late the timers of the median live gateway fire.
     pub fn usual_lateness(&self, now: Moment) -> Span {
         let mut all: Vec<u16> = self.alive(now).map(|(_, presence)| presence.lateness_us).collect();
@@ -284,6 +294,12 @@ impl PeerTable {
             lowest.into_iter().filter(|lowest| *lowest <= slot).count() >= epoch.quorum()
         };
         ctx.schedule.epochs_over(running, slot).is_ok_and(|epochs| epochs.into_iter().all(has_quorum))
+    }
+
+    /// The first slot that a quorum of `running`'s set does not sit out after a restart.
+    pub fn first_armable(&self, ctx: &Context, running: Slot) -> Option<Slot> {
+        let epoch = ctx.schedule.epoch(running).ok()?;
+        self.ranked(ctx, epoch, |said| said.arms_from).into_iter().nth_back(epoch.quorum() - 1)
     }
 
     /// What a takeover for `target` would lack to get past `slot`. A gateway that is bound to
