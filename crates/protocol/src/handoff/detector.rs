@@ -31,7 +31,7 @@ const FIRST_WORD_MARGIN: Span = Span::from_ms(50);
 const GRACE: Span = Span::from_ms(600);
 /// A takeover takes up to this many round trips, if its leader and its witnesses must fetch a tail.
 const TAKEOVER_TRIPS: u64 = 8;
-/// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
+/// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it. A takeover that was no struggle ends it.
 const MAX_BACKOFF: u32 = 4;
 /// Takeovers that have saved nothing for this long are struggling. On a flooded line their leaders are not even heard.
 const STRUGGLING_AFTER: Span = Span::from_ms(2_000);
@@ -134,6 +134,9 @@ impl Detector {
             if self.attempt.take().is_none() {
                 (self.backoff, self.has_attempted) = (self.backoff / 2, false);
                 self.is_struggling &= self.backoff > 1;
+            } else if !self.is_struggling {
+                // The earlier attempts met dead leaders, and say nothing about how long a live one needs.
+                self.backoff = 0;
             }
             (self.running, self.running_since) = (chain.running(), ctx.now);
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);

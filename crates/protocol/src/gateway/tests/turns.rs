@@ -79,7 +79,9 @@ fn a_gateway_is_cut_off_only_if_the_log_stops_and_no_quorum_speaks() {
 #[test]
 fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
     let all_near: Vec<u64> = (2..=9).collect();
-    for (declined, wish) in [(&[][..], 2), (&[2], 3), (&[2, 3, 5], 4), (&all_near, 2)] {
+    for (declined, wish) in
+        [(&[][..], 2), (&[2], 3), (&[2, 3, 5], 4), (&[2, 3, 4], 5), (&[2, 3, 4, 5], 2), (&all_near, 2)]
+    {
         assert_eq!(Rig::starting().wish_when_declined(3_700, declined), Slot(wish), "{declined:?} are declined");
     }
 }
@@ -89,6 +91,20 @@ fn a_running_leader_that_declines_is_relieved_early_but_only_by_a_willing_one() 
     let all_near: Vec<u64> = (1..=9).collect();
     for (declined, wish) in [(&[2][..], 0), (&[1], 2), (&[1, 2], 3), (&all_near, 0)] {
         assert_eq!(Rig::starting().wish_when_declined(2_300, declined), Slot(wish), "{declined:?} are declined");
+    }
+}
+
+#[test]
+fn only_the_leader_can_resign_and_it_cannot_take_that_back() {
+    for is_leader in [true, false] {
+        let mut rig = Rig::starting();
+        rig.live(START_MS..2_100, |_, said| said, |_| true);
+        let (leader, held) = (rig.leader, rig.base.chain.held().position());
+        let resigns = |id: GatewayId| if is_leader { id == leader } else { id != leader && id < 4 };
+        let resigned = |said| Presence { declines: true, wish: Slot(2), give_up: Slot(2), held, ..said };
+        rig.live(2_100..2_200, |id, said| if resigns(id) { resigned(said) } else { said }, |_| true);
+        rig.live(2_200..2_400, |_, said| said, |_| true);
+        assert_eq!(rig.gateway.pacemaker.said().give_up > Slot(1), is_leader);
     }
 }
 
