@@ -112,8 +112,8 @@ impl Saving {
         }
     }
 
-    /// Whether it leads, and has lost too many witnesses to save anything. Their word comes `lag` late, and they get a `margin` on top.
-    pub fn lacks_witnesses(&self, ctx: &Context, lag: impl Fn(Slot) -> Span, margin: Span) -> bool {
-        self.slots.leader().is_some_and(|leader| leader.lacks_witnesses(ctx, lag(leader.slot), margin))
+    /// The slot that it leads, unless it has lost too many witnesses to save anything. Their word comes `lag` late.
+    pub fn leading_soundly(&self, ctx: &Context, lag: impl Fn(Slot) -> Span) -> Option<Slot> {
+        self.slots.leader().filter(|leader| !leader.lacks_witnesses(ctx, lag(leader.slot))).map(|leader| leader.slot)
     }
 }

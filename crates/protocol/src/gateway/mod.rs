@@ -73,8 +73,6 @@ pub(crate) struct Gateway {
     hears_quorum: bool,
     /// The running leader has passed over one of its transactions.
     passed_over: bool,
-    /// It leads, and too few of its witnesses answer.
-    lacks_witnesses: bool,
     /// It takes no duty and no transaction until this is over.
     catch_up: Option<CatchUp>,
     ticked_at: Moment,
@@ -109,7 +107,6 @@ impl Gateway {
             draining_since: None,
             hears_quorum: false,
             passed_over: false,
-            lacks_witnesses: false,
             catch_up: None,
             ticked_at: Moment::START,
             final_at: ctx.now,
@@ -320,9 +317,6 @@ impl Gateway {
         let (saving, mut scope) = self.saving(base);
         let passed_over = saving.watch_leader(&mut scope);
         self.stirred |= passed_over != std::mem::replace(&mut self.passed_over, passed_over);
-        let (lag, margin) = (|slot| self.peers.lag_of_duty(&base.ctx, slot), self.pacemaker.detector.witness_margin());
-        let lacks_witnesses = self.saving.lacks_witnesses(&base.ctx.saving, lag, margin);
-        self.stirred |= lacks_witnesses != std::mem::replace(&mut self.lacks_witnesses, lacks_witnesses);
         if self.voter().is_none() {
             return;
         }
@@ -343,13 +337,11 @@ impl Gateway {
     /// Wishes, arms and seals. Gives a slot of its own that it can open now, with the parent and the opening.
     fn poll_handoff(&mut self, base: &mut Base) -> Option<(Slot, Header, Opening)> {
         let progress = self.saving.progress(&base.ctx.saving, &base.chain);
-        let resigns = self.lacks_witnesses && self.saving.leading() == Some(base.chain.running());
         let health = Health {
-            resigns,
             starved_for: progress.neglected_for,
             passed_over: self.passed_over,
             unfit: self.why_unfit(base),
-            declines: self.self_check.reason().or(resigns.then_some("too few of its witnesses answer")),
+            declines: self.self_check.reason(),
             lateness: self.self_check.lateness(),
             forwarded_bytes_per_s: progress.forwarded_bytes_per_s,
             line_bytes_per_s: base.ctx.saving.uplink.bytes_per_s,
@@ -409,8 +401,10 @@ impl Gateway {
             || chain.best().header.closing;
         let closing_due = is_ending && self.voter().is_some_and(|voter| voter.votes().sealed <= running);
         let unfinished = |slot: &Slot| *slot > running || !chain.best().header.closing;
-        let leading = self.saving.leading().filter(|slot| unfinished(slot) && !self.lacks_witnesses);
-        leading.or(self.candidate.fetching_for(running, closing_due))
+        self.saving
+            .leading_soundly(&ctx.saving, |slot| self.peers.lag_of_duty(ctx, slot))
+            .filter(unfinished)
+            .or(self.candidate.fetching_for(running, closing_due))
     }
 
     fn next_tick(&self, base: &Base) -> Moment {

@@ -31,7 +31,7 @@ const FIRST_WORD_MARGIN: Span = Span::from_ms(50);
 const GRACE: Span = Span::from_ms(600);
 /// A takeover takes up to this many round trips, if its leader and its witnesses must fetch a tail.
 const TAKEOVER_TRIPS: u64 = 8;
-/// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it. A takeover that was no struggle ends it.
+/// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
 const MAX_BACKOFF: u32 = 4;
 /// Takeovers that have saved nothing for this long are struggling. On a flooded line their leaders are not even heard.
 const STRUGGLING_AFTER: Span = Span::from_ms(2_000);
@@ -45,8 +45,6 @@ pub(crate) struct Health {
     pub starved_for: Span,
     /// The running leader has passed over a transaction that it could order.
     pub passed_over: bool,
-    /// It is that leader, and can save nothing more.
-    pub resigns: bool,
     /// Why it could not lead or witness.
     pub unfit: Option<UnreadyReason>,
     /// Why it would rather not lead.
@@ -134,9 +132,6 @@ impl Detector {
             if self.attempt.take().is_none() {
                 (self.backoff, self.has_attempted) = (self.backoff / 2, false);
                 self.is_struggling &= self.backoff > 1;
-            } else if !self.is_struggling {
-                // The earlier attempts met dead leaders, and say nothing about how long a live one needs.
-                self.backoff = 0;
             }
             (self.running, self.running_since) = (chain.running(), ctx.now);
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
@@ -175,11 +170,6 @@ impl Detector {
     /// How long gateways nearby may take to give up on a leader too, and to say so.
     pub fn answer_time(&self) -> Span {
         ATTEMPT.max(self.patience() / 2)
-    }
-
-    /// What a leader allows its witnesses beyond their usual time.
-    pub fn witness_margin(&self) -> Span {
-        self.patience() / 4
     }
 
     /// The start of a slot counts as word from its leader.

@@ -146,10 +146,8 @@ impl Pacemaker {
     fn detect(&mut self, base: &mut Base, peers: &PeerTable, voter: &Voter, health: &Health) {
         self.detector.wake(&base.ctx, self.is_dead);
         let is_sat_out = ahead::is_sat_out(&base.ctx, peers, self.running, self.detector.age(&base.ctx));
-        let has_resigned = health.resigns || peers.has_leader_resigned(&base.ctx, self.running);
         let death = self.detector.death(base);
         let failure = death
-            .or(has_resigned.then_some("its leader has resigned"))
             .or_else(|| self.detector.complaint(&base.ctx, health))
             .or(is_sat_out.then_some("restarted gateways sit it out"));
         if let Some(reason) = failure.filter(|_| !self.failed) {

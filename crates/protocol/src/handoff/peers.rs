@@ -26,8 +26,6 @@ struct Peer {
     /// How far its clock seemed behind on arrival. It keeps time by what it hears, so that is about a round trip.
     lag: Span,
     highest_wish: Slot,
-    /// The last slot of its own that it has resigned from.
-    resigned: Option<Slot>,
     /// It has started again since that presence.
     restarted: bool,
 }
@@ -97,9 +95,6 @@ impl PeerTable {
         self.starts.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
-        let slot = presence.held.slot;
-        let resigns = presence.declines && presence.give_up > slot && ctx.leader(slot) == Some(from);
-        let resigned = resigns.then_some(slot).max(old.and_then(|old| old.resigned));
         let own_ms = self.clock_ms(ctx);
         let age_ms = own_ms.saturating_sub(presence.chain_ms);
         let waited_ms = waited_ms(ctx, age_ms);
@@ -109,7 +104,7 @@ impl PeerTable {
         let (clocks, lag) =
             (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS + 2 * ctx.saving.distance.excess());
         let heard_at = ctx.now.saturating_sub(waited_ms * MS);
-        self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, resigned, restarted: false });
+        self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, restarted: false });
         news
     }
 
@@ -231,11 +226,6 @@ impl PeerTable {
 
     pub fn leader_declines(&self, ctx: &Context, slot: Slot) -> bool {
         ctx.leader(slot).is_some_and(|leader| self.declines(leader))
-    }
-
-    /// Whether the leader of `slot` has ever both declined and given up on it. It would not get a closing saved.
-    pub fn has_leader_resigned(&self, ctx: &Context, slot: Slot) -> bool {
-        ctx.leader(slot).and_then(|leader| self.peers.get(&leader)).is_some_and(|leader| leader.resigned == Some(slot))
     }
 
     /// How late the timers of the median live gateway fire.

@@ -27,8 +27,6 @@ const SLOW_HEARTBEAT: Span = Span::from_ms(400);
 const STOP_AFTER: Span = Span::from_ms(600_000);
 /// However long it has waited for receipts, it asks again this often.
 const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
-/// How far apart sound witnesses nearby may answer an opening.
-const OPENING_SPREAD: Span = Span::from_ms(250);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -134,13 +132,11 @@ impl Leader {
         self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum()
     }
 
-    /// Whether it has lost too many witnesses to save anything. Sound ones may be as far apart as saving has lately taken, and a
-    /// `margin`. Their word comes `lag` late, and for an opening one may have to fetch twice.
-    pub fn lacks_witnesses(&self, ctx: &Context, lag: Span, margin: Span) -> bool {
+    /// Whether it has lost too many witnesses to save anything. Their word comes `lag` late, and one may have to fetch twice.
+    /// Starved ones answer any time apart.
+    pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        let is_opening = self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0);
-        let spread = if is_opening { OPENING_SPREAD + 4 * lag } else { 2 * self.save_time.max(lag) + margin };
-        self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
+        self.routes.are_too_few(4 * lag + ctx.uplink.slack_for(largest_bytes))
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.

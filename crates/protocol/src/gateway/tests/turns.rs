@@ -95,20 +95,6 @@ fn a_running_leader_that_declines_is_relieved_early_but_only_by_a_willing_one() 
 }
 
 #[test]
-fn only_the_leader_can_resign_and_it_cannot_take_that_back() {
-    for is_leader in [true, false] {
-        let mut rig = Rig::starting();
-        rig.live(START_MS..2_100, |_, said| said, |_| true);
-        let (leader, held) = (rig.leader, rig.base.chain.held().position());
-        let resigns = |id: GatewayId| if is_leader { id == leader } else { id != leader && id < 4 };
-        let resigned = |said| Presence { declines: true, wish: Slot(2), give_up: Slot(2), held, ..said };
-        rig.live(2_100..2_200, |id, said| if resigns(id) { resigned(said) } else { said }, |_| true);
-        rig.live(2_200..2_400, |_, said| said, |_| true);
-        assert_eq!(rig.gateway.pacemaker.said().give_up > Slot(1), is_leader);
-    }
-}
-
-#[test]
 fn a_leader_that_keeps_changing_its_mind_changes_no_wish() {
     let mut rig = Rig::starting();
     assert_eq!(rig.wish_when_declined(2_100, &[1]), Slot(2));
