@@ -79,7 +79,9 @@ fn a_gateway_is_cut_off_only_if_the_log_stops_and_no_quorum_speaks() {
 #[test]
 fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
     let all_near: Vec<u64> = (2..=9).collect();
-    for (declined, wish) in [(&[][..], 2), (&[2], 3), (&[2, 3, 5], 4), (&all_near, 2)] {
+    for (declined, wish) in
+        [(&[][..], 2), (&[2], 3), (&[2, 3, 5], 4), (&[2, 3, 4], 5), (&[2, 3, 4, 5], 2), (&all_near, 2)]
+    {
         assert_eq!(Rig::starting().wish_when_declined(3_700, declined), Slot(wish), "{declined:?} are declined");
     }
 }
