@@ -49,6 +49,11 @@ const MEMORY: (Micros, Micros) = (8 * SECOND, 60 * SECOND);
 /// might else never find that it has widened.
 const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
 
+pub fn knob(name: &str, default: f64) -> f64 {
+    static ALL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
+    ALL.split(',').find_map(|one| one.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
+}
+
 /// What has become of the bytes that reports cover.
 #[derive(Clone, Copy, Default)]
 pub struct DeliverySample {
@@ -131,6 +136,7 @@ pub struct Rate {
     /// How many periods have lately had drops, and how many in a row have raised the rate.
     drops: u32,
     raises: u32,
+    calm_bytes_per_s: f64,
     /// The mean over those with drops.
     carried_bytes_per_s: f64,
     /// The period of the first cut, and how many cuts there have been, while the drops go on.
@@ -154,6 +160,7 @@ impl Rate {
             shares: VecDeque::new(),
             drops: 0,
             raises: 0,
+            calm_bytes_per_s: 0.0,
             carried_bytes_per_s: 0.0,
             cuts: None,
             deaf_until: 0,
@@ -238,6 +245,14 @@ impl Rate {
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
         let is_dropping = is_unusual && (is_queued || was_full || missing_share > SUSPECT_SHARE);
         let is_overflowing = queueing >= DEEP_QUEUE.max(previous.queueing + MS);
+        let is_surge = is_queued && carried_bytes_per_s > knob("surge", 1.5) * self.calm_bytes_per_s;
+        let is_behind = knob("behind", 0.0) > 0.0 && is_surge && queueing >= knob("q", 8.0) as u64 * MS && reading.sent_bytes_per_s > knob("behind", 0.0) * carried_bytes_per_s;
+        if !is_queued {
+            self.calm_bytes_per_s += (sent_bytes_per_s.min(carried_bytes_per_s) - self.calm_bytes_per_s) / 16.0;
+        }
+        if knob("trace", 0.0) > 0.0 {
+            eprintln!("T {:x} {} q={} miss={:.2} tot={:.2} sent={:.1} carried={:.1} calm={:.1} rate={:.1} meas={:.1} drops={} usual={:.2}", self as *const _ as usize >> 4 & 0xfffff, now / MS, queueing / MS, missing_share, reading.total_share, reading.sent_bytes_per_s / 1e6, carried_bytes_per_s / 1e6, self.calm_bytes_per_s / 1e6, self.bytes_per_s / 1e6, self.measured_bytes_per_s.unwrap_or(0.0) / 1e6, self.drops, self.usual_share);
+        }
         self.shares.extend((!was_full && !is_queued).then_some(missing_share));
         if self.shares.len() > USUAL_AFTER_PERIODS
             && let Some(share) = self.shares.pop_front()
@@ -252,9 +267,11 @@ impl Rate {
         }
         if now < self.deaf_until {
             return;
-        } else if is_dropping || is_overflowing {
-            (self.drops, self.raises) = (self.drops + 1, 0);
-            self.carried_bytes_per_s += (carried_bytes_per_s - self.carried_bytes_per_s) / f64::from(self.drops);
+        } else if is_dropping || is_overflowing || is_behind {
+            let weight = if is_surge { knob("w", 1.0) as u32 } else { 1 };
+            (self.drops, self.raises) = (self.drops + weight, 0);
+            self.carried_bytes_per_s +=
+                (carried_bytes_per_s - self.carried_bytes_per_s) * f64::from(weight) / f64::from(self.drops);
             if self.drops >= PERIODS_OF_DROPS {
                 self.cut(now, reading, drained(self.carried_bytes_per_s));
             }
