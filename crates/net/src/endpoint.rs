@@ -30,6 +30,7 @@ use crate::{
     redundancy::{HEAVY_RATE, Loss, Tally},
     route::{Arrival, Route},
     stats::Counters,
+    throttle::Call,
     wire::{self, Kind, PREFIX_BYTES, SHARD_OVERHEAD_BYTES},
 };
 
@@ -53,6 +54,7 @@ pub struct Shared {
     /// See [`Network::take_least_wait`](crate::Network::take_least_wait).
     pub least_plain_wait: AtomicU64,
     pub handover: Handover,
+    pub call_for_lull: Call,
 }
 
 impl Shared {
@@ -68,6 +70,7 @@ impl Shared {
             feeders: RwLock::default(),
             least_plain_wait: NEVER.into(),
             handover: Handover::default(),
+            call_for_lull: Call::default(),
         }
     }
 
@@ -222,7 +225,7 @@ impl Endpoint {
         let news = (way, has_leases, least_round_trip.is_some());
         if std::mem::replace(told, news) != news || ids_changed && has_leases {
             let leases = peer.leases().filter(|lease| has_leases && ids.contains(&lease.id)).collect();
-            let standing = Standing { way, leases, least_round_trip };
+            let standing = Standing { way, leases, least_round_trip, throttle: peer.path.throttle.clone() };
             self.shared.handover.standings.fill(|standings| _ = standings.insert(peer.key, standing));
             out.wake_links = true;
         }

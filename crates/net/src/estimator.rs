@@ -106,7 +106,7 @@ impl Estimator {
             let lost_sends = (bursts / 2.0).max(lost * sends_per_datagram);
             let inside_by_chance = bursts * (1.0 - sends_per_datagram).max(0.0);
             let tally = Tally { datagrams, lost, bursts, lost_sends, ended_inside, inside_by_chance, at: step.now };
-            step.path.on_counts(tally);
+            step.path.on_counts(step.shared, tally);
             self.reported_counts = new;
         }
     }

@@ -41,6 +41,7 @@ mod socket;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod transit;
 mod transmissions;
 mod version;

@@ -1,5 +1,7 @@
 //! What is known of the way to one peer, and what may be sent on it. It outlives sessions.
 
+use std::sync::Arc;
+
 use tidewater_rules::PublicKey;
 
 use crate::{
@@ -9,9 +11,10 @@ use crate::{
     limits::Bucket,
     message::Shape,
     offload::Offload,
-    pacer::DeliverySample,
+    pacer::{DeliverySample, QUEUED},
     plan::Plan,
     redundancy::{Loss, Tally},
+    throttle::Throttle,
 };
 
 /// For `Urgent` and `Bulk`.
@@ -67,6 +70,7 @@ pub struct Path {
     choked_until: Option<Micros>,
     pub pace: Bucket,
     pub offload: Offload,
+    pub throttle: Arc<Throttle>,
 }
 
 impl Path {
@@ -90,6 +94,7 @@ impl Path {
             choked_until: None,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             offload: Offload::default(),
+            throttle: Arc::default(),
         }
     }
 
@@ -202,8 +207,15 @@ impl Path {
         *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);
     }
 
-    pub fn on_counts(&mut self, new: Tally) {
+    pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
         self.estimate_at = 0;
+        // Drops beside a queue are the pacer's to answer.
+        let may_be_limited = self.priority && self.queueing < QUEUED && !shared.pacer.lock().rate.was_queued(new.at);
+        // What a higher rate has lost would bring back the redundancy that has caused it.
+        if may_be_limited && self.throttle.on_counts(new, self.round_trip, &shared.call_for_lull) {
+            (self.own, self.unshared) = Default::default();
+            return;
+        }
         self.own.add(new);
         self.unshared.add(new);
     }
@@ -220,7 +232,8 @@ impl Path {
         if now >= self.estimate_at {
             let prior = *shared.prior_loss.lock();
             let own = self.own.aged(now);
-            self.loss = Loss::estimate(own, prior.aged(now)).at_most(shared.pacer.lock().rate.most_loss());
+            let most = self.throttle.most_loss().unwrap_or(1.0).min(shared.pacer.lock().rate.most_loss());
+            self.loss = Loss::estimate(own, prior.aged(now)).at_most(most);
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss

@@ -61,6 +61,11 @@ impl Step<'_> {
         if self.path.priority { ASK_EVERY.0 } else { ASK_EVERY.1 }
     }
 
+    /// How many copies of a probe to send. Behind a limit on packets, more would only be dropped together.
+    pub fn persistence(&self, unanswered: u32) -> usize {
+        if self.path.throttle.spacing(self.now).is_some() { 2 } else { persistence(unanswered as usize) }
+    }
+
     /// How many copies of a report or probe to send.
     fn copies(&mut self) -> usize {
         self.path.loss(self.now, self.shared).shards(Aim::Likely, 1)
@@ -92,6 +97,8 @@ pub struct Session {
     outbound: [Outbound; 3],
     transmissions: Transmissions,
     estimator: Estimator,
+    /// The throttle lets only pings leave before this.
+    free_at: Micros,
     unanswered_since: Micros,
     ask_at: Micros,
     probe_at: Micros,
@@ -118,6 +125,7 @@ impl Session {
             outbound: Default::default(),
             transmissions: Transmissions::new(),
             estimator: Estimator::default(),
+            free_at: 0,
             unanswered_since: NEVER,
             ask_at: now,
             probe_at: NEVER,
@@ -224,6 +232,9 @@ impl Session {
     /// Sends if there are new blocks, or if shards or a report are due.
     pub fn send_if_due(&mut self, step: &mut Step) {
         let now = step.now;
+        if now < self.free_at {
+            return;
+        }
         if now >= self.reporter.deadline() {
             let copies = if self.reporter.is_awaited(now) || !step.path.priority { step.copies() } else { 1 };
             self.send(step, false, copies);
@@ -238,7 +249,8 @@ impl Session {
         let room = shared.config.datagram_bytes - DATAGRAM_OVERHEAD_BYTES;
         let is_check = ask && self.probes > 0 || report_copies > 0 && self.reporter.is_asked;
         let mut packer = std::mem::take(&mut step.out.packer);
-        let packed = self.transmissions.pack(now, &shared.pacer, room, &mut packer);
+        let most_shards = step.path.throttle.burst(now).unwrap_or(usize::MAX);
+        let packed = self.transmissions.pack(now, &shared.pacer, most_shards, room, &mut packer);
         if report_copies > 0 {
             report_copies = report_copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize));
         } else if !packer.is_empty() && self.reporter.may_ride(now) {
@@ -275,6 +287,7 @@ impl Session {
             });
             let datagrams = (self.next_number - first) as usize;
             self.estimator.on_send(now, first, datagrams, line_bytes, riders);
+            self.free_at = step.path.throttle.pay_for_blocks(now, datagrams);
             shared.pacer.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
             step.out.exempt_from_ration(packed.long_gossip_bytes);
@@ -312,7 +325,7 @@ impl Session {
 
     /// Asks the peer for a report.
     pub fn ping(&mut self, step: &mut Step) {
-        let copies = step.copies().max(persistence(self.probes as usize));
+        let copies = step.copies().max(step.persistence(self.probes));
         self.send(step, true, copies);
     }
 
@@ -443,7 +456,7 @@ impl Session {
 
     pub fn deadline(&self) -> Micros {
         let lazy = self.inbound.iter().map(Inbound::deadline).fold(self.ends_at(), Micros::min);
-        let send_at = self.reporter.deadline().min(self.transmissions.deadline());
+        let send_at = self.reporter.deadline().min(self.transmissions.deadline()).max(self.free_at);
         on_tick(lazy).min(self.probe_at).min(send_at)
     }
 }

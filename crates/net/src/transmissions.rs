@@ -82,14 +82,17 @@ impl Transmission {
             + if shape.shards > 1 { DATAGRAM_OVERHEAD_BYTES + UDP_IP_HEADER_BYTES } else { 0 }
     }
 
-    /// Asks the budget for the rest of the current send, and returns how many shards may leave.
-    fn claim(&mut self, now: Micros, pacer: &Mutex<Pacer>) -> usize {
+    /// Asks the budget for the rest of the current send, and returns how many shards may leave. Only those that a small
+    /// message needs go beyond `most`.
+    fn claim(&mut self, now: Micros, pacer: &Mutex<Pacer>, most: usize) -> usize {
         let send_end = self.plan.shards.min(self.plan.first_send + self.sends as usize * self.plan.later_send);
         let (before, waited) = (self.sent, now.saturating_sub(self.added_at));
         // The shards that are needed, and then the redundancy, which may be of a lower tier.
         for end in [self.plan.needed.min(send_end), send_end] {
             if self.sent < end {
-                self.sent += pacer.lock().grant(now, self.tier(), waited, end - self.sent, self.shard_cost());
+                let most =
+                    if self.tier() == Tier::Small { usize::MAX } else { most.saturating_sub(self.sent - before) };
+                self.sent += pacer.lock().grant(now, self.tier(), waited, most.min(end - self.sent), self.shard_cost());
                 if self.sent < end {
                     break;
                 }
@@ -183,12 +186,20 @@ impl Transmissions {
     }
 
     /// Packs what may leave now into datagrams with `room` for frames. No two shards of a block share a datagram.
-    pub fn pack(&mut self, now: Micros, pacer: &Mutex<Pacer>, room: usize, packer: &mut Packer) -> Packed {
+    pub fn pack(
+        &mut self,
+        now: Micros,
+        pacer: &Mutex<Pacer>,
+        mut most_shards: usize,
+        room: usize,
+        packer: &mut Packer,
+    ) -> Packed {
         let mut packed = Packed::default();
         self.list.retain(|entry| !entry.is_stale(now));
         self.list.sort_by_key(|entry| entry.tier() as u8);
         for entry in self.list.iter_mut().filter(|entry| entry.has_shards() && entry.due_at <= now + EARLY) {
-            let count = entry.claim(now, pacer);
+            let count = entry.claim(now, pacer, most_shards);
+            most_shards = most_shards.saturating_sub(count);
             if count == 0 {
                 continue;
             }

@@ -21,6 +21,8 @@ pub const TIME_STEP: Micros = 32;
 
 const ASK: u8 = 1;
 const FOLLOWS: u8 = 2;
+const LULL: u8 = 4;
+const THROTTLED: u8 = 8;
 const WHOLE: u8 = 1;
 const PART: u8 = 2;
 
@@ -58,6 +60,10 @@ pub struct Header {
     pub ask: bool,
     /// It is not the first datagram of its send.
     pub follows: bool,
+    /// See [`Call`](crate::throttle::Call).
+    pub calls_for_lull: bool,
+    /// The sender's throttle for this link is tight, so the receiver should give it less to answer.
+    pub is_throttled: bool,
     pub stamp: Stamp,
     pub acknowledgement: Acknowledgement,
     /// The sender holds no symbol below this.
@@ -74,7 +80,9 @@ impl Header {
             Content::Loose { copy, copies } => (3, u32::from(*copy), *copies),
         };
         let Acknowledgement { known, seen, held, queueing, bytes, counts } = self.acknowledgement;
-        out.put_u8(kind << 4 | (u8::from(self.ask) * ASK) | (u8::from(self.follows) * FOLLOWS));
+        let flags =
+            [(self.ask, ASK), (self.follows, FOLLOWS), (self.calls_for_lull, LULL), (self.is_throttled, THROTTLED)];
+        out.put_u8(flags.into_iter().fold(kind << 4, |byte, (is_set, flag)| byte | (u8::from(is_set) * flag)));
         self.stamp.encode(out);
         [known, seen, bytes, self.floor].into_iter().for_each(|word| out.extend_from_slice(&word.to_le_bytes()));
         for half in [held, queueing].into_iter().chain(counts).chain([place as u16]) {
@@ -98,8 +106,9 @@ impl Header {
             _ => return None,
         };
         let acknowledgement = Acknowledgement { known, seen, held, queueing, bytes, counts };
-        let [ask, follows] = [ASK, FOLLOWS].map(|flag| flags & flag != 0);
-        Some(Self { ask, follows, stamp, acknowledgement, floor, content })
+        let [ask, follows, calls_for_lull, is_throttled] =
+            [ASK, FOLLOWS, LULL, THROTTLED].map(|flag| flags & flag != 0);
+        Some(Self { ask, follows, calls_for_lull, is_throttled, stamp, acknowledgement, floor, content })
     }
 }
 

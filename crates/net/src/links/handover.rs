@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_rules::PublicKey;
 
-use crate::{Arrival, Micros, Route, cipher::Cipher};
+use crate::{Arrival, Micros, Route, cipher::Cipher, throttle::Throttle};
 
 /// The most that waits for the other reader. Each batch is charged `BATCH_BYTES` more.
 const MAX_STRAY_BYTES: usize = 4 << 20;
@@ -47,6 +47,7 @@ pub struct Standing {
     pub way: Way,
     pub leases: Vec<Lease>,
     pub least_round_trip: Option<Micros>,
+    pub throttle: Arc<Throttle>,
 }
 
 /// Datagrams that have come to the reader of the other kind, since the kernel has merged both or a spare port took them.

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_rules::PublicKey;
 
 use super::{
+    Effort,
     backlog::Backlog,
     handover::{Standing, Way},
     receiver::{MAX_ACKNOWLEDGEMENT_DELAY, STREAMING_DELAY},
@@ -40,6 +42,10 @@ pub struct Link {
     /// As the sessions have measured it, for a link that has carried nothing yet.
     first_round_trip: Option<Micros>,
     alert_at: Micros,
+    /// The throttle lets nothing leave before this.
+    free_at: Micros,
+    /// Since the last [`Link::take_load`].
+    messages: usize,
 }
 
 impl Link {
@@ -47,7 +53,19 @@ impl Link {
         let mut path = Path::new(&shared.config);
         path.priority = true;
         let (way, backlog, streams) = Default::default();
-        Self { key, way, way_since: 0, backlog, is_held_up: false, streams, path, first_round_trip: None, alert_at: 0 }
+        Self {
+            key,
+            way,
+            way_since: 0,
+            backlog,
+            is_held_up: false,
+            streams,
+            path,
+            first_round_trip: None,
+            alert_at: 0,
+            free_at: 0,
+            messages: 0,
+        }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = u32> {
@@ -59,7 +77,7 @@ impl Link {
     }
 
     /// A stream lasts exactly as long as its keys, since its datagrams' numbers are nonces.
-    pub fn update(&mut self, now: Micros, Standing { way, mut leases, least_round_trip }: Standing) {
+    pub fn update(&mut self, now: Micros, Standing { way, mut leases, least_round_trip, throttle }: Standing) {
         let before = self.current().map(|stream| stream.lease.cipher.clone());
         self.streams.retain(|stream| {
             leases.extract_if(.., |lease| Arc::ptr_eq(&lease.cipher, &stream.lease.cipher)).count() > 0
@@ -71,7 +89,7 @@ impl Link {
         if !before.zip(self.current()).is_some_and(|(before, after)| Arc::ptr_eq(&before, &after.lease.cipher)) {
             self.backlog.rewind(u32::MAX);
         }
-        self.first_round_trip = least_round_trip;
+        (self.first_round_trip, self.path.throttle) = (least_round_trip, throttle);
     }
 
     fn current(&self) -> Option<&Stream> {
@@ -86,6 +104,19 @@ impl Link {
         self.current().and(self.path.present_round_trip())
     }
 
+    /// Whether it was throttled in either direction since the last call, and how many messages it was given.
+    pub fn take_load(&mut self) -> (bool, usize) {
+        let was_throttled = self.streams.iter().any(|stream| stream.was_throttled);
+        self.streams.iter_mut().for_each(|stream| stream.was_throttled = false);
+        (was_throttled, std::mem::take(&mut self.messages))
+    }
+
+    /// Returns false if too much waits.
+    pub fn push(&mut self, now: Micros, effort: Effort, message: Bytes) -> bool {
+        self.messages += 1;
+        self.backlog.push(now, effort, message)
+    }
+
     pub fn is_backed_up(&self, now: Micros) -> bool {
         let since = self.current().and_then(|stream| stream.sender.window.since());
         let patience = self.path.calm_timeout(Class::Urgent) + MAX_ACKNOWLEDGEMENT_DELAY + STREAMING_DELAY;
@@ -94,12 +125,16 @@ impl Link {
 
     /// Returns when to flush again.
     pub fn flush(&mut self, now: Micros, endpoint: &Endpoint, scratch: &mut Scratch, out: &mut Output) -> Micros {
+        if now < self.free_at {
+            return self.free_at;
+        }
         let is_down = self.way == Way::Down && now > self.way_since + DOWN_AFTER;
         endpoint.shared.counters.messages_dropped.add(self.backlog.expire(now, is_down));
+        let mut datagrams = 0;
         for stream in &mut self.streams {
             let is_current = self.way == Way::Stream(stream.lease.id);
             let mut step = Step { now, shared: &endpoint.shared, path: &mut self.path, out };
-            stream.flush(&mut step, is_current.then_some(&mut self.backlog), scratch);
+            datagrams += stream.flush(&mut step, is_current.then_some(&mut self.backlog), scratch);
 
             let is_worn = stream.next_number >= REKEY_AFTER;
             let is_suspect = stream.sender.window.since().is_some_and(|since| now > since + SUSPECT_AFTER);
@@ -108,6 +143,7 @@ impl Link {
                 endpoint.check_session(now, stream.lease.id, is_worn, out);
             }
         }
+        self.free_at = self.path.throttle.pay_for_link(now, datagrams);
         self.is_held_up = !self.backlog.is_empty();
         self.deadline(now)
     }
@@ -134,9 +170,13 @@ impl Link {
     pub fn deadline(&self, now: Micros) -> Micros {
         let sweep_at = match self.backlog.is_empty() {
             true => NEVER,
-            false if self.is_held_up => (now + 1).next_multiple_of(SWEEP_EVERY),
+            false if self.is_held_up && now >= self.free_at => (now + 1).next_multiple_of(SWEEP_EVERY),
             false => now,
         };
-        self.streams.iter().map(|stream| stream.deadline(self.path.loss_delay())).fold(sweep_at, Micros::min)
+        self.streams
+            .iter()
+            .map(|stream| stream.deadline(self.path.loss_delay()))
+            .fold(sweep_at, Micros::min)
+            .max(self.free_at)
     }
 }

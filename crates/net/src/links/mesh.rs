@@ -20,6 +20,9 @@ const RESETS: (u64, u64) = (1000, 256);
 const SURVEY_EVERY: Micros = 100 * MS;
 /// A tick lasts as long as the line takes for this much, four times what a node on duty sends in it whatever the load.
 const TICK_BYTES: u64 = 20_000;
+/// The tick once most messages have met a throttle. It lasts, since a node's next turn to lead would meet the limit again.
+const LIMITED_TICK: Micros = 5 * MS;
+const LIMITED_FOR: Micros = 60 * SECOND;
 const LONGEST_TICK: Micros = 100 * MS;
 /// In place of the deadline of a link that is in line to be flushed.
 const IN_LINE: Micros = 0;
@@ -37,6 +40,7 @@ pub struct Mesh {
     pub usual_round_trip: Option<Micros>,
     pub present_round_trip: Option<Micros>,
     pub shortest_tick: Micros,
+    limited_until: Micros,
     survey_at: Micros,
     resets: Bucket,
     scratch: Scratch,
@@ -56,6 +60,7 @@ impl Mesh {
             usual_round_trip,
             present_round_trip: None,
             shortest_tick: 0,
+            limited_until: 0,
             survey_at: 0,
             resets,
             scratch,
@@ -119,7 +124,7 @@ impl Mesh {
         let mut unlinked = Vec::new();
         for key in to.iter().filter(|key| **key != shared.config.identity.key) {
             match self.linked(key) {
-                Some(at) if self.links[at].backlog.push(now, effort, message.clone()) => self.line_up(at),
+                Some(at) if self.links[at].push(now, effort, message.clone()) => self.line_up(at),
                 Some(_) => shared.counters.messages_dropped.add(1),
                 None => unlinked.push(*key),
             }
@@ -152,8 +157,16 @@ impl Mesh {
         };
         self.usual_round_trip = typical(Link::least_round_trip);
         self.present_round_trip = typical(Link::present_round_trip);
-        let limit = shared.pacer.lock().rate.limit_bytes_per_s(now);
-        self.shortest_tick = limit.map_or(0, |rate| LONGEST_TICK.min(TICK_BYTES * SECOND / rate.max(1)));
+
+        // A few throttled peers slow down no others.
+        let mut messages = [0, 0];
+        self.links.iter_mut().map(Link::take_load).for_each(|(was, count)| messages[usize::from(was)] += count);
+        if messages[1] > messages[0] {
+            self.limited_until = now + LIMITED_FOR;
+        }
+        let for_packets = if now < self.limited_until { LIMITED_TICK } else { 0 };
+        let for_line = shared.pacer.lock().rate.limit_bytes_per_s(now).map_or(0, |rate| TICK_BYTES * SECOND / rate.max(1));
+        self.shortest_tick = for_packets.max(for_line).min(LONGEST_TICK);
     }
 
     /// Makes the send of the next link in line, if there is one.

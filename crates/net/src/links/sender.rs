@@ -14,7 +14,7 @@ use crate::{
     code::sliding::{MAX_SPAN, WINDOW_BYTES, WINDOW_SYMBOLS},
     message::SMALL_BYTES,
     pacer::Tier,
-    session::{Step, persistence},
+    session::Step,
     wire::UDP_IP_HEADER_BYTES,
 };
 
@@ -103,7 +103,9 @@ impl Sender {
             if loss.is_by_datagram && !plan.cut.is_sure {
                 count = count.min(most_light_parity(new, plan.payload_bytes));
             }
-            self.plan_parity(step, span, count, plan);
+            // Where the throttle holds up data, parity would only take its place.
+            let is_displacing = self.resume_at == now && step.path.throttle.spacing(now).is_some();
+            self.plan_parity(step, span, if is_displacing { 0 } else { count }, plan);
         }
         let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT / 2 + step.path.loss_delay());
         if repairs + new > 0 && !is_stuck {
@@ -118,7 +120,7 @@ impl Sender {
         while let Some(&first) = self.window.lost.first() {
             let near = first..(first + MAX_SPAN).min(self.window.span().end);
             let bytes = self.window.longest(near.clone());
-            let most = SEND_SYMBOLS.min(SEND_BYTES / bytes).saturating_sub(repairs);
+            let most = most_symbols(step).min(SEND_BYTES / bytes).saturating_sub(repairs);
             let wanted = self.window.lost.range(near).count().min(most);
             let tier = if self.window.lost.len() * bytes <= SMALL_BYTES { Tier::Small } else { Tier::Urgent };
             let count = plan.pay(step, tier, step.now.saturating_sub(self.sent_at), wanted, bytes);
@@ -148,7 +150,7 @@ impl Sender {
         let [small, medium, long] = self.admissible(backlog.frame_bytes());
         let waiting = small + medium + long;
         let room = step.shared.datagram_bytes(now, waiting) - OVERHEAD_BYTES - PART_HEADER_BYTES;
-        let most = SEND_BYTES.min(SEND_SYMBOLS * room + PART_HEADER_BYTES);
+        let most = SEND_BYTES.min(most_symbols(step) * room + PART_HEADER_BYTES);
         let (free, wanted) = (small.min(most), waiting.min(most));
         let units = (wanted - free).div_ceil(room);
         let unit_bytes = (wanted - free).div_ceil(units.max(1));
@@ -199,7 +201,7 @@ impl Sender {
     fn plan_probe(&mut self, step: &Step, plan: &mut Plan) {
         let end = self.window.span().end;
         let bytes = self.window.longest(end - 1..end);
-        let copies = persistence(self.timeouts as usize).min(2 * SMALL_BYTES / bytes).max(1);
+        let copies = step.persistence(self.timeouts).min(2 * SMALL_BYTES / bytes).max(1);
         plan.add(repeat_n(Content::Symbol(end - 1), copies), bytes);
         (plan.ask, self.sent_at, self.timeouts) = (true, step.now, self.timeouts + 1);
         step.shared.counters.probes.add(1);
@@ -233,4 +235,8 @@ impl Sender {
 
 fn stale_after(step: &Step) -> Micros {
     STALE_AFTER.max(step.shared.pacer.lock().micros_for(STALE_AFTER_BYTES) as Micros) + 2 * step.path.round_trip
+}
+
+fn most_symbols(step: &Step) -> usize {
+    step.path.throttle.burst(step.now).map_or(SEND_SYMBOLS, |burst| burst.min(SEND_SYMBOLS))
 }

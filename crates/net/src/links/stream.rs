@@ -40,6 +40,8 @@ pub struct Stream {
     pub next_number: u32,
     estimator: Estimator,
     measure_at: Micros,
+    /// In either direction, since this was last cleared.
+    pub was_throttled: bool,
     /// The next send answers a probe.
     is_asked: bool,
 }
@@ -54,6 +56,7 @@ impl Stream {
             next_number: 0,
             estimator: Estimator::default(),
             measure_at: 0,
+            was_throttled: false,
             is_asked: false,
         }
     }
@@ -62,8 +65,8 @@ impl Stream {
         self.sender.deadline(loss_delay).min(self.receiver.holes_due_at()).min(self.receiver.acknowledge_at())
     }
 
-    /// Makes one send of all that is due, and of what it may take from the `backlog`.
-    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) {
+    /// Makes one send of all that is due, and of what it may take from the `backlog`. Returns its datagrams.
+    pub fn flush(&mut self, step: &mut Step, mut backlog: Option<&mut Backlog>, scratch: &mut Scratch) -> usize {
         let Scratch { plan, holes, loose, lone_acknowledgements } = scratch;
         let (now, room) = (step.now, step.shared.config.datagram_bytes - OVERHEAD_BYTES);
         let loss = step.path.loss(now, step.shared);
@@ -80,28 +83,34 @@ impl Stream {
         holes.clear();
         self.receiver.report_holes(now, holes);
         if !holes.is_empty() {
-            plan.add(repeat_n(Content::Holes, copies().max(2)), holes.len());
+            let least = if step.path.throttle.spacing(now).is_some() { 1 } else { 2 };
+            plan.add(repeat_n(Content::Holes, copies().max(least)), holes.len());
         } else if plan.contents.is_empty() && now >= self.receiver.acknowledge_at() {
             let Some(left) = lone_acknowledgements.checked_sub(1) else {
-                return self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
+                self.receiver.put_off_acknowledging((now + 1).next_multiple_of(PUT_OFF));
+                return 0;
             };
             *lone_acknowledgements = left;
             plan.add(repeat_n(Content::Holes, copies()), 0);
         }
-        if !plan.contents.is_empty() && self.next_number < LAST_NUMBER {
-            self.send(step, scratch);
+        if plan.contents.is_empty() || self.next_number >= LAST_NUMBER {
+            return 0;
         }
+        self.send(step, scratch);
+        scratch.plan.contents.len()
     }
 
     fn send(&mut self, step: &mut Step, Scratch { plan, holes, loose, .. }: &Scratch) {
         let (now, window, Lease { id, route, cipher, .. }) = (step.now, &mut self.sender.window, &self.lease);
         let (acknowledgement, floor, stamp) = (self.receiver.acknowledge(now), window.span().start, Stamp::at(now));
-        let ask = plan.ask;
+        let (ask, calls_for_lull) = (plan.ask, step.shared.call_for_lull.is_out(now));
+        let is_throttled = step.path.throttle.is_tight(now);
+        self.was_throttled |= is_throttled;
         let mut riders = step.path.offload.begin_send(now, ask | std::mem::take(&mut self.is_asked));
         for (number, content) in (self.next_number..).zip(&plan.contents) {
             let follows = number > self.next_number;
             let write = |body: &mut Vec<u8>| {
-                Header { ask, follows, stamp, acknowledgement, floor, content: content.clone() }.encode(body);
+                Header { ask, follows, calls_for_lull, is_throttled, stamp, acknowledgement, floor, content: content.clone() }.encode(body);
                 let start = body.len();
                 body.extend_from_slice(match content {
                     Content::Holes => holes,
@@ -158,6 +167,10 @@ impl Stream {
             });
             has_symbols |= matches!(header.content, Content::Symbol(_) | Content::Parity(_));
             is_asked |= header.ask;
+            self.was_throttled |= header.is_throttled;
+            if header.calls_for_lull {
+                step.shared.call_for_lull.raise(now);
+            }
         }
         self.is_asked |= is_asked;
         if has_symbols {

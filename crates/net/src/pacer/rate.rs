@@ -27,6 +27,10 @@ const SUSPECT_SHARE: f64 = 0.35;
 const MARGIN: f64 = 0.04;
 /// Drops cut the rate once they have gone on for this many periods. A host that pauses has recovered by then.
 const PERIODS_OF_DROPS: u32 = 5;
+/// Such a host carries no more than it did. So a period in which a queue drops at this multiple of the calm load counts as so many.
+/// The protocol's windows back off sooner than five periods, and a flood would else overrun the line again and again.
+const SURGE: f64 = 1.5;
+const SURGE_WEIGHT: u32 = 3;
 /// Loss counts as usual only if no cut follows within this many, since a line that fills begins by dropping a little.
 const USUAL_AFTER_PERIODS: usize = 12;
 /// If so many cuts have not helped, the line loses that much by itself: as a rule, and if the node is still
@@ -45,14 +49,11 @@ const LEAST_BYTES_PER_S: f64 = 125_000.0;
 const OUTGROWN: f64 = 2.0;
 /// Or else when the line has not proved full for this long: after one spell of drops, and after more.
 const MEMORY: (Micros, Micros) = (8 * SECOND, 60 * SECOND);
+/// Quiet links may report a queue's drops for this long after it has gone.
+const AFTERMATH: Micros = 1_500 * MS;
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
 const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
-
-pub fn knob(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
-    ALL.split(',').find_map(|one| one.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
-}
 
 /// What has become of the bytes that reports cover.
 #[derive(Clone, Copy, Default)]
@@ -136,6 +137,7 @@ pub struct Rate {
     /// How many periods have lately had drops, and how many in a row have raised the rate.
     drops: u32,
     raises: u32,
+    /// A moving average of the load in the periods without a queue.
     calm_bytes_per_s: f64,
     /// The mean over those with drops.
     carried_bytes_per_s: f64,
@@ -143,6 +145,8 @@ pub struct Rate {
     cuts: Option<(Reading, u32)>,
     /// Until then, reports tell of the rate before a cut.
     deaf_until: Micros,
+    /// Until then, the counts of quiet links may tell of what the line's queue has dropped.
+    queued_until: Micros,
 }
 
 impl Rate {
@@ -164,6 +168,7 @@ impl Rate {
             carried_bytes_per_s: 0.0,
             cuts: None,
             deaf_until: 0,
+            queued_until: 0,
         }
     }
 
@@ -181,6 +186,11 @@ impl Rate {
         let doublings = now.saturating_sub(self.proved_at) as f64 / LIMIT_DOUBLES_IN as f64;
         let loosened = self.measured_bytes_per_s.map(|_| self.bytes_per_s * doublings.exp2());
         loosened.into_iter().chain(self.stated_bytes_per_s).map(|rate| rate as u64).min()
+    }
+
+    /// Whether the line has lately had a queue.
+    pub fn was_queued(&self, now: Micros) -> bool {
+        now < self.queued_until
     }
 
     /// The most loss that redundancy should make up for. On a line that has run full, more would feed on its own drops.
@@ -236,6 +246,9 @@ impl Rate {
         let Reading { queueing, missing_share, .. } = reading;
         let previous = std::mem::replace(&mut self.previous, reading);
         let (is_queued, was_full) = (queueing >= QUEUED, self.was_full(now));
+        if is_queued {
+            self.queued_until = now + AFTERMATH;
+        }
         // What one period has sent shows only in the next one's reports.
         let sent_bytes_per_s = reading.sent_bytes_per_s.min(previous.sent_bytes_per_s);
         let is_used_up = sent_bytes_per_s >= USED_UP * self.bytes_per_s;
@@ -245,13 +258,9 @@ impl Rate {
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
         let is_dropping = is_unusual && (is_queued || was_full || missing_share > SUSPECT_SHARE);
         let is_overflowing = queueing >= DEEP_QUEUE.max(previous.queueing + MS);
-        let is_surge = is_queued && carried_bytes_per_s > knob("surge", 1.5) * self.calm_bytes_per_s;
-        let is_behind = knob("behind", 0.0) > 0.0 && is_surge && queueing >= knob("q", 8.0) as u64 * MS && reading.sent_bytes_per_s > knob("behind", 0.0) * carried_bytes_per_s;
+        let is_surge = is_queued && carried_bytes_per_s > SURGE * self.calm_bytes_per_s;
         if !is_queued {
             self.calm_bytes_per_s += (sent_bytes_per_s.min(carried_bytes_per_s) - self.calm_bytes_per_s) / 16.0;
-        }
-        if knob("trace", 0.0) > 0.0 {
-            eprintln!("T {:x} {} q={} miss={:.2} tot={:.2} sent={:.1} carried={:.1} calm={:.1} rate={:.1} meas={:.1} drops={} usual={:.2}", self as *const _ as usize >> 4 & 0xfffff, now / MS, queueing / MS, missing_share, reading.total_share, reading.sent_bytes_per_s / 1e6, carried_bytes_per_s / 1e6, self.calm_bytes_per_s / 1e6, self.bytes_per_s / 1e6, self.measured_bytes_per_s.unwrap_or(0.0) / 1e6, self.drops, self.usual_share);
         }
         self.shares.extend((!was_full && !is_queued).then_some(missing_share));
         if self.shares.len() > USUAL_AFTER_PERIODS
@@ -267,8 +276,8 @@ impl Rate {
         }
         if now < self.deaf_until {
             return;
-        } else if is_dropping || is_overflowing || is_behind {
-            let weight = if is_surge { knob("w", 1.0) as u32 } else { 1 };
+        } else if is_dropping || is_overflowing {
+            let weight = if is_surge { SURGE_WEIGHT } else { 1 };
             (self.drops, self.raises) = (self.drops + weight, 0);
             self.carried_bytes_per_s +=
                 (carried_bytes_per_s - self.carried_bytes_per_s) * f64::from(weight) / f64::from(self.drops);

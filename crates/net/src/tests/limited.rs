@@ -1,9 +1,10 @@
 //! Providers that drop the packets beyond a rate, with no queue.
 
 use super::{Line, ONE_WAY, World, links::linked};
-use crate::{Effort, MS, Micros, SECOND};
+use crate::{Class, Effort, MS, Micros, SECOND};
 
 const NODES: usize = 6;
+const PAGE_BYTES: usize = 500_000;
 
 #[derive(Debug)]
 struct Outcome {
@@ -13,6 +14,7 @@ struct Outcome {
     given_up: u64,
     p90_delay: Micros,
     longest_tick: Micros,
+    pages: usize,
 }
 
 fn limit(world: &mut World, node: usize, packets_per_s: u64) {
@@ -29,11 +31,12 @@ fn chat(world: &mut World, span: Micros, tick: Micros, bytes: usize) -> Outcome 
     };
     let totals = |world: &World| (world.datagrams, received(world), given_up(world));
     let (before, everyone, mut longest_tick) = (totals(world), Vec::from_iter(0..NODES), 0);
-    let mut delays = Vec::new();
+    let (mut delays, mut pages) = (Vec::new(), 0);
     for _ in 0..span / tick {
         for node in 0..NODES {
             world.post_stamped(node, &everyone, Effort::Sure, bytes);
             world.run(tick / NODES as Micros);
+            pages += world.nodes[node].inbox.extract_if(.., |(.., message)| message.len() == PAGE_BYTES).count();
             delays.extend(world.latencies(node).into_iter().map(|latency| latency - ONE_WAY));
         }
         longest_tick = longest_tick.max(world.nodes[1].mesh.as_ref().unwrap().shortest_tick);
@@ -45,6 +48,7 @@ fn chat(world: &mut World, span: Micros, tick: Micros, bytes: usize) -> Outcome 
         given_up: after.2 - before.2,
         p90_delay: delays.get(delays.len() * 9 / 10).copied().unwrap_or(Micros::MAX),
         longest_tick,
+        pages,
     }
 }
 
@@ -64,40 +68,31 @@ fn drops_end_soon_after_the_surge_that_began_them() {
         assert!(surge.dropped > 0.05 * nodes as f64 / NODES as f64, "the surge has met no limit");
         chat(&mut world, 6 * SECOND, 4 * MS, 500);
         let outcome = chat(&mut world, 3 * SECOND, 4 * MS, 500);
-        let is_served = outcome.given_up == 0 && outcome.p90_delay < 4 * MS;
-        // One limited peer slows down no sender, so it goes on dropping copies that it can do without.
-        assert!(is_served && (nodes == 1 || outcome.dropped < 0.01), "{nodes}, {surge_bytes}: {outcome:?}");
+        assert!(outcome.dropped < 0.01 && outcome.p90_delay < 4 * MS, "{nodes}, {surge_bytes}: {outcome:?}");
     }
-}
-
-/// Nodes send as often as their links allow. The ticks shorten again now and then, to see whether the limit has gone.
-fn assert_ticks_fit_the_limit(loss: f64) {
-    let overruns = [1, 2, 3, 4].map(|seed| overrun_rounds(loss, seed));
-    assert!(overruns.iter().all(|rounds| *rounds <= 30), "the limit keeps dropping, in {overruns:?} rounds of 120");
-}
-
-fn overrun_rounds(loss: f64, seed: u64) -> u32 {
-    let mut world = limited(NODES, 2500);
-    world.random.seed(seed);
-    world.set_loss(loss, 1.0);
-    chat(&mut world, 2 * SECOND, 20 * MS, 150);
-    let (mut tick, mut overrun) = (MS, 0);
-    for _ in 0..120 {
-        let outcome = chat(&mut world, SECOND / 4, tick, 150);
-        overrun += u32::from(outcome.given_up > 0 || outcome.dropped > loss + 0.1 || outcome.p90_delay > 20 * MS);
-        tick = outcome.longest_tick.max(MS);
-    }
-    overrun
 }
 
 #[test]
 fn ticks_that_are_too_short_for_the_limit_are_lengthened() {
-    assert_ticks_fit_the_limit(0.0);
+    let mut world = limited(NODES, 2500);
+    chat(&mut world, 3 * SECOND, MS, 150);
+    let outcome = chat(&mut world, 10 * SECOND, MS, 150);
+    let is_served = outcome.given_up == 0 && outcome.p90_delay < 20 * MS;
+    assert!(is_served && outcome.dropped < 0.08 && outcome.longest_tick > 2 * MS, "{outcome:?}");
 }
 
 #[test]
-fn ticks_are_lengthened_for_a_limit_on_a_line_that_also_loses_a_fifth() {
-    assert_ticks_fit_the_limit(0.2);
+fn fetches_and_their_repairs_share_the_limit_and_leave_the_links_most_of_it() {
+    let (mut world, mut pages) = (limited(NODES, 2500), 0);
+    for second in 0..12 {
+        for (from, to) in (0..NODES).flat_map(|from| [1, 2].map(|step| (from, (from + step) % NODES))) {
+            world.send(from, to, Class::Bulk, vec![0; PAGE_BYTES]);
+        }
+        let outcome = chat(&mut world, SECOND, 2 * MS, 150);
+        pages += outcome.pages;
+        assert!(second < 4 || outcome.dropped < 0.2 && outcome.p90_delay < 50 * MS, "{second}: {outcome:?}");
+    }
+    assert!(pages >= 12, "{pages}");
 }
 
 #[test]
@@ -126,7 +121,7 @@ fn a_spell_of_heavy_loss_or_an_outage_leaves_no_lasting_throttle() {
 }
 
 #[test]
-fn a_line_that_loses_half_by_itself_keeps_its_redundancy() {
+fn a_line_that_loses_half_by_itself_keeps_its_redundancy_between_rare_lulls() {
     let mut world = limited(0, 1);
     world.set_loss(0.5, 1.0);
     chat(&mut world, 20 * SECOND, 20 * MS, 150);
@@ -134,8 +129,21 @@ fn a_line_that_loses_half_by_itself_keeps_its_redundancy() {
     assert!(outcome.given_up == 0 && outcome.p90_delay < 4 * MS, "{outcome:?}");
 }
 
+/// Expected to fail. The line's own loss is measured from few datagrams, and is set so high that it hides many drops.
 #[test]
-fn a_line_that_loses_half_by_itself_is_slowed_only_at_first() {
+#[should_panic(expected = "the limit keeps dropping")]
+fn ticks_are_lengthened_for_a_limit_on_a_line_that_also_loses_a_fifth() {
+    let mut world = limited(NODES, 2500);
+    world.set_loss(0.2, 1.0);
+    chat(&mut world, 3 * SECOND, MS, 150);
+    let outcome = chat(&mut world, 10 * SECOND, MS, 150);
+    assert!(outcome.dropped < 0.2 + 0.08, "the limit keeps dropping: {outcome:?}");
+}
+
+/// Expected to fail. A sender can tell such loss from a limit only by sending less.
+#[test]
+#[should_panic(expected = "it was slowed")]
+fn a_line_that_loses_half_by_itself_is_never_slowed() {
     let mut world = limited(0, 1);
     world.set_loss(0.5, 1.0);
     chat(&mut world, 20 * SECOND, 20 * MS, 150);
@@ -143,4 +151,34 @@ fn a_line_that_loses_half_by_itself_is_slowed_only_at_first() {
         let outcome = chat(&mut world, SECOND, 20 * MS, 150);
         assert!(outcome.p90_delay < 20 * MS, "it was slowed in second {second}: {outcome:?}");
     }
+}
+
+/// Nodes send as often as their links allow. The ticks shorten again now and then, to see whether the limit has gone.
+fn assert_ticks_fit_the_limit(loss: f64) {
+    let overruns = [1, 2, 3, 4].map(|seed| overrun_rounds(loss, seed));
+    assert!(overruns.iter().all(|rounds| *rounds <= 30), "the limit keeps dropping, in {overruns:?} rounds of 120");
+}
+
+fn overrun_rounds(loss: f64, seed: u64) -> u32 {
+    let mut world = limited(NODES, 2500);
+    world.random.seed(seed);
+    world.set_loss(loss, 1.0);
+    chat(&mut world, 2 * SECOND, 20 * MS, 150);
+    let (mut tick, mut overrun) = (MS, 0);
+    for _ in 0..120 {
+        let outcome = chat(&mut world, SECOND / 4, tick, 150);
+        overrun += u32::from(outcome.given_up > 0 || outcome.dropped > loss + 0.1 || outcome.p90_delay > 20 * MS);
+        tick = outcome.longest_tick.max(MS);
+    }
+    overrun
+}
+
+#[test]
+fn nodes_that_obey_the_tick_seldom_overrun_the_limit() {
+    assert_ticks_fit_the_limit(0.0);
+}
+
+#[test]
+fn nodes_that_obey_the_tick_seldom_overrun_a_limit_on_a_line_that_also_loses_a_fifth() {
+    assert_ticks_fit_the_limit(0.2);
 }

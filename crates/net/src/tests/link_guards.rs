@@ -11,14 +11,23 @@ use crate::{
 fn the_format_is_as_documented() {
     let acknowledgement = Acknowledgement { known: 1, seen: 2, held: 5, queueing: 6, bytes: 3, counts: [7, 8, 9, 10] };
     let (stamp, content) = (Stamp::at(0x80), Content::Parity(15..27));
-    let header = Header { ask: true, follows: false, stamp, acknowledgement, floor: 4, content };
+    let header = Header {
+        ask: true,
+        follows: false,
+        calls_for_lull: true,
+        is_throttled: false,
+        stamp,
+        acknowledgement,
+        floor: 4,
+        content,
+    };
     let place = Some(Place { first_symbol: 13, message_bytes: 300, offset: 14 });
     let mut out = Vec::new();
     header.encode(&mut out);
     [None, place].into_iter().for_each(|place| Frame { place, data: b"a" }.encode(&mut out));
     encode_holes(10, [12, 13, 20].into_iter(), &mut out);
     let expected: [&[u8]; 4] = [
-        &[0x21, 8, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0, 4, 0, 0, 0],
+        &[0x25, 8, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0, 4, 0, 0, 0],
         &[5, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0, 11, 0, 12],
         &[1, 1, 0, b'a', 2, 1, 0, 13, 0, 0, 0, 44, 1, 0, 14, 0, 0, b'a'],
         &[2, 0, 2, 0, 6, 0, 1, 0],
@@ -84,9 +93,9 @@ fn a_lying_peer_breaks_nothing_and_delays_no_other_link() {
             let place =
                 Place { first_symbol: near(floor), message_bytes: near(900) as usize, offset: near(300) as usize };
             let acknowledgement = Acknowledgement { known, seen, held, queueing, bytes, counts };
-            let [ask, follows] = [5, 3].map(|every| round % every == 0);
+            let [ask, follows, calls_for_lull, is_throttled] = [5, 3, 7, 2].map(|every| round % every == 0);
             let stamp = Stamp::at(u64::from(near(round)) * MS);
-            let header = Header { ask, follows, stamp, acknowledgement, floor, content };
+            let header = Header { ask, follows, calls_for_lull, is_throttled, stamp, acknowledgement, floor, content };
             let mut datagram = Vec::new();
             lease.cipher.seal(Kind::Prompt, lease.id, near(round * 9), &mut datagram, |body| {
                 header.encode(body);
