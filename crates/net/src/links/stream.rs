@@ -110,7 +110,17 @@ impl Stream {
         for (number, content) in (self.next_number..).zip(&plan.contents) {
             let follows = number > self.next_number;
             let write = |body: &mut Vec<u8>| {
-                Header { ask, follows, calls_for_lull, is_throttled, stamp, acknowledgement, floor, content: content.clone() }.encode(body);
+                Header {
+                    ask,
+                    follows,
+                    calls_for_lull,
+                    is_throttled,
+                    stamp,
+                    acknowledgement,
+                    floor,
+                    content: content.clone(),
+                }
+                .encode(body);
                 let start = body.len();
                 body.extend_from_slice(match content {
                     Content::Holes => holes,

@@ -23,6 +23,8 @@ const PERIOD: Micros = 50 * MS;
 const LEAST_PEERS: usize = 3;
 /// Few working lines lose more than this by themselves.
 const SUSPECT_SHARE: f64 = 0.35;
+/// A full line shows this much delay, however short its queue. Drops with less are a limit on packets, and the throttle's to answer.
+const TRACE_OF_QUEUE: Micros = 2 * MS;
 /// More than usual is a third more, and this share of the bytes.
 const MARGIN: f64 = 0.04;
 /// Drops cut the rate once they have gone on for this many periods. A host that pauses has recovered by then.
@@ -256,11 +258,13 @@ impl Rate {
         let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
-        let is_dropping = is_unusual && (is_queued || was_full || missing_share > SUSPECT_SHARE);
+        let is_overrun = missing_share > SUSPECT_SHARE && queueing >= TRACE_OF_QUEUE;
+        let is_dropping = is_unusual && (is_queued || was_full || is_overrun);
         let is_overflowing = queueing >= DEEP_QUEUE.max(previous.queueing + MS);
-        let is_surge = is_queued && carried_bytes_per_s > SURGE * self.calm_bytes_per_s;
+        let load = carried_bytes_per_s.min(reading.sent_bytes_per_s.max(previous.sent_bytes_per_s));
+        let is_surge = is_queued && is_dropping && self.is_assumed() && load > SURGE * self.calm_bytes_per_s;
         if !is_queued {
-            self.calm_bytes_per_s += (sent_bytes_per_s.min(carried_bytes_per_s) - self.calm_bytes_per_s) / 16.0;
+            self.calm_bytes_per_s += (sent_bytes_per_s.min(carried_bytes_per_s) - self.calm_bytes_per_s) / 8.0;
         }
         self.shares.extend((!was_full && !is_queued).then_some(missing_share));
         if self.shares.len() > USUAL_AFTER_PERIODS

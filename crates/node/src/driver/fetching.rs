@@ -4,8 +4,6 @@
 //! But a peer may trickle on purpose, so an answer has an allowance of time. That doubles when it runs out, and follows the time
 //! that the last answer took. On a line that has proved slow, an answer that breaks off keeps its allowance. The next might
 //! fare no better, and the ledger's pages need the line.
-//!
-//! A request that a vote waits for is not called a repeat, and comes far more often. It is held back only briefly.
 
 use std::collections::VecDeque;
 
@@ -18,21 +16,17 @@ const MAX_ALLOWANCE: Span = Span::from_ms(64_000);
 const TO_BEGIN_ONE_IN: u64 = 4;
 /// An allowance of this length shows a slow line.
 const SLOW: Span = Span::from_ms(4_000);
-/// How long a page that is arriving holds back the other requests. See journal/bugs/pages-crowd-each-other-out.md.
-const HEAD_START: Span = Span::from_ms(150);
 const REMEMBERED: usize = 8;
 
 pub struct Fetching {
     /// The requests that have no answer, oldest first, and whether one has been seen to arrive.
     asked: VecDeque<(PublicKey, Moment, bool)>,
     allowance: Span,
-    /// When the last page came. What was asked for before that is probably the same page.
-    answered_at: Moment,
 }
 
 impl Fetching {
     pub fn new() -> Fetching {
-        Fetching { asked: VecDeque::new(), allowance: LEAST_ALLOWANCE, answered_at: Moment::START }
+        Fetching { asked: VecDeque::new(), allowance: LEAST_ALLOWANCE }
     }
 
     /// Whether a request may leave. If so, it counts as sent.
@@ -55,11 +49,6 @@ impl Fetching {
             if self.asked.drain(..).count() > 0 {
                 self.allowance = (2 * self.allowance).min(MAX_ALLOWANCE);
             }
-        } else {
-            let is_awaited = |at: Moment| at >= self.answered_at && now.since(at) < HEAD_START;
-            if self.asked.iter().any(|(peer, at, _)| is_awaited(*at) && is_arriving(peer)) {
-                return false;
-            }
         }
         self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
         self.asked.push_back((to, now, false));
@@ -71,7 +60,6 @@ impl Fetching {
         let asked = self.asked.iter().position(|(peer, ..)| peer == from).and_then(|at| self.asked.remove(at));
         if let Some((_, at, _)) = asked.filter(|_| !is_empty) {
             self.allowance = (2 * now.since(at)).clamp(LEAST_ALLOWANCE, MAX_ALLOWANCE);
-            self.answered_at = now;
         }
     }
 }
@@ -104,15 +92,6 @@ mod tests {
         assert_eq!(ask(&mut fetching, 0, 4_500, true), [0, 500, 1_500, 3_500]);
         let leaves = |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), true, |_| false);
         assert_eq!((4_500..9_000).step_by(100).find(leaves), Some(7_500));
-    }
-
-    #[test]
-    fn a_page_that_is_arriving_has_a_head_start_on_requests_for_a_vote() {
-        let mut fetching = Fetching::new();
-        let leaves = |ms: &u64| fetching.admits(Moment::from_ms(*ms), peer(*ms), false, |_| *ms > 40);
-        assert_eq!(Vec::from_iter((0..400).step_by(40).filter(leaves)), [0, 40, 200, 360]);
-        fetching.answered(Moment::from_ms(370), &peer(200), false);
-        assert!(fetching.admits(Moment::from_ms(370), peer(200), false, |_| true));
     }
 
     #[test]
