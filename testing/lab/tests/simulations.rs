@@ -216,9 +216,7 @@ fn a_flood_overruns_the_lines_only_briefly() {
     assert_floods_exceed(FEW, "the lines have dropped too much", &[("line_drops", 12_000.0)]);
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "followers lag")]
 fn followers_keep_up_while_no_gateway_off_duty_relays() {
     let fault = "fault=[{ at_s = 0, target = 'gateways', action = 'drop-shards', for_s = 20 }]";
     let lag_ms = |seed: u32| {

@@ -1,7 +1,7 @@
 //! The rate of the node's line, from what its peers report.
 //!
-//! It starts as the operator's, or else as a gigabit. It is cut to what arrives when most peers keep missing datagrams: over a
-//! third, or more than usual beside a queue. Delay alone does not cut it, since a longer route or a host that pauses looks the same.
+//! It starts as the operator's, or else as a gigabit. It is cut to what arrives when most peers keep missing datagrams: more than
+//! usual, beside a queue. Delay alone does not cut it, since a longer route or a host that pauses looks the same.
 //! After a cut, delay and lesser drops keep it near the line's. See journal/one-rate.md.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -92,6 +92,7 @@ struct Period {
 #[derive(Clone, Copy, Default)]
 struct Reading {
     queueing: Micros,
+    has_trace_of_queue: bool,
     round_trip: Micros,
     missing_share: f64,
     /// With no peer left out. It alone compares across rates, since few datagrams leave some peers far worse off by chance.
@@ -111,6 +112,7 @@ impl Period {
         Reading {
             // The rest may have had nothing since the queue formed.
             queueing: queues[(queues.len() - 1) / 4],
+            has_trace_of_queue: queues[queues.len() - 1 - MAX_LIARS.min(queues.len() / 2)] >= TRACE_OF_QUEUE,
             missing_share: sum(&samples[MAX_LIARS.min(samples.len() / 2)..]).missing_share(),
             round_trip: self.least_round_trip.unwrap_or(0),
             total_share: sum(&samples).missing_share(),
@@ -258,11 +260,11 @@ impl Rate {
         let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
-        let is_overrun = missing_share > SUSPECT_SHARE && queueing >= TRACE_OF_QUEUE;
+        let is_overrun = missing_share > SUSPECT_SHARE && reading.has_trace_of_queue;
         let is_dropping = is_unusual && (is_queued || was_full || is_overrun);
         let is_overflowing = queueing >= DEEP_QUEUE.max(previous.queueing + MS);
         let load = carried_bytes_per_s.min(reading.sent_bytes_per_s.max(previous.sent_bytes_per_s));
-        let is_surge = is_queued && is_dropping && self.is_assumed() && load > SURGE * self.calm_bytes_per_s;
+        let is_surge = is_queued && is_dropping && load > SURGE * self.calm_bytes_per_s;
         if !is_queued {
             self.calm_bytes_per_s += (sent_bytes_per_s.min(carried_bytes_per_s) - self.calm_bytes_per_s) / 8.0;
         }

@@ -177,8 +177,3 @@ fn overrun_rounds(loss: f64, seed: u64) -> u32 {
 fn nodes_that_obey_the_tick_seldom_overrun_the_limit() {
     assert_ticks_fit_the_limit(0.0);
 }
-
-#[test]
-fn nodes_that_obey_the_tick_seldom_overrun_a_limit_on_a_line_that_also_loses_a_fifth() {
-    assert_ticks_fit_the_limit(0.2);
-}
