@@ -54,3 +54,26 @@ We had guessed that the speed of the cut mattered, and that a short memory would
 - Behind a limit on packets, fetches no longer have an assured share.
 - With a limit on all gateways, the case passes, but the drops do not end. In two runs on crowded cores, 27 and 36% were still dropped 10 to 40 s after the surge, with a p99 of 388 and 887 ms. The throttle had [none, and 70 ms](packet-limits.md#the-real-case).
   The transport's own test does recover, and we have not traced the difference.
+
+## What came back
+
+**The throttle.** The difference was in the test that had been loosened. Behind limits on all gateways, we think that the leader's is the one that overflows. Each sender then sees only one peer miss datagrams, which cuts no rate, and its parity for that peer runs away.
+That is the test's row with one limited node, where 60% stayed dropped. The throttle is back as it was, with its tests, and that row asks for under 1% again. No whole-node test failed without it: it is back because the case's p99 had grown at least fivefold.
+We did not try a mere cap on parity for each peer. It cannot tell a limit from one peer's own loss, and [the earlier versions](packet-limits.md#telling-the-two-apart) show what telling them apart takes.
+
+The two must not both answer the same drops. With the rate also cut for drops without delay (`ddfdb60d`), two of the throttle's tests failed. Cutting for them only on lines with loss of their own mended the limit on a line that loses a fifth, and broke the line that loses half.
+So the rate now needs a trace of a queue, and the first of those is an expected failure again.
+
+**A sooner cut in a surge.** In the lab's flood, one to five of 16 gateways had found their line by the first handoff. The protocol's windows back off after two or three periods of drops, so five in a row seldom came, and each new burst overran the line again.
+A period now counts three times if a queue drops at over one and a half times the calm load. A host that pauses carries no more than before, so it still needs five.
+
+| Build | A period of a surge counts | Seeds | Pauses over 300 ms | Takeovers | Mean drops |
+| --- | --- | --: | --: | --: | --: |
+| `dd5b974c` | Once | 18 | 1 | 1 | 65,000 |
+| | Five times | 16 | 2 | 0 | 33,000 |
+| With `ac2688e1` and the throttle | Once | 13 | 4 | 0 | 71,000 |
+| | Three times | 16 | 3 | 1 | 42,000 |
+| `ddfdb60d` | The same, and [pages have a head start](bugs/flood-pauses-saving.md#the-longest-pauses) | 8 | 4 | 0 | 50,000 |
+| Not committed | Three times, for the first cut alone, on evened reports | 11 | 0 | 1 | 32,000 |
+
+The drops fall by a third or more. So few seeds cannot show that the pauses do. The last row measured a line of 5 MB a second as 6.9 in `a_full_line_is_measured_…`, so we kept the weight for every cut.

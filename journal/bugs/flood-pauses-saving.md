@@ -19,3 +19,13 @@ In 100 ms it signs its first window and sends 3.8 MB, most of it as whole copies
 
 **Test.** The run, its seed and its three limits are unchanged. The limit on the gap is now a test of its own, `a_flood_never_stops_saving`, and passes again since [wide quorums](../four-liars.md) have moved each handoff a little.
 That is another draw, and no fix. A fix has to hold on many seeds, and the test now [judges 48](../tests-over-seeds.md).
+
+## The longest pauses
+
+We traced every message of ten runs after [the pacer's rewrite](../one-rate.md#what-came-back). The pauses of about 300 ms were the one above. Those of 400 to 1,000 ms all began at a handoff, and had another cause.
+
+The next leader has missed up to 9 MB of the log. It fetches that one page of 1.1 MB at a time, and asks another witness for the same page every 10 to 40 ms. In one run nine copies shared its line, and none was whole for 450 ms.
+Even with two or three copies a page took 80 to 200 ms, where the line needs 35.
+
+**What failed.** `ddfdb60d` held back a node's requests for up to 150 ms while a page was arriving. Four of eight seeds then paused, and one left 485 transactions unsaved. The protocol does not learn that a request was held back, so it doubles its wait for the next.
+The fix belongs in `sync/repair.rs`: one request for each missing page, whatever tips are wanted, and the next page asked for before the last has come. **That is open.**
