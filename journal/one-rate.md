@@ -70,8 +70,8 @@ A period now counts three times if a queue drops at over one and a half times th
 | Build | A period of a surge counts | Seeds | Pauses over 300 ms | Takeovers | Mean drops |
 | --- | --- | --: | --: | --: | --: |
 | `dd5b974c` | Once | 18 | 1 | 1 | 65,000 |
-| | Five times | 16 | 2 | 0 | 33,000 |
-| With `ac2688e1` and the throttle | Once | 13 | 4 | 0 | 71,000 |
+| | Five times | 16 | 2 | 0 | 34,000 |
+| With `ac2688e1` and the throttle | Once | 13 | 4 | 0 | 70,000 |
 | | Three times | 16 | 3 | 1 | 42,000 |
 | `ddfdb60d` | The same, and [pages have a head start](bugs/flood-pauses-saving.md#the-longest-pauses) | 8 | 4 | 0 | 50,000 |
 | Not committed | Three times, for the first cut alone, on evened reports | 11 | 0 | 1 | 32,000 |
