@@ -14,3 +14,27 @@ fn hubs_that_fail_or_lie_depose_no_leader_and_hardly_pause_saving() {
         assert!(longest_gap(&outcomes) < 100, "{action:?}: {} ms", longest_gap(&outcomes));
     }
 }
+
+#[test]
+fn hubs_that_confirm_batches_and_hold_them_back_are_soon_left() {
+    for (lie, path) in [(L::TricklePools, "trickle"), (L::ShufflePools, "shuffle")] {
+        let plan = |seed| Plan { zones: 2, bursts_per_s: 1_500, heal_ms: 3_900, ..short(seed, 24) };
+        let outcomes = each_seed(3, |seed| plan(seed).with(2_400, Hubs(2), Lie(lie), Some(1_400)));
+        assert!(count(&outcomes, path) >= 3 && count(&outcomes, "takeover") == 0, "{lie:?}: {outcomes:?}");
+        let slowest_ms = Vec::from_iter(outcomes.iter().map(|outcome| outcome.slowest_answer_ms));
+        assert!(slowest_ms.iter().all(|ms| *ms < 350), "{lie:?}: {slowest_ms:?}");
+    }
+}
+
+/// Like a witness, it sees a later transaction before the leader has the earlier one.
+#[test]
+fn a_lying_hub_can_reorder_only_transactions_without_predecessors() {
+    let plan = |successors_percent, seed| {
+        let calm = Plan { zones: 2, bursts_per_s: 300, successors_percent, heal_ms: 3_800, ..short(seed, 24) };
+        calm.with(2_800, Hubs(1), Lie(L::Overtake), Some(900))
+    };
+    let outcomes = each_seed(3, |seed| plan(100, seed));
+    assert!(count(&outcomes, "copy passed off as its own") >= 3 && count(&outcomes, "successors settled") >= 100);
+    let mut violations = (0..3).flat_map(|seed| tidewater_sim::run(&plan(0, seed), false).violations);
+    assert!(violations.any(|violation| violation.contains("overtook")));
+}
