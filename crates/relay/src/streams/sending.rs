@@ -248,6 +248,7 @@ impl Sender {
     /// `page` is `None` if the disk lacks the first fragment.
     pub fn read_done(&mut self, io: &mut Io, cache: &Cache, read: Read, page: Option<Segment>) {
         let last = page.as_ref().map(|page| page.fragments.last().map(|last| last.id().position));
+        let read_bytes = page.as_ref().map_or(0, Segment::size);
         let (shelf, mut batch) = (Shelf::of(page.unwrap_or_default()), Batch::new(io.now, cache));
         for stream in self.streams.iter_mut().filter(|stream| stream.awaits == Some(read)) {
             stream.awaits = None;
@@ -262,7 +263,7 @@ impl Sender {
         }
         batch.send(io);
         for (_, loan) in Vec::from_iter(self.from_disk.extract_if(.., |(awaited, _)| *awaited == read)) {
-            self.give(io, cache, &shelf, loan);
+            self.give(io, cache, &shelf, loan, read_bytes);
         }
     }
 
@@ -280,11 +281,12 @@ impl Sender {
             self.read(read);
             self.from_disk.push((read, loan));
         } else {
-            self.give(io, cache, &cache.shelf, loan);
+            self.give(io, cache, &cache.shelf, loan, 0);
         }
     }
 
-    fn give(&mut self, io: &mut Io, cache: &Cache, shelf: &Shelf, loan: Loan) {
+    /// A loan costs at least the `read_bytes` of the disk, however little of them the borrower wants.
+    fn give(&mut self, io: &mut Io, cache: &Cache, shelf: &Shelf, loan: Loan, read_bytes: usize) {
         let Loan { borrower, mut range, bytes: most, checkpoint } = loan;
         let (mut batch, mut bytes, proved) = (Batch::new(io.now, cache), 0, range.from.slot);
         while bytes < most
@@ -308,7 +310,7 @@ impl Sender {
             );
         }
         let rate = LOAN_BYTES_PER_S[usize::from(self.is_gateway)];
-        self.lending.charge(Moment::from_micros(io.now), bytes.max(LEAST_WEIGHT) as u64, rate);
+        self.lending.charge(Moment::from_micros(io.now), bytes.max(read_bytes).max(LEAST_WEIGHT) as u64, rate);
         io.stats.bytes_lent += bytes as u64;
         io.send(vec![borrower], Delivery::Urgent, Message::Lent { stripes: range.stripes, chunks }.encode());
         batch.send(io);

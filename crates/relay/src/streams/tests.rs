@@ -402,6 +402,31 @@ fn a_greedy_child_or_borrower_gets_a_ration() {
 }
 
 #[test]
+fn a_request_for_no_stripe_is_malformed() {
+    let range = Range { stripes: Stripes::ALL, from: Position::default(), before: END };
+    let mut request = Message::Borrow { range, bytes: 1, checkpoint: Position::default() }.encode().to_vec();
+    let is_taken = [0, 1, 31, 32, 224].map(|stripes| {
+        request[3] = stripes;
+        Message::decode(&request.clone().into()).is_some()
+    });
+    assert_eq!(is_taken, [false, true, true, false, false]);
+}
+
+#[test]
+fn a_borrower_that_takes_little_of_each_page_pays_for_all_that_is_read() {
+    let (log, mut node) = (log(101, 100_000), Node::new(GATEWAY, None));
+    node.give_protocol(Segment { certificates: vec![certify(VoteKind::Checkpoint, &log[100])], ..saved(&log) });
+    let range = Range { stripes: Stripes::ALL, from: Position::default(), before: next(Position::default()) };
+    for step in 0..1_000 {
+        node.io.now = step * MS;
+        node.receive(key(2), &Message::Borrow { range, bytes: u32::MAX, checkpoint: END }.encode());
+        node.turn();
+    }
+    // Pages of 600 kB, at 6 MB/s and one burst.
+    assert!((10..=13).contains(&node.reads), "{}", node.reads);
+}
+
+#[test]
 fn no_message_makes_a_node_panic() {
     let (mut node, mut rng) = (Node::new(1, Some(Family::default())), Xoshiro256PlusPlus::seed_from_u64(1));
     node.give_protocol(saved(&log(20, 100)));

@@ -112,7 +112,10 @@ impl Message {
         let message = Message::deserialize(&mut tail).ok()?;
         let is_well_formed = match message {
             Message::Cursor { cursor, .. } => cursor.stripe < STRIPES && tail.is_empty(),
-            Message::Borrow { range, .. } => range.from < range.before && tail.is_empty(),
+            Message::Borrow { range, .. } => {
+                // The disk would be searched to its end for a stripe that does not exist.
+                (1..=Stripes::ALL.0).contains(&range.stripes.0) && range.from < range.before && tail.is_empty()
+            }
             Message::Lent { .. } => tail.is_empty(),
             Message::Chunk { .. } => true,
         };
