@@ -44,10 +44,8 @@ const NEAR: Span = Span::from_ms(20);
 const NEXT_PEER: Span = Span::from_ms(10);
 /// A follower fetches once the relay has been of no use for this long. It asks ever less often while that is no better.
 const STUCK: Span = Span::from_ms(1_500);
-/// The most that a gateway adds to its waits when answers come late or are not needed.
+/// The most that a node adds to its waits when answers come late or are not needed.
 const MAX_BACKOFF: Span = Span::from_ms(250);
-/// It asks the same peer until so many requests in a row have led nowhere.
-const GUIDED_TRIES: u32 = 3;
 const BACKOFF_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
@@ -226,13 +224,15 @@ impl Repair {
             }
             want.next_at = ctx.now + RETRY.doubled((want.tries / 2 + u32::from(tip.is_none())).min(3)) + slack / 2;
             want.tries += 1;
-            let Some(source) = self.guide.filter(|_| want.tries <= GUIDED_TRIES).or_else(|| ctx.pick(&want.sources))
-            else {
-                continue;
-            };
+            // Other followers have had their chance to lend, so they may well have the same gap.
+            let turns_to_gateway = ctx.me.is_none() && best > held && want.tries % 2 == 1;
+            let is_gateway = |source: &&PublicKey| turns_to_gateway && ctx.schedule.id_of(source).is_some();
+            let gateways = Vec::from_iter(want.sources.iter().filter(is_gateway).copied());
+            let sources = if gateways.is_empty() { &want.sources } else { &gateways };
+            let Some(source) = self.guide.take().or_else(|| ctx.pick(sources)) else { continue };
             let delivery = if tip.is_none() && !self.asked.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
             if tip.is_none() {
-                want.next_at += if ctx.me.is_some() { backoff } else { ctx.since(self.held.1).min(STUCK) };
+                want.next_at += backoff + if ctx.me.is_some() { Span::ZERO } else { ctx.since(self.held.1).min(STUCK) };
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
@@ -307,7 +307,7 @@ impl Repair {
         }
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
-            self.relayed_at = Some(ctx.now);
+            (self.relayed_at, self.guide) = (Some(ctx.now), None);
         } else if !news && !has_duty(ctx, chain) {
             // The node had fetched it already.
             self.set_backoff(ctx, self.backoff(ctx) + RETRY / 2);

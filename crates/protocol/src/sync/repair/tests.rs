@@ -181,6 +181,96 @@ fn a_follower_fetches_only_once_the_relay_is_of_no_use_and_then_seldom() {
     );
 }
 
+/// A follower with a gap, whose sample is 11 followers and a gateway.
+fn with_gap() -> (Follower, Vec<PublicKey>) {
+    let mut follower = Follower::holding(1);
+    follower.chain.certify(&mut follower.ctx, Follower::holding(9).chain.held().clone());
+    (follower, Vec::from_iter((110..121).chain([3]).map(|n| key(n).public())))
+}
+
+fn next_asked(follower: &mut Follower, sample: &[PublicKey]) -> PublicKey {
+    loop {
+        follower.ctx.now += 10 * MS;
+        follower.repair.poll(&mut follower.ctx, &follower.chain, |_| sample.to_vec());
+        if let Some((to, _)) = follower.sent().pop() {
+            return to;
+        }
+    }
+}
+
+#[test]
+fn a_follower_with_a_gap_asks_a_gateway_every_other_time() {
+    let (mut follower, sample) = with_gap();
+    let asked = Vec::from_iter((0..12).map(|_| next_asked(&mut follower, &sample)));
+    assert!(asked.iter().step_by(2).all(|to| *to == key(3).public()));
+    assert!(asked.iter().filter(|to| **to != key(3).public()).count() > 3);
+}
+
+#[test]
+fn a_peer_that_has_helped_is_asked_again_only_while_it_helps() {
+    let ((mut follower, sample), holder, helper) = (with_gap(), Follower::holding(9), key(100).public());
+    assert_eq!(next_asked(&mut follower, &[helper]), helper);
+    follower.take(helper, &segment(&holder.chain, holder.chain.log_after(Position::default()).take(3)));
+    assert_eq!(next_asked(&mut follower, &sample), helper);
+    follower.take(helper, &Segment::default());
+    assert_ne!(next_asked(&mut follower, &sample), helper);
+}
+
+#[test]
+fn a_follower_that_reads_late_fetches_that_much_later() {
+    let times = [Span::ZERO, 500 * MS].map(|read_delay| {
+        let mut follower = with_gap().0;
+        follower.repair.read_delay = read_delay;
+        first_requests(&mut follower, |_, _| {})[0]
+    });
+    assert_eq!(times, [1_500, 2_000]);
+}
+
+/// The follower's link carries a MiB in 400 ms.
+#[test]
+fn a_slow_follower_is_sent_little_twice() {
+    let (mut holder, mut asker) = (Follower::holding(320), Follower::new(101));
+    let peers: Vec<_> = (110..122).map(|n| key(n).public()).collect();
+    let (mut on_the_way, mut free_at, mut served) = (VecDeque::new(), Moment::START, 0);
+    asker.chain.certify(&mut asker.ctx, holder.chain.held().clone());
+    asker.repair.relayed_at = Some(Moment::START);
+    asker.ctx.now += STUCK;
+    while asker.chain.held().position() < holder.chain.held().position() {
+        asker.ctx.now += 10 * MS;
+        holder.ctx.now = asker.ctx.now;
+        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| peers.clone());
+        for (peer, request) in asker.sent() {
+            let Message::Fetch { after, tip } = request else { continue };
+            Repair::default().serve(&mut holder.ctx, &holder.chain, key(101).public(), after, tip);
+            let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
+            served += answer.size();
+            free_at = asker.ctx.now.max(free_at) + 400 * MS * answer.size() as u64 / (1 << 20);
+            on_the_way.push_back((free_at, peer, answer.clone()));
+        }
+        while let Some((_, peer, answer)) = on_the_way.pop_front_if(|(at, ..)| *at <= asker.ctx.now) {
+            asker.take(peer, &answer);
+        }
+        assert!(
+            served < 50 << 20 && asker.ctx.now < Moment::from_ms(22_000) + STUCK,
+            "{served} bytes in {} ms",
+            asker.ctx.now.ms()
+        );
+    }
+}
+
+#[test]
+fn a_peer_that_cannot_help_says_so_and_a_gateway_asks_the_next_soon() {
+    let (mut peer, mut asker, from) = (Follower::new(100), Follower::off_duty(1), key(100).public());
+    asker.chain.certify(&mut asker.ctx, Follower::off_duty(2).chain.held().clone());
+    (asker.ctx.now, asker.repair.backoff) = (Moment::from_ms(2_000), (1_000 * MS, Moment::from_ms(2_000)));
+    asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
+    let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
+    peer.repair.serve(&mut peer.ctx, &peer.chain, key(101).public(), after, tip);
+    let [(_, Message::Log(answer))] = &peer.sent()[..] else { panic!("one answer") };
+    asker.take(from, answer);
+    assert_eq!((answer.size(), asker.repair.deadline()), (0, asker.ctx.now + NEXT_PEER));
+}
+
 #[test]
 fn a_request_waits_for_the_bundles_under_way_but_not_for_later_ones() {
     let (mut asker, peer) = (Follower::off_duty(1), key(100).public());
