@@ -3,10 +3,11 @@
 
 use std::sync::LazyLock;
 
-use tidewater_fuzz::{TAPE, edits};
+use tidewater_fuzz::{TAPE, edits, segments};
+use tidewater_inbox::{Command, Outcome, Query, State};
 use tidewater_protocol::{Moment, Now};
-use tidewater_relay::{CHANNEL, Config, Output, Relay};
-use tidewater_rules::{SecretKey, Slot};
+use tidewater_relay::{Bulletin, CHANNEL, Config, Output, Relay};
+use tidewater_rules::{Hash, SecretKey, Segment, SignedBlock, Slot, Verify, encode};
 
 fn at(micros: u64) -> Now {
     Now { at: Moment::from_micros(micros), unix_ms: TAPE.schedule.genesis().time_ms + micros / 1_000 }
@@ -16,7 +17,17 @@ fn relay(key: &SecretKey) -> Relay {
     Relay::new(Config::new(key.clone(), 1), TAPE.schedule.clone(), at(0))
 }
 
-/// What a leader sends for a small and a large bundle, and the start of each other kind of message.
+/// Of the first block. It has no signatures, which are checked last.
+fn bulletin() -> Bulletin {
+    let genesis = TAPE.schedule.genesis();
+    let mut state = State::new(genesis.clone());
+    let sealed = state.apply(Command::EndBlock { entropy: Hash::ZERO }, genesis.time_ms + genesis.block_ms);
+    let Ok(Outcome::Sealed(sealed)) = sealed else { panic!("a block is due") };
+    let blocks = vec![SignedBlock { value: sealed.block, signatures: Vec::new() }.into()];
+    Bulletin { blocks, epochs: Vec::new(), slashings: state.answer(&Query::SLASHINGS).unwrap() }
+}
+
+/// What a leader sends for a small and a large bundle, chunks, a bulletin, and the start of each other kind of message.
 static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let (mut leader, me) = (relay(&TAPE.config.key), TAPE.schedule.id_of(&TAPE.config.key.public()));
     let slot = Slot(1).onwards().find(|slot| TAPE.schedule.duty(*slot).ok().map(|duty| duty.leader) == me).unwrap();
@@ -37,6 +48,10 @@ static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let borrow = [&[1, 31][..], &[0; 12], &[255; 16], &[0; 12]].concat();
     let cursor = [&[0; 18][..], &[255; 4], &[1]].concat();
     samples.extend([cursor, borrow, vec![2, 1, 0, 0], vec![3; 9]].map(|body| [vec![CHANNEL, 4], body].concat()));
+    samples.extend(segments().iter().take(8).map(|segment| [vec![CHANNEL, 4, 3, 0], encode(segment)].concat()));
+    samples.push([vec![CHANNEL, version, 15], encode(&bulletin())].concat());
+    // A place in each stripe, so that the sender can become a parent.
+    samples.extend((0..5).map(|stripe| vec![CHANNEL, version, 12, stripe, 0, 0, 0, 0]));
     samples
 });
 
@@ -50,6 +65,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 edit.apply(&mut bytes);
             }
             relay.receive(now, senders[number % 3], bytes.into(), || Some(([127, 0, 0, 1], 9_000).into()));
+            for chunk in relay.take_chunks() {
+                match borsh::from_slice::<Segment>(&chunk.bytes) {
+                    Ok(segment) if segment.verify(&TAPE.schedule).is_ok() => relay.accept_chunk(now, &chunk, &segment),
+                    _ => relay.reject_chunk(&chunk),
+                }
+            }
             relay.tick(now);
             while relay.poll().is_some() {}
         }
