@@ -43,6 +43,28 @@ The cost is argued, not measured: four witnesses that get no processor for about
 
 **So the pings are taken out again.** They are one more timer, and a loaded machine is just where the users' p99 is decided. `980c6974` has them, and `c4f5211b` their test. Before they return, count takeovers on starved machines with and without them.
 
+## A leader that resigns
+
+`833c5c49` and `1f100aa2` need no pings and no new message. They are **reverted**.
+
+- A witness is lost once it trails the others by twice the usual time to save, and 31 ms. Only time in which other receipts come counts, so a stall of all disks, or of the leader, blames nobody.
+- A leader that has lost four says in its presence that it declines and has given up. The others then give up at once, which saves the 70 ms of silence.
+- A takeover whose earlier attempts only met dead leaders leaves no backoff.
+
+Cells are the longest gap / the p99.9 again, of one run that was cut short after the fault.
+
+| Change | Seed 2 | Seed 3 | Seed 5 | Seed 6 |
+| --- | --: | --: | --: | --: |
+| It resigns (`833c5c49`) | 202 / 328 | 143 / 287 | not run | 369 / 486 |
+| No backoff is left (`1f100aa2`) | 166 / 334 | 147 / 294 | 130 / 263 | 200 / 292 |
+
+Just before, seed 2 had 575 / 686. In seeds 2 and 6 the next leader is gone too, which costs about 60 ms. Our first version let the leader take its word back. A throttled one did so within 5 ms, and nobody followed.
+
+The 19 short tests of `simulate` pass with it, and the floods were not run to their end. Of about 120 of `sim`'s 203 runs, two fail that pass without it:
+
+- `takeovers_that_wait_for_an_absent_ledger_use_up_no_slots` pauses for 42.4 s, where 42 are allowed. The gateway that returns sits out the slot that the others have long sealed for, and they give that attempt its whole 2.6 s before they move on.
+- `a_lone_follower_and_a_gateway_that_has_left_get_the_proof` counts 11 changes of the set, and expects 12. We did not trace it.
+
 ## What is left
 
-A leader that has lost its witnesses could say so, and save the 70 ms of silence. Gateways could also hear the next leader before they seal for it.
+Mend those two, count takeovers on starved machines, and run 100 seeds.
