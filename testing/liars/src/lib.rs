@@ -8,6 +8,7 @@ mod appeals;
 mod branch;
 mod contraband;
 mod fork;
+mod hub;
 mod intake;
 mod junk;
 mod leader;
@@ -63,7 +64,7 @@ pub enum Lie {
     FalseAppeals,
     /// As leader, leaves out all that one gateway forwards, and orders what that appeals.
     CensorOneGateway,
-    /// As witness, forwards the last transaction of each copy as if its own user had sent it.
+    /// As witness or hub, forwards the last transaction of each copy as if its own user had sent it.
     Overtake,
     /// As witness, sends the leader a successor without its predecessor. As leader, signs fragments that have one early.
     Misorder,
@@ -71,6 +72,10 @@ pub enum Lie {
     ClaimNoSignOff,
     /// As leader, names no newer block of the ledger than it had when it began to lie.
     OldHeights,
+    /// As hub, confirms each batch at once, and passes each gateway's on far more slowly than they come.
+    TricklePools,
+    /// As hub, confirms each batch at once, and drops, repeats and reorders them.
+    ShufflePools,
 }
 
 /// Something that the honest node did not sign.
