@@ -6,9 +6,9 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     MS, Micros,
+    distance::DeliverySample,
     offload::Riders,
     outbound::Departure,
-    pacer::DeliverySample,
     redundancy::Tally,
     session::Step,
     wire::{LossCounts, Report},

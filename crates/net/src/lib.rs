@@ -13,6 +13,7 @@ mod assembly;
 mod cipher;
 mod config;
 mod dialler;
+mod distance;
 mod driver;
 mod endpoint;
 mod estimator;

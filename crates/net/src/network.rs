@@ -122,7 +122,7 @@ impl Network {
 
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.
     pub fn line_bytes_per_s(&self) -> Option<u64> {
-        self.driver.endpoint.shared.pacer.lock().rate.line_bytes_per_s()
+        self.driver.endpoint.shared.pacer.lock().line_bytes_per_s()
     }
 
     /// The loss on a typical link to a configured peer.
@@ -134,7 +134,7 @@ impl Network {
 
     /// The rate to which the caller should fit what it has in flight, if the line was stated or has been full.
     pub fn limit_bytes_per_s(&self) -> Option<u64> {
-        self.driver.endpoint.shared.pacer.lock().rate.limit_bytes_per_s(self.driver.now())
+        self.driver.endpoint.shared.pacer.lock().limit_bytes_per_s(self.driver.now())
     }
 
     /// Whether long messages of a class to a peer still wait to leave, or are overdue there. A repeat would only add to them.

@@ -6,12 +6,13 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     Class, Config, MS, Micros, SECOND,
+    distance::{DeliverySample, Lengthening},
     endpoint::Shared,
     inbound::report_delay,
     limits::Bucket,
     message::Shape,
     offload::Offload,
-    pacer::{DeliverySample, QUEUED},
+    pacer::{Evidence, QUEUED},
     plan::Plan,
     redundancy::{Loss, Tally},
     throttle::Throttle,
@@ -22,10 +23,20 @@ const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
 const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 /// The queueing delay at which windows shrink.
 const QUEUEING: Micros = 25 * MS;
+/// A link gives way only to a queue that has stood for this long. A machine that stalls leaves one that is gone sooner.
+const LASTING: Micros = 120 * MS;
 /// A line that drops most of a window has a queue too short for it, and perhaps too short to show as delay. For this
 /// long `Bulk` then goes a block at a time.
 const CHOKED_FOR: Micros = SECOND;
+/// How much longer a link may get after it was found to be longer. Growth without end is a queue that the cut was too small for.
+const MOST_GROWTH: Micros = 100 * MS;
 const LEAST_REORDERING: Micros = 3 * MS;
+/// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
+const SHARE_RECOVERY: Micros = SECOND;
+/// A message of one datagram keeps this share, which is one copy where the loss is heavy.
+const LEAST_WHOLE_SHARE: f32 = 0.3;
+/// A link is quiet if a report covers fewer datagrams than this.
+const QUIET_DATAGRAMS: f32 = 10.0;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -65,9 +76,19 @@ pub struct Path {
     windows: [(usize, Micros); 2],
     /// The standing queue on the way to the peer, by its last report.
     queueing: Micros,
+    /// Since when every report has shown one.
+    queued_since: Option<Micros>,
+    /// The part of the reported delay that is taken for distance, and the budget's verdict that this follows.
+    added_length: Micros,
+    most_added_length: Micros,
+    lengthening: Option<Lengthening>,
+    reported_at: Micros,
     /// By how much the `Bulk` bytes lost lately exceed those that have arrived.
     excess_lost_bytes: usize,
     choked_until: Option<Micros>,
+    /// How much of the redundancy that the loss calls for is sent, and when that may next be halved.
+    redundancy_share: f32,
+    halve_at: Micros,
     pub pace: Bucket,
     pub offload: Offload,
     pub throttle: Arc<Throttle>,
@@ -90,8 +111,15 @@ impl Path {
             share_at: 0,
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
+            queued_since: None,
+            added_length: 0,
+            most_added_length: 0,
+            lengthening: None,
+            reported_at: 0,
             excess_lost_bytes: 0,
             choked_until: None,
+            redundancy_share: 1.0,
+            halve_at: 0,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             offload: Offload::default(),
             throttle: Arc::default(),
@@ -115,6 +143,9 @@ impl Path {
     }
 
     /// Takes a report's word on the standing queue, and on the bytes that it covers since the last one.
+    ///
+    /// The queue may be on the peer's line, which many senders share, so each halves its redundancy and regains it slowly.
+    /// A peer without priority is often just short of processor time, and lives on `Gossip`, so it keeps its redundancy.
     pub fn on_queueing(
         &mut self,
         now: Micros,
@@ -124,9 +155,41 @@ impl Path {
         sample: DeliverySample,
     ) {
         self.queueing = delay;
-        if self.priority {
-            shared.pacer.lock().rate.on_report(now, peer, [delay, self.round_trip], sample);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
+        if !self.priority {
+            return;
         }
+        let carried_bytes = (sample.arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
+        let mut pacer = shared.pacer.lock();
+        let queueing = self.less_distance(delay, elapsed, pacer.lengthening());
+        pacer.hear(now, Evidence { peer, queueing, round_trip: self.round_trip, sample, carried_bytes });
+        self.queueing = queueing;
+        self.queued_since = (queueing >= QUEUED).then(|| self.queued_since.unwrap_or(now));
+        if queueing < QUEUED {
+            self.redundancy_share = (self.redundancy_share + elapsed as f32 / SHARE_RECOVERY as f32).min(1.0);
+        } else if now >= self.halve_at && self.has_lasting_queue() {
+            self.redundancy_share /= 2.0;
+            self.halve_at = now + self.timeout(Class::Urgent);
+        }
+    }
+
+    fn has_lasting_queue(&self) -> bool {
+        self.queued_since.is_some_and(|since| self.reported_at >= since + LASTING)
+    }
+
+    /// The link's new length is the least delay that it has reported since the verdict, and the growth that this allows.
+    fn less_distance(&mut self, delay: Micros, elapsed: Micros, lengthening: Option<Lengthening>) -> Micros {
+        let is_new = std::mem::replace(&mut self.lengthening, lengthening) != lengthening;
+        if is_new {
+            self.most_added_length = delay + MOST_GROWTH;
+        }
+        let most = delay.min(self.most_added_length);
+        self.added_length = match lengthening {
+            None => 0,
+            Some(_) if is_new => delay,
+            Some(verdict) => most.min(self.added_length + (verdict.growth * elapsed as f64) as Micros),
+        };
+        delay - self.added_length
     }
 
     pub fn least_round_trip(&self) -> Option<Micros> {
@@ -135,6 +198,11 @@ impl Path {
 
     pub fn present_round_trip(&self) -> Option<Micros> {
         self.present.get()
+    }
+
+    /// How many of the redundant datagrams that the loss calls for are sent.
+    pub fn thin(&self, wanted: usize, is_small: bool) -> usize {
+        (wanted as f32 * self.redundancy_share.max(if is_small { LEAST_WHOLE_SHARE } else { 0.0 })).round() as usize
     }
 
     fn jitter(&self) -> Micros {
@@ -192,9 +260,9 @@ impl Path {
     }
 
     /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
-    /// So both together halve it, and only `Bulk` gives way to delay. What gateways wait for has the protocol's windows.
+    /// So both together halve it, and only `Bulk` gives way to delay.
     pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
-        let gives_way = class == Class::Bulk || !self.priority;
+        let gives_way = class == Class::Bulk || !self.priority || self.has_lasting_queue();
         let (lane, queued) = (class as usize, gives_way && self.queueing >= QUEUEING);
         let (full, delayed) = (lost && queued, class == Class::Bulk && queued);
         let (window, shrink_at) = &mut self.windows[lane];
@@ -207,10 +275,16 @@ impl Path {
         *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);
     }
 
+    /// A receiver leaves out what a queue has dropped, by the delay of the datagrams around it. On a quiet link those are
+    /// too far apart to show it, so its counts are left out here if this node's line has been full.
     pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
+        let was_full = shared.pacer.lock().was_full(new.at);
+        if new.datagrams < QUIET_DATAGRAMS && was_full {
+            return;
+        }
         self.estimate_at = 0;
-        // Drops beside a queue are the pacer's to answer.
-        let may_be_limited = self.priority && self.queueing < QUEUED && !shared.pacer.lock().rate.was_queued(new.at);
+        // Drops beside a queue are the budget's and the windows' to answer.
+        let may_be_limited = self.priority && !was_full && self.queueing < QUEUED;
         // What a higher rate has lost would bring back the redundancy that has caused it.
         if may_be_limited && self.throttle.on_counts(new, self.round_trip, &shared.call_for_lull) {
             (self.own, self.unshared) = Default::default();
@@ -232,8 +306,7 @@ impl Path {
         if now >= self.estimate_at {
             let prior = *shared.prior_loss.lock();
             let own = self.own.aged(now);
-            let most = self.throttle.most_loss().unwrap_or(1.0).min(shared.pacer.lock().rate.most_loss());
-            self.loss = Loss::estimate(own, prior.aged(now)).at_most(most);
+            self.loss = Loss::estimate(own, prior.aged(now)).at_most(self.throttle.most_loss().unwrap_or(1.0));
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss
@@ -242,10 +315,13 @@ impl Path {
     /// Plans the shards of a block of which `needed` must arrive, as reliably as for `class`.
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
-        if class == Class::Urgent || (self.priority && is_whole) {
+        let plan = if class == Class::Urgent || (self.priority && is_whole) {
             loss.plan_prompt(class, needed, is_whole)
         } else {
             loss.plan_unhurried(class, needed)
-        }
+        };
+        let thinned = plan.thinned(self.redundancy_share.max(if is_whole { LEAST_WHOLE_SHARE } else { 0.0 }));
+        shared.counters.blocks_capped.add(usize::from(thinned.shards < plan.shards));
+        thinned
     }
 }

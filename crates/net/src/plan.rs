@@ -38,6 +38,12 @@ impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
         Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, own_sends: u64::MAX }
     }
+
+    /// With only a share of the redundancy.
+    pub fn thinned(self, share: f32) -> Self {
+        let shards = self.needed + ((self.shards - self.needed) as f32 * share).round() as usize;
+        Self { shards, linger: (self.linger as f32 * share) as Micros, ..self }
+    }
 }
 
 fn aim_of(class: Class) -> Aim {

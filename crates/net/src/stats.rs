@@ -54,7 +54,7 @@ counters! {
     payload_bytes_received,
     /// Bytes of parity and copies sent ahead of any loss.
     redundant_bytes,
-    /// Sends with less parity than the loss called for, because the line was full.
+    /// Blocks sent with less redundancy than the loss called for, because their link had a queue.
     blocks_capped,
     /// Times that more shards were sent for a block that had not arrived.
     repairs,

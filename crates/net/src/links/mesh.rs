@@ -165,8 +165,7 @@ impl Mesh {
             self.limited_until = now + LIMITED_FOR;
         }
         let for_packets = if now < self.limited_until { LIMITED_TICK } else { 0 };
-        let for_line =
-            shared.pacer.lock().rate.limit_bytes_per_s(now).map_or(0, |rate| TICK_BYTES * SECOND / rate.max(1));
+        let for_line = shared.pacer.lock().limit_bytes_per_s(now).map_or(0, |rate| TICK_BYTES * SECOND / rate.max(1));
         self.shortest_tick = for_packets.max(for_line).min(LONGEST_TICK);
     }
 

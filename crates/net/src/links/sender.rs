@@ -10,7 +10,7 @@ use super::{
     window::Window,
 };
 use crate::{
-    MS, Micros, NEVER,
+    Class, MS, Micros, NEVER,
     code::sliding::{MAX_SPAN, WINDOW_BYTES, WINDOW_SYMBOLS},
     message::SMALL_BYTES,
     pacer::Tier,
@@ -21,8 +21,6 @@ use crate::{
 /// The most new symbols and the most repairs in one send, and the bytes of each. More would make the caller's turn long.
 const SEND_SYMBOLS: usize = 48;
 const SEND_BYTES: usize = 128 << 10;
-/// Only short messages are sent while this much is unacknowledged.
-const LONG_WINDOW_BYTES: usize = 4 << 20;
 /// How soon what the budget has held up tries again.
 const BUDGET_WAIT: Micros = MS;
 /// While the budget holds up repairs, symbols are given up after this long and two round trips. What flooded a line before its
@@ -107,7 +105,7 @@ impl Sender {
             let is_displacing = self.resume_at == now && step.path.throttle.spacing(now).is_some();
             self.plan_parity(step, span, if is_displacing { 0 } else { count }, plan);
         }
-        let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT / 2 + step.path.loss_delay());
+        let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT);
         if repairs + new > 0 && !is_stuck {
             self.sent_at = now;
         } else if now >= self.timeout_at(step.path.loss_delay()) {
@@ -147,7 +145,7 @@ impl Sender {
     fn plan_news(&mut self, step: &mut Step, backlog: &mut Backlog, plan: &mut Plan) -> usize {
         let Some(since) = backlog.since() else { return 0 };
         let (now, first) = (step.now, self.window.span().end);
-        let [small, medium, long] = self.admissible(backlog.frame_bytes());
+        let [small, medium, long] = self.admissible(step, backlog.frame_bytes());
         let waiting = small + medium + long;
         let room = step.shared.datagram_bytes(now, waiting) - OVERHEAD_BYTES - PART_HEADER_BYTES;
         let most = SEND_BYTES.min(most_symbols(step) * room + PART_HEADER_BYTES);
@@ -176,8 +174,8 @@ impl Sender {
     }
 
     /// Leaves out the lanes for which the window has no room. Each keeps some from the longer ones.
-    fn admissible(&self, lane_bytes: [usize; 3]) -> [usize; 3] {
-        let (window, symbols) = (LONG_WINDOW_BYTES, WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
+    fn admissible(&self, step: &Step, lane_bytes: [usize; 3]) -> [usize; 3] {
+        let (window, symbols) = (step.path.window(Class::Urgent), WINDOW_SYMBOLS as usize - SEND_SYMBOLS);
         let limits =
             [(WINDOW_BYTES - 2 * SEND_BYTES, symbols), (window, symbols * 3 / 4), (window * 3 / 4, symbols / 2)];
         let has_room = limits.map(|(bytes, symbols)| self.window.bytes() < bytes && self.window.span().len() < symbols);
@@ -189,7 +187,7 @@ impl Sender {
             let bytes = self.window.longest(span.clone());
             let is_small = plan.granted_bytes == 0 && wanted * bytes <= SMALL_BYTES;
             let tier = if is_small && !step.shared.pacer.lock().is_scarce() { Tier::Small } else { Tier::Redundancy };
-            let count = plan.pay(step, tier, 0, wanted, bytes);
+            let count = plan.pay(step, tier, 0, step.path.thin(wanted, is_small), bytes);
             step.shared.counters.blocks_capped.add(usize::from(count < wanted));
             plan.add(repeat_n(Content::Parity(span), count), bytes);
             plan.redundant += count;
@@ -215,6 +213,7 @@ impl Sender {
         let has_lost = !holes.is_empty() && !self.window.lost.is_empty();
         if freed > 0 || has_lost {
             self.timeouts = 0;
+            step.path.on_report(step.now, Class::Urgent, freed, self.window.bytes(), has_lost);
         }
         if has_lost {
             self.resume_at = step.now;

@@ -55,7 +55,7 @@ fn aftermath(hiccup: Hiccup, span: Micros, loss: f64) -> Option<String> {
     world.set_loss(loss, 1.0);
     let longest = forward(&mut world, 100 * MS, PIECE_BYTES, None).pop().unwrap_or(Micros::MAX);
 
-    let limit = world.nodes[0].endpoint.shared.pacer.lock().rate.limit_bytes_per_s(world.now);
+    let limit = world.nodes[0].endpoint.shared.pacer.lock().limit_bytes_per_s(world.now);
     let delays = forward(&mut world, 100 * TICK, 2 * PIECE_BYTES, None);
     let prompt = delays.partition_point(|delay| *delay <= TICK + MS);
     let tick = world.nodes[0].mesh.as_ref().unwrap().shortest_tick;

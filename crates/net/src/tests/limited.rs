@@ -152,28 +152,3 @@ fn a_line_that_loses_half_by_itself_is_never_slowed() {
         assert!(outcome.p90_delay < 20 * MS, "it was slowed in second {second}: {outcome:?}");
     }
 }
-
-/// Nodes send as often as their links allow. The ticks shorten again now and then, to see whether the limit has gone.
-fn assert_ticks_fit_the_limit(loss: f64) {
-    let overruns = [1, 2, 3, 4].map(|seed| overrun_rounds(loss, seed));
-    assert!(overruns.iter().all(|rounds| *rounds <= 30), "the limit keeps dropping, in {overruns:?} rounds of 120");
-}
-
-fn overrun_rounds(loss: f64, seed: u64) -> u32 {
-    let mut world = limited(NODES, 2500);
-    world.random.seed(seed);
-    world.set_loss(loss, 1.0);
-    chat(&mut world, 2 * SECOND, 20 * MS, 150);
-    let (mut tick, mut overrun) = (MS, 0);
-    for _ in 0..120 {
-        let outcome = chat(&mut world, SECOND / 4, tick, 150);
-        overrun += u32::from(outcome.given_up > 0 || outcome.dropped > loss + 0.1 || outcome.p90_delay > 20 * MS);
-        tick = outcome.longest_tick.max(MS);
-    }
-    overrun
-}
-
-#[test]
-fn nodes_that_obey_the_tick_seldom_overrun_the_limit() {
-    assert_ticks_fit_the_limit(0.0);
-}

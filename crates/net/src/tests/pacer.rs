@@ -16,7 +16,7 @@ pub fn behind_a_line(bytes_per_micro: u64, first: Config) -> World {
 }
 
 pub fn found_rate(world: &World) -> Option<u64> {
-    world.nodes[0].endpoint.shared.pacer.lock().rate.line_bytes_per_s()
+    world.nodes[0].endpoint.shared.pacer.lock().line_bytes_per_s()
 }
 
 /// Every 5 ms each peer is sent a vote, and `more` happens. Returns the votes' delays in order of size.
@@ -79,7 +79,7 @@ fn a_flood_of_a_line_with_a_short_queue_is_found_and_its_repairs_hold_up_nothing
         world.post_stamped(0, &[1 + round % 7], Effort::Light, if round < 100 { 100 } else { 50_000 });
         world.run(6 * MS);
     }
-    let limit = world.nodes[0].endpoint.shared.pacer.lock().rate.limit_bytes_per_s(world.now);
+    let limit = world.nodes[0].endpoint.shared.pacer.lock().limit_bytes_per_s(world.now);
     assert!(limit.is_some_and(|rate| (500_000..1_500_000).contains(&rate)), "{limit:?}");
     world.run(1_200 * MS);
     peers.iter().for_each(|peer| _ = world.latencies(*peer));
@@ -139,7 +139,7 @@ fn peers_that_are_all_short_of_processor_time_do_not_make_the_line_look_full() {
         let late: Vec<_> = fresh.map(|((due, order), sent)| ((due + sent.1 as u64 * 30 * MS, order), sent)).collect();
         world.in_flight.extend(late);
         sent_before = world.datagrams;
-        assert_eq!(world.nodes[0].endpoint.shared.pacer.lock().rate.limit_bytes_per_s(world.now), None);
+        assert_eq!(world.nodes[0].endpoint.shared.pacer.lock().limit_bytes_per_s(world.now), None);
     });
 }
 
@@ -182,7 +182,7 @@ fn links_that_get_longer_are_not_taken_for_a_full_line_and_hide_none() {
         vote(&mut world, 2_000 * MS, light);
         let delays = vote(&mut world, 3_000 * MS, |world, round| {
             light(world, round);
-            let limit = world.nodes[0].endpoint.shared.pacer.lock().rate.limit_bytes_per_s(world.now);
+            let limit = world.nodes[0].endpoint.shared.pacer.lock().limit_bytes_per_s(world.now);
             assert_eq!(limit, None, "at {} after a step of {step}", world.now);
         });
         assert!(delays[delays.len() / 2] < step + 10 * MS);
