@@ -32,11 +32,14 @@ pub struct Attester {
     results: BTreeMap<Slot, EngineResult>,
     /// The mandate and the slot of the last result that the ledger has had.
     sent: Option<(u64, Slot)>,
+    /// Likewise its last hold, which no block may show yet.
+    hold: Option<(u64, Hold)>,
 }
 
 impl Attester {
     pub fn new(key: PublicKey) -> Attester {
-        Attester { key, withdrawals: WithdrawalList::default(), withdrawn: 0, results: BTreeMap::new(), sent: None }
+        let (withdrawals, withdrawn, results, sent, hold) = Default::default();
+        Attester { key, withdrawals, withdrawn, results, sent, hold }
     }
 
     /// Takes a report, or refuses it and changes nothing. `settled` is the slot in which the ledger's latest block ends the log,
@@ -67,14 +70,24 @@ impl Attester {
         self.results.last_key_value().map(|(slot, _)| *slot)
     }
 
-    /// `None` if it cannot tell yet. Of a slot that the engine's reports do not span, it checks only the withdrawals.
+    /// `None` if it cannot tell yet. Of a slot before the engine's first report, it checks only the withdrawals.
     fn agrees_with(&self, result: &EngineResult) -> Option<bool> {
         let is_passed = self.newest_slot() >= Some(result.slot);
         if is_passed && self.results.range(..=result.slot).next().is_some() {
             return Some(self.results.get(&result.slot) == Some(result));
         }
-        let own_root = self.withdrawals.root(result.count);
-        own_root.map(|root| root == result.withdrawals_root).or(is_passed.then_some(false))
+        let fits = self.withdrawals.root(result.count).map(|root| root == result.withdrawals_root);
+        (is_passed || fits == Some(false)).then_some(fits == Some(true))
+    }
+
+    fn last_hold(&self, bridge: &Bridge) -> Option<Hold> {
+        let sent = self.hold.filter(|(mandate, _)| *mandate == bridge.mandate).map(|(_, hold)| hold);
+        sent.into_iter().chain(bridge.hold_of(&self.key)).max_by_key(|hold| (hold.slot, hold.is_lifted))
+    }
+
+    /// The slot from which it keeps results from becoming payable.
+    pub fn held_from(&self, bridge: &Bridge) -> Option<Slot> {
+        self.last_hold(bridge).filter(|hold| !hold.is_lifted).map(|hold| hold.slot)
     }
 
     /// What to sign now, in this order. `bridge` is as of the block at `height`, whose log ends in slot `settled`.
@@ -94,7 +107,7 @@ impl Attester {
     /// Holds the first result that it cannot check and that is halfway through its delay. Silence would let a lying majority
     /// pass whatever lies beyond an engine that is slow or stuck.
     fn next_hold(&self, bridge: &Bridge, height: u64) -> Option<Finding> {
-        let (last, soon) = (bridge.hold_of(&self.key), height + bridge.attesters.delay_blocks.div_ceil(2));
+        let (last, soon) = (self.last_hold(bridge), height + bridge.attesters.delay_blocks.div_ceil(2));
         let ripening = bridge.waiting.iter().filter(|waiting| waiting.ripe_height <= soon).map(|next| &next.result);
         // Before a restart it may have checked more than it can now.
         let was_checked = |slot| last.is_some_and(|last| last.is_lifted && slot <= last.slot);
@@ -108,8 +121,12 @@ impl Attester {
 
     /// The ledger has this finding, or has no use for it.
     pub fn note_sent(&mut self, mandate: u64, finding: &Finding) {
-        if let Finding::Result(result) = finding {
-            self.sent = Some((mandate, result.slot));
+        let hold = |slot, is_lifted| Some((mandate, Hold { attester: self.key, slot, is_lifted }));
+        match *finding {
+            Finding::Result(result) => self.sent = Some((mandate, result.slot)),
+            Finding::Hold(slot) => self.hold = hold(slot, false),
+            Finding::Lift(slot) => self.hold = hold(slot, true),
+            Finding::Objection(_) => {}
         }
     }
 }

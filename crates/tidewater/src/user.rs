@@ -152,7 +152,8 @@ fn level_name(level: Level) -> String {
 /// Reads a file, or standard input for `-`.
 pub fn read_text(path: &Path) -> Result<String> {
     if path == Path::new("-") {
-        return io::read_to_string(io::stdin()).context("cannot read standard input");
+        let text = io::read_to_string(io::stdin()).context("cannot read standard input")?;
+        return Ok(text.trim_start_matches('\u{feff}').to_owned());
     }
     tidewater_node::read_text(path)
 }

@@ -17,7 +17,7 @@ async function main() {
   const bridge = await new Client(readFileSync(genesis, "utf8"), node).bridge();
   const result = bridge?.waiting.at(-1)?.result ?? bridge?.payable;
   if (!result || bridge?.stopped) throw new Error("the ledger has no result of the attesters, or it is disputed");
-  const response = await fetch(`${proofs}/balance/${owner}/${result.slot}`);
+  const response = await fetch(`${proofs.replace(/\/$/, "")}/balance/${owner}/${result.slot}`);
   if (!response.ok) throw new Error(`the server says: ${await response.text()}`);
   const proof = (await response.json()) as BalanceProof;
   if (proof.balance.owner !== owner || stateRootOf(proof) !== result.state_root)

@@ -11,7 +11,7 @@ export type Command =
   | { op: "cancel"; order: string };
 
 const decoder = new TextDecoder("utf-8", { fatal: true });
-const isHash = (value: unknown): value is string => typeof value === "string" && /^[0-9a-f]{64}$/.test(value);
+export const isHash = (value: unknown): value is string => typeof value === "string" && /^[0-9a-f]{64}$/.test(value);
 const isCount = (value: unknown): value is number => Number.isSafeInteger(value) && Number(value) > 0;
 
 /** The log holds whatever anyone sent, so a payload that is not a command is no error. */

@@ -4,8 +4,12 @@ import { createServer, type Server } from "node:http";
 
 import { type Client, proveWithdrawal } from "@tidewater/client";
 
+import { isHash } from "./command.js";
 import type { Exchange } from "./exchange.js";
 import type { Reports } from "./reports.js";
+
+const USAGE =
+  "ask for /withdrawals/KEY, /withdrawal/NUMBER or /balance/KEY/SLOT, with a KEY of 64 lowercase hex digits";
 
 export function proofServer(client: Client, exchange: Exchange, { commitments }: Reports): Server {
   const withdrawal = async (number: number) => {
@@ -19,9 +23,9 @@ export function proofServer(client: Client, exchange: Exchange, { commitments }:
   const answer = async (path: string): Promise<object | string> => {
     const [, kind, name = "", slot] = path.split("/");
     if (kind === "withdrawal" && /^\d+$/.test(name)) return withdrawal(Number(name));
+    if (!isHash(name) || (kind !== "withdrawals" && kind !== "balance")) return USAGE;
     if (kind === "withdrawals")
       return exchange.withdrawalsBetween(0, exchange.total("withdrawals")).filter(({ to }) => to === name);
-    if (kind !== "balance") return "ask for /withdrawals/KEY, /withdrawal/NUMBER or /balance/KEY/SLOT";
     const commitment = commitments.get(Number(slot));
     return commitment ? (commitment.prove(name) ?? "the key has no balance") : "this copy holds no state of that slot";
   };

@@ -64,8 +64,9 @@ test("money is deposited, traded and withdrawn, also by a user whom no gateway s
   assert.equal(await client.balance(seller.public), before + 700_000n);
   await assert.rejects(client.withdraw(await proofOf(0)), /paid already/);
   assert.deepEqual(await get(`withdrawals/${buyer.public}`), [{ ...paid, amount: 200_000 }]);
+  assert.equal(await get(`withdrawals/0x${buyer.public}`), undefined, "a misspelt key is not one without withdrawals");
 
-  const checked = ["--proofs", `http://127.0.0.1:${port}`, "--owner", buyer.public];
+  const checked = ["--proofs", `http://127.0.0.1:${port}/`, "--owner", buyer.public];
   assert.match(await run(process.execPath, script("balance"), ...genesis, ...checked), /"TIDE":100000,"USD":100000/);
   const result = (await client.bridge())?.payable;
   const proof = (await get(`balance/${buyer.public}/${result?.slot}`)) as BalanceProof;

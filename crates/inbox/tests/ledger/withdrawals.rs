@@ -290,6 +290,32 @@ fn a_result_that_an_attester_cannot_check_is_held_until_it_can() {
 }
 
 #[test]
+fn a_false_state_root_beyond_an_attesters_engine_is_held_though_its_withdrawals_are_true() {
+    let (mut world, mut slow, owed) = (bridged(), Attester::new(public(C)), withdrawals(USER, &[LEAST]));
+    slow.add(report(4, &owed), Slot(8), STAKE).unwrap();
+    world.attest(&[A, B], EngineResult { state_root: Hash::of(b"false"), ..result(6, &owed) });
+    for _ in 0..2 * DELAY {
+        world.run_blocks(1);
+        world.serve(C, &mut slow);
+    }
+    assert_eq!(world.bridge().payable, None);
+    slow.add(EngineReport { withdrawals: Vec::new(), ..report(6, &owed) }, Slot(8), STAKE).unwrap();
+    assert_eq!(world.serve(C, &mut slow), [Finding::Objection(Slot(6))]);
+}
+
+#[test]
+fn an_attester_lifts_a_hold_that_no_block_shows_yet() {
+    let (mut world, mut restarted, owed) = (bridged(), Attester::new(public(C)), withdrawals(USER, &[LEAST]));
+    world.attest(&[A, B], result(5, &owed));
+    world.run_blocks(DELAY - 1);
+    assert_eq!(world.serve(C, &mut restarted), [Finding::Hold(Slot(5))]);
+    restarted.add(report(5, &owed), Slot(8), STAKE).unwrap();
+    assert_eq!(world.serve(C, &mut restarted), [Finding::Lift(Slot(5))]);
+    world.run_blocks(2);
+    world.withdraw(proof(&owed, 0)).unwrap();
+}
+
+#[test]
 fn an_attester_refuses_reports_that_it_must_not_sign() {
     let (mut attester, owed) = (Attester::new(public(A)), withdrawals(USER, &[60, 40]));
     let mut add = |report| attester.add(report, Slot(8), 100);

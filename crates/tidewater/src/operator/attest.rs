@@ -10,12 +10,15 @@ use anyhow::{Context, Result, bail};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Attester, Bridge, EngineReport, Finding, Query, Rejection, Request, Stop};
 use tidewater_ledger_client::{Client, Error};
-use tidewater_rules::{Block, SecretKey};
+use tidewater_rules::{Block, SecretKey, Slot};
 use tokio::{sync::mpsc, time::sleep};
 
 /// The engine's lines that wait while the ledger is being asked. With more, the engine's writes block.
 const LINES_AHEAD: usize = 256;
 const RETRY: Duration = Duration::from_secs(1);
+
+/// With its number, from 1.
+type Line = (u64, io::Result<String>);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,9 +41,9 @@ pub async fn run(Args { genesis, key }: Args) -> Result<()> {
                 let added = batch.drain(..).try_for_each(|line| add(&mut attester, line, block, bridge));
                 // It holds what it cannot check also when its engine has failed.
                 let signed = sign(&ledger, &key, &mut attester, block, bridge).await;
-                added?;
-                if has_ended && signed.is_ok() && attester.newest_slot() < Some(block.tip.position.slot) {
-                    return Ok(());
+                let is_done = has_ended && signed.is_ok() && attester.newest_slot() < Some(block.tip.position.slot);
+                if is_done || added.is_err() {
+                    return end(added, attester.held_from(bridge));
                 }
                 signed.err().map(|error| error.to_string())
             }
@@ -66,10 +69,17 @@ pub async fn run(Args { genesis, key }: Args) -> Result<()> {
     }
 }
 
+/// A hold outlasts the program and stops everybody's withdrawals, so leaving one behind is a failure.
+fn end(added: Result<()>, held_from: Option<Slot>) -> Result<()> {
+    let Some(slot) = held_from else { return added };
+    let why = added.map_or_else(|error| format!("{error:#}"), |()| "the engine's reports have ended".into());
+    bail!("{why}\nThe results from slot {slot} on stay held until this attester runs again, or operators vote.")
+}
+
 /// A thread does it, since a read of standard input cannot be cancelled.
-fn read_lines() -> mpsc::Receiver<io::Result<String>> {
+fn read_lines() -> mpsc::Receiver<Line> {
     let (sender, lines) = mpsc::channel(LINES_AHEAD);
-    std::thread::spawn(move || io::stdin().lock().lines().all(|line| sender.blocking_send(line).is_ok()));
+    std::thread::spawn(move || (1..).zip(io::stdin().lock().lines()).all(|line| sender.blocking_send(line).is_ok()));
     lines
 }
 
@@ -80,8 +90,14 @@ async fn latest(ledger: &Client, key: &SecretKey) -> Result<(Block, Bridge)> {
     Ok((block.value, bridge.with_context(|| format!("the key {} is not one of the chain's attesters", key.public()))?))
 }
 
-fn add(attester: &mut Attester, line: io::Result<String>, block: &Block, bridge: &Bridge) -> Result<()> {
-    let report: EngineReport = serde_json::from_str(&line?).context("a line is not an engine's report")?;
+fn add(attester: &mut Attester, (number, line): Line, block: &Block, bridge: &Bridge) -> Result<()> {
+    let malformed = || format!("line {number} is not an engine's report");
+    let line = line.with_context(malformed)?;
+    let text = line.trim_start_matches('\u{feff}').trim_end();
+    if text.is_empty() {
+        return Ok(());
+    }
+    let report: EngineReport = serde_json::from_str(text).with_context(malformed)?;
     let refused = format!("the report of slot {} is refused", report.slot);
     attester.add(report, block.tip.position.slot, bridge.deposited).context(refused)
 }

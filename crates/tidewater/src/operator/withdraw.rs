@@ -32,8 +32,10 @@ pub struct Args {
 
 pub async fn run(Args { ledger: LedgerArgs { genesis, json }, file }: Args) -> Result<()> {
     let text = read_text(&file)?;
-    let proof: WithdrawalProof =
-        serde_json::from_str(&text).with_context(|| format!("not a withdrawal's proof: {:.200?}", text.trim()))?;
+    // A server's refusal often comes in the proof's place, and is shown. JSON never is, since it may be a key file.
+    let words = text.lines().next().filter(|_| !text.contains('{'));
+    let quoted = words.map(|words| format!(": \"{:.200}\"", words.escape_debug().to_string())).unwrap_or_default();
+    let proof: WithdrawalProof = serde_json::from_str(&text).context(format!("not a withdrawal's proof{quoted}"))?;
     let withdrawal @ Withdrawal { number, to, amount } = proof.withdrawal;
     match Client::new(read_genesis(&genesis)?).submit(&Request::Withdraw(proof)).await {
         Ok(_) if json => say!("{}", json!(withdrawal)),

@@ -1,6 +1,6 @@
 //! `tidewater attest`, `withdraw` and `bridge`, and the votes about attesters.
 
-use std::{fs, io::Write, process::Stdio};
+use std::{fmt::Display, fs, io::Write, process::Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -23,9 +23,13 @@ impl Chain {
 
     /// Runs an attester on one report, and gives whether it succeeded and all that it said.
     fn attest(&self, key: &str, report: &Value) -> (bool, String) {
-        let mut command = command(self.bench.folder.path(), &self.line(&format!("attest --key {key}.key")));
+        self.pipe(report, &format!("attest --key {key}.key"))
+    }
+
+    fn pipe(&self, input: impl Display, line: &str) -> (bool, String) {
+        let mut command = command(self.bench.folder.path(), &self.line(line));
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        writeln!(child.stdin.take().unwrap(), "{report}").unwrap();
+        writeln!(child.stdin.take().unwrap(), "{input}").unwrap();
         let output = child.wait_with_output().unwrap();
         (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
@@ -95,6 +99,18 @@ async fn a_running_chain_gains_attesters_who_pay_its_deposits_out_and_stop_a_the
     chain.shows("Payable: slot").await;
     fails(&dir, &chain.line("withdraw stolen"), "does not lead to the result");
     client.withdraw(&owed.prove(0, 2).unwrap()).await.unwrap();
+
+    let (key_file, marked) = (fs::read_to_string(dir.join("a.key")).unwrap(), |json| format!("\u{feff}{json}\r\n "));
+    let secret = serde_json::from_str::<Value>(&key_file).unwrap()["seed"].as_str().unwrap().to_owned();
+    for (input, line, why) in [
+        (key_file, "withdraw -", "not a withdrawal's proof"),
+        ("not payable yet".into(), "withdraw -", "proof: \"not payable yet\""),
+        (marked(json!(owed.prove(0, 2))), "withdraw -", "paid already"),
+        (marked(truth.clone()) + "\n{}", "attest --key b.key", "line 3 is not an engine's report"),
+    ] {
+        let (succeeded, said) = chain.pipe(input, line);
+        assert!(!succeeded && said.contains(why) && !said.contains(&secret), "{said}");
+    }
 
     assert!(chain.attest("a", &lie).1.contains("Objected"), "the liar's engine differs from what is payable");
     fails(&dir, &chain.line("withdraw 1"), "stopped until the operators vote");
