@@ -11,7 +11,7 @@ import { amount, bytes32, encode, hex, pair, struct, u64 } from "#internal/codec
 import { tagged } from "#internal/crypto";
 import { compare, type Position, startOf } from "#internal/feed/cursor";
 import { FeedPage } from "#internal/feed/reads";
-import { Block, type Certificate, type Header, type Page, type SignedBlock } from "#internal/formats";
+import { Block, type Certificate, Epoch, type Header, type Page, type SignedBlock } from "#internal/formats";
 import { endOf, fragmentId, headerHash } from "#internal/fragment";
 import { merkleRoot } from "#internal/merkle";
 
@@ -20,6 +20,13 @@ import { answer, genesis as older, keyOf, ledgerSignatures, listen, type Methods
 export const genesis = JSON.stringify({ ...(JSON.parse(older) as object), version: 5 });
 const verifier = new Verifier(genesis);
 const { chain } = verifier;
+/** Those after the genesis's, of four slots each. */
+export const epochs = [1, 2, 3, 4, 5].map((number) => {
+  const first_slot = verifier.epoch(0).end_slot + 4 * (number - 1);
+  const value = { ...verifier.epoch(0), number, first_slot, end_slot: first_slot + 4 };
+  verifier.addEpoch({ value, signatures: ledgerSignatures("epoch", chain, tagged("epoch", Epoch, value)) });
+  return value;
+});
 const Link = pair(bytes32, struct({ number: u64, sender: bytes32, amount, payload: hex }));
 
 export interface Queued {
@@ -127,6 +134,7 @@ export class FeedChain {
   serve(context: TestContext, twists: Twists = {}): Promise<string> {
     const methods: Methods = {
       tw_block: ({ height = 0 }) => this.#blocks[height - 1]?.block,
+      tw_epoch: ({ slot = 0 }) => verifier.signedEpoch(slot),
       tw_messages: ({ number }) => {
         const queued = structuredClone(
           this.#blocks.find(({ messages }) => messages.some((one) => one.number === number)),

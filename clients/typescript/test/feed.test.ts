@@ -10,7 +10,7 @@ import {
   NoAnswerError,
 } from "@tidewater/client";
 
-import { FeedChain, genesis, type Twists } from "./feed-node.js";
+import { epochs, FeedChain, genesis, type Twists } from "./feed-node.js";
 
 function word(event: FeedEvent): string {
   if (event.event === "slot") return `[${event.slot}@${event.timeMs}^${event.ledgerHeight}`;
@@ -71,6 +71,18 @@ test("a reader resumes after any event", async (context) => {
     assert.deepEqual(await open(context, urls, { after })(rest.map(word).join(" ")), rest);
   }
   assert.throws(() => new Client(genesis, urls).feed({ after: all[0]?.cursor.slice(0, -1) }), InvalidError);
+});
+
+test("the verifier has the epoch of each slot that is given, also if one page spans several", async (context) => {
+  const [chain, given] = [new FeedChain(), [] as number[]];
+  for (const { first_slot } of epochs) chain.save(first_slot, 0, true);
+  chain.finalize();
+  const client = new Client(genesis, [await chain.serve(context)]);
+  for await (const event of client.feed({ signal: AbortSignal.timeout(30_000) })) {
+    if (event.event === "slot") given.push(client.verifier.epoch(event.slot).number);
+    if (event.event === "final") break;
+  }
+  assert.deepEqual(given, [1, 2, 3, 4, 5]);
 });
 
 test("a rewind keeps what is final, and a reader of the final level sees none", async (context) => {

@@ -156,6 +156,7 @@ export interface Params {
   linked?: boolean;
   height?: number;
   number?: number;
+  slot?: number;
 }
 export type Methods = Record<string, (params: Params) => unknown>;
 

@@ -34,7 +34,7 @@ class Attester:
         self.stop()
         log = open(f"{DIR}/{self.name}.log", "a")
         words = [*EXCHANGE, *bank.genesis, "--issuer", issuer or bank.funded.hex, "--reports", *options]
-        self.engine = spawn(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.engine = spawn(words, stdout=subprocess.PIPE, stderr=log)
         words = [TW, "attest", *bank.genesis, "--key", self.key.path]
         self.processes = [self.engine, spawn(words, stdin=self.engine.stdout, stdout=log, stderr=log)]
         self.engine.stdout.close()
