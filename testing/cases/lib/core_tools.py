@@ -131,7 +131,12 @@ class Reader:
             self.take(1), self.header(), self.take(64), self.take(68 * self.number(4))
         elif backing == 2:
             has_queue = self.data.startswith(b"\xff" * 8, self.at)
-            self.take(168 + 48 * has_queue), self.take(68 * self.number(4)), self.take(4), self.take(32 * self.number(4))
+            (
+                self.take(168 + 48 * has_queue),
+                self.take(68 * self.number(4)),
+                self.take(4),
+                self.take(32 * self.number(4)),
+            )
         placed = []
         for _ in range(self.number(4) if backing else 0):
             offset = self.number(4)
