@@ -130,13 +130,8 @@ class Reader:
             [self.header() for _ in range(self.number(4))]
             self.take(1), self.header(), self.take(64), self.take(68 * self.number(4))
         elif backing == 2:
-            has_queue = self.data.startswith(b"\xff" * 8, self.at)
-            (
-                self.take(168 + 48 * has_queue),
-                self.take(68 * self.number(4)),
-                self.take(4),
-                self.take(32 * self.number(4)),
-            )
+            self.take(48 * self.data.startswith(b"\xff" * 8, self.at))  # a block with a queue is longer by this
+            self.take(168), self.take(68 * self.number(4)), self.take(4), self.take(32 * self.number(4))
         placed = []
         for _ in range(self.number(4) if backing else 0):
             offset = self.number(4)
