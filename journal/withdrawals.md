@@ -89,7 +89,8 @@ Another model tried to steal with the first version of this page (7a7ced98), by 
 - `withdrawals::random` has two lying attesters of three, a slow honest one that restarts, replayed requests, restarts of the ledger and votes. 150 seeds pass. It catches a missing bit, ignored holds and a missing check of prefixes. Only the directed tests catch a signature of another mandate.
 - On a chain that 0.5.0 had founded, a replica of 0.5.0 kept pace for six blocks beside an order for version 7 with attesters. After its upgrade the order took effect, and a deposit made under 0.5.0 was paid out.
 - The manual's steps take 49 s from a new devnet to a paid withdrawal.
-- Not done: a fault test of whole nodes under load, and the Ethereum engine's side. That needs a way to withdraw, the report's five fields, and proofs from `WithdrawalList`.
+- [Another model has tested it](test-of-withdrawals.md) on whole nodes, under faults.
+- Not done: the Ethereum engine's side. That needs a way to withdraw, the report's five fields, and proofs from `WithdrawalList`.
 
 ## Options
 

@@ -16,7 +16,7 @@ from operator_tools import attempt
 from small_chain import CHILDREN, DIR, TW, say, tw, until
 
 EXCHANGE = ["node", f"{CHECKOUT}/examples/exchange/dist/src/main.js"]
-FEE, FUNDS, PROOFS_PORT = 10**5, 10**10, 7600
+FEE, PROOFS_PORT = 10**5, 7600
 
 
 def spawn(words, **streams):
@@ -59,14 +59,14 @@ class Attester:
 class Bank:
     """Four users who deposit, pay each other and withdraw, and two payers who race to bring every proof."""
 
-    def __init__(self, genesis, funded, urls):
-        self.genesis, self.funded, self.is_open = ["--genesis", genesis], funded, True
+    def __init__(self, genesis, funded, urls, funds=10**10):
+        self.genesis, self.funded, self.funds, self.is_open = ["--genesis", genesis], funded, funds, True
         self.nodes = [word for url in urls for word in ("--node", url)]
         self.users, self.threads = [Key(f"{DIR}/user-{number}.key") for number in range(4)], []
         self.rules_from = 0  # the first slot of version 7, before which the exchange has no withdrawals
         self.queued, self.paid, self.answers, self.known_paid = [], [], collections.Counter(), set()
         for user in self.users:
-            tw("transfer", *self.genesis, "--key", funded.path, "--to", user.hex, "--amount", FUNDS)
+            tw("transfer", *self.genesis, "--key", funded.path, "--to", user.hex, "--amount", funds)
 
     def open(self):
         spawn(
@@ -174,7 +174,7 @@ class Bank:
         if len({each["number"] for each in self.paid}) < len(self.paid):
             wrong.append("a withdrawal was called paid twice")
         wrong += [f"a false withdrawal is paid: {each}" for each in self.paid if each not in withdrawals]
-        expected = collections.Counter({user.hex: FUNDS for user in self.users})
+        expected = collections.Counter({user.hex: self.funds for user in self.users})
         for _, sender, amount, _ in messages:
             expected.update({sender: -amount - FEE, "00" * 32: amount})
         for each in withdrawals:
