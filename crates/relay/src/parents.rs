@@ -135,6 +135,8 @@ pub(crate) struct Own {
     /// Nobody can call it, so it could not get children from a high place.
     pub is_hidden: bool,
     pub has_children: bool,
+    /// It is short of processor time, so it claims one rank less.
+    pub is_strained: bool,
 }
 
 #[derive(Default)]
@@ -165,8 +167,8 @@ impl Parents {
     pub fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
         match self.own {
             _ if stripe != home_stripe(me) => Part::Leaf,
-            Own { has_children: true, .. } => Part::Feeder,
-            Own { is_hidden: false, .. } => Part::Reserve,
+            Own { has_children: true, is_strained: false, .. } => Part::Feeder,
+            Own { has_children: true, .. } | Own { is_hidden: false, is_strained: false, .. } => Part::Reserve,
             Own { .. } => Part::Leaf,
         }
     }

@@ -4,6 +4,15 @@
 //! only be unread or queued on the line, and a loan then adds to the trouble. So a follower that is behind borrows only
 //! when it has nothing else to do.
 
+/// A setting of an experiment, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
 use std::collections::VecDeque;
 
 use rand::seq::IndexedRandom;
@@ -32,8 +41,6 @@ const HALF_LIFE: u64 = 1_000 * MS;
 const LIVE: u64 = 300 * MS;
 /// A follower that is behind has nothing to do once its other stripes have brought nothing for this long.
 const QUIET: u64 = 40 * MS;
-/// It then waits until the parent has sent nothing for the first of these, or the gap is as old as the second.
-const PATIENCE: (u64, u64) = (250 * MS, 1_000 * MS);
 /// And it holds a loan against the parent only after this much of its silence.
 const BLAMELESS: u64 = 500 * MS;
 /// After this long without progress every stripe is overdue: on a busy chain, and on an idle one.
@@ -121,7 +128,7 @@ impl Borrower {
     /// Whether a loan counts against the parent. One that is behind too is doing its best for as long as it delivers.
     pub fn is_to_blame(&self, now: u64, stripe: Stripe) -> bool {
         let need = &self.needs[usize::from(stripe)];
-        self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
+        knob!("K_BLAME", 0) == 1 || self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
     }
 
     pub fn has_asked(&self, key: &PublicKey) -> bool {
@@ -129,7 +136,7 @@ impl Borrower {
     }
 
     fn slack(&self, now: u64) -> u64 {
-        self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63)
+        (self.slack.0 * knob!("K_SLACK", 1)) >> ((now - self.slack.1) / HALF_LIFE).min(63)
     }
 
     pub fn promised(&mut self, now: u64, from: PublicKey, stripes: Stripes, chunks: u16) {
@@ -213,7 +220,7 @@ impl Borrower {
     }
 
     fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
-        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
+        let (need, wait) = (&self.needs[place], knob!("K_WAIT", 100) * MS + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
@@ -235,7 +242,7 @@ impl Borrower {
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
         let quiet_at = others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max);
         // A parent that delivers is given longer, but one that is much slower than the others must not set the pace.
-        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + PATIENCE.0).min(gap.since + PATIENCE.1))
+        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + knob!("K_PAT0", 250) * MS).min(gap.since + knob!("K_PAT1", 1000) * MS))
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {
@@ -246,7 +253,7 @@ impl Borrower {
     fn ask(&mut self, io: &mut Io, cache: &Cache, family: &Family, place: usize, range: Range) {
         let need = &mut self.needs[place];
         need.helper = need.lender.filter(|_| need.has_helped).or(need.helper);
-        let helper = need.helper.filter(|_| need.tries.is_multiple_of(4));
+        let helper = need.helper.filter(|_| knob!("K_HELPER", 1) == 1 && need.tries.is_multiple_of(4));
         let lender = helper.or_else(|| {
             next_lender(
                 io,
