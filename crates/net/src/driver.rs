@@ -360,7 +360,7 @@ impl Driver {
         }
         let mut is_burst = false;
         let result = self.socket.receive(&mut |arrival, batch, segment| {
-            *batches += 1;
+            *batches += batch.len().div_ceil(segment.max(1));
             is_burst |= segment >= 500;
             self.take(reception, arrival, batch, segment, out)
         });
