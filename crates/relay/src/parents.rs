@@ -3,6 +3,15 @@
 //! A search starts at a random gateway and follows the leads in each refusal down the tree. The old parent is kept
 //! until a new one has accepted. A search that *complains* says that the follower is stalled, which opens further places.
 
+/// A setting of an experiment, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
 use std::ops::RangeInclusive;
 
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -64,7 +73,7 @@ struct Parent {
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
         now >= self.doubted_at + 2 * PROBE
-            || (self.lateness >= TOO_LATE && (now >= self.since + TENURE || !self.has_delivered))
+            || (self.lateness >= knob!("K_LATE", TOO_LATE.into()) as u32 && (now >= self.since + knob!("K_TENURE", TENURE / MS) * MS || !self.has_delivered))
     }
 
     fn hear(&mut self, now: u64) {

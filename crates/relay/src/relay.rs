@@ -353,7 +353,7 @@ impl Relay {
             self.gateways.zones.scout(io);
             self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
-            self.parents.own.is_strained = io.read_delay >= knob!("K_STRAIN", 1_000_000) * MS;
+            self.parents.own.is_strained = io.read_delay >= knob!("K_STRAIN", 1_000_000) * MS || (knob!("K_LIVE", 0) == 1 && self.streams.is_behind());
             self.parents.review(io);
             self.shed();
             self.ask_for_bulletin();

@@ -80,7 +80,7 @@ struct Need {
     fed_at: u64,
     is_on_loan: bool,
     /// Whether that fragment was not old.
-    is_fresh: bool,
+    is_old: bool,
 }
 
 impl Need {
@@ -122,7 +122,11 @@ impl Borrower {
     }
 
     pub fn is_live(&self, now: u64) -> bool {
-        now < self.live_until && self.needs.iter().filter(|need| need.is_fresh).count() > ALL / 2
+        now < self.live_until && !self.is_behind()
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.needs.iter().filter(|need| need.is_old).count() > ALL / 2
     }
 
     /// Whether a loan counts against the parent. One that is behind too is doing its best for as long as it delivers.
@@ -160,7 +164,7 @@ impl Borrower {
         }
         new.iter().for_each(|stripe| {
             let need = &mut self.needs[usize::from(stripe)];
-            (need.grew_at, need.is_fresh) = (now, !is_old);
+            (need.grew_at, need.is_old) = (now, is_old);
         });
         if is_from_parent {
             (self.needs[at].is_on_loan, self.needs[at].fed_at) = (false, now);
