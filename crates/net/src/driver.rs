@@ -3,15 +3,6 @@
 //! One thread receives. One runs timers, and sends `Bulk` and `Gossip`. One sends the `Urgent` messages that are
 //! too much for their caller.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 use std::{
     cell::Cell,
     collections::{BTreeSet, VecDeque},
@@ -358,18 +349,13 @@ impl Driver {
         if std::mem::take(batches) < FULL_READING && self.now() < gathers_until {
             return Next::At(gathers_until);
         }
-        let mut is_burst = false;
         let result = self.socket.receive(&mut |arrival, batch, segment| {
-            *batches += batch.len().div_ceil(segment.max(1));
-            is_burst |= segment >= 500;
+            *batches += 1;
             self.take(reception, arrival, batch, segment, out)
         });
         if let Err(error) = result {
             tracing::warn!(%error, "cannot receive");
             thread::sleep(Duration::from_millis(10));
-        }
-        if is_burst && self.endpoint.shared.config.ration_bytes_per_s.is_none() && knob!("K_REST", 0) > 0 {
-            self.gathers_until.store(self.now() + knob!("K_REST", 0), Relaxed);
         }
         self.deliver(reception, out);
         Next::Now

@@ -2,15 +2,6 @@
 //!
 //! A report that leaves alone costs a send and a wake-up, so it waits for as long as the sender can do without it.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 use crate::{
     Class, MS, Micros, NEVER,
     arrivals::Arrivals,
@@ -120,7 +111,7 @@ impl Reporter {
         let is_small = shard.shape.message_bytes <= SMALL_BYTES;
         self.is_expected |= !is_small;
         *unreported += shard.data.len();
-        if *unreported >= REPORT_AFTER_BYTES[class as usize] * knob!("K_REPORT", 1) as usize {
+        if *unreported >= REPORT_AFTER_BYTES[class as usize] {
             self.report_by(now);
         } else if is_small && class == Class::Urgent {
             self.lull_at = last_tick_for(class, now);
@@ -136,7 +127,7 @@ impl Reporter {
 
     /// Notes whether blocks that can be repaired are missing, after a batch of datagrams.
     pub fn set_holes(&mut self, now: Micros, has_holes: bool) {
-        self.holes_at = if has_holes { self.holes_at.min(now + HOLE_DELAY * knob!("K_HOLE", 1)) } else { NEVER };
+        self.holes_at = if has_holes { self.holes_at.min(now + HOLE_DELAY) } else { NEVER };
     }
 
     /// When a report has to leave, alone if need be.

@@ -1,14 +1,5 @@
 //! One set of keys with one process of a peer: sealing, sending, repair and probes.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 mod offers;
 mod plain;
 
@@ -264,6 +255,9 @@ impl Session {
             }
         }
         if !packer.is_empty() {
+            for &(class, sequence) in &packed.blocks {
+                self.on_block_sent(step, class, sequence);
+            }
             if ask {
                 self.ask_at = now + step.ask_every();
                 self.expect_report(now, step.path.timeout(Class::Urgent));
@@ -280,13 +274,6 @@ impl Session {
                 });
             });
             let datagrams = (self.next_number - first) as usize;
-            for &(class, sequence) in &packed.blocks {
-                let skip = if class == Class::Bulk { datagrams as u32 * knob!("K_END", 0) as u32 / 4 } else { 0 };
-                self.on_block_sent(step, class, sequence, first + skip);
-            }
-            if ask {
-                self.expect_report(now, step.path.timeout(Class::Urgent));
-            }
             self.estimator.on_send(now, first, datagrams, line_bytes, riders);
             shared.pacer.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
@@ -295,8 +282,8 @@ impl Session {
         step.out.packer = packer;
     }
 
-    fn on_block_sent(&mut self, step: &Step, class: Class, sequence: u32, number: u32) {
-        let departure = Departure { at: step.now, number };
+    fn on_block_sent(&mut self, step: &Step, class: Class, sequence: u32) {
+        let departure = self.departure(step.now);
         self.outbound[class as usize].on_sent(sequence, departure);
         // While `Urgent` blocks keep leaving, each calls for a report as well as a probe would.
         if class == Class::Urgent && self.probes == 0 {
@@ -393,13 +380,9 @@ impl Session {
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
-            if class == Class::Bulk && now >= self.aftermath_until && knob!("K_CHOKE", 1) == 1 {
+            if class == Class::Bulk && now >= self.aftermath_until {
                 let needed = self.outbound[lane].needed_bytes(&lost);
-                let before = step.path.window(class);
                 step.path.on_bulk_losses(now, acknowledged, needed, self.outbound[lane].bytes());
-                if before > 1 && step.path.window(class) == 1 {
-                    eprintln!("CHOKE");
-                }
             }
             self.outbound[lane].keep_within(step.path.window(class), &mut lost);
             lost.into_iter().for_each(|hole| self.repair(step, lane, hole));

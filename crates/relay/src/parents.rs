@@ -3,15 +3,6 @@
 //! A search starts at a random gateway and follows the leads in each refusal down the tree. The old parent is kept
 //! until a new one has accepted. A search that *complains* says that the follower is stalled, which opens further places.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 use std::ops::RangeInclusive;
 
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -73,7 +64,7 @@ struct Parent {
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
         now >= self.doubted_at + 2 * PROBE
-            || (self.lateness >= knob!("K_LATE", TOO_LATE.into()) as u32 && (now >= self.since + knob!("K_TENURE", TENURE / MS) * MS || !self.has_delivered))
+            || (self.lateness >= TOO_LATE && (now >= self.since + TENURE || !self.has_delivered))
     }
 
     fn hear(&mut self, now: u64) {
@@ -144,8 +135,6 @@ pub(crate) struct Own {
     /// Nobody can call it, so it could not get children from a high place.
     pub is_hidden: bool,
     pub has_children: bool,
-    /// It is short of processor time, so it claims one rank less.
-    pub is_strained: bool,
 }
 
 #[derive(Default)]
@@ -176,8 +165,8 @@ impl Parents {
     pub fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
         match self.own {
             _ if stripe != home_stripe(me) => Part::Leaf,
-            Own { has_children: true, is_strained: false, .. } => Part::Feeder,
-            Own { has_children: true, .. } | Own { is_hidden: false, is_strained: false, .. } => Part::Reserve,
+            Own { has_children: true, .. } => Part::Feeder,
+            Own { is_hidden: false, .. } => Part::Reserve,
             Own { .. } => Part::Leaf,
         }
     }

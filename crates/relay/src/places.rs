@@ -5,15 +5,6 @@
 //! That is the *noisiest*, which has complained most: one that does so all the time is lying or is slow itself, and so only
 //! ever ousts itself.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 use std::{collections::VecDeque, net::SocketAddr};
 
 use tidewater_rules::{Position, PublicKey};
@@ -77,18 +68,6 @@ impl Relay {
         self.gateways.fanout(stripe, self.config.gateway_fanout, self.places.bytes_per_s)
     }
 
-    fn follower_fanout(&self) -> usize {
-        if self.parents.own.is_strained { knob!("K_FEW", FANOUT as u64) as usize } else { knob!("K_FANOUT", FANOUT as u64) as usize }
-    }
-
-    pub(crate) fn shed(&mut self) {
-        let stripe = crate::bundle::home_stripe(&self.io.me);
-        if knob!("K_SHED", 0) == 1 && self.parents.own.is_strained && self.children.len() > self.follower_fanout() && rand::RngExt::random_ratio(&mut self.io.rng, 1, 4) {
-            let child = self.children.in_stripe(stripe).max_by_key(|child| child.rank()).map(|child| child.contact.key);
-            child.into_iter().for_each(|child| self.refuse(child, stripe));
-        }
-    }
-
     fn spare(&self, stripe: Stripe) -> Option<&Child> {
         let (key, _) = self.places.spares[usize::from(stripe)]?;
         self.children.in_stripe(stripe).find(|child| child.contact.key == key)
@@ -109,7 +88,7 @@ impl Relay {
             let fanout = self
                 .parents
                 .path_through(self.io.me, stripe)
-                .map_or(0, |_| if is_pressed { MAX_FANOUT } else { self.follower_fanout() });
+                .map_or(0, |_| if is_pressed { MAX_FANOUT } else { FANOUT });
             return Offer { fanout, path, ..Offer::default() };
         }
         // Those that look for a parent are sent to the child that would stay.

@@ -1,14 +1,5 @@
 //! The relay's inputs and timers.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -353,9 +344,7 @@ impl Relay {
             self.gateways.zones.scout(io);
             self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
-            self.parents.own.is_strained = io.read_delay >= knob!("K_STRAIN", 1_000_000) * MS || (knob!("K_LIVE", 0) == 1 && self.streams.is_behind());
             self.parents.review(io);
-            self.shed();
             self.ask_for_bulletin();
         }
         self.in_old_words(Relay::review_old_trees);

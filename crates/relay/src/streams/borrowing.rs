@@ -4,15 +4,6 @@
 //! only be unread or queued on the line, and a loan then adds to the trouble. So a follower that is behind borrows only
 //! when it has nothing else to do.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 use std::collections::VecDeque;
 
 use rand::seq::IndexedRandom;
@@ -41,6 +32,8 @@ const HALF_LIFE: u64 = 1_000 * MS;
 const LIVE: u64 = 300 * MS;
 /// A follower that is behind has nothing to do once its other stripes have brought nothing for this long.
 const QUIET: u64 = 40 * MS;
+/// It then waits until the parent has sent nothing for the first of these, or the gap is as old as the second.
+const PATIENCE: (u64, u64) = (250 * MS, 1_000 * MS);
 /// And it holds a loan against the parent only after this much of its silence.
 const BLAMELESS: u64 = 500 * MS;
 /// After this long without progress every stripe is overdue: on a busy chain, and on an idle one.
@@ -80,7 +73,7 @@ struct Need {
     fed_at: u64,
     is_on_loan: bool,
     /// Whether that fragment was not old.
-    is_old: bool,
+    is_fresh: bool,
 }
 
 impl Need {
@@ -122,17 +115,13 @@ impl Borrower {
     }
 
     pub fn is_live(&self, now: u64) -> bool {
-        now < self.live_until && !self.is_behind()
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.needs.iter().filter(|need| need.is_old).count() > ALL / 2
+        now < self.live_until && self.needs.iter().filter(|need| need.is_fresh).count() > ALL / 2
     }
 
     /// Whether a loan counts against the parent. One that is behind too is doing its best for as long as it delivers.
     pub fn is_to_blame(&self, now: u64, stripe: Stripe) -> bool {
         let need = &self.needs[usize::from(stripe)];
-        knob!("K_BLAME", 0) == 1 || self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
+        self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
     }
 
     pub fn has_asked(&self, key: &PublicKey) -> bool {
@@ -140,7 +129,7 @@ impl Borrower {
     }
 
     fn slack(&self, now: u64) -> u64 {
-        (self.slack.0 * knob!("K_SLACK", 1)) >> ((now - self.slack.1) / HALF_LIFE).min(63)
+        self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63)
     }
 
     pub fn promised(&mut self, now: u64, from: PublicKey, stripes: Stripes, chunks: u16) {
@@ -164,7 +153,7 @@ impl Borrower {
         }
         new.iter().for_each(|stripe| {
             let need = &mut self.needs[usize::from(stripe)];
-            (need.grew_at, need.is_old) = (now, is_old);
+            (need.grew_at, need.is_fresh) = (now, !is_old);
         });
         if is_from_parent {
             (self.needs[at].is_on_loan, self.needs[at].fed_at) = (false, now);
@@ -224,7 +213,7 @@ impl Borrower {
     }
 
     fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
-        let (need, wait) = (&self.needs[place], knob!("K_WAIT", 100) * MS + self.slack(now));
+        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
@@ -246,7 +235,7 @@ impl Borrower {
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
         let quiet_at = others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max);
         // A parent that delivers is given longer, but one that is much slower than the others must not set the pace.
-        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + knob!("K_PAT0", 250) * MS).min(gap.since + knob!("K_PAT1", 1000) * MS))
+        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + PATIENCE.0).min(gap.since + PATIENCE.1))
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {
@@ -257,7 +246,7 @@ impl Borrower {
     fn ask(&mut self, io: &mut Io, cache: &Cache, family: &Family, place: usize, range: Range) {
         let need = &mut self.needs[place];
         need.helper = need.lender.filter(|_| need.has_helped).or(need.helper);
-        let helper = need.helper.filter(|_| knob!("K_HELPER", 1) == 1 && need.tries.is_multiple_of(4));
+        let helper = need.helper.filter(|_| need.tries.is_multiple_of(4));
         let lender = helper.or_else(|| {
             next_lender(
                 io,

@@ -1,14 +1,5 @@
 //! How a follower tells its parents how far it is.
 
-/// A setting of an experiment, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 use rand::RngExt;
 use tidewater_protocol::Delivery;
 use tidewater_rules::PublicKey;
@@ -65,7 +56,7 @@ impl Cursors {
                 told.generation = io.rng.random();
             }
             let window = if self.is_paused { 0 } else { WINDOW_BYTES << usize::from(stripe == home_stripe(&io.me)) };
-            let is_awaited = is_new || window != told.window || *advance >= WINDOW_BYTES / knob!("K_CURSOR", 4) as usize;
+            let is_awaited = is_new || window != told.window || *advance >= WINDOW_BYTES / 4;
             // One that is nearly due goes with this turn, which saves a wake-up.
             if is_awaited || io.now >= told.at + renew * 3 / 4 {
                 let (generation, taken) = (told.generation, cache.taken.position());

@@ -80,10 +80,6 @@ impl Streams {
         self.cache.taken.position()
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.borrower.is_behind()
-    }
-
     pub fn deadline(&self) -> u64 {
         self.due
     }
