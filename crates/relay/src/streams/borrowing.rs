@@ -56,6 +56,8 @@ struct Need {
     is_of_all: bool,
     /// The last who was asked, and how many chunks it has promised and delivered.
     lender: Option<PublicKey>,
+    /// The last who has helped.
+    helper: Option<PublicKey>,
     promised: Option<u16>,
     delivered: u16,
     has_helped: bool,
@@ -227,7 +229,17 @@ impl Borrower {
 
     fn ask(&mut self, io: &mut Io, cache: &Cache, family: &Family, place: usize, range: Range) {
         let need = &mut self.needs[place];
-        let lender = next_lender(io, family, place, need.tries, need.lender);
+        need.helper = need.lender.filter(|_| need.has_helped).or(need.helper);
+        let helper = need.helper.filter(|_| need.tries.is_multiple_of(4));
+        let lender = helper.or_else(|| {
+            next_lender(
+                io,
+                family,
+                place,
+                (need.tries - need.tries / 4).saturating_sub(need.helper.is_some().into()),
+                need.lender,
+            )
+        });
         need.streak = if need.has_helped { need.streak + 1 } else { 0 };
         (need.lender, need.promised, need.delivered, need.has_helped) = (lender, None, 0, false);
         (need.tries, need.asked_at, need.is_of_all) = (need.tries.saturating_add(1), io.now, place == ALL);
