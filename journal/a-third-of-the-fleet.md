@@ -37,17 +37,18 @@ The followers' samples, by the share of time that their machine lost to other gu
 
 - **The seconds of lag are on the stolen machines, and did not spread.** Those in the last row had almost no idle time, and their receiving threads waited for a core half of the time. Their children had mostly left: they sent a quarter of what the others did.
 - **Sound followers still miss 200 ms.** Each depends on about ten ancestors, and puts up with one that is 100 ms late. That is the likely cause, but the run did not record the trees.
-- **Nothing shows that drops feed parity and loans.** Drops go with what a machine sends (a correlation of 0.40) and against theft (−0.27). They are under 1% of its datagrams, beside the 20% that the lab drops. Loans were not recorded.
-- **The five violations were on sound machines**, with 0.3 to 5.3% stolen. Four of them took in 20 MB/s or more for a while, and then about 5 for seconds.
+- **Nothing shows that drops feed parity and loans.** Drops go with what a machine sends (a correlation of 0.40) and against theft (−0.27). By arithmetic they are under 1% of its datagrams, beside the 20% that the lab drops. Loans were not recorded.
+- **The five violations were on sound machines**, with 0.3 to 5.3% stolen. Each had spells of 17 MB/s or more, and seconds at 3 to 7.
 - On sound machines a follower ran 0.098 core in its receiving thread, 0.042 in the sending one and 0.011 in the store. With the tunnel and the lab, the machine spent 0.36 for each.
 
 ## Why 5 MB/s
 
-A follower that was behind never blamed a parent that sent anything within half a second, and borrowed around it only when a gap was a second old. Its windows hold 5 MB. So one slow parent held it to 5 MB/s, below the log's rate, for good.
+This is from reading the code, and fits the rate. A follower that is behind never blames a parent that sends anything within half a second, and borrows around it only when a gap is a second old.
+Its windows hold 5 MB. So one slow parent can hold it to 5 MB/s, below the log's rate.
 And the free places that a returning follower finds are below those that have lost their children, or have just returned too.
 
-`scenarios/followers-slow-hosts.toml` shows this in virtual time: 12 followers return among 40, of which 8 can send 90 Mbit/s. A first version with stuttering followers did not (22 MB/s). These are single runs with seed 1, and differences under 4 MB/s are probably noise.
-The variants are settings of `1e1e67fd`, such as `K_BLAME=1`.
+`scenarios/followers-slow-hosts.toml` shows this in virtual time: 12 followers return among 40, of which 8 can send 90 Mbit/s. A first version with stuttering followers did not (22 MB/s). These are single runs with seed 1, and seeds alone differ by 7 MB/s.
+The variants are settings of `a6a9b2e9` and `1e1e67fd`, such as `K_BLAME=1`.
 
 | Variant | MB/s | Never level | The others' lag p99, ms | `all-behind` with 60, MB/s |
 | --- | --: | --: | --: | --: |
@@ -60,9 +61,15 @@ The variants are settings of `1e1e67fd`, such as `K_BLAME=1`.
 | B and C | 17.5 | 9 | 297 | 31.3 |
 | B with 150 ms, and no longer wait after needless loans | 15.3 | 10 | 230 | |
 
-**B is built** (`e7359722`), and mostly deletes. A trace showed one follower keeping to a slow lender for seconds, so that rule went too. The longer wait after needless loans stays, since slow lines were not run without it.
+B mostly deletes, and looked best. A trace showed one follower keeping to a slow lender for seconds, so `e7359722` has B without that rule. **On new seeds it gained nothing in catching up:**
 
-VALIDATION
+| Seed | MB/s, before and with `e7359722` | Never level | The others' lag p99, ms | Others that fell behind |
+| --- | --- | --- | --- | --- |
+| 2 | 8.6, 11.6 | 11, 11 | 946, 514 | 2, 0 |
+| 3 | 15.8, 10.5 | 8, 9 | 561, 616 | 1, 0 |
+
+The older side is `1e1e67fd`, so it also lacks a few unrelated changes. And `a_stripe_with_no_source_stalls_nobody` fails unless a follower keeps to a lender that helps.
+`08ab2938` is B itself, and passes the relay's own tests. It has run on no new seed, and most of the lab's relay tests have not run on it. So **none of this is kept**, and the fault is open.
 
 ## What did not make a follower cheaper
 
@@ -74,11 +81,11 @@ Thirty followers with no fault, on the tunnelled machines' costs. The settings a
 | The receiving thread rests for 4 ms after a reading | 38 / 113 | 1.56 | 0.112 |
 | A block counts as lost only once three quarters of its send have been seen | 30 / 105 | 1.52 | 0.118 |
 
-Rests with half as many cursors and reports raise `followers-overloaded` from 3.9 to 4.3 MB/s, where it needs 5.4. The new rules for parents leave it at 3.9. None of these was kept.
-A first rest of 5 ms seemed to choke the transport. That was a wrong guess: the simulator hands over fewer and larger batches than the kernel, so the thread took a full reading for an emptied socket.
+Rests with half as many cursors and reports raise `followers-overloaded` from 3.9 to 4.3 MB/s, where it needs 5.4. B and C leave it at 3.9. None of these was kept.
+A first rest of 5 ms seemed to choke the transport. That was a wrong guess: the simulator ends a reading at 32 datagrams and the thread counted batches, so it took a full reading for an emptied socket.
 
 ## What stands in the way
 
 - **A follower's cost.** The simulator charges 0.117 core with large transactions, and sound machines took about 0.16 with small ones. That difference needs a profile on such a machine. Until it falls, six followers do not fit a machine that loses 40%.
 - **Finding a quick parent is trial and error.** A search knows nothing of a parent's speed, and each wrong one costs at least 300 ms. A rule by which a follower short of processor time sheds children is in `a6a9b2e9`, unmeasured: the simulator gives all followers the same cores, and its stutter does not count as waiting for one.
-- The new rules have not run on real machines.
+- **The measurement.** One run of that scenario takes two to three processor minutes, and seeds alone move it from 8.6 to 15.8 MB/s. Judging B needs about ten seeds on each side.

@@ -29,10 +29,10 @@ const SILENT_PAUSES: u64 = 4;
 /// A leaf complains this much later than those that relay, so that one of them has the spare place by then.
 const LEAF_DELAY: u64 = 25 * MS;
 /// A new parent that delivers is not replaced for lateness before this, so that an overloaded network does not churn.
-const TENURE: u64 = 300 * MS;
-/// Each chunk that a lender brings first adds `STRIKE` to a score that loses a fifth at every chunk. Two in a row reach `TOO_LATE`.
+const TENURE: u64 = 1_000 * MS;
+/// Each chunk that a lender brings first adds `STRIKE` to a score that loses a fifth at every chunk. Four in a row reach `TOO_LATE`.
 const STRIKE: u32 = 100;
-const TOO_LATE: u32 = 170;
+const TOO_LATE: u32 = 290;
 const SHUN: u64 = 10_000 * MS;
 /// How long a search waits for an answer before it also asks the next node.
 const PATIENCE: u64 = 120 * MS;

@@ -151,7 +151,10 @@ impl Relay {
             self.io.stats.bytes_borrowed += chunk.bytes.len() as u64;
         }
         for stripe in self.streams.take(self.io.now, chunk, segment).iter() {
-            self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
+            let was_first = self.parents.of(stripe) == Some(chunk.from);
+            if was_first || self.streams.borrower.is_to_blame(self.io.now, stripe) {
+                self.parents.score(self.io.now, stripe, was_first);
+            }
         }
     }
 
