@@ -1,7 +1,7 @@
 //! The rate of the node's line, from what its peers report.
 //!
-//! It starts as the operator's, or else as a gigabit. It is cut to what arrives when most peers keep missing datagrams: over a
-//! third, or more than usual beside a queue. Delay alone does not cut it, since a longer route or a host that pauses looks the same.
+//! It starts as the operator's, or else as a gigabit. It is cut to what arrives when most peers keep missing datagrams: more than
+//! usual, beside a queue. Delay alone does not cut it, since a longer route or a host that pauses looks the same.
 //! After a cut, delay and lesser drops keep it near the line's. See journal/one-rate.md.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,10 +23,16 @@ const PERIOD: Micros = 50 * MS;
 const LEAST_PEERS: usize = 3;
 /// Few working lines lose more than this by themselves.
 const SUSPECT_SHARE: f64 = 0.35;
+/// A full line shows this much delay, however short its queue. Drops with less are a limit on packets, and the throttle's to answer.
+const TRACE_OF_QUEUE: Micros = 2 * MS;
 /// More than usual is a third more, and this share of the bytes.
 const MARGIN: f64 = 0.04;
 /// Drops cut the rate once they have gone on for this many periods. A host that pauses has recovered by then.
 const PERIODS_OF_DROPS: u32 = 5;
+/// Such a host carries no more than it did. So a period in which a queue drops at this multiple of the calm load counts as so many.
+/// The protocol's windows back off sooner than five periods, and a flood would else overrun the line again and again.
+const SURGE: f64 = 1.5;
+const SURGE_WEIGHT: u32 = 3;
 /// Loss counts as usual only if no cut follows within this many, since a line that fills begins by dropping a little.
 const USUAL_AFTER_PERIODS: usize = 12;
 /// If so many cuts have not helped, the line loses that much by itself: as a rule, and if the node is still
@@ -45,6 +51,8 @@ const LEAST_BYTES_PER_S: f64 = 125_000.0;
 const OUTGROWN: f64 = 2.0;
 /// Or else when the line has not proved full for this long: after one spell of drops, and after more.
 const MEMORY: (Micros, Micros) = (8 * SECOND, 60 * SECOND);
+/// Quiet links may report a queue's drops for this long after it has gone.
+const AFTERMATH: Micros = 1_500 * MS;
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
 const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
@@ -84,6 +92,7 @@ struct Period {
 #[derive(Clone, Copy, Default)]
 struct Reading {
     queueing: Micros,
+    has_trace_of_queue: bool,
     round_trip: Micros,
     missing_share: f64,
     /// With no peer left out. It alone compares across rates, since few datagrams leave some peers far worse off by chance.
@@ -103,6 +112,7 @@ impl Period {
         Reading {
             // The rest may have had nothing since the queue formed.
             queueing: queues[(queues.len() - 1) / 4],
+            has_trace_of_queue: queues[queues.len() - 1 - MAX_LIARS.min(queues.len() / 2)] >= TRACE_OF_QUEUE,
             missing_share: sum(&samples[MAX_LIARS.min(samples.len() / 2)..]).missing_share(),
             round_trip: self.least_round_trip.unwrap_or(0),
             total_share: sum(&samples).missing_share(),
@@ -131,12 +141,16 @@ pub struct Rate {
     /// How many periods have lately had drops, and how many in a row have raised the rate.
     drops: u32,
     raises: u32,
+    /// A moving average of the load in the periods without a queue.
+    calm_bytes_per_s: f64,
     /// The mean over those with drops.
     carried_bytes_per_s: f64,
     /// The period of the first cut, and how many cuts there have been, while the drops go on.
     cuts: Option<(Reading, u32)>,
     /// Until then, reports tell of the rate before a cut.
     deaf_until: Micros,
+    /// Until then, the counts of quiet links may tell of what the line's queue has dropped.
+    queued_until: Micros,
 }
 
 impl Rate {
@@ -154,9 +168,11 @@ impl Rate {
             shares: VecDeque::new(),
             drops: 0,
             raises: 0,
+            calm_bytes_per_s: 0.0,
             carried_bytes_per_s: 0.0,
             cuts: None,
             deaf_until: 0,
+            queued_until: 0,
         }
     }
 
@@ -174,6 +190,11 @@ impl Rate {
         let doublings = now.saturating_sub(self.proved_at) as f64 / LIMIT_DOUBLES_IN as f64;
         let loosened = self.measured_bytes_per_s.map(|_| self.bytes_per_s * doublings.exp2());
         loosened.into_iter().chain(self.stated_bytes_per_s).map(|rate| rate as u64).min()
+    }
+
+    /// Whether the line has lately had a queue.
+    pub fn was_queued(&self, now: Micros) -> bool {
+        now < self.queued_until
     }
 
     /// The most loss that redundancy should make up for. On a line that has run full, more would feed on its own drops.
@@ -229,6 +250,9 @@ impl Rate {
         let Reading { queueing, missing_share, .. } = reading;
         let previous = std::mem::replace(&mut self.previous, reading);
         let (is_queued, was_full) = (queueing >= QUEUED, self.was_full(now));
+        if is_queued {
+            self.queued_until = now + AFTERMATH;
+        }
         // What one period has sent shows only in the next one's reports.
         let sent_bytes_per_s = reading.sent_bytes_per_s.min(previous.sent_bytes_per_s);
         let is_used_up = sent_bytes_per_s >= USED_UP * self.bytes_per_s;
@@ -236,8 +260,14 @@ impl Rate {
         let drained = |rate: f64| rate * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE));
 
         let is_unusual = missing_share > self.usual_share + MARGIN + self.usual_share.min(1.0 - self.usual_share) / 3.0;
-        let is_dropping = is_unusual && (is_queued || was_full || missing_share > SUSPECT_SHARE);
+        let is_overrun = missing_share > SUSPECT_SHARE && reading.has_trace_of_queue;
+        let is_dropping = is_unusual && (is_queued || was_full || is_overrun);
         let is_overflowing = queueing >= DEEP_QUEUE.max(previous.queueing + MS);
+        let load = carried_bytes_per_s.min(reading.sent_bytes_per_s.max(previous.sent_bytes_per_s));
+        let is_surge = is_queued && is_dropping && load > SURGE * self.calm_bytes_per_s;
+        if !is_queued {
+            self.calm_bytes_per_s += (sent_bytes_per_s.min(carried_bytes_per_s) - self.calm_bytes_per_s) / 8.0;
+        }
         self.shares.extend((!was_full && !is_queued).then_some(missing_share));
         if self.shares.len() > USUAL_AFTER_PERIODS
             && let Some(share) = self.shares.pop_front()
@@ -253,8 +283,10 @@ impl Rate {
         if now < self.deaf_until {
             return;
         } else if is_dropping || is_overflowing {
-            (self.drops, self.raises) = (self.drops + 1, 0);
-            self.carried_bytes_per_s += (carried_bytes_per_s - self.carried_bytes_per_s) / f64::from(self.drops);
+            let weight = if is_surge { SURGE_WEIGHT } else { 1 };
+            (self.drops, self.raises) = (self.drops + weight, 0);
+            self.carried_bytes_per_s +=
+                (carried_bytes_per_s - self.carried_bytes_per_s) * f64::from(weight) / f64::from(self.drops);
             if self.drops >= PERIODS_OF_DROPS {
                 self.cut(now, reading, drained(self.carried_bytes_per_s));
             }
