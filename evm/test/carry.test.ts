@@ -123,6 +123,14 @@ test("what blocks hand on is the same after any restart", async (t) => {
     assert.deepEqual([await isKnown(calm, junk), await nextNonce(calm, from.address)], [false, nonce]);
   });
 
+  await t.test("an entry whose nonce a final block has used gives no hash", async () => {
+    // A lagging adapter sends such an entry. Its wallet has no answer, and asks another.
+    const stale = await payment(funded(3), unfunded().address, 0);
+    await new Client(devnet.genesis).send(Key.generate(), hexToBytes(stale), { nonce: 0xea72n << 48n });
+    await nextNonce(calm, funded(3).address);
+    await assert.rejects(call(calm.url, "eth_sendRawTransaction", stale), /nonce too low/);
+  });
+
   await t.test("a deposit goes to the address that it names, or to its transaction's signer", async () => {
     assert.deepEqual([await paid(named), await paid(signer.address)], [parseGwei("3"), parseGwei("20")]);
   });

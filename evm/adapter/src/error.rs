@@ -48,6 +48,10 @@ impl RpcError {
         RpcError::refused("invalid sender: bad signature")
     }
 
+    pub fn nonce_too_low(next: u64, nonce: u64) -> RpcError {
+        RpcError::refused(format_args!("nonce too low: next nonce {next}, tx nonce {nonce}"))
+    }
+
     pub fn nonce_taken(nonce: u64) -> RpcError {
         RpcError::refused(format_args!("nonce too low: {nonce} has a place in the log, which no fee can take"))
     }

@@ -126,20 +126,39 @@ impl Pool {
         self.look(hash, Held::ticket)?
     }
 
-    /// Starts a transaction on its way, unless it already is. After an error, nothing was sent.
+    /// Starts a transaction on its way, unless it already is. After an error it can run only if the pool has it.
     pub async fn submit(self: &Arc<Self>, raw: &Bytes, holds_up_reads: bool) -> Result<Ticket, RpcError> {
         let transaction = decode(raw, self.chain_id).map_err(refused)?;
         let signed = Signed::recover(&transaction, raw.clone());
         let signed = Arc::new(signed.ok_or_else(RpcError::bad_signature)?);
-        if let Some(repeated) = self.sent_in_turn(&signed.hash) {
-            return Ok(repeated);
-        }
+        let (nonce, mut known) = (signed.claim.nonce, None);
+        let ticket = match self.sent_in_turn(&signed.hash) {
+            Some(repeated) => repeated,
+            None => self.send_new(&signed, transaction, holds_up_reads, &mut known).await?,
+        };
+        // A ticket knows only of rivals in the backlog, which lets go of final ones. This reads the state only if a block
+        // has closed since the verdict, or the entry is another's.
+        let is_unused = |_: &Block, state: &State| match state.nonce > nonce {
+            true => Err(RpcError::nonce_too_low(state.nonce, nonce)),
+            false => Ok(ticket.clone()),
+        };
+        self.at_head(signed.from, &mut self.head.clone(), &mut known, Instant::now() + PATIENCE, is_unused).await?
+    }
+
+    /// Leaves in `judged` the state on which it has sent the transaction in its turn.
+    async fn send_new(
+        self: &Arc<Self>,
+        signed: &Arc<Signed>,
+        transaction: TxEnvelope,
+        holds_up_reads: bool,
+        judged: &mut Option<(Executed, State)>,
+    ) -> Result<Ticket, RpcError> {
         let account = self.account(signed.from);
         let submission = Submission { signed: signed.clone(), transaction, account, is_resend: false };
         let is_hurried = holds_up_reads || self.look(&signed.hash, Held::is_kept) == Some(true);
         let mut gap_wait = if is_hurried { SHORT_GAP_WAIT } else { PATIENCE };
         loop {
-            let gap = match self.send_in_turn(&submission, gap_wait).await {
+            let gap = match self.send_in_turn(&submission, gap_wait, judged).await {
                 Err(gap) if gap.code == RpcError::NONCE_GAP => gap,
                 sent => return sent,
             };
@@ -156,7 +175,12 @@ impl Pool {
         }
     }
 
-    async fn send_in_turn(self: &Arc<Self>, submission: &Submission, gap_wait: Duration) -> Result<Ticket, RpcError> {
+    async fn send_in_turn(
+        self: &Arc<Self>,
+        submission: &Submission,
+        gap_wait: Duration,
+        judged: &mut Option<(Executed, State)>,
+    ) -> Result<Ticket, RpcError> {
         let Submission { signed, transaction, account, is_resend } = submission;
         let Signed { hash, from, claim, .. } = **signed;
         let (mut heads, mut gap_deadline) = (self.head.clone(), None);
@@ -187,6 +211,7 @@ impl Pool {
                     // Blocks have come meanwhile, and full ones raise the base fee.
                     let (verdict, ..) = self.at_head(from, &mut heads, &mut turn.state, read_by(), judge).await??;
                     if verdict == Verdict::Next && self.sent_in_turn(&hash).is_none() {
+                        *judged = turn.state;
                         // A transaction that is sent again after it was skipped must be a new entry.
                         return self.send(&mut turn.sender, keeping_nonce(unix_ms()), submission, Some(room)).await;
                     }

@@ -127,7 +127,8 @@ impl Pool {
             if let Ok(transaction) = decode(&signed.raw, pool.chain_id) {
                 let account = pool.account(signed.from);
                 let submission = Submission { signed: signed.clone(), transaction, account, is_resend: true };
-                if pool.send_in_turn(&submission, PATIENCE).await.is_err_and(|error| error.code != RpcError::REFUSED) {
+                let sent = pool.send_in_turn(&submission, PATIENCE, &mut None).await;
+                if sent.is_err_and(|error| error.code != RpcError::REFUSED) {
                     _ = timeout(PATIENCE, pool.renew(&submission)).await;
                 }
             }

@@ -58,7 +58,7 @@ impl Backlog {
             free = U256::saturating_sub(free, claim.cost);
         }
         if nonce < next {
-            return Err(RpcError::refused(format_args!("nonce too low: next nonce {next}, tx nonce {nonce}")));
+            return Err(RpcError::nonce_too_low(next, nonce));
         }
         self.check_free(signed)?;
         if cost > free {
