@@ -25,7 +25,7 @@ Any other block has the hash that it would have had, and ethrex's stock validato
 ## What a receipt may say
 
 Base gives the open block's number and a hash of zeros ([its wording](https://github.com/base/base/pull/100)), and [others go by that number](https://github.com/ithacaxyz/relay/pull/1007). Ethers throws on a `null` there.
-A made-up hash that leads to the block would have `eth_getBlockByHash` answer with another hash. So it is zero, and `receipt.getBlock()` fails until the close.
+A made-up hash that leads to the block would have `eth_getBlockByHash` answer with another hash. So it is zero, and `getBlock()` fails on such a receipt, even after the close.
 
 ## What `latest` means
 

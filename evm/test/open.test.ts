@@ -207,6 +207,16 @@ test("wallets on two adapters, through rewinds, killed leaders and crashes", asy
     assert.deepEqual(heard, [1n, 2n, 3n, 4n]);
   });
 
+  await t.test("ethers gets a pending nonce no sooner than it forgets it, even with no batching", async (t) => {
+    const provider = new WebSocketProvider(calm.url.replace("http", "ws"));
+    t.after(() => provider.destroy());
+    for (const { address } of range(10).map(unfunded)) {
+      const began = performance.now();
+      await provider.getTransactionCount(address, "pending");
+      assert(performance.now() - began >= 250);
+    }
+  });
+
   await t.test("an account spends what the open block has given it, and declared gas holds up nobody", async () => {
     const [from, gas] = [unfunded(), 2n ** 24n];
     await call(

@@ -129,11 +129,11 @@ async fn upgrade(State(server): State<Server>, request: WebSocketUpgrade) -> Res
 }
 
 /// Ethers uses a pending nonce again for 250 ms after asking for it, so a wallet that is done sooner fails with its next send.
-/// It spends 20 of those in batching. Only the order of its fields tells it from other libraries.
+/// Only the order of its fields tells it from other libraries.
 fn pause_for(call: &str) -> Duration {
     let is_ethers =
         call.starts_with(r#"{"method":"eth_getTransactionCount","#) && call.ends_with(r#","jsonrpc":"2.0"}"#);
-    Duration::from_millis(if is_ethers && call.contains(r#""pending""#) { 230 } else { 0 })
+    Duration::from_millis(if is_ethers && call.contains(r#""pending""#) { 250 } else { 0 })
 }
 
 impl Server {
