@@ -306,6 +306,8 @@ impl Backlog {
         self.last_final = Some((number, block.slot));
         let waiting: HashSet<B256> = carry::waiting_in(block).map(|(_, offer)| offer.hash).collect();
         let (mut used, mut closed, mut kept_bytes) = (Vec::new(), Vec::new(), 0);
+        // Those that wait in the log before the entry at hand. One that cannot pay is not kept, but may yet be paid and run.
+        let mut ahead = HashSet::new();
         for held in self.held.values_mut() {
             let Signed { from, hash, claim, fits_a_block, .. } = *held.signed;
             if states.get(&from).is_some_and(|state| state.nonce > claim.nonce) {
@@ -317,6 +319,7 @@ impl Backlog {
                 state.balance >= claim.cost && !state.balance.is_zero() && claim.nonce - state.nonce < MAX_AHEAD
             };
             let is_sound = fits_a_block && states.get(&from).is_none_or(suits);
+            ahead.extend((held.waits_for > passed).then_some(hash));
             held.waits_for =
                 if waiting.contains(&hash) { WAITING_BLOCKS - 1 } else { held.waits_for.saturating_sub(passed) };
             held.skipped.iter_mut().for_each(|skipped| skipped.age += passed);
@@ -328,7 +331,8 @@ impl Backlog {
         used.iter().for_each(|hash| self.outdate(hash));
         closed.sort_by_key(|(.., place)| place.order());
         for (hash, is_sound, place) in closed {
-            let will_run = place.is_owed_a_run() && is_sound && self.keep(&hash, &place, &mut kept_bytes);
+            let will_run = place.is_owed_a_run() && is_sound && self.keep(&hash, &place, &ahead, &mut kept_bytes);
+            ahead.extend(waiting.get(&hash));
             let why = match waiting.contains(&hash) {
                 true => "another took its nonce first; it may run only if that one does not",
                 false => "it has not run, and is not kept; send it again",
@@ -344,12 +348,13 @@ impl Backlog {
     }
 
     /// It replaces a rival that an earlier block has skipped. One that this block has skipped first, or that waits, stays.
-    fn keep(&mut self, hash: &B256, place: &Place, kept_bytes: &mut usize) -> bool {
+    fn keep(&mut self, hash: &B256, place: &Place, ahead: &HashSet<B256>, kept_bytes: &mut usize) -> bool {
         let (Some(held), Some((_, entry))) = (self.get(hash), &place.entry) else { return false };
         let rivals = Vec::from_iter(self.rivals(&held.signed).filter(|rival| rival.skipped.is_some()));
         let bytes = if held.skipped.is_some() { 0 } else { held.bytes() };
         let stays = |rival: &&Held| rival.skipped_ago() == Some(0) || rival.waits_for > 0;
-        if rivals.iter().any(stays) || *kept_bytes + bytes > KEPT_BYTES {
+        let is_behind = self.rivals(&held.signed).any(|rival| ahead.contains(&rival.signed.hash));
+        if is_behind || rivals.iter().any(stays) || *kept_bytes + bytes > KEPT_BYTES {
             return false;
         }
         *kept_bytes += bytes;

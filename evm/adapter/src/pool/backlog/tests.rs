@@ -229,6 +229,21 @@ fn of_two_early_ones_with_one_nonce_only_the_first_gets_a_hash() {
     }
 }
 
+/// The first still waits in the log, and runs if its account is paid in time.
+#[test]
+fn a_cheaper_rival_gets_no_hash_while_an_early_one_cannot_pay() {
+    let cheap =
+        Arc::new(Signed { claim: Claim { cost: U256::ONE, ..signed(1, 1).claim }, raw: Bytes::new(), ..*signed(1, 1) });
+    for blocks_between in [0, 1] {
+        let mut log = Log::default();
+        let first = log.add(&signed(1, 0), waiting_nonce);
+        log.pass(blocks_between, state(0, 9));
+        let second = log.add(&cheap, waiting_nonce);
+        log.pass(1, state(0, 9));
+        assert_eq!([first, second].map(|ticket| ticket.get().map(Result::is_ok)), [Some(true), Some(false)]);
+    }
+}
+
 /// The last two come from an adapter that has not read the first yet. The engine's tests show which of them run.
 #[test]
 fn one_that_follows_an_early_rival_gets_no_hash() {
