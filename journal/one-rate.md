@@ -58,7 +58,7 @@ We had guessed that the speed of the cut mattered, and that a short memory would
 ## What came back
 
 **The throttle.** The difference was in the test that had been loosened. Behind limits on all gateways, we think that the leader's is the one that overflows. Each sender then sees only one peer miss datagrams, which cuts no rate, and its parity for that peer runs away.
-That is the test's row with one limited node, where 60% stayed dropped. The throttle is back as it was, with its tests, and that row asks for under 1% again. No whole-node test failed without it: it is back because the case's p99 had grown at least fivefold.
+That is the test's row with one limited node, where 60% stayed dropped. The throttle is back as it was, with its tests, and that row asks for under 1% again. No whole-node test failed without it: it is back because the case's p99 had grown at least fivefold. The case has not been run since.
 We did not try a mere cap on parity for each peer. It cannot tell a limit from one peer's own loss, and [the earlier versions](packet-limits.md#telling-the-two-apart) show what telling them apart takes.
 
 The two must not both answer the same drops. With the rate also cut for drops without delay (`ddfdb60d`), two of the throttle's tests failed. Cutting for them only on lines with loss of their own mended the limit on a line that loses a fifth, and broke the line that loses half.
