@@ -105,7 +105,7 @@ impl Sender {
             let is_displacing = self.resume_at == now && step.path.throttle.spacing(now).is_some();
             self.plan_parity(step, span, if is_displacing { 0 } else { count }, plan);
         }
-        let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT);
+        let is_stuck = self.window.since().is_some_and(|since| now > since + MAX_TIMEOUT / 2 + step.path.loss_delay());
         if repairs + new > 0 && !is_stuck {
             self.sent_at = now;
         } else if now >= self.timeout_at(step.path.loss_delay()) {
