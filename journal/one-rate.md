@@ -1,5 +1,7 @@
 # One rule for the line's rate
 
+**This was built, and [taken out again](#why-the-old-pacer-is-back).** `b13ef17c` has its last form.
+
 ## The problem
 
 The pacer guessed the line's rate from delay. Longer routes and hosts that pause also cause delay, so four more mechanisms undid its false cuts, and two more caught the full lines that it missed. On rented machines a false cut turned a hiccup into an overload.
@@ -77,3 +79,16 @@ A period now counts three times if a queue drops at over one and a half times th
 | Not committed | Three times, for the first cut alone, on evened reports | 11 | 0 | 1 | 32,000 |
 
 The drops fall by a third or more. So few seeds cannot show that the pauses do. The last row measured a line of 5 MB a second as 6.9 in `a_full_line_is_measured_…`, so we kept the weight for every cut.
+
+## Why the old pacer is back
+
+The gate was the fault tests of whole nodes, and the floods did not pass it. These are all 48 seeds, with hubs and the other changes of the saving path.
+
+| Pacer | Pauses over 300 ms; 9 may | Takeovers; 1 may | Mean drops |
+| --- | --: | --: | --: |
+| One rule, with the deleted modes of [lines in doubt](lines-in-doubt.md) put back | 12 | 1 | 69,000 |
+| One rule, the throttle and the sooner cut (`b13ef17c`, with `53b9d18d`) | 11 | 3 | 49,000 |
+| **The old one, which also cuts for delay** | **4** | **0** | **33,000** |
+
+So a flood needs a cut before its drops have lasted, and only delay comes that early. With delay come its corrections: the test for distance, and the undoing of a hiccup's cut. Links that get longer in several steps are a known issue again.
+The leaner parity, the fewer acknowledgements and the cure for segmented sends stay, and so does the deletion of the spacer. We had first blamed the deleted modes, and the first row shows that they were innocent.
