@@ -72,7 +72,7 @@ These runs had the real 0.5.0, eight gateways and 14 followers on four busy core
 The rates differ because the machine was full, so the rows show only the trend. The cause is in a follower's counters at 2 MB/s: after its restart it had 11 to 25 incomplete bundles, and closed one gap a second. The wrong guess was a gateway's ration.
 
 **Not settled.** `scenarios/upgrade.toml` ran twice at 300 a second, shortened to 125 and 100 s, with its 43 processes on four overloaded cores. No promise broke, and the longest gaps were 72 and 134 ms. The shorter run reported a fault that never fired.
-In both, followers lagged by up to 15 to 18 s while the releases were mixed, with a p99 of 9 s. In the second, they were back at a median of 22 ms once all had upgraded. The cause is unknown, and may be the lack of cores. It needs a run on a quiet machine, and one at the peak.
+In both, followers lagged by up to 15 to 18 s while the releases were mixed, with a p99 of 9 s. In the second, they were back at a median of 22 ms once all had upgraded. [Three causes](bugs/a-stuck-follower-asks-the-wrong-peers.md) were found later, and the lab starves followers on a full machine. It needs a run on a quiet machine, and one at the peak.
 
 ## Size
 
