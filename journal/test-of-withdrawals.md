@@ -27,13 +27,14 @@ A model of the exchange, in `testing/cases/lib/bridge_kit.py`, then replays the 
 
 | Run | Messages | Withdrawals | Outcome |
 | --- | --- | --- | --- |
-| `withdrawals-stay-right-while-nodes-fail`, before the fixes | 431 | 384 | The money was right. 4 deposits and 1 payment lost their answers. The check of the other traffic failed, see below. |
+| `withdrawals-stay-right-while-nodes-fail`, before the fixes | 431 | 384 | The money was right. 4 deposits and 1 payment met a ledger that was down. The check of the other traffic failed, see below. |
 | The same, founded by 0.5.0, before the fixes | | 81 | **Payments stopped**: the first bug. |
+| The same, founded by 0.5.0, after the fixes | 640 | 429 | Right, beside 208,170 entries. 3 deposits and 1 payment met a ledger that was down. |
 | `withdrawals-stay-right-beside-lying-leaders`, with the feed's fix and no other | 103 | 94 | Right, with two leaders slashed and one attester on a feed that rewinds. |
 
 In the first run, repeats of settled transactions seemed to get no answer. The cases' reader of the binary stream did not know that a block is 48 bytes longer once a message has been queued. It does now.
 
-## By hand
+## Single steps and bad input
 
 - The manual's steps work as written. With every gateway's admission service refusing all, a withdrawal through the queue was paid.
 - 23 altered or misplaced proofs, 13 altered reports, 6 bad votes, 6 odd deposits, 5 bad calls of `tw_withdraw`, and 42 variants of the two files as people save them. None moved money that it should not have.
