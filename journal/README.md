@@ -38,6 +38,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [providers](providers.md) | How are a provider's seats capped? | |
 | [short-lookahead](short-lookahead.md) | Must a chain publish 34 slots ahead? | |
 | [two-sites-lost](two-sites-lost.md) | Why do users wait when two sites are lost? | |
+| [slow-leaders](slow-leaders.md) | Does a slow leader cost more than a dead one, and do turns rotate? | |
 
 ## Saving and overload
 
@@ -68,6 +69,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [the-way-back](the-way-back.md) | Can receipts and answers be pooled too? | |
 | [answers-wait-for-receipts](answers-wait-for-receipts.md) | Can an answer leave before its record is written? | |
 | [the-loop-only-decides](the-loop-only-decides.md) | Do clients and signatures belong on other threads? | |
+| [lines-in-doubt](lines-in-doubt.md) | Must failed takeovers be taken for slow lines? | |
 
 ## Transport and relay
 
@@ -188,6 +190,10 @@ The last column names the later entry that has superseded all or part of one. En
 | [second-reading-of-version-7](second-reading-of-version-7.md) | The same for version 7 | |
 | [tests-over-seeds](tests-over-seeds.md) | How should a test judge a limit that some draws miss? | |
 | [readers-under-faults](readers-under-faults.md) | Do shared pages and the readers' pace hold under faults? | |
+| [ethereum-open-block-check](ethereum-open-block-check.md) | Do the open block's promises hold through faults? | |
+| [test-of-withdrawals](test-of-withdrawals.md) | Do withdrawals stay right under faults, liars and bad input? | |
+| [followers-tested](followers-tested.md) | Do the streams and trees keep the promises? | |
+| [second-reading-of-the-saving-path](second-reading-of-the-saving-path.md) | Do hubs, hedges and the leaner transport keep the promises? | |
 
 ## Measuring
 
@@ -738,3 +744,17 @@ The last column names later entries that have changed or replaced the fix.
 | [A new follower among old gateways closed one gap a second](bugs/new-follower-closes-one-gap-a-second.md) | Fixed | |
 | [Saving collapsed behind a driver that cuts segmented sends](bugs/segmented-sends-cut-in-silence.md) | Fixed | |
 | [A thin link under loss spent three sends on each message](bugs/thin-links-stuck-in-echoes.md) | Fixed | |
+| [A borrower makes the disk read for free](bugs/a-borrower-makes-the-disk-read-for-free.md) | Fixed | |
+| [A cheaper rival of an early Ethereum nonce gets a hash too](bugs/a-cheaper-rival-of-an-early-nonce-gets-a-hash.md) | Fixed | |
+| [A hub that trickled held its zone up for a second](bugs/a-hub-that-trickles.md) | Fixed | |
+| [A lying hub can reorder a connection's transactions](bugs/a-lying-hub-can-reorder.md) | **Open** | |
+| [A stuck follower asks the wrong peers](bugs/a-stuck-follower-asks-the-wrong-peers.md) | Fixed | |
+| [A used Ethereum nonce gets a second hash from another adapter](bugs/a-used-nonce-gets-a-hash-from-another-adapter.md) | Fixed | |
+| [An attester ended well, and left all withdrawals held](bugs/attester-leaves-a-hold-behind.md) | Fixed | |
+| [Ethers' pending nonce is held for less than its cache lasts](bugs/ethers-nonce-is-held-too-briefly.md) | Fixed | |
+| [The exchange died for good at a page that spanned two epochs](bugs/exchange-dies-at-a-page-of-two-epochs.md) | Fixed | |
+| [A false state root became payable beside an honest attester](bugs/false-state-root-is-not-held.md) | Fixed | |
+| [Restarted gateways put off a takeover by a second](bugs/restarted-gateways-wait-for-slots-that-they-sit-out.md) | Fixed | |
+| [Sends that waited to hedge kept a client busy](bugs/waiting-hedges-spin.md) | Fixed | |
+| [`tidewater withdraw` printed a secret key](bugs/withdraw-prints-a-key-file.md) | Fixed | |
+| [Ordinary input stopped an attester, or was misread](bugs/withdrawals-input-as-people-save-it.md) | Fixed | |
