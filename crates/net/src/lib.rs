@@ -13,6 +13,7 @@ mod assembly;
 mod cipher;
 mod config;
 mod dialler;
+mod distance;
 mod driver;
 mod endpoint;
 mod estimator;
@@ -41,6 +42,7 @@ mod socket;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod transit;
 mod transmissions;
 mod version;

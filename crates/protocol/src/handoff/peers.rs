@@ -286,6 +286,12 @@ impl PeerTable {
         ctx.schedule.epochs_over(running, slot).is_ok_and(|epochs| epochs.into_iter().all(has_quorum))
     }
 
+    /// The first slot that a quorum of `running`'s set does not sit out after a restart.
+    pub fn first_armable(&self, ctx: &Context, running: Slot) -> Option<Slot> {
+        let epoch = ctx.schedule.epoch(running).ok()?;
+        self.ranked(ctx, epoch, |said| said.arms_from).into_iter().nth_back(epoch.quorum() - 1)
+    }
+
     /// What a takeover for `target` would lack to get past `slot`. A gateway that is bound to
     /// a slot above `target` does not seal for it.
     pub fn lacks(&self, ctx: &Context, slot: Slot, armed: bool, target: Slot) -> Option<Unresolved> {
