@@ -74,7 +74,23 @@ The other three of the six runs had 6 to 31% of their time stolen, and both buil
 | `peak` | 41 / 101 | 56 / 157, and 87 / 278 |
 | `peak` at 20% loss | 50 / 102 | 899 / 9,732, and 199 / 1,360 |
 
-So the easing is back for hubs too, and lengthens their period and the wait for their confirmations. That has not been timed yet. If it is not enough, the next thing to try is a longer batch period.
+So the easing is back for hubs too, and lengthens their period and the wait for their confirmations.
+These runs took turns on such a machine, with `scripts/benchmark --short peak-memory peak-loss` and seeds 9341 to 9343. The share of time stolen is in brackets.
+`755ea442` is `74a9750e` with a trial switch: `TW_HUBS=none` copies directly, with the periods from before hubs.
+
+| | Seed | Before hubs, `cfc83538` | Hubs with easing, `755ea442` | The same with no hubs |
+| --- | --- | --- | --- | --- |
+| `peak` | 9341 | 823 / none, with 7,890 unsaved (1.3%) | 48 / 103 (0.1%) | |
+| | 9342 | 53 / 121 (1.6%) | 52 / 110 (0.5%) | |
+| | 9343 | 54 / 123 (1.6%) | 59 / 135 (1.1%) | |
+| At 20% loss | 9341 | 54 / 116 (0%) | 82 / 207 (0.8%) | 71 / 220 (0.6%) |
+| | 9342 | 56 / 136 (0%) | 113 / 283 (3.2%) | 78 / 190 (0.3%) |
+| | 9343 | 97 / 234 (2.9%) | 69 / 148 (0.1%) | 59 / 136 (0%) |
+
+No run had a violation, and all others saved everything. With the easing, hubs did not collapse, and the calm peak is level with the older build.
+**Under loss they are still worse on this machine:** the middle p99 is 207 against 136, for about 3% more processor time. The waits follow the stolen time, and at like shares the p99 is about a fifth higher.
+Without hubs the median wait was lower in all three rounds, but with less stolen, and the middle p99 was 190. That is no clear cure, so hubs stay, since they won on 64 machines.
+The next thing to try is a longer batch period with hubs. `TW_HUBS=slow` in that commit has it, and was not run.
 
 ## Smaller choices
 
