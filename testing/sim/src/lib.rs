@@ -73,6 +73,8 @@ pub struct Outcome {
     pub most_fragments: u32,
     /// The slots that leaders have opened, in order of time.
     pub opened: Vec<u64>,
+    /// The schedule at the end.
+    pub schedule: Option<Schedule>,
     /// For each block that has queued messages, the time until a slot brought them into the log.
     pub message_waits_ms: Vec<u64>,
     /// Two runs of one plan have the same digest.

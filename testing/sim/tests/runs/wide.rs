@@ -93,9 +93,10 @@ fn a_bare_quorum_goes_on_when_its_set_shrinks_to_one_that_needs_no_list() {
 fn a_bare_quorum_passes_each_change_of_size_with_and_without_new_rules() {
     const HOSTS: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
     const SIZES: [(usize, usize); 6] = [(13, 14), (14, 13), (14, 15), (15, 14), (15, 16), (16, 15)];
+    let spare = |size| size - quorum(size);
     let plan = |seed: u64| {
         let (from, to) = SIZES[seed as usize / 2];
-        let (smaller, spare) = (from.min(to), |size| size - quorum(size));
+        let smaller = from.min(to);
         let mover = Hosts(&HOSTS[smaller..=smaller]);
         let mut plan = Plan { spares: usize::from(to > from), ..changing(seed, WIDE_RULES, from) }
             .with(500, mover, if to > from { Join } else { Leave }, None)
@@ -109,12 +110,21 @@ fn a_bare_quorum_passes_each_change_of_size_with_and_without_new_rules() {
     };
     let outcomes: Vec<_> = (0..12).into_par_iter().map(|seed| run(&plan(seed), false)).collect();
     for (seed, outcome) in outcomes.iter().enumerate() {
-        // In this draw none of slots 15 to 31 has a leader and seven witnesses that are up, so the chain waits for slot 32.
+        // In some draws no slot for a long stretch has a leader and seven witnesses that are up, and the chain waits for one.
+        let smaller = SIZES[seed / 2].0.min(SIZES[seed / 2].1);
+        let mover = (spare(smaller + 1) > spare(smaller)).then_some(smaller);
+        let down = Vec::from_iter((0..spare(smaller)).chain(mover));
+        let (schedule, opened) = (outcome.schedule.as_ref().unwrap(), &outcome.opened);
+        let skipped =
+            opened.windows(2).map(|pair| pair[0] + 1..pair[1]).max_by_key(|slots| slots.clone().count()).unwrap();
+        let none_can_run =
+            skipped.clone().count() >= 5 && !skipped.clone().any(|slot| can_run(duty(schedule, slot), &down));
         let is_that_wait = |violation: &String| {
-            seed == 6 && violation.contains("saving stopped for") && outcome.longest_gap_ms < 21_000
+            none_can_run && violation.contains("saving stopped for") && outcome.longest_gap_ms < 21_000
         };
         assert!(outcome.violations.iter().all(is_that_wait), "seed {seed}: {:?}", outcome.violations);
     }
+    assert!(outcomes.iter().filter(|outcome| !outcome.violations.is_empty()).count() <= 1);
     assert!(count(&outcomes, "slot listed") >= 6, "{outcomes:?}");
     assert_eq!(["set change", "change of rules"].map(|path| count(&outcomes, path)), [12, 6]);
 }
