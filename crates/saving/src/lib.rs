@@ -147,6 +147,7 @@ impl Saving {
                         let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());
                         ctx.uplink.meet(ctx.now, fragment.size(), sizes);
                     }
+                    self.outbox.widen_ignored_streams();
                     self.slots.saved(&fragments);
                     let openings = fragments.iter().filter_map(|fragment| fragment.opening());
                     ctx.outputs().extend(openings.map(|opening| Output::Arms(opening.votes.clone())));

@@ -12,6 +12,8 @@ use crate::{
 
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
+/// A slot that this gateway has sealed may still go on without it. One that has saved nothing for this long does not.
+const ABANDONED_AFTER: Span = Span::from_ms(500);
 
 impl Saving {
     /// The compact fragments that have become whole, as the proposals that their leaders would have sent.
@@ -82,14 +84,16 @@ impl Saving {
     }
 
     fn forward(&mut self, scope: &mut Scope, permit: Permit) {
+        let is_abandoned = scope.is_abandoned();
+        let holds_back = scope.holds_back();
         let Scope { ctx, chain, peers, view, .. } = scope;
         let running = chain.running();
         let closed = chain.best().header.closing || permit.sealed() > running;
         let left_ms = ctx.schedule.genesis().slot_start_ms(running + 1).saturating_sub(view.clock_ms);
         let ending = left_ms <= DOUBLE_FORWARD_MS || ctx.leader(running).is_some_and(|leader| peers.is_weak(leader));
         let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
-        let next = Some(permit.bound()).filter(|next| *next > running && (closed || ending));
-        let is_open = !chain.best().header.closing;
+        let next = Some(permit.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
+        let is_open = !(chain.best().header.closing || is_abandoned);
         self.outbox.forward(ctx, is_open.then_some(running), next, leaving);
     }
 
@@ -115,5 +119,17 @@ impl Saving {
     /// The slot that it leads, unless it has lost too many witnesses to save anything. Their word comes `lag` late.
     pub fn leading_soundly(&self, ctx: &Context, lag: impl Fn(Slot) -> Span) -> Option<Slot> {
         self.slots.leader().filter(|leader| !leader.lacks_witnesses(ctx, lag(leader.slot))).map(|leader| leader.slot)
+    }
+}
+
+impl Scope<'_> {
+    /// On a line in doubt, a takeover's votes and opening must not wait behind what its leader may never order.
+    fn holds_back(&self) -> bool {
+        self.ctx.uplink.is_in_doubt && self.permit.is_some_and(|permit| permit.sealed() > self.chain.running())
+    }
+
+    /// Whether it forwards nothing more to the running slot, though that has not closed.
+    pub fn is_abandoned(&self) -> bool {
+        self.holds_back() && self.ctx.since(self.chain.progress_at) > ABANDONED_AFTER
     }
 }

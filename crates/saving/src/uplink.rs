@@ -16,6 +16,8 @@ const BURST: Span = Span::from_ms(10);
 /// Where no limit is known, those of short messages may run ahead by what the log brings in this time. Else a short stall would leave the
 /// leader to inline and code, just when it is behind.
 const BURST_OF_LOG: Span = Span::from_ms(400);
+/// Below 100 Mbit/s, ten copies leave too far apart for the compact fragment that waits for them.
+const NARROW_BYTES_PER_S: u64 = 12_500_000;
 /// The leader inlines all of a gateway's share of a fragment if one batch of it was not copied. So copying pauses for
 /// many fragments at a time.
 const PAUSE: Span = Span::from_ms(100);
@@ -28,6 +30,8 @@ const MODEST_BYTES_PER_S: u64 = 1_250_000;
 const LARGE_MEMORY: Span = Span::from_ms(60_000);
 /// No timer waits longer than this for a narrow line.
 const MAX_SLACK: Span = Span::from_ms(1_000);
+/// On a line in doubt, what is repeated goes so many times more seldom.
+const CALMER: u64 = 4;
 
 /// What copies may take of a line of this rate.
 pub(crate) fn share_of_copies(line_bytes_per_s: u64) -> u64 {
@@ -42,6 +46,8 @@ pub struct Uplink {
     pub unrelayed_bytes: usize,
     /// The rate of the log, which every line has carried.
     pub log_bytes_per_s: u64,
+    /// Takeover has followed takeover. The line may be too slow though it has not shown that, or the processors may be.
+    pub is_in_doubt: bool,
     /// The last fragment that it has coded, and until when that may be on its way.
     pub coded: (Position, Moment),
     /// The size of the largest transaction that it has met lately, and when.
@@ -58,10 +64,19 @@ impl Uplink {
         self.limit_bytes_per_s.map_or(usize::MAX, |rate| (rate.saturating_mul(span.micros()) / 1_000_000) as usize)
     }
 
-    /// How long it needs for `bytes`. The limit loosens while the line is not full, so its rate counts for as long as that is known.
+    /// The limit loosens because the line is not full, and a narrow one is not full because it sends no copies. So the rate
+    /// counts for as long as it is known.
+    fn narrow_bytes_per_s(&self) -> Option<u64> {
+        self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).min().filter(|rate| *rate < NARROW_BYTES_PER_S)
+    }
+
+    pub fn is_narrow(&self) -> bool {
+        self.is_in_doubt || self.narrow_bytes_per_s().is_some()
+    }
+
+    /// How long a line that is known to be narrow needs for `bytes`. Any other needs no time worth waiting for.
     pub fn time_for(&self, bytes: usize) -> Span {
-        let rate = self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).min();
-        rate.map_or(Span::ZERO, |rate| Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1)))
+        self.narrow_bytes_per_s().map_or(Span::ZERO, |rate| Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1)))
     }
 
     /// It has met transactions of these `sizes`, which come to `bytes` at most.
@@ -90,9 +105,14 @@ impl Uplink {
         Span::from_micros(unproven_bytes * 1_000_000 / MODEST_BYTES_PER_S).clamp(self.slack(), MAX_SLACK)
     }
 
+    /// The time between repeats. At their `usual` pace they would fill a line in doubt, or a starved gateway's processors.
+    pub fn pace(&self, usual: Span) -> Span {
+        if self.is_in_doubt { CALMER * usual } else { usual }
+    }
+
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let is_affordable = self.paid_after(now, bytes) <= now + self.burst(bytes);
+        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + self.burst(bytes);
         if is_affordable {
             self.spend(now, bytes);
         }
@@ -101,7 +121,7 @@ impl Uplink {
 
     /// The same for the copies of a gateway's batch.
     pub fn affords_batch_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        if now >= self.paused_until && !self.affords_copies(now, bytes) {
+        if now >= self.paused_until && (self.is_narrow() || !self.affords_copies(now, bytes)) {
             self.paused_until = now + PAUSE;
         }
         now >= self.paused_until
@@ -139,7 +159,7 @@ mod tests {
         assert_eq!(copied(Some(400_000_000)), 1_000);
         assert!((100..=750).contains(&copied(None)), "{}", copied(None));
         assert!((1..=100).contains(&copied(Some(30_000_000))));
-        assert_eq!(copied(Some(12_000_000)), 0);
+        assert_eq!(copied(Some(NARROW_BYTES_PER_S - 1)), 0);
     }
 
     #[test]
@@ -152,5 +172,12 @@ mod tests {
             [(8_000_000, None), (500_000, None), (8_000_000, Some(125_000_000))].map(affords),
             [true, false, false]
         );
+    }
+
+    #[test]
+    fn a_narrow_line_sends_no_copies_however_far_its_limit_has_loosened() {
+        let mut uplink =
+            Uplink { bytes_per_s: Some(2_500_000), limit_bytes_per_s: Some(400_000_000), ..Uplink::default() };
+        assert!(!uplink.affords_batch_copies(Moment::from_ms(1), 1_000));
     }
 }

@@ -28,6 +28,8 @@ const SLIGHT_QUEUE: Span = Span::from_ms(15);
 const LEAST_LINE_BYTES: usize = 4 << 10;
 /// The narrowest of all, for when many share a slow leader.
 const LEAST_BYTES: usize = 1 << 10;
+/// A window that has started small grows so many times in a round, while so many times its queue would be tolerated.
+const OPENING_FACTOR: u64 = 4;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
@@ -77,6 +79,8 @@ pub(crate) struct SendWindow {
     last_round: Round,
     /// How many more rounds the window stays as it is, for the queue to run empty.
     draining_rounds: u32,
+    /// It has started small, and has met no queue since.
+    is_opening: bool,
     /// What it was before the line's limit narrowed it, for as long as that limit is below it.
     uncut_bytes: Option<usize>,
 }
@@ -97,8 +101,14 @@ impl SendWindow {
             round: Round::new(Moment::START, terms.idle_bytes),
             last_round,
             draining_rounds: 0,
+            is_opening: false,
             uncut_bytes: None,
         }
+    }
+
+    /// Closes the window to `bytes`. It opens quickly again, until it meets a queue or has its usual size.
+    pub fn start_small(&mut self, bytes: usize) {
+        (self.bytes, self.is_opening) = (self.bytes.min(bytes), true);
     }
 
     pub fn uncongested_bytes(&self) -> usize {
@@ -208,7 +218,12 @@ impl SendWindow {
         let Terms { idle_bytes, max_bytes, .. } = self.terms;
         let (in_flight, step_bytes) = (self.last_round.most_in_flight, self.step_bytes());
         let fitting = scale(in_flight, self.tolerated_trip(), self.trip()) + step_bytes;
-        let next = if self.trip() > self.tolerated_trip() {
+        let queue = self.trip() - self.base_trip;
+        self.is_opening &= queue * OPENING_FACTOR < self.terms.tolerance && self.bytes < idle_bytes;
+        let next = if self.is_opening {
+            // One large transaction overfills a small window.
+            (in_flight.min(self.bytes) * OPENING_FACTOR as usize).max(2 * in_flight).max(self.bytes)
+        } else if self.trip() > self.tolerated_trip() {
             self.bytes.midpoint(fitting.min(self.bytes + step_bytes))
         } else {
             fitting.clamp(self.bytes, self.bytes + self.bytes / 8) + step_bytes
@@ -331,6 +346,20 @@ mod tests {
         for (gateways, settled_from) in [(12, 2), (64, 6)] {
             let trips = trips_behind_a_slow_leader(gateways);
             assert!(trips[settled_from..].iter().all(|trip| (600..=1_100).contains(trip)), "{trips:?} for {gateways}");
+        }
+    }
+
+    #[test]
+    fn a_window_that_starts_small_opens_in_a_few_trips_unless_it_meets_a_queue() {
+        for (bytes_per_ms, expected) in [(100_000, 256 << 10..usize::MAX), (100, 0..64 << 10)] {
+            let (mut send_window, mut now) = (SendWindow::new(TERMS), Moment::START);
+            send_window.start_small(8 << 10);
+            for _round in 0..4 {
+                let trip = 200 * MS + MS * send_window.bytes as u64 / bytes_per_ms;
+                send_window.saved(now + trip, Slot(1), now, send_window.bytes, &Uplink::default());
+                now += trip;
+            }
+            assert!(expected.contains(&send_window.bytes), "{} at {bytes_per_ms}", send_window.bytes);
         }
     }
 

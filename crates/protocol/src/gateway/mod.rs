@@ -328,10 +328,10 @@ impl Gateway {
             saving.plan_route(&mut scope);
         }
         let (saving, mut scope) = self.saving(base);
-        let wants = saving.poll(&mut scope);
+        let (wants, is_abandoned) = (saving.poll(&mut scope), scope.is_abandoned());
         wants.into_iter().for_each(|want| base.repair.want(&base.ctx, want.tip, want.holders, want.wait));
         let working = self.working_on(base);
-        self.heartbeat.poll(&mut base.ctx, working, &self.peers.audience);
+        self.heartbeat.poll(&mut base.ctx, working, is_abandoned, &self.peers.audience);
     }
 
     /// Wishes, arms and seals. Gives a slot of its own that it can open now, with the parent and the opening.

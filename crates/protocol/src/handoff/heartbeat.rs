@@ -25,13 +25,13 @@ impl Heartbeat {
         self.due_at = self.due_at.map(|_| ctx.now + FIRST_AFTER);
     }
 
-    /// `working` is the slot that this gateway is leading or is about to open.
-    pub fn poll(&mut self, ctx: &mut Context, working: Option<Slot>, audience: &[GatewayId]) {
+    /// `working` is the slot that this gateway is leading or is about to open. While the log `is_stalled`, the others are patient.
+    pub fn poll(&mut self, ctx: &mut Context, working: Option<Slot>, is_stalled: bool, audience: &[GatewayId]) {
         self.due_at = working.map(|_| self.due_at.unwrap_or(ctx.now + FIRST_AFTER));
         if let Some(slot) = working
             && self.due_at <= Some(ctx.now)
         {
-            self.due_at = Some(ctx.now + AGAIN_EVERY);
+            self.due_at = Some(ctx.now + if is_stalled { ctx.saving.uplink.pace(AGAIN_EVERY) } else { AGAIN_EVERY });
             ctx.send(audience.iter().copied(), Delivery::LatestOnly, Message::Working { slot });
         }
     }

@@ -123,6 +123,7 @@ impl Pacemaker {
         self.announce(base, peers, voter, wishes, &health);
         voter.announced = voter.announced.max(self.said.wish);
         self.vote(base, peers, voter, wishes.wish);
+        base.ctx.saving.uplink.is_in_doubt = self.detector.is_struggling();
     }
 
     /// Tells the operator of its own turns that the log has just passed over or cut short.

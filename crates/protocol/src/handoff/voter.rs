@@ -77,14 +77,17 @@ impl VoteSender {
             ctx.event(Event::Rejoined { from: voter.fit_from(), blank: true, stale: true });
         }
         if let Some(slot) = voter.last_armed().filter(|slot| *slot > running)
-            && self.repeat_arm.due(ctx.now, REPEAT_EVERY)
+            && self.repeat_arm.due(ctx.now, ctx.saving.uplink.pace(REPEAT_EVERY))
             && let Some(vote) = voter.arm_vote(ctx)
         {
             ctx.saving.tell_leader(slot, vote);
         }
         voter.follow(chain);
         let sealed = voter.votes().sealed;
-        if sealed > running && !self.is_left_behind && self.repeat_seal.due(ctx.now, REPEAT_EVERY) {
+        if sealed > running
+            && !self.is_left_behind
+            && self.repeat_seal.due(ctx.now, ctx.saving.uplink.pace(REPEAT_EVERY))
+        {
             // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
             let lower = Some(self.agreed).filter(|agreed| (running + 1..sealed).contains(agreed));
             for slot in lower.into_iter().chain([sealed]) {

@@ -30,6 +30,7 @@ const CATCH_UP_BYTES: usize = 128 << 10;
 const FIRST_TIME: Span = Span::from_ms(40);
 const FIRST_ROUND_TRIPS: u64 = 5;
 const LEAST_FIRST_BYTES: usize = 1 << 20;
+const SMALL_FIRST_BYTES: usize = 8 << 10;
 /// A gateway says that it is behind once it has lacked a saved fragment for this much longer than two trips.
 const LATE: Span = Span::from_ms(200);
 const REPORT_EVERY: Span = Span::from_ms(40);
@@ -56,6 +57,11 @@ impl ProposalWindow {
             max_bytes: MAX_BYTES,
         };
         ProposalWindow { send_window: SendWindow::new(terms), behind_at: BTreeMap::new() }
+    }
+
+    /// The first window would take a slow line for seconds, and the leader's signs of life would drown in it.
+    pub fn start_small(&mut self) {
+        self.send_window.start_small(SMALL_FIRST_BYTES);
     }
 
     /// How long the quickest fragments of the slot took to be saved, which is their distance.

@@ -27,6 +27,8 @@ const SLOW_HEARTBEAT: Span = Span::from_ms(400);
 const STOP_AFTER: Span = Span::from_ms(600_000);
 /// However long it has waited for receipts, it asks again this often.
 const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
+/// A repeat goes whole to each witness, so on a line in doubt it would crowd out the coded broadcast.
+const WARY_RESEND_WAIT: Span = Span::from_ms(500);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -63,6 +65,9 @@ pub(crate) struct Leader {
     /// The gateways' agreed time, and whether its turn is over whatever that shows.
     pub clock_ms: u64,
     pub declines: bool,
+    /// Takeovers have been failing. Each adds its fragments to the tail that the next must fetch, and they crowd out its opening
+    /// on a slow line. So this one signs only an empty opening until that is saved.
+    is_wary: bool,
     /// The armed slot that it hands over to, and since when it knows of one.
     successor: Option<(Slot, Moment)>,
     unsaved: VecDeque<Unsaved>,
@@ -94,12 +99,14 @@ impl Leader {
             let (mut tail, mut bytes) = (Vec::new(), 0);
             for link in chain.ancestry(&parent.hash()) {
                 bytes += link.fragment.size();
-                if bytes > TAIL_BYTES || ctx.uplink.time_for(bytes * duty.witnesses.len()) > HEARTBEAT {
+                if bytes > TAIL_BYTES {
                     break;
                 }
                 tail.push(&link.fragment);
             }
-            ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
+            if !ctx.uplink.is_narrow() {
+                ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
+            }
         } else {
             // Only an adopted tail needs a checkpoint at once. Any other stays clear of the handoffs.
             checkpoint.due(ctx.now.saturating_sub(CHECKPOINT_EVERY * 3 / 4), Span::ZERO);
@@ -112,6 +119,7 @@ impl Leader {
             proposer,
             clock_ms: 0,
             declines: false,
+            is_wary: is_takeover && (parent.slot > chain.running() || ctx.uplink.is_in_doubt),
             successor: None,
             unsaved: VecDeque::new(),
             save_time,
@@ -136,7 +144,7 @@ impl Leader {
     /// Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        self.routes.are_too_few(4 * lag + ctx.uplink.slack_for(largest_bytes))
+        !ctx.uplink.is_in_doubt && self.routes.are_too_few(4 * lag + ctx.uplink.slack_for(largest_bytes))
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
@@ -186,11 +194,18 @@ impl Leader {
             unsaved_bytes -= done.fragment.size();
         }
         self.next_cut = Moment::NEVER;
+        if self.is_wary && ctx.uplink.is_in_doubt {
+            proposal_window.start_small();
+        }
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
-        let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || room == 0;
+        self.is_wary &= saved.slot < self.slot;
+        let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
         if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {
             return;
+        }
+        if self.is_wary {
+            return self.cut(scope, permit, seen, None, false, self.duty.witnesses.to_vec());
         }
         let end_ms = ctx.schedule.genesis().slot_start_ms(self.slot + 1);
         let left_ms = if self.declines { 0 } else { end_ms.saturating_sub(self.clock_ms) };
@@ -212,7 +227,8 @@ impl Leader {
         }
         let mut to = self.duty.witnesses.to_vec();
         // The relay brings a fragment only once it is saved, and takes a leg more than the closing does.
-        let relay_lag = 3 * proposal_window.base_trip() / 2 + HEARTBEAT;
+        let relay_lag =
+            if ctx.uplink.is_narrow() { Span::ZERO } else { 3 * proposal_window.base_trip() / 2 + HEARTBEAT };
         let is_ending = left_ms <= SUCCESSOR_LEAD_MS.max(relay_lag / MS);
         if is_ending {
             self.handing_over_at = ctx.now;
@@ -314,8 +330,10 @@ impl Leader {
     /// Repeats the newest fragment to the witnesses whose receipt is overdue. They fetch what they lack below it.
     pub fn resend(&mut self, ctx: &mut Context, receipts: &Tally) {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
-        // The wait grows, since repeats at a steady pace would keep the first copies from arriving on a slow line.
-        let backoff = (ctx.since(oldest.signed_at) / 2).max(ctx.uplink.slack_for(newest.fragment.size()));
+        // On a narrow line, repeats at a steady pace would keep the first copies from arriving.
+        let backoff = if ctx.uplink.is_narrow() { ctx.since(oldest.signed_at) / 2 } else { Span::ZERO };
+        let least = if ctx.uplink.is_in_doubt { WARY_RESEND_WAIT } else { Span::ZERO };
+        let backoff = backoff.max(least).max(ctx.uplink.slack_for(newest.fragment.size()));
         if ctx.since(oldest.signed_at.max(self.resent_at))
             > (2 * self.save_time + HEARTBEAT).max(backoff).min(MAX_RESEND_WAIT)
         {

@@ -96,12 +96,10 @@ impl Publisher {
         let mut unpublished_bytes: usize = self.unpublished.iter().map(|fragment| fragment.size()).sum();
         let is_thin = unpublished_bytes < PUBLISH_BYTES;
         let has_entries = || self.unpublished.iter().any(|fragment| fragment.header().count > 0);
-        let is_prompt = is_thin && has_entries();
+        let is_prompt = is_thin && has_entries() && !ctx.uplink.is_narrow();
         let period = match haste {
             Haste::Pressing | Haste::Last => Span::ZERO,
-            _ if is_prompt => (THIN_ROUND_TRIPS * ctx.distance.round_trip)
-                .max(ctx.uplink.time_for(PUBLISH_BYTES))
-                .clamp(THIN_EVERY, PUBLISH_EVERY),
+            _ if is_prompt => (THIN_ROUND_TRIPS * ctx.distance.round_trip).clamp(THIN_EVERY, PUBLISH_EVERY),
             Haste::BetweenHeartbeats => return,
             Haste::None if is_thin => PUBLISH_EVERY,
             Haste::None => Span::ZERO,

@@ -187,3 +187,24 @@ fn a_coming_leader_gets_little_of_a_backlog_until_its_slot_runs() {
     });
     assert!((30..100).contains(&coming) && coming + running == 200, "{coming}, then {running}");
 }
+
+#[test]
+fn on_lines_in_doubt_a_new_leader_gets_a_backlog_only_as_it_takes_it() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.saving.uplink.is_in_doubt = true;
+    for transaction in rig.transactions(200, 1_000) {
+        rig.saving.outbox.push(&rig.base.ctx.saving, CLIENT, None, transaction);
+    }
+    let (fragment, _) = rig.saved(&rig.base.chain.held().header, &[]);
+    let mut taken = 0;
+    let rounds = [(); 3].map(|()| {
+        rig.base.ctx.now += 10 * MS;
+        rig.saving.outbox.forward(&mut rig.base.ctx.saving, Some(Slot(1)), None, false);
+        let count = |message| if let Message::Forward { entries, .. } = message { entries.len() } else { 0 };
+        let sent = rig.sent().map(count).sum::<usize>();
+        taken += sent as u64;
+        rig.saving.outbox.taken(&rig.base.ctx.saving, fragment.header(), taken);
+        sent
+    });
+    assert_eq!(rounds, [2, 6, 18]);
+}

@@ -183,8 +183,9 @@ fn no_batch_that_a_leader_cannot_take_counts_as_ready() {
 }
 
 #[test]
-fn a_leader_repeats_its_fragment_within_seconds_however_long_it_has_waited() {
+fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it_has_waited() {
     let mut rig = Rig::voting();
+    rig.base.ctx.saving.uplink.is_in_doubt = true;
     let mut leader = rig.lead(Slot(1));
     rig.extend(&mut leader, &mut Intake::default(), &mut ProposalWindow::new(0));
     let (duty, base) = (rig.base.ctx.duty(Slot(1)).unwrap(), &mut rig.base);

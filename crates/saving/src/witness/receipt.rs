@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Duty, FragmentId, GatewayId, Header, MAX_FRAGMENT_BYTES, Position, Slot};
+use tidewater_rules::{Duty, FragmentId, GatewayId, Header, Position, Slot};
 use tidewater_safety::{Permit, Seen, Unsynced, Verdict, Witness};
 
 use crate::{
@@ -97,9 +97,8 @@ impl ReceiptSender {
                     // What a takeover has adopted is not on its way.
                     let is_coming = has_begun || permit.sealed() < slot;
                     let wait = if is_coming { wait + scope.ctx.uplink.slack() } else { wait };
-                    // On a slow line, ten answers would take the leader longer than a takeover may last.
-                    let duty =
-                        scope.ctx.duty(slot).filter(|_| scope.ctx.uplink.time_for(MAX_FRAGMENT_BYTES) > REORDER_WAIT);
+                    // Where lines are narrow, ten answers would take the leader's for longer than a takeover may last.
+                    let duty = scope.ctx.duty(slot).filter(|_| scope.ctx.uplink.is_narrow());
                     let holders = duty.into_iter().flat_map(|duty| duty.witnesses).chain(scope.ctx.leader(slot));
                     return Some(Want { tip, holders: holders.collect(), wait });
                 }

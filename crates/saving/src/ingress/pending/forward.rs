@@ -12,6 +12,8 @@ use tidewater_time::{MS, Moment, Span};
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
 const LEAST_OPENING_BYTES: usize = 64 << 10;
+/// On lines in doubt, a stream that begins in a running slot starts with this window. It grows by twice what the leader takes.
+const SMALL_FIRST_BYTES: usize = 2 << 10;
 const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
@@ -30,6 +32,9 @@ pub(super) struct Stream {
     /// The end and the size of each batch between the two.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
+    /// Its window, if it has started small. Whole windows from all gateways would bury a starved leader, or fill its line.
+    small_window: Option<usize>,
+
     progress_at: Moment,
     /// How often the leader has been asked for gaps since it last took anything.
     probes: u32,
@@ -101,10 +106,12 @@ impl Outbox {
         // A driver gathers for a whole period, and what it brings must not wait a moment more.
         let flush_at = self.flushed_at + ctx.distance.batch_period() * 3 / 4;
         for slot in running.into_iter().chain(next) {
-            let mut stream = self.streams.remove(&slot).unwrap_or_default();
+            let small_window = (ctx.uplink.is_in_doubt && Some(slot) == running).then_some(SMALL_FIRST_BYTES);
+            let mut stream = self.streams.remove(&slot).unwrap_or(Stream { small_window, ..Stream::default() });
             let done = stream.taken.max(self.first_waiting);
             while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
                 stream.in_flight_bytes -= bytes;
+                stream.small_window = stream.small_window.map(|window| WINDOW_BYTES.min(window + 2 * bytes));
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
@@ -122,6 +129,7 @@ impl Outbox {
             }
             // More than this is waiting only if the send window has shrunk, or what was saved has lost.
             let most = if Some(slot) == next { self.opening_window(ctx) } else { WINDOW_BYTES };
+            let most = stream.small_window.unwrap_or(most);
             let window = (2 * self.send_window_bytes(ctx)).min(most);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
@@ -156,6 +164,13 @@ impl Outbox {
     fn opening_window(&self, ctx: &Context) -> usize {
         let bytes = u64::from(self.route.bytes_per_s(ctx.now)) * (3 * self.send_window.base_trip()) / (1_000 * MS);
         (bytes as usize).clamp(LEAST_OPENING_BYTES, WINDOW_BYTES)
+    }
+
+    /// The log has grown, so the leader is not buried. It says nothing of a small window in which it finds nothing to order.
+    pub fn widen_ignored_streams(&mut self) {
+        for stream in self.streams.values_mut().filter(|stream| stream.probes > 0) {
+            stream.small_window = stream.small_window.map(|window| WINDOW_BYTES.min(2 * window));
+        }
     }
 
     /// Leaders forget what they have not taken, and are sent all that is waiting.
