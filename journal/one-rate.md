@@ -91,4 +91,4 @@ The gate was the fault tests of whole nodes, and the floods did not pass it. The
 | **The old one, which also cuts for delay** | **4** | **0** | **33,000** |
 
 So a flood needs a cut before its drops have lasted, and only delay comes that early. With delay come its corrections: the test for distance, and the undoing of a hiccup's cut. Links that get longer in several steps are a known issue again.
-The leaner parity, the fewer acknowledgements and the cure for segmented sends stay, and so does the deletion of the spacer. We had first blamed the deleted modes, and the first row shows that they were innocent.
+The leaner parity, the fewer acknowledgements and the cure for segmented sends stay, and so does the deletion of the spacer. We had first blamed the deleted modes, but the first row shows that the floods fail with them too.
