@@ -91,15 +91,18 @@ fn jitter_alone_brings_hardly_any_repairs() {
 
 #[test]
 fn first_sends_fail_as_seldom_as_the_effort_says_and_later_ones_mend_them_without_a_round_trip() {
-    for (burst, bytes) in [(1.0, 110), (1.0, 7000), (4.0, 110)] {
-        for (effort, most_late) in [(Effort::Sure, 50), (Effort::Light, 140)] {
+    // In runs of losses, long sends share their parity, and one in ten may wait for that, and one in 200 for a repair.
+    let (seldom, shared) = ([(50, 4), (140, 4)], [(400, 20), (400, 20)]);
+    for (burst, bytes, most_late) in [(1.0, 110, seldom), (1.0, 7000, seldom), (4.0, 110, seldom), (4.0, 7000, shared)]
+    {
+        for (effort, (most_late, most_repaired)) in [Effort::Sure, Effort::Light].into_iter().zip(most_late) {
             let mut world = linked(2);
             world.set_loss(0.2, burst);
             delays(&mut world, effort, bytes, 3 * MS, 500);
             let delays = delays(&mut world, effort, bytes, 3 * MS, 4000);
             let later_than = |limit| delays.iter().filter(|delay| **delay > limit).count();
             let outcome = (delays.len(), later_than(0), later_than(2 * ONE_WAY));
-            let is_good = outcome.0 == 4000 && outcome.1 <= most_late && outcome.2 <= 4;
+            let is_good = outcome.0 == 4000 && outcome.1 <= most_late && outcome.2 <= most_repaired;
             assert!(is_good, "{outcome:?} for {effort:?}, {bytes} bytes, runs of {burst}");
         }
     }

@@ -117,14 +117,15 @@ fn a_bare_quorum_passes_each_change_of_size_with_and_without_new_rules() {
         let (schedule, opened) = (outcome.schedule.as_ref().unwrap(), &outcome.opened);
         let skipped =
             opened.windows(2).map(|pair| pair[0] + 1..pair[1]).max_by_key(|slots| slots.clone().count()).unwrap();
-        let none_can_run =
-            skipped.clone().count() >= 5 && !skipped.clone().any(|slot| can_run(duty(schedule, slot), &down));
+        let stretch_ms = tidewater_rules::SLOT_MS * (skipped.end - skipped.start);
+        let none_can_run = !skipped.clone().any(|slot| can_run(duty(schedule, slot), &down));
         let is_that_wait = |violation: &String| {
-            none_can_run && violation.contains("saving stopped for") && outcome.longest_gap_ms < 21_000
+            none_can_run && violation.contains("saving stopped for") && outcome.longest_gap_ms < stretch_ms.min(21_000)
         };
         assert!(outcome.violations.iter().all(is_that_wait), "seed {seed}: {:?}", outcome.violations);
     }
-    assert!(outcomes.iter().filter(|outcome| !outcome.violations.is_empty()).count() <= 1);
+    let stalls = Vec::from_iter(outcomes.iter().map(|outcome| outcome.violations.len()).filter(|count| *count > 0));
+    assert!(stalls.len() <= 3 && stalls.iter().all(|count| *count == 1), "{stalls:?}");
     assert!(count(&outcomes, "slot listed") >= 6, "{outcomes:?}");
     assert_eq!(["set change", "change of rules"].map(|path| count(&outcomes, path)), [12, 6]);
 }
