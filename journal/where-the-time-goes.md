@@ -98,3 +98,18 @@ The overload after a takeover is gone: the second after each had a p99 of 94 to 
 
 **What stands in the way.** Those on duty are as busy as before, since the way in was only a third of the leader's datagrams. The rest are the relay's, compact fragments, votes and heartbeats. A loop that is taken up for 87% of the time turns each pause of its host into a queue.
 The way to the leader takes 15 ms here and 8 on quiet hosts, where a leg needs 5, so slow hubs seem to cost as well.
+
+## On one machine
+
+`d8cff6e7` has the old pacer again, and has not run on separate machines. It ran in turn with `cfc83538` on 32 threads **without IFMA**, for 10 s with seeds 76001 to 76003. No run had a violation. Cells are p50 / p99 in ms.
+
+| | `cfc83538` | `d8cff6e7` | Processor s for a million, before and after |
+| --- | --- | --- | --- |
+| `lan` | 5.4 / 20, 5.2 / 16, 6.3 / 30 | 5.1 / 22, 5.5 / 23, 6.3 / 28 | 268 to 287; **320 to 332** |
+| `peak`, on disk | 895 with 4.7% unsaved, 74 / 1,417, 78 / 1,659 | 84 / 271, 108 / 1,262, 965 with 4.9% unsaved (*) | 604 to 645; 586 to 647 |
+| `peak` at 20% loss, data in memory | 72 / 1,147, 69 / 181, 85 / 191 | 64 / 156, 66 / 141, 107 / 282 | 690 to 731; 686 to 721 |
+
+(*) The host stole 15%. In the other runs it stole under 5%.
+
+So on one such machine nothing has been gained that three runs can show, and `lan` takes 17% more processor time. We have not traced that; [witnesses that answer their own users](the-way-back.md) account for about 5.
+**What stands in the way** is the processor: at 630 s for a million, `peak` keeps 25 of the 32 threads busy before the lab's own work. None of these changes has lowered that.

@@ -30,3 +30,8 @@ So a start finds what 0.5.0's did: whatever went through the file system. Neithe
 **Cause.** The marker file vouches for the archive's top folder alone. Beneath it, the system says "no such file" for a missing object and for a missing volume alike.
 
 **Test.** `history-is-called-lost-behind-a-dangling-link`.
+
+## A tester's trial of the first fix
+
+A model that wrote none of it restarted replicas 60 times, 20 of them while pruning, after holes, cuts, older copies and deletions in all four kinds of pack. Each had its files again before it was ready.
+It only read the code for closed packs, and found two gaps. An edit that keeps a pack's size and time passes, as silent damage does. And a pack that fails to open just as pruning comes to it is noted with no files, which is open.

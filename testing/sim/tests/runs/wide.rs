@@ -125,7 +125,7 @@ fn a_bare_quorum_passes_each_change_of_size_with_and_without_new_rules() {
         assert!(outcome.violations.iter().all(is_that_wait), "seed {seed}: {:?}", outcome.violations);
     }
     let stalls = Vec::from_iter(outcomes.iter().map(|outcome| outcome.violations.len()).filter(|count| *count > 0));
-    assert!(stalls.len() <= 3 && stalls.iter().all(|count| *count == 1), "{stalls:?}");
+    assert!(stalls.len() <= 2 && stalls.iter().all(|count| *count == 1), "{stalls:?}");
     assert!(count(&outcomes, "slot listed") >= 6, "{outcomes:?}");
     assert_eq!(["set change", "change of rules"].map(|path| count(&outcomes, path)), [12, 6]);
 }
