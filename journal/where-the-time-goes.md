@@ -113,3 +113,12 @@ The way to the leader takes 15 ms here and 8 on quiet hosts, where a leg needs 5
 
 So on one such machine nothing has been gained that three runs can show, and `lan` takes 17% more processor time. We have not traced that; [witnesses that answer their own users](the-way-back.md) account for about 5.
 **What stands in the way** is the processor: at 630 s for a million, `peak` keeps 25 of the 32 threads busy before the lab's own work. None of these changes has lowered that.
+
+These are single runs on a quiet machine **with IFMA**, on disk, with seeds 77001 and 77002:
+
+| | `cfc83538` | `d8cff6e7` |
+| --- | --- | --- |
+| `lan` | 5.7 / 15.4, with 7% stolen | 3.4 / 12.4 |
+| `peak` | 52 / 302 | 37 / 117 |
+| `failover` | | 44 / 7,946, with 0.2% refused and no violation. The p99 stayed under 300 for 34 s, and then it was overloaded. Why is not traced. |
+| `crashes` | | All saved, and **one violation**: `follower_falling_behind`, in the 5 s after all nodes came back from a power cut |
