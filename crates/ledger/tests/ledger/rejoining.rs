@@ -252,6 +252,41 @@ async fn a_replica_that_was_voted_out_stands_in_for_one_that_has_stopped_in_orde
     tokio::join!(stand_in(3), stand_in(5));
 }
 
+/// An operator who restarts the replicas in turn waits for each to be ready, and no longer.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_voted_out_stands_in_as_soon_as_it_is_ready() {
+    let mut cluster = Cluster::running(3).await;
+    for _ in 0..3 {
+        let [leader, next, away] = cluster.by_rank().await[..] else { unreachable!() };
+        cluster.stop(away).await;
+        until(|| cluster.status(leader).voted_out == [away as u32]).await;
+        cluster.start(away).await;
+        until(|| cluster.status(away).ready).await;
+        cluster.stop(next).await;
+        cluster.settle().await;
+        cluster.start(next).await;
+        cluster.all_ready().await;
+    }
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_orderly_stop_waits_until_a_replica_that_has_just_returned_has_its_vote() {
+    let mut cluster = Cluster::running(3).await;
+    for _ in 0..3 {
+        let [leader, next, away] = cluster.by_rank().await[..] else { unreachable!() };
+        cluster.stop(away).await;
+        until(|| cluster.status(leader).voted_out == [away as u32]).await;
+        cluster.start(away).await;
+        until(|| cluster.status(away).leader.is_some()).await;
+        cluster.stop_in_order(next).await;
+        cluster.settle().await;
+        cluster.start(next).await;
+        cluster.all_ready().await;
+    }
+    cluster.check().await;
+}
+
 /// A known issue: the price of letting the two restart while the third is dead.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic = "it does not stand in"]
