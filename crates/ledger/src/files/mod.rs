@@ -115,9 +115,9 @@ impl Files {
         self.pack(key).is_some_and(|pack| pack.holds(key))
     }
 
-    /// In order, by a scan of the pack's heads.
-    pub fn keys_in(&self, pack: PackId) -> Vec<Key> {
-        self.packs.get(pack).keys()
+    /// In order, by a scan of the pack's heads. `None` if any of it cannot be read.
+    pub fn keys_in(&self, pack: PackId) -> Option<Vec<Key>> {
+        self.packs.get(pack).all_keys()
     }
 
     pub fn stamp(&self, pack: PackId) -> Option<Stamp> {

@@ -105,6 +105,13 @@ impl Pack {
         Ok((file, index))
     }
 
+    /// `None` if any of it cannot be read.
+    pub fn all_keys(&self) -> Option<Vec<Key>> {
+        let (_, index) = self.open(Mode::ReadDirect).ok()?;
+        (!index.is_incomplete).then(|| index.places.keys().copied().collect())
+    }
+
+    /// Those that can be found.
     pub fn keys(&self) -> Vec<Key> {
         self.open(Mode::ReadDirect).map_or(Vec::new(), |(_, index)| index.places.keys().copied().collect())
     }

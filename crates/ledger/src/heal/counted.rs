@@ -44,7 +44,7 @@ impl Counted {
         counted.raise_floor(floor);
         let holds = |(pack, noted): (&PackId, &Noted)| match noted {
             Noted::Open(keys) => {
-                let found = files.keys_in(*pack);
+                let found = files.keys_in(*pack).unwrap_or_default();
                 keys.iter().all(|key| floor.has(*key) || found.binary_search(key).is_ok())
             }
             Noted::Closed(stamp) => files.stamp(*pack).as_ref() == Some(stamp),
@@ -91,7 +91,7 @@ impl Counted {
                         *noted = Noted::Closed(stamp);
                     }
                     (Noted::Closed(stamp), false) => {
-                        let keys = files.keys_in(pack);
+                        let keys = files.keys_in(pack)?;
                         (files.stamp(pack)? == *stamp).then_some(())?;
                         *noted = Noted::Open(keys);
                     }
@@ -173,6 +173,20 @@ mod tests {
         assert_eq!(height(floor), None);
         fs::File::options().write(true).open(&pack).unwrap().set_len(length).unwrap();
         assert_eq!(height(floor), None, "it has grown back");
+    }
+
+    #[test]
+    fn the_note_is_given_up_if_a_pack_cannot_be_read_as_pruning_comes_to_it() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), tidewater_faultdisk::FaultDisk::new());
+        let open = || Files::open(disk.clone(), dir.path(), Arc::new(())).unwrap();
+        let (files, mut counted) = (open(), Counted::default());
+        files.begin_packing();
+        (2..5).for_each(|height| files.write(Key::Block(height), b"a block").unwrap());
+        let pack = PackId(Kind::Blocks, 0);
+        counted.packs.insert(pack, Noted::Closed(files.stamp(pack).unwrap()));
+        assert!(counted.clone().open_and_close(&open(), Extent::default()).is_some());
+        disk.set_unreadable(&dir.path().join("blocks/0.pack"), 4_096..8_192);
+        assert!(counted.open_and_close(&open(), Extent::default()).is_none());
     }
 
     #[test]

@@ -88,7 +88,7 @@ pub async fn run(shared: Arc<Shared>) {
             || !needed.bound.is_empty()
             || shared.contacts.lock().are_closed_but(&heard, now);
         let wanted = match heard.len() {
-            _ if !heirs.is_empty() => heirs,
+            _ if !heirs.is_empty() => heirs.clone(),
             count if count > majority => Places::new(),
             count if count == majority && is_silence_long => heard,
             _ => needed.bound.clone(),
@@ -105,8 +105,13 @@ pub async fn run(shared: Arc<Shared>) {
                 None => continue,
             };
             let taken = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-            if wanted.iter().any(|place| taken.get(place).copied().flatten() < Some(entry)) {
+            let has_taken = |place: &u64| taken.get(place).copied().flatten() >= Some(entry);
+            if !wanted.iter().all(has_taken) {
                 trial = Some((wanted, entry));
+                continue;
+            }
+            // One that has taken it is back, and may call itself ready before it has answered a ping.
+            if heirs.is_empty() && taken.keys().any(|place| !wanted.contains(place) && has_taken(place)) {
                 continue;
             }
         }
@@ -117,11 +122,16 @@ pub async fn run(shared: Arc<Shared>) {
     }
 }
 
+/// Those that any entry may still need: by the committed membership, or by a later one in this replica's log.
+fn needed(raft: &Raft) -> Places {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let needs = [metrics.committed_membership_config, metrics.membership_config].map(|it| Needed::by(it.membership()));
+    needs.iter().flat_map(|needed| &needed.released | &needed.bound).collect()
+}
+
 /// The places of those that can stand in for nobody.
 pub fn voted_out(raft: &Raft) -> Vec<u32> {
-    let present = raft.metrics().borrow_watched().committed_membership_config.clone();
-    let (Needed { released, bound }, replicas) = (Needed::by(present.membership()), present.nodes().count());
-    let needed = &released | &bound;
+    let (needed, replicas) = (needed(raft), raft.metrics().borrow_watched().membership_config.nodes().count());
     (0..replicas as u32).filter(|place| 2 * needed.len() > replicas && !needed.contains(&u64::from(*place))).collect()
 }
 
@@ -138,7 +148,8 @@ impl Shared {
         needed.released.is_empty().then_some(needed.bound)
     }
 
-    /// Has the others bound if they are no majority without this replica. It can then start again on their word.
+    /// Waits until no quorum needs this replica. It has the others bound if they are no majority without it, and can then
+    /// start again on their word.
     /// Returns early if they are too few to make one with it.
     pub async fn hand_over(&self) {
         self.contacts.lock().is_stopping = true;
@@ -156,7 +167,10 @@ impl Shared {
             let silent = answers.iter().filter(|it| it.as_ref().is_err_and(|e| e.kind() == TimedOut)).count();
             let words = answers.into_iter().flatten().map(|(_, word)| word);
             let staying = Vec::from_iter(words.filter(|word| word.takes_part && word.heirs.is_none()));
-            if staying.len() >= majority || staying.len() + silent + 1 < majority || !self.takes_part() {
+            // It is still needed if one of those that stay has only just returned.
+            let is_spare =
+                staying.len() >= majority && self.raft().is_none_or(|raft| !needed(&raft).contains(&(self.me as u64)));
+            if is_spare || staying.len() + silent + 1 < majority || !self.takes_part() {
                 return;
             }
             if staying.len() + 1 == majority {

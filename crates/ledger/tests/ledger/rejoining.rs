@@ -272,19 +272,21 @@ async fn a_replica_that_was_voted_out_stands_in_as_soon_as_it_is_ready() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_orderly_stop_waits_until_a_replica_that_has_just_returned_has_its_vote() {
-    let mut cluster = Cluster::running(3).await;
-    for _ in 0..3 {
+    let stop_after = async |delay_ms| {
+        let mut cluster = Cluster::running(3).await;
         let [leader, next, away] = cluster.by_rank().await[..] else { unreachable!() };
         cluster.stop(away).await;
         until(|| cluster.status(leader).voted_out == [away as u32]).await;
+        // The entry that gives it back its vote then takes a while.
+        cluster.nodes[next].disk.set_slow(true);
         cluster.start(away).await;
         until(|| cluster.status(away).leader.is_some()).await;
+        sleep(std::time::Duration::from_millis(delay_ms)).await;
         cluster.stop_in_order(next).await;
         cluster.settle().await;
-        cluster.start(next).await;
-        cluster.all_ready().await;
-    }
-    cluster.check().await;
+        cluster.check().await;
+    };
+    futures_util::future::join_all((0..4).map(|step| stop_after(100 * step))).await;
 }
 
 /// A known issue: the price of letting the two restart while the third is dead.
