@@ -19,7 +19,12 @@ fn weight(index: u8, column: usize) -> u8 {
 
 /// Adds parity shard `index` of `data` into `parity`. A short last shard counts as padded with zeros.
 pub fn encode(data: &[u8], index: u8, parity: &mut [u8]) {
-    for (column, shard) in data.chunks(parity.len()).enumerate() {
+    encode_apart(data.chunks(parity.len()), index, parity);
+}
+
+/// The same for data shards that lie apart.
+pub fn encode_apart<'a>(data: impl Iterator<Item = &'a [u8]>, index: u8, parity: &mut [u8]) {
+    for (column, shard) in data.enumerate() {
         mul_slice_xor(weight(index, column), shard, &mut parity[..shard.len()]);
     }
 }
@@ -29,25 +34,34 @@ pub fn decode(indices: &[u8], shards: Vec<u8>) -> Vec<u8> {
     if indices.iter().enumerate().all(|(place, index)| place == usize::from(*index)) {
         return shards;
     }
-    let size = shards.len() / indices.len();
-    assemble(&Vec::from_iter(indices.iter().copied().zip(shards.chunks(size))))
+    let mut data = Vec::with_capacity(shards.len());
+    decode_onto(&mut data, indices, &shards);
+    data
+}
+
+/// The same, appended to `out`.
+pub fn decode_onto(out: &mut Vec<u8>, indices: &[u8], shards: &[u8]) {
+    assemble(out, &Vec::from_iter(indices.iter().copied().zip(shards.chunks(shards.len() / indices.len()))));
 }
 
 /// The same for shards that lie apart, each after its index. It writes each byte of a data shard once.
-pub fn assemble(shards: &[(u8, &[u8])]) -> Vec<u8> {
-    let size = shards.first().map_or(0, |(_, shard)| shard.len());
-    let (mut data, mut present) = (Vec::with_capacity(shards.len() * size), 0);
-    for column in 0..shards.len() {
-        if let Some((_, shard)) = shards.iter().find(|(index, _)| usize::from(*index) == column) {
-            data.extend_from_slice(shard);
-            present |= 1 << column;
+pub fn assemble(out: &mut Vec<u8>, shards: &[(u8, &[u8])]) {
+    let (start, size) = (out.len(), shards.first().map_or(0, |(_, shard)| shard.len()));
+    let (mut columns, mut parity, mut present) = ([&[][..]; MAX_DATA_SHARDS], Vec::new(), 0);
+    for &(index, shard) in shards {
+        if usize::from(index) < shards.len() {
+            columns[usize::from(index)] = shard;
+            present |= 1 << index;
+        } else {
+            parity.push((index, shard.to_vec()));
         }
-        data.resize((column + 1) * size, 0);
     }
-    let parity = shards.iter().filter(|(index, _)| usize::from(*index) >= shards.len());
-    let mut parity = Vec::from_iter(parity.map(|(index, shard)| (*index, shard.to_vec())));
-    rebuild(&mut data, present, &mut parity);
-    data
+    out.reserve(shards.len() * size);
+    for (column, shard) in columns.into_iter().enumerate().take(shards.len()) {
+        out.extend_from_slice(shard);
+        out.resize(start + (column + 1) * size, 0);
+    }
+    rebuild(&mut out[start..], present, &mut parity);
 }
 
 /// Fills in the shards of `data` whose bits in `present` are clear, and which must hold zeros. `parity` holds one

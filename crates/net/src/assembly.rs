@@ -14,7 +14,7 @@ const GROWTH: usize = 4;
 struct Block {
     /// Those of the shards that have arrived. The block is complete when they are as many as its data shards.
     indices: Vec<u8>,
-    /// The shards in the same order, and once the block is complete its data.
+    /// The shards in the same order.
     bytes: Vec<u8>,
 }
 
@@ -55,10 +55,7 @@ impl Assembly {
         block.bytes.reserve_exact(more_bytes);
         block.bytes.extend_from_slice(shard.data);
         block.indices.push(shard.header.index);
-        if block.indices.len() == data_shards {
-            block.bytes = code::decode(&block.indices, std::mem::take(&mut block.bytes));
-            self.complete_blocks += 1;
-        }
+        self.complete_blocks += usize::from(block.indices.len() == data_shards);
         data_shards - block.indices.len()
     }
 
@@ -66,11 +63,14 @@ impl Assembly {
         self.complete_blocks == self.shape.blocks()
     }
 
-    pub fn into_message(self) -> Vec<u8> {
-        let mut blocks = self.blocks.into_values().map(|block| block.bytes);
-        let mut message = blocks.next().unwrap_or_default();
-        message.reserve_exact(self.shape.shards * self.shape.shard_bytes - message.len());
-        blocks.for_each(|block| message.extend_from_slice(&block));
+    pub fn into_message(mut self) -> Vec<u8> {
+        let mut message = Vec::new();
+        if self.blocks.len() > 1 {
+            message.reserve_exact(self.shape.shards * self.shape.shard_bytes);
+            self.blocks.values().for_each(|block| code::decode_onto(&mut message, &block.indices, &block.bytes));
+        } else if let Some((_, only)) = self.blocks.pop_first() {
+            message = code::decode(&only.indices, only.bytes);
+        }
         message.truncate(self.shape.message_bytes);
         message
     }

@@ -9,7 +9,7 @@ use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, SyncSender},
     },
     thread,
@@ -38,7 +38,9 @@ const ROUND_BYTES: usize = 128 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_WAITING_HELLOS: usize = 512;
 /// A gigabit line brings one send's datagrams in this time.
-const GATHER: Micros = 500;
+pub const GATHER: Micros = 500;
+/// A card that merges datagrams hands over more than this many at once, and then little is left to gather.
+const FEW_DATAGRAMS: usize = 16;
 /// A reading that finds this many batches may have left more.
 const FULL_READING: usize = 32;
 /// The worker that runs the timers, and the other.
@@ -104,7 +106,6 @@ pub struct Driver {
     runtime: Runtime,
     stopping: AtomicBool,
     warned: AtomicBool,
-    gathers_until: AtomicU64,
     allowance: Allowance,
 }
 
@@ -118,7 +119,6 @@ impl Driver {
             wake_links: OnceLock::new(),
             stopping: AtomicBool::new(false),
             warned: AtomicBool::new(false),
-            gathers_until: AtomicU64::new(0),
             allowance: Allowance::default(),
         }
     }
@@ -147,8 +147,8 @@ impl Driver {
                 self.start(name, Priority::Inherited, move |driver| driver.work(index, &reception, &mut out))?;
             threads.push(worker.thread.get_or_init(|| thread).clone());
         }
-        let (mut out, mut batches) = (Output::default(), 0);
-        let receive = move |driver: &Driver| driver.receive(&reception, &mut out, &mut batches);
+        let (mut out, mut rests_until) = (Output::default(), 0);
+        let receive = move |driver: &Driver| driver.receive(&reception, &mut out, &mut rests_until);
         threads.push(self.start("net-receive", Priority::Inherited, receive)?);
         Ok(())
     }
@@ -173,10 +173,6 @@ impl Driver {
 
     pub fn stats(&self) -> Stats {
         Stats { receive_overflows: self.socket.overflows().into(), ..self.endpoint.shared.counters.read() }
-    }
-
-    pub fn gather(&self) {
-        self.gathers_until.store(self.now() + GATHER, Relaxed);
     }
 
     pub fn now(&self) -> Micros {
@@ -344,15 +340,19 @@ impl Driver {
 
     /// Takes what has come, and hands its messages over together: a check of signatures and a turn of the protocol cost
     /// little more for twenty than for one.
-    fn receive(&self, reception: &Reception, out: &mut Output, batches: &mut usize) -> Next {
-        let gathers_until = self.gathers_until.swap(0, Relaxed);
-        if std::mem::take(batches) < FULL_READING && self.now() < gathers_until {
-            return Next::At(gathers_until);
+    ///
+    /// While a long send arrives piecemeal, it rests between its readings. Links are not held up by that.
+    fn receive(&self, reception: &Reception, out: &mut Output, rests_until: &mut Micros) -> Next {
+        if self.now() < *rests_until {
+            return Next::At(std::mem::take(rests_until));
         }
+        let (mut batches, mut is_piecemeal) = (0, false);
         let result = self.socket.receive(&mut |arrival, batch, segment| {
-            *batches += 1;
-            self.take(reception, arrival, batch, segment, out)
+            self.take(reception, arrival, batch, segment, out);
+            is_piecemeal |= std::mem::take(&mut out.is_amid_send) && batch.len() <= FEW_DATAGRAMS * segment;
+            batches += 1;
         });
+        *rests_until = if is_piecemeal && batches < FULL_READING { self.now() + GATHER } else { 0 };
         if let Err(error) = result {
             tracing::warn!(%error, "cannot receive");
             thread::sleep(Duration::from_millis(10));

@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
-    sync::atomic::AtomicU64,
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
@@ -51,8 +50,6 @@ pub struct Shared {
     pub reach: Reach,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
     pub feeders: RwLock<HashSet<PublicKey>>,
-    /// See [`Network::take_least_wait`](crate::Network::take_least_wait).
-    pub least_plain_wait: AtomicU64,
     pub handover: Handover,
     pub call_for_lull: Call,
 }
@@ -68,7 +65,6 @@ impl Shared {
             pool: Pool::default(),
             reach: Reach::default(),
             feeders: RwLock::default(),
-            least_plain_wait: NEVER.into(),
             handover: Handover::default(),
             call_for_lull: Call::default(),
         }
@@ -319,6 +315,7 @@ impl Endpoint {
                 continue;
             }
             let datagrams = self.shared.counters.count_received(run, segment);
+            out.batch_bytes = run.len();
             if prefix.and_then(|prefix| self.dispatch(now, arrival, prefix, run, segment, out)).is_none() {
                 self.shared.counters.datagrams_rejected.add(datagrams);
             }

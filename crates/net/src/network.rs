@@ -3,14 +3,14 @@
 use std::{
     io,
     net::SocketAddr,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
 use tidewater_runtime::Thread;
 
-use crate::{Class, Config, LinkStats, Links, NEVER, Socket, Stats, UsualLoss, driver::Driver};
+use crate::{Class, Config, LinkStats, Links, Socket, Stats, UsualLoss, driver::Driver};
 
 /// A node's connection to its peers. Dropping it stops its threads and discards what it has not sent.
 pub struct Network {
@@ -106,18 +106,6 @@ impl Network {
     /// `waited` for some microseconds, they pass redundancy for a share of the line.
     pub fn has_room_for_plain(&self, bytes: usize, waited: u64) -> bool {
         self.driver.endpoint.shared.pacer.lock().admits_plain(self.driver.now(), waited, bytes)
-    }
-
-    /// The least time for which a plain datagram has waited, on its way and in the socket, of those read since the last call.
-    /// A queue that all of them have met is at this end.
-    pub fn take_least_wait(&self) -> Option<u64> {
-        Some(self.driver.endpoint.shared.least_plain_wait.swap(NEVER, Relaxed)).filter(|wait| *wait != NEVER)
-    }
-
-    /// Says that a burst of plain datagrams is arriving piecemeal. The receiving thread then rests for a moment, and reads the
-    /// others together. Links are not held up.
-    pub fn gather(&self) {
-        self.driver.gather();
     }
 
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.

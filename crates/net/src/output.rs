@@ -24,8 +24,11 @@ pub struct Output {
     /// For [`Endpoint::greet`](crate::endpoint::Endpoint::greet), on another thread.
     pub hellos: Vec<Hello>,
     pub delivered: Vec<(PublicKey, Bytes)>,
-    /// The contents of the plain datagrams in the batch that is being received.
+    /// The size of the batch that is being received, and the contents of its plain datagrams.
+    pub batch_bytes: usize,
     pub plain: Vec<u8>,
+    /// That batch goes on with a send of which an earlier one has just brought a part.
+    pub is_amid_send: bool,
     /// A timer was set that is earlier than the driver expects, or strays were left for its thread.
     pub wake: bool,
     /// Something was left for the owner of the links.

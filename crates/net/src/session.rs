@@ -9,6 +9,7 @@ use self::offers::Offers;
 use crate::{
     Class, MS, Micros, NEVER, SECOND,
     cipher::{LAST_NUMBER, REKEY_AFTER, number_of},
+    driver::GATHER,
     endpoint::Shared,
     estimator::Estimator,
     handshake::Keys,
@@ -336,9 +337,7 @@ impl Session {
         let Some(body) = self.keys.cipher.open(Kind::Sealed, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
         let waited = self.reporter.on_datagram(now, waited, number, &body, line_bytes, step.path.priority);
-        if !body.plain.is_empty() {
-            step.shared.least_plain_wait.fetch_min(waited, Relaxed);
-        }
+        step.out.is_amid_send |= body.follows && (self.heard_at + 1..self.heard_at + 4 * GATHER).contains(&now);
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
         self.offers.hear(number, body.offers_link);
         if body.ask {
@@ -347,7 +346,10 @@ impl Session {
         for shard in &body.shards {
             self.on_shard(step, shard);
         }
-        step.out.plain.extend_from_slice(body.plain);
+        if !body.plain.is_empty() {
+            step.out.plain.reserve_exact(step.out.batch_bytes.saturating_sub(step.out.plain.len()));
+            step.out.plain.extend_from_slice(body.plain);
+        }
         if let Some(report) = &body.report {
             self.on_report(step, report, waited);
         }

@@ -218,7 +218,7 @@ impl Relayer {
                 Output::Deliver(bundle) => bundles.push(bundle),
             }
         }
-        read(shared, &self.decode, bundles);
+        read(shared, bundles);
     }
 
     /// Gives the relay the chunks that are sound, and returns them for the protocol.
@@ -253,14 +253,17 @@ impl Relayer {
 }
 
 /// Decodes and checks bundles while they are still in this core's cache.
-fn read(shared: &Shared, decode: &DecodeBundle, bundles: Vec<Bytes>) {
+fn read(shared: &Shared, bundles: Vec<Vec<Bytes>>) {
     let (mut messages, mut bytes) = (Vec::new(), 0);
-    for bundle in bundles {
-        bytes += bundle.len();
-        shared.runtime.note(Work::Decode, bundle.len());
-        match decode(&bundle) {
-            Some(segment) => messages.push((shared.me, Message::Log(segment))),
-            None => shared.metrics.dropped("malformed"),
+    for pieces in bundles {
+        let length = pieces.iter().map(Bytes::len).sum();
+        bytes += length;
+        shared.runtime.note(Work::Decode, length);
+        let nothing: Box<dyn io::Read> = Box::new(io::empty());
+        let mut whole = pieces.iter().rfold(nothing, |rest, piece| Box::new(io::Read::chain(&piece[..], rest)));
+        match borsh::from_reader(&mut whole) {
+            Ok(segment) => messages.push((shared.me, Message::Log(segment))),
+            Err(_) => shared.metrics.dropped("malformed"),
         }
     }
     if !messages.is_empty() {
@@ -278,9 +281,6 @@ impl Turns for Relayer {
         }
         self.relay.set_read_delay(self.shared.read_delay.load(Relaxed));
         jobs.into_iter().for_each(|job| self.handle(now, job));
-        if self.relay.take_is_amid_parcel() {
-            self.shared.network().gather();
-        }
         let chunks = self.relay.take_chunks();
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
         let inputs = if chunks.is_empty() { Vec::new() } else { self.check(now, chunks) };

@@ -123,8 +123,8 @@ pub(crate) struct Bundle {
     pub manifest: Manifest,
     /// Each matches its leaf.
     shards: Vec<Option<Bytes>>,
-    /// The data shards end to end, once enough shards have come.
-    data: Option<Bytes>,
+    /// The data shards, once enough shards have come. Those that were rebuilt may not match their leaves.
+    data: Option<Vec<Bytes>>,
     /// The leader's parity is wrong, so missing shards cannot be rebuilt.
     inconsistent: bool,
 }
@@ -143,7 +143,7 @@ impl Bundle {
     }
 
     /// Cuts and signs from 1 to [`MAX_BUNDLE_BYTES`] bytes.
-    pub fn cut(key: &SecretKey, chain: &ChainId, bytes: &[u8], cut: Cut) -> Bundle {
+    pub fn cut(key: &SecretKey, chain: &ChainId, bytes: &Bytes, cut: Cut) -> Bundle {
         let mut manifest = Manifest {
             slot: cut.slot,
             length: bytes.len() as u32,
@@ -154,9 +154,8 @@ impl Bundle {
             signature: Signature([0; 64]),
         };
         manifest.spread_shards = cut.spread_shards.min(manifest.shards()) as u8;
-        let padding = vec![0; manifest.shard_bytes() * cut.data_shards - bytes.len()];
-        let data = Bytes::from([bytes, &padding].concat());
-        let shards = Vec::from_iter((0..manifest.shards()).map(|index| make_shard(&manifest, &data, index)));
+        let data = split(bytes, &manifest);
+        let shards = Vec::from_iter((0..manifest.shards()).map(|index| make_shard(&data, index)));
         manifest.leaves = shards.iter().map(|shard| leaf(shard)).collect();
         let id = manifest.id();
         manifest.signature = key.sign(Purpose::Relay, chain, &id.0);
@@ -183,21 +182,23 @@ impl Bundle {
         self.data.is_some() || self.shards[usize::from(index)].is_some()
     }
 
-    /// Takes a shard that matches its leaf. The data that it completes goes through `intern`.
+    /// Takes a shard that matches its leaf. Data that has to be rebuilt goes through `intern`.
     pub fn insert(&mut self, index: u8, shard: Bytes, intern: impl FnOnce(Bytes) -> Bytes) {
         if self.has(index) {
             return;
         }
         self.shards[usize::from(index)] = Some(shard);
         if self.needs() == 0 {
-            let held = self.shards.iter().zip(0..).filter_map(|(shard, index)| Some((index, &shard.as_ref()?[..])));
-            let data = intern(tidewater_erasure::assemble(&Vec::from_iter(held)).into());
-            // The data shards then take no memory of their own.
-            for (index, shard) in self.shards.iter_mut().enumerate().take(self.manifest.data_shards.into()) {
-                *shard = shard.is_some().then(|| make_shard(&self.manifest, &data, index));
-            }
-            self.data = Some(data);
+            let data_shards = self.shards.iter().take(self.manifest.data_shards.into());
+            self.data = Some(data_shards.cloned().collect::<Option<_>>().unwrap_or_else(|| self.rebuild(intern)));
         }
+    }
+
+    fn rebuild(&self, intern: impl FnOnce(Bytes) -> Bytes) -> Vec<Bytes> {
+        let held = self.shards.iter().zip(0..).filter_map(|(shard, index)| Some((index, &shard.as_ref()?[..])));
+        let mut data = Vec::new();
+        tidewater_erasure::assemble(&mut data, &Vec::from_iter(held));
+        split(&intern(data.into()), &self.manifest)
     }
 
     pub fn missing(&self) -> impl Iterator<Item = u8> {
@@ -213,25 +214,39 @@ impl Bundle {
     pub fn shard(&mut self, index: u8) -> Option<Bytes> {
         let at = usize::from(index);
         if self.shards.get(at)?.is_none() && !self.inconsistent {
-            let shard = make_shard(&self.manifest, self.data.as_ref()?, at);
+            let shard = make_shard(self.data.as_ref()?, at);
             self.inconsistent = leaf(&shard) != self.manifest.leaves[at];
             self.shards[at] = Some(shard).filter(|_| !self.inconsistent);
         }
         self.shards[at].clone()
     }
 
-    /// The bytes that were published, once [`Bundle::needs`] is zero.
-    pub fn read(&self) -> Option<Bytes> {
-        Some(self.data.as_ref()?.slice(..self.manifest.length as usize))
+    /// The bytes that were published, in pieces, once [`Bundle::needs`] is zero.
+    pub fn read(&self) -> Option<Vec<Bytes>> {
+        let mut left = self.manifest.length as usize;
+        let unpadded = |shard: &Bytes| {
+            let piece = shard.slice(..left.min(shard.len()));
+            left -= piece.len();
+            piece
+        };
+        Some(self.data.as_ref()?.iter().map(unpadded).collect())
     }
 }
 
-fn make_shard(manifest: &Manifest, data: &Bytes, index: usize) -> Bytes {
-    let size = manifest.shard_bytes();
-    if index < manifest.data_shards.into() {
-        return data.slice(index * size..(index + 1) * size);
-    }
-    let mut parity = vec![0; size];
-    tidewater_erasure::encode(data, index as u8, &mut parity);
-    parity.into()
+/// The data shards. Only one that has to be padded is a copy.
+fn split(bytes: &Bytes, manifest: &Manifest) -> Vec<Bytes> {
+    let (size, mut rest) = (manifest.shard_bytes(), bytes.clone());
+    let next = |_| match rest.split_to(size.min(rest.len())) {
+        short if short.len() < size => [&short[..], &vec![0; size - short.len()]].concat().into(),
+        full => full,
+    };
+    (0..manifest.data_shards).map(next).collect()
+}
+
+fn make_shard(data: &[Bytes], index: usize) -> Bytes {
+    data.get(index).cloned().unwrap_or_else(|| {
+        let mut parity = vec![0; data[0].len()];
+        tidewater_erasure::encode_apart(data.iter().map(|shard| &shard[..]), index as u8, &mut parity);
+        parity.into()
+    })
 }

@@ -43,8 +43,8 @@ pub enum Output {
     Parcel(Parcel),
     /// Short requests, to be sent at once.
     Plain(Datagrams),
-    /// A bundle that the leader of a recent slot has signed. What it holds is unchecked.
-    Deliver(Bytes),
+    /// A bundle that the leader of a recent slot has signed, in pieces. What it holds is unchecked.
+    Deliver(Vec<Bytes>),
     /// The ledger's latest news, verified.
     Bulletin(Arc<Bulletin>),
     /// Where a follower is said to be. A message for it follows.

@@ -118,11 +118,12 @@ impl Relay {
     pub(crate) fn pass_on(&mut self, at: usize) {
         self.feed_old_children(at);
         let passing = &mut self.bundles.passing[at];
-        if let Some(bytes) = passing.bundle.read()
-            && !std::mem::replace(&mut passing.delivered, true)
+        if !passing.delivered
+            && let Some(pieces) = passing.bundle.read()
         {
+            passing.delivered = true;
             self.io.stats.delivered += 1;
-            self.io.outputs.push_back(Output::Deliver(bytes));
+            self.io.outputs.push_back(Output::Deliver(pieces));
         }
         for (peer, indices) in std::mem::take(&mut passing.waiting) {
             self.serve(at, peer, indices);

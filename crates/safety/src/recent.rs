@@ -2,9 +2,6 @@
 
 use std::collections::VecDeque;
 
-/// How many entries at the top are tried before a binary search.
-const NEAR: usize = 4;
-
 /// Finding or adding one of the highest keys touches little memory. Adding any other moves up to half of the entries.
 pub(crate) struct Recent<K, V>(VecDeque<(K, V)>);
 
@@ -25,10 +22,14 @@ impl<K: Ord, V> Recent<K, V> {
 
     /// The number of keys below `key`, which is its place.
     pub fn place(&self, key: &K) -> usize {
-        match self.0.iter().rev().take(NEAR).position(|(other, _)| other < key) {
-            Some(above) => self.len() - above,
-            None => self.0.partition_point(|(other, _)| other < key),
+        // It steps down from the top by ever more, and then halves the last step.
+        let (mut low, mut high, mut step) = (0, self.len(), 1);
+        while low < high {
+            let probe = high.saturating_sub(step).max(low.midpoint(high));
+            if self.0[probe].0 < *key { low = probe + 1 } else { high = probe }
+            step = step.saturating_mul(2);
         }
+        low
     }
 
     pub fn at(&self, place: usize) -> Option<&(K, V)> {

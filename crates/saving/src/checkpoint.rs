@@ -13,6 +13,10 @@ const CHECKPOINT_SPREAD: Span = Span::from_ms(300);
 /// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
 const EARLY_SEQUENCES: u32 = 8;
 
+fn is_early(fragment: &FragmentId) -> bool {
+    fragment.position.sequence < EARLY_SEQUENCES
+}
+
 /// The fragments of one slot on which its leader has asked for a checkpoint, newest first.
 #[derive(Default)]
 pub(crate) struct CheckpointRequests {
@@ -30,13 +34,16 @@ impl CheckpointRequests {
 
     /// Votes for the newest one that it holds.
     pub fn vote(&mut self, Scope { ctx, chain, .. }: &mut Scope, permit: Permit) {
+        if self.vote_at.is_some_and(|due| ctx.now < due) && !self.asked.iter().any(is_early) {
+            return;
+        }
         let Some(place) = self.asked.iter().position(|id| chain.is_saved_in_log(id)) else {
             return;
         };
         let fragment = self.asked[place];
         let due =
             *self.vote_at.get_or_insert_with(|| ctx.now + Span::from_micros(ctx.random() % CHECKPOINT_SPREAD.micros()));
-        if ctx.now < due && fragment.position.sequence >= EARLY_SEQUENCES {
+        if ctx.now < due && !is_early(&fragment) {
             return;
         }
         self.vote_at = None;

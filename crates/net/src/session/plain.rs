@@ -26,8 +26,7 @@ impl Session {
     /// Hands over the plain datagrams of the batch that has just been received.
     pub(super) fn deliver_plain(&self, step: &mut Step) {
         if !step.out.plain.is_empty() {
-            step.out.delivered.push((self.keys.peer, bytes::Bytes::copy_from_slice(&step.out.plain)));
-            step.out.plain.clear();
+            step.out.delivered.push((self.keys.peer, std::mem::take(&mut step.out.plain).into()));
         }
     }
 }

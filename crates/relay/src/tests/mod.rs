@@ -185,7 +185,7 @@ impl Bench {
                     seen.sent.extend(to.into_iter().map(|to| (to, message.clone())));
                 }
                 Output::Bulletin(_) => seen.bulletins += 1,
-                Output::Deliver(bytes) => seen.delivered.push(bytes),
+                Output::Deliver(pieces) => seen.delivered.push(pieces.concat().into()),
                 Output::Address(key, _) => seen.dialled.push(key),
                 _ => {}
             }
