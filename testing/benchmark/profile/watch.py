@@ -43,8 +43,9 @@ def read(node: Node, role: str) -> Reading:
     for thread in (process / "task").iterdir():
         with suppress(OSError):  # It has just ended.
             ran_ns, _, switches = map(int, (thread / "schedstat").read_text().split())
-            cpu_ns[(thread / "comm").read_text().strip()] += ran_ns
-            counts["context switches"] += switches
+            name = (thread / "comm").read_text().strip()
+            cpu_ns[name] += ran_ns
+            counts.update({"context switches": switches, f"context switches of {name}": switches})
     counts["page faults"] = int((process / "stat").read_text().rpartition(")")[2].split()[7])
     counts["bytes to disk"] = int((process / "io").read_text().partition("\nwrite_bytes:")[2].split()[0])
     with HTTP.open(f"{node['api']}/metrics", timeout=1) as page:
