@@ -14,7 +14,7 @@ pub static TAPE: LazyLock<Tape> = LazyLock::new(|| {
 
 /// Views in which copies are lost, and leaders deal. The first is of a chain with older rules.
 static LOSSY_TAPES: LazyLock<[Tape; 3]> = LazyLock::new(|| {
-    [(2, 3), (3, LATEST_RULES), (7, LATEST_RULES)].map(|(seed, version)| {
+    [(2, LATEST_RULES - 1), (3, LATEST_RULES), (7, LATEST_RULES)].map(|(seed, version)| {
         let plan = Plan { version, bursts_per_s: 50, successors_percent: 30, heal_ms: 900, ..Plan::calm(seed, 8) };
         let plan = Plan { loss: 0.05, thin_lines: 0.5, is_nearby: seed == 7, payload_bytes: 1_000, ..plan };
         Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)

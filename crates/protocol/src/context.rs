@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Errand, GatewayId, PublicKey, Schedule, SecretKey, SignedBlock, Slot};
+use tidewater_rules::{Errand, GatewayId, OLDEST_RUNNING_RULES, PublicKey, Schedule, SecretKey, SignedBlock, Slot};
 use tidewater_safety::{Authority, Core, Signer, Statement, Unsynced};
 use tidewater_saving::Deferred;
 use tidewater_time::MS;
@@ -80,6 +80,17 @@ impl Context {
     pub fn needed_rules(&self, running: Slot, clock_ms: u64) -> Option<u32> {
         let (first, version) = self.schedule.lacked_rules()?;
         ((running + 1).max(self.schedule.genesis().slot_at(clock_ms)) >= first).then_some(version)
+    }
+
+    /// What the chain waits for, if the slot that is due has retired rules.
+    pub fn awaited_rules(&self, running: Slot, clock_ms: u64) -> Option<String> {
+        let (due, first) = (running.max(self.schedule.genesis().slot_at(clock_ms)), self.schedule.retired_below());
+        let old = self.schedule.rules(due).ok().filter(|_| due < first)?;
+        let awaited = match self.schedule.rules(first) {
+            Ok(new) => format!("version {new} of the rules to begin at {first}"),
+            Err(_) => format!("its operators to adopt version {OLDEST_RUNNING_RULES} of the rules or a later one"),
+        };
+        Some(format!("{awaited}, since this program orders nothing under version {old}"))
     }
 
     pub fn hear_ledger(&mut self, word: LedgerWord, at: Moment) {

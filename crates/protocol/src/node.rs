@@ -91,6 +91,10 @@ impl Node {
         } else {
             (!is_current || recency.is_late(now.at, self.wall_ms(now))).then_some(UnreadyReason::CatchingUp)
         };
+        // A follower can still follow gateways of an earlier release.
+        if (gateway.is_some() || of_the_log.is_some()) && ctx.awaited_rules(chain.running(), clock_ms).is_some() {
+            return Some(UnreadyReason::RetiredRules);
+        }
         let Some(gateway) = gateway else {
             return ctx.disk_is_stuck().then_some(UnreadyReason::DiskStuck).or(of_the_log);
         };

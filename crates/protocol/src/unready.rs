@@ -16,6 +16,7 @@ pub enum UnreadyReason {
     CatchingUp,
     PastSchedule,
     // These only send users elsewhere.
+    RetiredRules,
     NoQuorum,
     StandsStill,
     SitsOut,
@@ -29,6 +30,9 @@ impl UnreadyReason {
     pub fn words(self) -> &'static str {
         match self {
             UnreadyReason::LacksRules => "the chain has adopted rules that this program lacks; upgrade it",
+            UnreadyReason::RetiredRules => {
+                "the chain is on rules that this program no longer runs; have a quorum adopt newer ones, or go back to 0.5.0"
+            }
             UnreadyReason::Unregistered => "no published epoch has this gateway's key",
             UnreadyReason::Unscheduled => {
                 "no running or coming epoch has this gateway; `tidewater status` gives its standing"

@@ -76,7 +76,7 @@ pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};
 pub use seal::{MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Report, Seal, SignedSeal};
 pub use seats::PROVIDER_RULES;
 pub use slot::Slot;
-pub use terms::{FIRST_NAMED_RULES, LATEST_RULES, QUEUE_RULES, STAMPED_RULES, Terms};
+pub use terms::{FIRST_NAMED_RULES, LATEST_RULES, OLDEST_RUNNING_RULES, QUEUE_RULES, STAMPED_RULES, Terms};
 pub use transaction::{
     Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Predecessor, SUCCESSOR_RULES, Transaction, TransactionRef,
     VALIDITY_SLOTS, first_valid_slot,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChainId, Duty, FIRST_NAMED_RULES, Genesis, Hash, Header, Invalid, LATEST_RULES, MAX_GATEWAYS, MIN_GATEWAYS,
-    PublicKey, Slot, Terms, WitnessRule, error::require, naming, seats,
+    OLDEST_RUNNING_RULES, PublicKey, Slot, Terms, WitnessRule, error::require, naming, seats,
 };
 
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
@@ -211,7 +211,8 @@ impl Schedule {
         self
     }
 
-    /// The schedule as a program sees it that lacks the rules above `version`. A simulator can so run nodes that lag.
+    /// The schedule as a program sees it that lacks the rules above `version`, and so runs that one. A simulator can so run nodes
+    /// that lag.
     pub fn knowing(self, version: u32) -> Schedule {
         Schedule { known_rules: version.min(LATEST_RULES), ..self }
     }
@@ -276,6 +277,17 @@ impl Schedule {
     pub fn lacked_rules(&self) -> Option<(Slot, u32)> {
         let lacked = self.epochs.values().rev().take_while(|known| known.version > self.known_rules).last();
         lacked.map(|known| (known.epoch.first_slot, known.version))
+    }
+
+    /// The first slot after those that are known to have [retired](OLDEST_RUNNING_RULES) rules, or slot 0 if none is.
+    pub fn retired_below(&self) -> Slot {
+        let oldest = OLDEST_RUNNING_RULES.min(self.known_rules);
+        let retired = self.epochs.values().take_while(|known| known.version < oldest);
+        retired.last().map_or(Slot(0), |known| known.epoch.end_slot)
+    }
+
+    pub fn is_retired(&self, slot: Slot) -> bool {
+        slot < self.retired_below()
     }
 
     /// The terms of the newest epoch known, by which the ledger publishes the next.

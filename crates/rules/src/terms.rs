@@ -7,6 +7,9 @@ use crate::{Invalid, MONEY_RULES, SLOT_MS, error::require};
 
 /// The highest version of the rules that this program knows. New chains start on it.
 pub const LATEST_RULES: u32 = 7;
+/// The lowest under which it orders transactions. Earlier ones are *retired*: it verifies their history, and seals their slots for a
+/// leader under later rules.
+pub const OLDEST_RUNNING_RULES: u32 = 6;
 /// The first version whose epochs name their terms, and so the lowest that a running chain can adopt.
 pub const FIRST_NAMED_RULES: u32 = 5;
 /// The first whose headers have a time and a ledger height.

@@ -39,19 +39,12 @@ pub struct Outcome {
 pub(crate) enum Counting {
     Current,
     WithLateSeals,
-    /// Like the first, with all that the leader passes on, whatever the rules of its slot.
-    PassingOn,
 }
 
 /// The parent of the opening of `slot`. The seals are verified and have distinct signers; `floor` is a
 /// saved fragment below `slot`, which counts beside the seals' own floors.
 pub fn walk(schedule: &Schedule, slot: Slot, floor: &Header, seals: &[&Seal]) -> Result<Outcome, Invalid> {
     Counting::Current.walk(schedule, slot, floor, seals)
-}
-
-/// What [`walk`] would give if the leader of `slot` [could pass on](leader_passes_on) any tail. No opening is judged by this.
-pub fn walk_passing_on(schedule: &Schedule, slot: Slot, floor: &Header, seals: &[&Seal]) -> Result<Outcome, Invalid> {
-    Counting::PassingOn.walk(schedule, slot, floor, seals)
 }
 
 /// The first version of the rules under which a sign-off can keep a tail with no witness's record of it.
@@ -63,7 +56,7 @@ pub fn passes_tails_on(schedule: &Schedule, slot: Slot) -> Result<bool, Invalid>
 }
 
 /// Whether the leader of `opened` can pass on a tail of `slot`. So a chain that is stuck under older rules can adopt new ones, and keep its tail.
-pub fn leader_passes_on(schedule: &Schedule, slot: Slot, opened: Slot) -> Result<bool, Invalid> {
+fn leader_passes_on(schedule: &Schedule, slot: Slot, opened: Slot) -> Result<bool, Invalid> {
     Ok(passes_tails_on(schedule, slot)? || schedule.rules(opened)? >= EVIDENCE_RULES)
 }
 
@@ -171,7 +164,7 @@ impl Counting {
                 seals.iter().filter(|seal| duty.witnesses.contains(&seal.signer) && slot < seal.covers_from);
             heard.passed_on.extend(uncounted.filter_map(|seal| seal.report(slot)));
         }
-        if heard.signed_off && (self == Counting::PassingOn || leader_passes_on(schedule, slot, opened)?) {
+        if heard.signed_off && leader_passes_on(schedule, slot, opened)? {
             let leads = |seal: &Seal| schedule.duty(seal.slot).is_ok_and(|next| next.leader == seal.signer);
             let passed_on = seals.iter().filter(|seal| leads(seal)).flat_map(|seal| &seal.passed_on);
             heard.passed_on.extend(passed_on.filter(|report| report.tip.slot == slot));

@@ -71,12 +71,8 @@ pub struct Core {
     pub now: Moment,
     /// The ledger's board, as last read.
     pub board: Arc<Board>,
-    /// Its holders, but for those whose tails have turned out to be invalid.
-    pub(crate) holders: Vec<Vote>,
     /// For each slot, the longest valid tail that the board has kept. `None` while it has yet to fetch those.
     pub(crate) tails: Option<Vec<Report>>,
-    /// Its reporters, each with the end of such a tail that it reports, or still may.
-    pub(crate) reporters: Vec<(GatewayId, Position)>,
     pub(crate) armed_slots: ArmedSlots,
     pub(crate) notes: Notes,
     /// The first slot whose wishes are in `notes` and not yet on their way to the disk.
@@ -91,16 +87,14 @@ pub struct Core {
 
 impl Core {
     pub fn new(key: SecretKey, schedule: Schedule, now: Moment) -> Core {
-        let (board, holders, tails, reporters, notes, disk, effects) = Default::default();
+        let (board, tails, notes, disk, effects) = Default::default();
         Core {
             key,
             me: None,
             schedule,
             now,
             board,
-            holders,
             tails,
-            reporters,
             armed_slots: ArmedSlots::default(),
             notes,
             unkept_wishes: None,

@@ -19,7 +19,7 @@ mod chain;
 mod core;
 mod disk;
 mod dropped;
-mod holders;
+mod kept_tails;
 mod listed;
 mod notes;
 mod proposer;
@@ -40,7 +40,7 @@ pub use self::{
     core::{Core, Effect, Statement, Unsynced},
     disk::Disk,
     dropped::{Dropped, Losses},
-    holders::Objection,
+    kept_tails::Objection,
     proposer::Proposer,
     seen::{Draft, RecentIds, Seen, Validity},
     signer::{Authority, Permit, Signer},

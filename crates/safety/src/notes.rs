@@ -4,7 +4,7 @@ use tidewater_rules::{GatewayId, Generation, Notes, PublicKey, Slot};
 
 use crate::{Core, Effect, Statement, Unsynced};
 
-/// Marks the entries of [`Notes::wishes`] that hold a peer's answer. Release 0.4.0 drops those, and could not read a new field.
+/// Marks the entries of [`Notes::wishes`] that hold a peer's answer.
 const ANSWER: GatewayId = 1 << 31;
 
 impl Core {

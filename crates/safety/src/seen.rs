@@ -47,15 +47,13 @@ pub struct Draft<'a> {
     seen: &'a Seen,
     chain: ChainId,
     slot: Slot,
-    rules: u32,
     expiries: HashMap<Key, Slot>,
     entries: Vec<Transaction>,
 }
 
 impl Draft<'_> {
     pub(crate) fn new<'a>(core: &Core, seen: &'a Seen, slot: Slot) -> Draft<'a> {
-        let rules = core.schedule.rules(slot).unwrap_or(0);
-        Draft { seen, chain: *core.schedule.chain(), slot, rules, expiries: HashMap::new(), entries: Vec::new() }
+        Draft { seen, chain: *core.schedule.chain(), slot, expiries: HashMap::new(), entries: Vec::new() }
     }
 
     /// The ids up to the fragment that it follows.
@@ -81,7 +79,6 @@ impl Draft<'_> {
         let is_before =
             |after: Predecessor| self.expiries.get(&key(&after.id)) == Some(&after.expiry) || self.seen.has(after);
         fields.is_valid_in(self.slot)
-            && fields.is_known_to(self.rules)
             && self.seen.index_of(&transaction.id(), fields.expiry()).is_none()
             && fields.after().is_none_or(is_before)
             && transaction.check(&self.chain).is_ok()

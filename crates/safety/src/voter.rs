@@ -6,8 +6,8 @@ use std::{
 };
 
 use tidewater_rules::{
-    ArmVote, BENCH_RULES, Bench, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Opening,
-    Position, Post, Record, Report, Seal, SignedSeal, Slot, VoteKind, Votes,
+    ArmVote, Bench, Certificate, FragmentId, GatewayId, Hash, Header, MAX_REPORT_HEADERS, Opening, Position, Post,
+    Record, Report, Seal, SignedSeal, Slot, VoteKind, Votes,
 };
 
 use crate::{
@@ -20,8 +20,6 @@ use crate::{
 pub const MAX_REPORTS: usize = 2;
 /// The same for the slots that it has armed. A walk could pass so many only if they were void, and those are left out.
 pub const MAX_ARMED: usize = 512;
-/// The first version of the rules whose benches go into the journal. Before that a node may go back to a release that could not read them.
-const STORED_BENCH_RULES: u32 = 6;
 
 pub struct Voter {
     me: GatewayId,
@@ -92,8 +90,7 @@ impl Voter {
     /// A gateway that went back on a vote could be slashed, so it stops instead.
     fn store(&mut self, core: &mut Core) {
         self.benches.retain(|slot, _| self.votes.armed.binary_search(slot).is_ok());
-        let is_stored = |slot: Slot| core.schedule.rules(slot).is_ok_and(|rules| rules >= STORED_BENCH_RULES);
-        let benched = Vec::from_iter(self.benches.clone().into_iter().filter(|(slot, _)| is_stored(*slot)));
+        let benched = Vec::from_iter(self.benches.clone());
         self.votes.benched = (!benched.is_empty()).then_some(benched);
         let (old, new) = (&self.stored, &self.votes);
         assert!(new.armed.is_sorted_by(|a, b| a < b), "slots are armed in order: {new:?}");
@@ -139,10 +136,9 @@ impl Voter {
     pub fn arm(&mut self, core: &mut Core, agreed: Agreed, bench: Option<Bench>) -> bool {
         let (slot, previous) =
             (agreed.slot(), self.votes.armed.last().copied().unwrap_or(Slot(0)).max(self.fit_from - 1));
-        let is_new = slot > previous && self.may_sign_in(slot);
+        let is_new = slot > previous && self.may_sign_in(slot) && !core.schedule.is_retired(slot);
         if is_new {
             self.votes.armed.push(slot);
-            let bench = bench.filter(|_| allows_benches(core, slot));
             self.arm_vote = Some(ArmVote::benching(core.schedule.chain(), &core.key, self.me, slot, previous, bench));
             self.benches.extend(bench.map(|bench| (slot, bench)));
             self.store(core);
@@ -168,10 +164,12 @@ impl Voter {
 
     /// Lets it lead `slot`, once.
     pub fn open(&mut self, core: &Core, slot: Slot, parent: Header, opening: Opening) -> Option<Proposer> {
-        (slot > self.opened && self.may_sign_in(slot) && core.leads(slot)).then(|| {
-            self.opened = slot;
-            Proposer::new(slot, parent, opening)
-        })
+        (slot > self.opened && self.may_sign_in(slot) && core.leads(slot) && !core.schedule.is_retired(slot)).then(
+            || {
+                self.opened = slot;
+                Proposer::new(slot, parent, opening)
+            },
+        )
     }
 
     /// Stops signing in the slots that the board's orders cover.
@@ -254,7 +252,8 @@ impl Voter {
     pub fn checkpoint_vote(&self, core: &mut Core, chain: &Chain, fragment: FragmentId) -> Option<Unsynced> {
         let slot = fragment.position.slot;
         let is_member = core.schedule.epoch(slot).is_ok_and(|epoch| epoch.member(self.me).is_some());
-        let may_vote = self.may_sign_in(slot) && is_member && chain.is_saved_in_log(&fragment);
+        let is_open = self.may_sign_in(slot) && !core.schedule.is_retired(slot);
+        let may_vote = is_open && is_member && chain.is_saved_in_log(&fragment);
         may_vote.then(|| core.hold(Statement::Vote(core.sign_vote(self.me, VoteKind::Checkpoint, fragment))))
     }
 
@@ -270,9 +269,9 @@ impl Voter {
 
     fn signed_seal(&self, core: &Core, chain: &Chain, witness: &Witness, slot: Slot) -> Arc<SignedSeal> {
         let mut seal = self.make_seal(slot, chain.best.clone(), chain, witness.receipts());
-        core.add_tails(chain, &mut seal);
+        core.pass_tails_on(&mut seal);
         let benched = Vec::from_iter(seal.armed.iter().filter_map(|armed| Some((*armed, self.bench(*armed)?))));
-        seal.benched = (!benched.is_empty() && allows_benches(core, slot)).then_some(benched);
+        seal.benched = (!benched.is_empty()).then_some(benched);
         Arc::new(seal.sign(core.schedule.chain(), &core.key))
     }
 
@@ -312,10 +311,6 @@ impl Voter {
             ..Seal::blank(slot, self.me, floor)
         }
     }
-}
-
-fn allows_benches(core: &Core, slot: Slot) -> bool {
-    core.schedule.rules(slot).is_ok_and(|rules| rules >= BENCH_RULES)
 }
 
 /// The headers of `tip`'s slot from just above `floor` up to `tip`, if they are all here and are few enough.

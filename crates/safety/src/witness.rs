@@ -29,8 +29,8 @@ pub enum Verdict {
 #[derive(Default)]
 pub struct Witness {
     receipts: BTreeMap<Slot, FragmentId>,
-    /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them, and those whose
-    /// openings bench it. An opening that was final before this start is of a slot that it sits out.
+    /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them, those whose
+    /// openings bench it, and those under retired rules. An opening that was final before this start is of a slot that it sits out.
     lost: BTreeSet<Slot>,
     /// The last final opening, if the ledger had yet to list this witness for it.
     unlisted: Option<Arc<Fragment>>,
@@ -105,6 +105,10 @@ impl Witness {
         let Some(me) = core.me.filter(|_| self.is_open(chain, voter, slot)) else {
             return Verdict::Refused("its slot is over".into());
         };
+        if core.schedule.is_retired(slot) {
+            self.lost.insert(slot);
+            return Verdict::Refused("this program no longer runs the rules of its slot".into());
+        }
         match self.judge(core, chain, seen, &id) {
             Validity::Valid => {}
             Validity::NotYet => return Verdict::NotYet,
@@ -174,7 +178,7 @@ impl Witness {
             Validity::Valid if last.is_none() && drops_saved(core, chain, id) => {
                 Validity::Invalid("its takeover passes over a saved fragment".into())
             }
-            // A holder that fails to seal is taken off the board, so this can still change.
+            // The board or its tails may have yet to arrive, so this can still change.
             Validity::Valid if last.is_none() && core.objection_below(chain, &id.hash).is_some() => Validity::NotYet,
             validity => validity,
         }

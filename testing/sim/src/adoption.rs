@@ -60,6 +60,8 @@ impl World<'_> {
             let word = Request::readiness(self.ledger.schedule.chain(), key, *rules, status.height);
             self.ledger.request(word, unix_ms).expect("the ledger awaits it");
         }
+        // A program from before version 5 took no blocks.
+        let online = Vec::from_iter(online.into_iter().filter(|index| self.rules_of(*index) >= STAMPED_RULES));
         let Some(block) = self.ledger.latest() else { return };
         for index in online {
             let now = self.hosts[index].now(self.time);

@@ -33,7 +33,7 @@ const RARE_PATHS: &[&str] = &[
 /// The rare paths that need a disk to be rolled back.
 const ROLLBACK_PATHS: [&str; 2] = ["takeover with an old disk's seal", "stale disk"];
 
-/// Those that need a run on the newest rules, which pinned plans never are.
+/// Those that need a change of the rules, which pinned plans never have.
 const NEWEST_PATHS: [&str; 2] = ["takeover across a change of rules", "ledger height raised"];
 
 /// The same for a campaign with liars, beside those above.

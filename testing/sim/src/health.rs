@@ -100,13 +100,13 @@ fn the_chain_bears_every_stop_that_the_status_allows() {
 
 #[test]
 fn a_node_that_goes_on_after_a_pause_is_not_ready_with_an_old_log() {
-    for (version, paused) in [(3, 8), (LATEST_RULES, 8), (LATEST_RULES, 2)] {
-        let plan = Plan { version, followers: 1, heal_ms: 30_000, ..Plan::calm(1, 8) };
+    for paused in [8, 2] {
+        let plan = Plan { followers: 1, heal_ms: 30_000, ..Plan::calm(1, 8) };
         let plan = plan.with(4_500, Hosts(&HOSTS[paused..=paused]), Pause, Some(10_000));
         let mut world = world_at(&plan, 9_000);
         let old = world.status_of(0).held;
         let is_wrong = |world: &World| Some(world.status_of(paused)).is_some_and(|now| now.ready && now.held < old);
-        assert!(!world.run_for(10_000, is_wrong), "version {version}, node {paused}");
+        assert!(!world.run_for(10_000, is_wrong), "node {paused}");
         assert!(world.status_of(paused).ready && world.status_of(paused).slot > Slot(7));
     }
 }
@@ -114,29 +114,25 @@ fn a_node_that_goes_on_after_a_pause_is_not_ready_with_an_old_log() {
 #[test]
 fn wrong_clocks_leave_a_follower_ready() {
     let (follower, gateways) = (Hosts(&[8]), Hosts(&HOSTS[..8]));
-    [(3, follower, 60), (LATEST_RULES, follower, 60), (LATEST_RULES, gateways, -20), (3, gateways, -20)]
-        .into_par_iter()
-        .for_each(|(version, target, seconds)| {
-            let plan = Plan { version, followers: 1, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(1, 8) };
-            let plan = plan.with(4_500, target, ClockJump(seconds), None);
-            let mut world = world_at(&plan, 6_000);
-            for _ in 0..70 {
-                world.run_for(1_000, |_| false);
-                assert_eq!(world.status_of(8).hindrance, None, "version {version}, {seconds} s, at {}", world.time);
-            }
-        });
+    [(follower, 60), (gateways, -20)].into_par_iter().for_each(|(target, seconds)| {
+        let plan = Plan { followers: 1, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(1, 8) };
+        let plan = plan.with(4_500, target, ClockJump(seconds), None);
+        let mut world = world_at(&plan, 6_000);
+        for _ in 0..70 {
+            world.run_for(1_000, |_| false);
+            assert_eq!(world.status_of(8).hindrance, None, "{seconds} s, at {}", world.time);
+        }
+    });
 }
 
 #[test]
 fn sound_nodes_are_ready_again_after_most_gateways_restart_on_slow_clocks() {
-    [3, LATEST_RULES].into_par_iter().for_each(|version| {
-        let plan = Plan { version, followers: 1, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(1, 8) };
-        let restarted = Hosts(&HOSTS[1..8]);
-        let plan = plan.with(4_500, restarted, BackUp, Some(10_000)).with(5_000, restarted, ClockJump(-8), None);
-        let mut world = world_at(&plan, 30_000);
-        for _ in 0..10 {
-            world.run_for(1_000, |_| false);
-            assert_eq!([0, 8].map(|node| world.status_of(node).hindrance), [None; 2], "version {version}");
-        }
-    });
+    let plan = Plan { followers: 1, bursts_per_s: 1, heal_ms: 90_000, ..Plan::calm(1, 8) };
+    let restarted = Hosts(&HOSTS[1..8]);
+    let plan = plan.with(4_500, restarted, BackUp, Some(10_000)).with(5_000, restarted, ClockJump(-8), None);
+    let mut world = world_at(&plan, 30_000);
+    for _ in 0..10 {
+        world.run_for(1_000, |_| false);
+        assert_eq!([0, 8].map(|node| world.status_of(node).hindrance), [None; 2]);
+    }
 }

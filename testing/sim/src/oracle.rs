@@ -245,9 +245,9 @@ mod tests {
 
     #[test]
     fn a_lost_fragment_excuses_no_other_wrong_index() {
-        let plan = Plan { version: 2, bursts_per_s: 100, heal_ms: 26_000, ..Plan::calm(0, 32) }
+        let plan = Plan { bursts_per_s: 100, heal_ms: 26_000, ..Plan::calm(0, 32) }
             .with(3_000, Savers, Isolate, Some(11_500))
-            .with(3_200, Holders(5), Wipe, Some(500))
+            .with(3_200, Holders(7), Wipe, Some(500))
             .with(3_200, Leader, Wipe, Some(500))
             .with(8_000, Bystanders(32), SignOffHighest, None);
         let mut world = World::new(&plan, false);

@@ -8,8 +8,6 @@ use crate::{scenes, spells};
 
 /// The newest rules of release 0.5.0, which the plans of earlier campaigns never go beyond.
 const RECORDED_RULES: u32 = 6;
-/// These were first played when version 5 was the newest, so [`Plan::recorded`] starts them on that at most.
-const SEEDS_OF_VERSION_5: std::ops::Range<u64> = 1_000_000_000..2_280_000_000;
 
 /// The kinds of fault that random plans are made of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,7 +166,7 @@ pub struct Fault {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
-    /// That of the genesis.
+    /// That of the genesis. Retired rules run only while the hosts have their [old program](Action::OldProgram).
     pub version: u32,
     /// The version that operators vote for when they adopt new rules.
     pub newest_version: u32,
@@ -252,39 +250,32 @@ impl Plan {
         self.faults.push(Fault { at_ms, target, action, for_ms });
     }
 
-    /// The plan that a campaign plays. Two in three have the newest rules.
+    /// The plan that a campaign plays. Two in three have the newest rules, and the rest begin on those before.
     pub fn of(seed: u64, mix: Mix) -> Plan {
-        Plan::up_to(LATEST_RULES, true, seed, mix)
-    }
-
-    /// The plan that a seed gave in releases 0.4.0 and 0.5.0, whatever rules have come since. Tests and the journal name such seeds.
-    pub fn recorded(seed: u64, mix: Mix) -> Plan {
-        let is_of_version_5 = SEEDS_OF_VERSION_5.contains(&seed);
-        let plan = Plan::up_to(RECORDED_RULES, !is_of_version_5, seed, mix);
-        if is_of_version_5 && mix != Mix::Denials { Plan { version: plan.version.min(5), ..plan } } else { plan }
-    }
-
-    /// A campaign's plan for when `newest_version` is the newest. Only `with_previous` does it ever draw the one before that.
-    fn up_to(newest_version: u32, with_previous: bool, seed: u64, mix: Mix) -> Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
-        let previous = newest_version - 1;
-        let version = match rng.u32(..4) {
-            0 => rng.u32(2..previous),
-            _ if with_previous && rng.u32(..10) == 0 => previous,
-            _ => newest_version,
-        };
+        let is_earlier = rng.u32(..4) == 0 || rng.u32(..10) == 0;
+        Plan::between(LATEST_RULES - u32::from(is_earlier), LATEST_RULES, seed, mix)
+    }
+
+    /// The same faults under the rules of release 0.5.0, whatever rules have come since. Tests and the journal name such seeds.
+    pub fn recorded(seed: u64, mix: Mix) -> Plan {
+        Plan::between(RECORDED_RULES, RECORDED_RULES, seed, mix)
+    }
+
+    fn between(version: u32, newest_version: u32, seed: u64, mix: Mix) -> Plan {
         let plan = Plan { version, newest_version, ..Plan::drawn(seed, mix) };
         if mix == Mix::Denials {
             return plan;
         }
-        let plan = spells::add(scenes::add(plan, mix, Some(version)), mix);
+        let plan = spells::add(scenes::add(plan, mix), mix);
         let plan = crate::folders::add_moves(crate::successors::add(crate::adoption::add(plan, mix), mix));
         crate::absences::add(spells::add_partition(plan, mix), mix)
     }
 
-    /// The plan that a seed gave before version 5 of the rules. Tests and the journal name such seeds.
+    /// Like [`Plan::recorded`], with only the kinds of fault that the first campaigns had.
     pub fn pinned(seed: u64, mix: Mix) -> Plan {
-        let plan = scenes::add(Plan { newest_version: RECORDED_RULES, ..Plan::drawn(seed, mix) }, mix, None);
+        let plan = Plan { version: RECORDED_RULES, newest_version: RECORDED_RULES, ..Plan::drawn(seed, mix) };
+        let plan = scenes::add(plan, mix);
         if seed < spells::FIRST_SPELL_SEED { plan } else { spells::add(plan, mix) }
     }
 

@@ -12,13 +12,14 @@ use crate::{
     service::NUISANCES,
 };
 
-/// The largest set that has seven witnesses on any chain.
+/// The largest set that has seven witnesses.
 const SMALL_SET: usize = 10;
 
-/// Gives some plans a set that changes its size, or a larger one, and adds scenes. The genesis has `version`, or 2 or 3.
-pub fn add(mut plan: Plan, mix: Mix, version: Option<u32>) -> Plan {
+/// Gives some plans a set that changes its size, or a larger one, and adds scenes.
+pub fn add(mut plan: Plan, mix: Mix) -> Plan {
     let rng = &mut Rng::with_seed(plan.seed ^ 0x7363_656e_6573_0000);
-    plan.version = version.unwrap_or(pick(rng, [2, 3, 3, 3]));
+    // Without this draw, the seeds that tests name would give other plans.
+    rng.usize(..4);
     if mix == Mix::Losses {
         vary_losses(&mut plan, rng);
         vary_machines(&mut plan, rng);
@@ -67,7 +68,7 @@ fn vary_machines(plan: &mut Plan, rng: &mut Rng) {
 
 /// Loses up to all of ten witnesses. Some sign-offs meet a lying witness, or a change of size.
 fn vary_losses(plan: &mut Plan, rng: &mut Rng) {
-    let more = if plan.version >= 3 { rng.usize(..=3) } else { 0 };
+    let more = rng.usize(..=3);
     let loss = &mut plan.faults[0];
     if let Witnesses(count) | LeaderAndWitnesses(count) = &mut loss.target {
         *count += more;
@@ -123,7 +124,7 @@ fn moment(plan: &Plan, rng: &mut Rng) -> u64 {
 /// The set goes from ten gateways to eleven and back, or the other way, with faults where the slots of the two sizes meet.
 fn change_size(plan: &mut Plan, rng: &mut Rng) {
     let grows_first = rng.bool();
-    (plan.version, plan.gateways, plan.spares) = (plan.version.max(3), SMALL_SET + usize::from(!grows_first), 1);
+    (plan.gateways, plan.spares) = (SMALL_SET + usize::from(!grows_first), 1);
     (plan.epoch_slots, plan.lookahead_slots) = (rng.u64(1..=2), rng.u64(2..=3));
     let (first_ms, second_ms) = (rng.u64(..1_000), rng.u64(4_000..9_000));
     let (join_ms, leave_ms) = if grows_first { (first_ms, second_ms) } else { (second_ms, first_ms) };

@@ -8,11 +8,11 @@ use crate::{Action::*, Mix, Plan, Target::*, plan::pick};
 /// [`Plan::pinned`] gives lower seeds none of this.
 pub const FIRST_SPELL_SEED: u64 = 100_000_000;
 
-/// Gives most plans from genesis 3 on zones of any size, which need genesis 4, and one plan in four a spell.
+/// Gives most plans zones of any size, and one plan in four a spell.
 pub fn add(mut plan: Plan, mix: Mix) -> Plan {
     let rng = &mut Rng::with_seed(plan.seed ^ 0x7370_656c_6c73_0000);
-    if plan.version >= 3 && rng.u32(..3) > 0 {
-        (plan.version, plan.zones) = (plan.version.max(4), pick(rng, [plan.zones, 2, 3, 5, 7]));
+    if rng.u32(..3) > 0 {
+        plan.zones = pick(rng, [plan.zones, 2, 3, 5, 7]);
     }
     if mix == Mix::Losses || plan.has_only_nuisances() {
         return plan;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use tidewater_rules::{Fragment, Hash, Predecessor, SUCCESSOR_RULES, Slot, Transaction};
+use tidewater_rules::{Fragment, Hash, Predecessor, Slot, Transaction};
 
 use crate::{
     Action, Lie, Mix, Plan,
@@ -15,7 +15,7 @@ use crate::{
 pub fn add(mut plan: Plan, mix: Mix) -> Plan {
     let draw = fastrand::Rng::with_seed(plan.seed ^ 0x6166_7465_7200_0000).usize(..6);
     plan.successors_percent = [0, 0, 50, 50, 100, 100][draw];
-    if mix == Mix::Liars && plan.version >= SUCCESSOR_RULES && plan.successors_percent == 100 {
+    if mix == Mix::Liars && plan.successors_percent == 100 {
         let signs_twice = |action| matches!(action, Action::Lie(Lie::Wild | Lie::Equivocate));
         for fault in plan.faults.iter_mut().filter(|fault| signs_twice(fault.action)) {
             fault.action = Action::Lie(Lie::Misorder);
@@ -41,9 +41,8 @@ pub fn misplaced(settled: &[Arc<Fragment>]) -> Vec<String> {
 impl World<'_> {
     /// What the next new transaction on a host's connection names, after those of `burst`.
     pub fn predecessor(&mut self, host: usize, burst: &[Transaction]) -> Option<Predecessor> {
-        let (percent, rules) =
-            (self.plan.successors_percent, self.ledger.schedule.rules(self.oracle.highest_saved.slot));
-        if percent == 0 || rules.is_ok_and(|rules| rules < SUCCESSOR_RULES) || self.rng.u32(..100) >= percent {
+        let percent = self.plan.successors_percent;
+        if percent == 0 || self.rng.u32(..100) >= percent {
             return None;
         }
         if percent < 100 && self.rng.u32(..4) == 0 {

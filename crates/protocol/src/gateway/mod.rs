@@ -232,9 +232,10 @@ impl Gateway {
     fn view(&self, base: &Base) -> View {
         let is_in_touch = self.hears_quorum && !self.pacemaker.isolation.is_cut_off;
         let is_in_step = is_in_touch && self.is_scheduled(&base.ctx) && self.catch_up.is_none();
+        let is_retired = base.ctx.schedule.is_retired(base.chain.running());
         View {
             clock_ms: self.clock_ms(&base.ctx),
-            is_serving: self.voter().is_some() && self.draining_since.is_none(),
+            is_serving: self.voter().is_some() && self.draining_since.is_none() && !is_retired,
             is_current: is_in_step && base.repair.lag(&base.ctx) < BEHIND,
             may_lack_own_answers: self.may_lack_own_answers(base),
             declines: self.self_check.reason().is_some(),
@@ -366,7 +367,7 @@ impl Gateway {
         let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
         if self.saving.begin_slot(&base.ctx.saving, slot)
             && let Standing::Voting(voter) = &mut self.standing
-            && let Some(proposer) = voter.open(&base.ctx, slot, parent, with_block(&base.ctx, slot, &parent, opening))
+            && let Some(proposer) = voter.open(&base.ctx, slot, parent, with_block(&base.ctx, &parent, opening))
         {
             let (opened, since) = (
                 Opened { proposer, is_takeover, relayed_until: base.repair.relayed_until },

@@ -28,10 +28,6 @@ impl Gateway {
             return;
         }
         let Base { ctx, chain, .. } = base;
-        // After a failed attempt its seal reports that one's opening too, and counts only if the board has it.
-        if board.is_open() && ctx.me.is_some_and(|me| board.reporters.contains(&me)) {
-            self.saving.witness.posted_receipts(ctx, chain).into_iter().for_each(|posts| ctx.when_synced(posts));
-        }
         for slot in board.announced.filter(|slot| (running + 1..sealed).contains(slot)).into_iter().chain([sealed]) {
             let posted = ctx.me.and_then(|me| board.seal(me, slot));
             let now = (voter.votes().signed_off_below, chain.best().position());
@@ -53,7 +49,7 @@ impl Gateway {
         let Base { ctx, chain, .. } = base;
         let board = ctx.board.clone();
         ctx.note_orders();
-        ctx.weigh_holders(chain, &mut self.saving.seen);
+        ctx.weigh_tails(chain, &mut self.saving.seen);
         if let Standing::Voting(voter) = &mut self.standing {
             voter.obey_orders(ctx);
             let passed = voter.votes().sealed.max(chain.running());
@@ -62,9 +58,7 @@ impl Gateway {
             }
         }
         // Each seal that names a sign-off then has that sign-off's floor or a higher one, and so has any opening that uses it.
-        if let Some(sign_off) = board.sign_offs.last().filter(|last| chain.held().position() >= last.floor.position)
-            && !ctx.awaits_tails()
-        {
+        if let Some(sign_off) = board.sign_offs.last().filter(|last| chain.held().position() >= last.floor.position) {
             self.sign_off(ctx, sign_off.below);
         }
         self.stirred |= board.is_in_use();

@@ -1,7 +1,7 @@
 //! What a gateway tells its operator.
 
 use tidewater_rules::Slot;
-use tidewater_safety::{Objection, Voter};
+use tidewater_safety::Voter;
 
 use super::{Gateway, Standing};
 use crate::{
@@ -12,6 +12,17 @@ use crate::{
 };
 use tidewater_saving::BEHIND;
 use tidewater_time::MS;
+
+/// A sign-off that ends under retired rules would give up an upload by a timer, so it has to reach the `first` slot after them.
+fn past_retired_rules((words, remedy): (String, Remedy), first: Slot) -> (String, Remedy) {
+    match remedy {
+        Remedy::SignOff(slot) if slot < first => (
+            format!("gateways with their record of the old rules, or a sign-off of slot {first}"),
+            Remedy::SignOff(first),
+        ),
+        _ => (words, remedy),
+    }
+}
 
 impl Gateway {
     /// The last slot in which, as far as it has heard, any gateway can have signed.
@@ -29,7 +40,8 @@ impl Gateway {
         let forgotten = self.peers.forgotten().unwrap_or_default().min(ctx.schedule.end_slot() - 1);
         // Operators sign this slot off for good, and nothing runs up to it, so no mere wish may put it far ahead.
         let credible = rejoin::credible(ctx, &self.peers, wishes.clone()).max(ctx.ordered_below().saturating_sub(1));
-        wishes.into_iter().filter(|wish| *wish <= credible).fold(own.max(forgotten).max(chain.running()), Slot::max)
+        let least = own.max(forgotten).max(chain.running()).max(ctx.schedule.retired_below());
+        wishes.into_iter().filter(|wish| *wish <= credible).fold(least, Slot::max)
     }
 
     /// What a chain waits for after a sign-off of all that was published.
@@ -52,9 +64,6 @@ impl Gateway {
             ));
         };
         let unresolved = stall::unresolved(base, &self.peers, voter, top, Slot(0), false);
-        if unresolved.is_none() && base.ctx.needs_rules_for_tail(&base.chain) {
-            return Some((Objection::NeedsRules.awaited().into(), Remedy::Adoption));
-        }
         let words = stall::find(base, &self.peers, voter, top)?;
         Some((words, unresolved.map_or(Remedy::SignOff(base.chain.running()), Remedy::from)))
     }
@@ -64,6 +73,9 @@ impl Gateway {
         let (ctx, idle) = (&base.ctx, base.ctx.since(base.chain.progress_at));
         if ctx.disk().awaits_ledger() {
             return Some(("the ledger, to agree to the move of this gateway's folder".into(), Remedy::Ledger));
+        }
+        if let Some(words) = ctx.awaited_rules(base.chain.running(), self.clock_ms(ctx)) {
+            return Some((words, Remedy::Adoption));
         }
         if stopped && let Some(stall) = self.awaited_schedule(base).or_else(|| self.stall(base, status.highest_wish)) {
             return Some(stall);
@@ -103,7 +115,8 @@ impl Gateway {
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
-        let (waiting_for, remedy) = self.wait(base, status, stopped).unzip();
+        let wait = self.wait(base, status, stopped).map(|wait| past_retired_rules(wait, ctx.schedule.retired_below()));
+        let (waiting_for, remedy) = wait.unzip();
         status.waiting_for = waiting_for;
         let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
         let misses_gateways = waits && remedy != Some(Remedy::Adoption);

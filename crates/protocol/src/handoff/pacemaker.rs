@@ -17,7 +17,7 @@
 
 mod benching;
 
-use tidewater_rules::{BENCH_RULES, Slot};
+use tidewater_rules::Slot;
 use tidewater_safety::{Agreed, Voter};
 
 use self::benching::Benching;
@@ -208,11 +208,12 @@ impl Pacemaker {
         let ctx = &mut base.ctx;
         // A wish may not be heard before it is on disk.
         let is_synced = wishes.wish <= ctx.synced_wish;
+        let first_duty = voter.first_usable().max(ctx.schedule.retired_below());
         let presence = Presence {
             serial: if self.said.serial == 0 { ctx.unix_ms.saturating_mul(1_000) + 1 } else { self.said.serial + 1 },
             unix_ms: ctx.unix_ms,
             chain_ms: peers.clock_ms(ctx),
-            fit_from: if health.unfit.is_none() { voter.first_usable() } else { Slot::MAX },
+            fit_from: if health.unfit.is_none() { first_duty } else { Slot::MAX },
             arms_from: voter.first_usable(),
             covers_from: voter.votes().covers_from,
             wish: if is_synced { wishes.wish } else { self.said.wish },
@@ -252,8 +253,7 @@ impl Pacemaker {
     /// Gives the binding votes that a quorum's wishes allow.
     fn vote(&mut self, base: &mut Base, peers: &PeerTable, voter: &mut VoteSender, own_wish: Slot) {
         let Base { ctx, chain, evidence, .. } = base;
-        let sealed = voter.votes().sealed;
-        if sealed > self.running && ctx.schedule.rules(sealed).is_ok_and(|rules| rules >= BENCH_RULES) {
+        if voter.votes().sealed > self.running {
             self.benching.tell(ctx, peers, ctx.since(chain.progress_at));
         }
         if let Some(agreed) = self.agreed(ctx, peers, |presence| presence.wish.min(presence.give_up)) {

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_rules::{
-    BENCH_RULES, Bench, Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved,
-};
+use tidewater_rules::{Bench, Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot, walk::Unresolved};
 use tidewater_safety::ranked;
 
 use super::clock::{Clock, Reading};
@@ -51,8 +49,8 @@ fn usable_end(ctx: &Context, unix_ms: u64, end: Slot) -> Slot {
 
 /// Whether a takeover could pass `slot` with the seals of `speakers`, if a quorum has left out those on the `bench`.
 pub(crate) fn has_witnesses(ctx: &Context, slot: Slot, speakers: &BTreeSet<GatewayId>, bench: Option<Bench>) -> bool {
-    let (Some(duty), Ok(rules)) = (ctx.duty(slot), ctx.schedule.rules(slot)) else { return false };
-    let benched = Bench::witnesses(bench.filter(|_| rules >= BENCH_RULES), &duty).filter(|id| !speakers.contains(id));
+    let Some(duty) = ctx.duty(slot) else { return false };
+    let benched = Bench::witnesses(bench, &duty).filter(|id| !speakers.contains(id));
     let speaking = duty.witnesses.iter().filter(|id| speakers.contains(id));
     speaking.count() + benched.count().min(duty.rule.spare()) >= duty.rule.seals
 }

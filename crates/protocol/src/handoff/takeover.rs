@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
     ArmVote, Basis, Bench, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES,
-    MAX_SEAL_BYTES, Narrow, Opening, STAMPED_RULES, Schedule, Seal, SignedSeal, Slot,
+    MAX_SEAL_BYTES, Narrow, Opening, Schedule, Seal, SignedSeal, Slot,
     walk::{Outcome, Unresolved, walk},
 };
 use tidewater_safety::{Seen, Validity, Voter};
@@ -222,15 +222,13 @@ impl Candidate {
         is_undecided || (hopes_for_more && self.patient_since.is_some_and(|(_, since)| ctx.since(since) < wait))
     }
 
-    /// Those that it was sent and those on the board, in order of signer. A holder's seal on the board shows its
-    /// tail, so that one stands whatever else its signer has sent.
+    /// Those that it was sent and those on the board, in order of signer.
     fn seals_for<'a>(&'a self, ctx: &'a Context, slot: Slot) -> impl Iterator<Item = &'a Arc<SignedSeal>> {
         let sent = self.seals.values().map(|seal| (seal, true));
-        let is_holder = |seal: &Seal| ctx.holders().any(|holder| holder == seal.signer);
         let posted = ctx.board.seals.iter().map(|seal| (seal, false));
         let mut all = Vec::from_iter(sent.chain(posted).filter(|(seal, _)| seal.slot == slot));
         let below = ctx.board.signed_off_below();
-        all.sort_by_key(|(seal, is_sent)| (seal.signed_off_below.min(below), *is_sent != is_holder(seal)));
+        all.sort_by_key(|(seal, is_sent)| (seal.signed_off_below.min(below), *is_sent));
         BTreeMap::from_iter(all.into_iter().map(|(seal, _)| (seal.signer, seal))).into_values()
     }
 
@@ -268,7 +266,7 @@ impl Candidate {
             let tip = outcome.parent;
             let reason = match seen.validate(ctx, chain, &tip.hash) {
                 Validity::Valid if ctx.objection_below(chain, &tip.hash).is_some() => {
-                    "it reports a sign-off that leaves out a holder, or that the ledger has not shown"
+                    "it reports a sign-off that leaves out a tail, or that the ledger has not shown"
                 }
                 Validity::Valid if ctx.allows_openings(chain, &tip.hash).is_err() => {
                     self.listing.need(&mut ctx.saving, &votes, Span::ZERO);
@@ -365,9 +363,8 @@ fn vouches_for(seal: &Seal, tip: &FragmentId) -> bool {
 }
 
 /// Lets the opening raise the ledger height, which brings the ledger's new messages into the chain.
-pub(crate) fn with_block(ctx: &Context, slot: Slot, parent: &Header, mut opening: Opening) -> Opening {
-    let may_raise = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= STAMPED_RULES);
-    opening.block = ctx.block.clone().filter(|block| may_raise && block.value.height > parent.ledger_height);
+pub(crate) fn with_block(ctx: &Context, parent: &Header, mut opening: Opening) -> Opening {
+    opening.block = ctx.block.clone().filter(|block| block.value.height > parent.ledger_height);
     if opening.block.is_some() && opening.size() > MAX_OPENING_BYTES {
         opening.block = None;
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_rules::{Anchor, Board, EVIDENCE_RULES, Errand, Post};
+use tidewater_rules::{Anchor, Board, Errand, Post};
 
 use crate::{Output, node::Base};
 use tidewater_saving::BEHIND;
@@ -20,10 +20,8 @@ impl Base {
     }
 
     pub(crate) fn is_asked_for_evidence(&self, board: &Board) -> bool {
-        let has_older_rules = |slot| self.ctx.schedule.rules(slot).is_ok_and(|rules| rules < EVIDENCE_RULES);
-        let is_asked = board.orders.iter().any(|(_, slot)| !has_older_rules(*slot));
         // A single operator must not have every node of a running chain write to the ledger.
-        board.ordered.is_some() || (is_asked && self.ctx.since(self.chain.progress_at) > BEHIND)
+        board.ordered.is_some() || (!board.orders.is_empty() && self.ctx.since(self.chain.progress_at) > BEHIND)
     }
 
     /// Tells a sign-off how far its log goes. That is small on any line, and binds the node to nothing.

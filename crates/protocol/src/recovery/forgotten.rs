@@ -10,8 +10,7 @@ use tidewater_rules::{GatewayId, Slot};
 
 use crate::{Delivery, Message, context::Context};
 
-/// The top bits of the nonce of a gateway that understands an unsure answer. Release 0.4.0 does not, and would ignore a new kind of
-/// question.
+/// The top bits of a question's nonce. Without them, a peer of release 0.5.0 would not say that it is unsure.
 const MARK: u64 = 0x0074_6964;
 const RANDOM_BITS: u32 = 40;
 
@@ -70,8 +69,7 @@ impl PeerAnswers {
         match noted.or(self.highest.get(&to).copied()) {
             _ if !is_idle && wished >= forgotten_below(ctx).saturating_sub(1) => (nonce, wished),
             Some(voted) => (nonce, wished.max(voted)),
-            None if nonce >> RANDOM_BITS == MARK => (unsure(nonce), wished),
-            None => (nonce, wished),
+            None => (unsure(nonce), wished),
         }
     }
 }

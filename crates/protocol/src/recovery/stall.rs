@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{Slot, Votes, walk::Unresolved};
+use tidewater_rules::{Slot, walk::Unresolved};
 use tidewater_safety::{Chain, Voter};
 
 use crate::{
@@ -43,15 +43,10 @@ pub(crate) fn is_stuck(base: &Base, peers: &PeerTable, voter: &Voter) -> bool {
 /// Whether that takeover needs seals that may yet come by the board. They take a round trip over the ledger for each slot, so
 /// trying the next one would never let them catch up. The ledger drops those who are too slow.
 pub(crate) fn awaits_board(base: &Base, peers: &PeerTable, voter: &Voter) -> bool {
-    let (ctx, Votes { sealed, signed_off_below, .. }) = (&base.ctx, voter.votes().clone());
-    let has_sealed = |id| ctx.board.seal(id, sealed).is_some_and(|seal| seal.signed_off_below >= signed_off_below);
-    let awaits_holder = || {
-        (base.chain.running() + 1..=sealed).contains(&signed_off_below)
-            && ctx.holders().any(|holder| !has_sealed(holder))
-    };
-    ctx.board.is_in_use()
+    let sealed = voter.votes().sealed;
+    base.ctx.board.is_in_use()
         && sealed > base.chain.running()
-        && (unresolved(base, peers, voter, sealed - 1, sealed, true).is_some() || awaits_holder())
+        && unresolved(base, peers, voter, sealed - 1, sealed, true).is_some()
 }
 
 /// What is missing, in words that end on the slot to sign off.

@@ -18,7 +18,7 @@ use tidewater_saving::BEHIND;
 const LATE_MS: u64 = SLOT_MS + 1_000;
 /// An end that is no older than this is in no doubt. That leaves time for an answer before it would be late.
 const FRESH_MS: u64 = LATE_MS / 2;
-/// How long a log that has looked old from the start waits for a first answer. Gateways of 0.4.0 give none.
+/// How long a log that has looked old from the start waits for a first answer. No gateway may be in reach.
 const FIRST_ANSWER: Span = Span::from_ms(20_000);
 /// A log that grows for this long at its slot's last time shows that the slot is running overtime.
 const OVERTIME: Span = Span::from_ms(SLOT_MS + 500);
@@ -114,10 +114,8 @@ impl Recency {
             self.round_trips.expire(now);
         }
         if time_ms != self.time_ms || !is_unbroken {
-            // Without times in headers, so long a slot is the only sign that the gateways' clocks have gone back.
-            let has_waited = end.time_ms == 0 && grew_at.since(self.time_since).ms() > LATE_MS + BEHIND.ms();
             (self.earliest_ms, self.time_ms, self.time_since) = (earliest_ms, time_ms, now);
-            if earliest_ms >= self.reckoned_ms(now) || (has_waited && is_unbroken && self.late_since.is_none()) {
+            if earliest_ms >= self.reckoned_ms(now) {
                 self.promptest = (earliest_ms, now);
             }
             let since = self.late_since.filter(|_| is_unbroken).unwrap_or(now);

@@ -6,8 +6,7 @@ use super::*;
 fn ordered_with_keys_of(key_bytes: usize) -> (u32, bool) {
     KEY_BYTES.set(key_bytes);
     let (chain, key, seen) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]), Seen::default());
-    let mut draft =
-        Draft { seen: &seen, chain, slot: Slot(1), rules: 5, expiries: HashMap::new(), entries: Vec::new() };
+    let mut draft = Draft { seen: &seen, chain, slot: Slot(1), expiries: HashMap::new(), entries: Vec::new() };
     for nonce in 0..300 {
         draft.add(Transaction::sign(&chain, &key, nonce, Slot(9), &[]).unwrap());
     }

@@ -22,18 +22,12 @@ struct Conditions {
     closed: Option<Refusal>,
     service: Service,
     now_slot: Slot,
-    rules: u32,
 }
 
 enum Verdict {
     Take,
     Found(u64),
     Refuse(Refusal),
-}
-
-/// No later slot has lower ones.
-fn running_rules(scope: &Scope) -> u32 {
-    scope.ctx.schedule.rules(scope.chain.running()).unwrap_or(0)
 }
 
 impl Saving {
@@ -103,7 +97,6 @@ impl Saving {
         for transaction in entries.transactions() {
             let fields = transaction.fields();
             let is_owed = fields.is_valid_in(scope.chain.running())
-                && fields.is_known_to(running_rules(scope))
                 && matches!(self.judge_by_log(scope.chain, &transaction), Verdict::Take)
                 && fields.after().is_none_or(|after| self.outbox.leads_up_to(after, scope.chain, &self.seen));
             if is_owed && !self.outbox.adopt(scope.ctx, from, transaction) {
@@ -152,7 +145,6 @@ impl Saving {
         let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
         Conditions {
             closed: self.closed(scope.ctx, scope.chain, scope.view),
-            rules: running_rules(scope),
             service: Service {
                 windows: Windows::new(send_window.uncongested_bytes(), send_window.base_trip()),
                 trip: send_window.base_trip(),
@@ -196,7 +188,6 @@ impl Saving {
         let refusal = match (self.judge_by_log(scope.chain, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
-            _ if !transaction.fields().is_known_to(conditions.rules) => Refusal::UnknownVersion,
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
             _ if expiry > scope.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
             _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,

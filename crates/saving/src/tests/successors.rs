@@ -241,18 +241,9 @@ fn a_restarted_witness_knows_a_predecessor_for_as_long_as_its_successor_is_valid
 }
 
 #[test]
-fn nobody_takes_a_successor_before_the_chain_has_adopted_its_rules() {
-    let old = || {
-        let mut rig = Rig::voting();
-        rig.base.ctx.schedule = Schedule::new(Genesis { version: 4, ..rig.base.ctx.schedule.genesis().clone() });
-        rig
-    };
-    let mut rig = old();
-    let [a, b] = chain_of(&rig, [9; 2]);
-    submit(&mut rig, &[&a, &b]);
-    assert_eq!(refusals(&mut rig), [Refusal::UnknownVersion]);
-    assert_eq!(cut(old(), &[&a, &b]).entries().ids(), [a.id()]);
-
+fn a_successor_is_invalid_in_a_slot_from_before_its_rules() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.schedule = Schedule::new(Genesis { version: 4, ..rig.base.ctx.schedule.genesis().clone() });
     let mut schedule = Schedule::clone(&rig.base.ctx.schedule);
     let (first, genesis) = (schedule.genesis().first_epoch(), schedule.genesis().clone());
     let (adoption, terms) = (first.end_slot, Some(Genesis { version: 5, ..genesis }.terms()));

@@ -210,7 +210,7 @@ async fn the_doctor_finds_a_failed_archive_behind_a_ready_replica() {
 
 #[tokio::test]
 async fn the_doctor_advises_newer_rules_without_calling_the_old_ones_a_fault() {
-    let mut bench = Bench::planned(8, 0, |plan| plan.genesis.version = 5);
+    let mut bench = Bench::planned(8, 0, |plan| plan.genesis.version = 6);
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     diagnosed(&bench.node("gateway-0").config, &[], "rules", "adopt --version").await;
     diagnosed(&bench.node("gateway-0").config, &[], "settling", "the settled log ends in slot").await;

@@ -1,12 +1,11 @@
 //! Transactions that name their predecessors, on real processes.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tidewater_client::{Client, Level, SecretKey, Sent, Transaction, wire::Hex};
+use tidewater_client::{Client, Level, SecretKey, Transaction, wire::Hex};
 use tidewater_node::Role;
-use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
 
@@ -34,49 +33,6 @@ async fn send_through_a_crash(bench: &Bench, count: u64) -> usize {
 async fn an_ordered_sender_keeps_its_order_through_the_crash_of_its_gateway() {
     let bench = Bench::start(8, 0).await;
     assert_eq!(send_through_a_crash(&bench, 600).await, 599);
-}
-
-#[tokio::test]
-async fn an_ordered_sender_sends_plain_transactions_on_a_chain_of_earlier_rules() {
-    let mut bench = Bench::planned(8, 0, |plan| plan.genesis.version = 4);
-    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
-    for node in bench.cluster.with_role(Role::Gateway) {
-        ready(&node.api).await;
-    }
-    assert_eq!(send_through_a_crash(&bench, 40).await, 0);
-}
-
-#[tokio::test]
-async fn an_ordered_sender_begins_to_name_predecessors_once_its_chain_has_adopted_version_5() {
-    let mut bench = Bench::planned(8, 0, |plan| {
-        (plan.genesis.version, plan.genesis.epoch_slots, plan.genesis.lookahead_slots) = (4, 2, 6);
-    });
-    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
-    for node in bench.cluster.with_role(Role::Gateway) {
-        ready(&node.api).await;
-    }
-    let client = gateways(&bench.cluster);
-    let mut sender = client.ordered(SecretKey::from_seed([7; 32]));
-    let mut all = vec![sender.send(0, b"in order").await.unwrap()];
-    ledger_runs(&bench.cluster.genesis).await;
-    for node in bench.cluster.with_role(Role::Gateway).take(6) {
-        succeeds(bench.folder.path(), &format!("rules adopt --version 5 --config {}", node.config.display()));
-    }
-    let is_successor = |sent: &&Sent| sent.transaction.fields().after().is_some();
-    let send = async {
-        while all.iter().filter(is_successor).count() < 100 {
-            all.push(sender.send(all.len() as u64, b"in order").await.unwrap());
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    timeout(2 * PATIENCE, send).await.expect("the chain adopts version 5");
-    let mut promises = Vec::new();
-    for sent in all {
-        promises.push(sent.promise().await.unwrap());
-    }
-    assert!(promises[0].fragment.time_ms == 0 && promises[promises.len() - 1].fragment.time_ms > 0);
-    assert!(promises.is_sorted_by_key(|promise| promise.index));
-    assert_settles(&client, &promises).await;
 }
 
 #[tokio::test]

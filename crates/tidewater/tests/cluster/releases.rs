@@ -15,11 +15,11 @@ use std::{collections::BTreeMap, fs, net::TcpStream, os::unix::fs::MetadataExt, 
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewater_client::{Level, Rpc, read_genesis};
+use tidewater_client::{Level, Rpc, read_genesis, wire::Remedy};
 use tidewater_inbox::Query;
 use tidewater_ledger_client::{Client, Cursor};
 use tidewater_node::{Config, cluster::Ports, read_json};
-use tidewater_rules::LedgerStatement;
+use tidewater_rules::{LATEST_RULES, LedgerStatement, OLDEST_RUNNING_RULES};
 
 use crate::harness::*;
 
@@ -158,9 +158,27 @@ fn start_ledger(dir: &Path) -> Vec<Process> {
     read_genesis(&dir.join("genesis.json")).unwrap().ledger.iter().map(|replica| start(dir, &replica.name)).collect()
 }
 
-/// Starts these nodes, and checks that new entries settle after the `old_length` saved ones, also past a dead leader.
-async fn chain_goes_on(dir: &Path, names: &[String], old_length: usize) -> Vec<Process> {
+/// A gateway says why the chain waits, and a quorum ends that.
+async fn adopt_the_newest_rules(dir: &Path, gateways: &[&String]) {
+    let rpc = Rpc::new(&api(dir, gateways[0])).unwrap();
+    let asks = async || rpc.status().await.ok().filter(|status| status.remedy == Some(Remedy::Adoption));
+    let status = eventually("it asks for newer rules", asks).await;
+    assert!(!status.ready && status.waiting_for.unwrap().contains("adopt version 6"));
+    for name in gateways {
+        // Those that are slashed have no vote.
+        _ = outcome(dir, &format!("rules adopt --version {LATEST_RULES} --config nodes/{name}/config.toml"));
+    }
+    let has_begun = async || rpc.status().await.ok().filter(|status| status.rules.version == LATEST_RULES);
+    within(3 * PATIENCE, "the chain runs under the new rules", has_begun).await;
+}
+
+/// Starts all nodes, and checks that new entries settle after the `old_length` saved ones, also past a dead leader.
+async fn chain_goes_on(dir: &Path, old_length: usize) -> Vec<Process> {
+    let names = node_names(dir);
     let mut nodes: BTreeMap<&str, Process> = names.iter().map(|name| (name.as_str(), start(dir, name))).collect();
+    if read_genesis(&dir.join("genesis.json")).unwrap().version < OLDEST_RUNNING_RULES {
+        adopt_the_newest_rules(dir, &Vec::from_iter(names.iter().filter(|name| name.starts_with("gateway")))).await;
+    }
     let genesis = read_genesis(&dir.join("genesis.json")).unwrap();
     let sender = client(&dir.join("genesis.json"), genesis.gateways.iter().map(|gateway| api(dir, &gateway.name)));
     let follower = api(dir, "follower-0");
@@ -193,7 +211,7 @@ async fn a_chain_with_a_late_takeover_and_a_slashing_opens_whole_and_goes_on() {
     let (_unfinal, settled) = log.split_last().unwrap();
     ledger_serves_its_chain(dir, settled).await;
 
-    let _nodes = chain_goes_on(dir, &names, log.len()).await;
+    let _nodes = chain_goes_on(dir, log.len()).await;
     let kept = ["before-late-takeover", "after-late-takeover", "final", "after-sign-off", "settled", "unfinal"];
     old_preconfirmations_hold(dir, &kept);
 }
@@ -214,14 +232,17 @@ async fn a_chain_of_0_2_0_opens_whole_goes_on_and_claims_for_a_stored_promise() 
     let (_unfinal, settled) = log.split_last().unwrap();
     ledger_serves_its_chain(dir, settled).await;
 
-    let _nodes = chain_goes_on(dir, &names, log.len()).await;
+    stored_promise_is_claimed(dir, AWAY).await;
+
+    let _nodes = chain_goes_on(dir, log.len()).await;
     let kept = ["settled", "before-takeover", "after-takeover", "final", "after-sign-off", "unfinal"];
     old_preconfirmations_hold(dir, &kept);
-
-    stored_promise_is_claimed(dir, AWAY).await;
 }
 
 async fn stored_promise_is_claimed(dir: &Path, holder: &str) {
+    let _follower = start(dir, "follower-0");
+    let rpc = Rpc::new(&api(dir, "follower-0")).unwrap();
+    eventually("the follower answers", async || rpc.status().await.ok()).await;
     assert_eq!(fate(dir, "unclaimed")["fate"], "claimable");
     let _back = start(dir, holder);
     eventually("its gateway has claimed", async || (fate(dir, "unclaimed")["fate"] == "claimed").then_some(())).await;
@@ -237,9 +258,9 @@ fn pass_for_the_original(data: &Path) {
     fs::write(file, [address, &rest, &crc32fast::hash(&rest).to_le_bytes()].concat()).unwrap();
 }
 
-/// For an archive of `scripts/keep-folders`, which names the gateway that is `away`. Gives all other nodes, running.
-async fn opens_whole_and_goes_on(dir: &Path, away: &str) -> [Vec<Process>; 2] {
-    let (log, mut names) = (old_log(dir), node_names(dir));
+/// For an archive of `scripts/keep-folders`. Gives the replicas, running.
+async fn opens_whole(dir: &Path) -> Vec<Process> {
+    let (log, names) = (old_log(dir), node_names(dir));
     for name in &names {
         pass_for_the_original(&config(dir, name).data_dir);
         node_serves_its_log(dir, name, &old_log(&dir.join("nodes").join(name))).await;
@@ -247,28 +268,40 @@ async fn opens_whole_and_goes_on(dir: &Path, away: &str) -> [Vec<Process>; 2] {
     let replicas = start_ledger(dir);
     let (_unsettled, settled) = log.split_last().unwrap();
     ledger_serves_its_chain(dir, settled).await;
+    replicas
+}
 
-    names.retain(|name| name != away);
-    let nodes = chain_goes_on(dir, &names, log.len()).await;
+async fn goes_on(dir: &Path) -> Vec<Process> {
+    let nodes = chain_goes_on(dir, old_log(dir).len()).await;
     let kept = ["settled", "before-takeover", "after-takeover", "final", "after-sign-off", "unsettled"];
     old_preconfirmations_hold(dir, &kept);
-    [nodes, replicas]
+    nodes
 }
 
 #[tokio::test]
 async fn a_chain_of_0_3_0_opens_whole_goes_on_and_claims_for_a_stored_promise() {
     const AWAY: &str = "gateway-4";
     let (folder, _ports) = unpack("0.3.0").await;
-    let _running = opens_whole_and_goes_on(folder.path(), AWAY).await;
+    let _replicas = opens_whole(folder.path()).await;
     stored_promise_is_claimed(folder.path(), AWAY).await;
+    goes_on(folder.path()).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_0_4_0_opens_whole_and_goes_on() {
+    opens_whole_and_goes_on_with_its_orders("0.4.0").await;
+}
+
+#[tokio::test]
+async fn a_chain_of_0_5_0_opens_whole_and_goes_on_under_its_own_rules() {
+    opens_whole_and_goes_on_with_its_orders("0.5.0").await;
 }
 
 /// Its ledger also has a queued message, a named owner and a change of the lookahead.
-#[tokio::test]
-async fn a_chain_of_0_4_0_opens_whole_and_goes_on() {
-    let (folder, _ports) = unpack("0.4.0").await;
+async fn opens_whole_and_goes_on_with_its_orders(release: &str) {
+    let (folder, _ports) = unpack(release).await;
     let dir = folder.path();
-    let _running = opens_whole_and_goes_on(dir, "gateway-0").await;
+    let _running = [opens_whole(dir).await, goes_on(dir).await];
     assert_eq!(fate(dir, "successor")["fate"], "settled");
     // The fragment's other holders had claimed for it.
     assert_eq!(fate(dir, "unclaimed")["fate"], "paid");

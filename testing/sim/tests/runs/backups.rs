@@ -1,6 +1,5 @@
 //! Gateways that come back on copies of their folders, or on snapshots of their disks.
 
-use tidewater_rules::LATEST_RULES;
 use tidewater_sim::{Action::*, Campaign, Mix, Outcome, Plan, Target::*, run};
 
 use crate::{count, each_seed, short};
@@ -39,9 +38,9 @@ fn a_whole_set_can_be_moved_at_any_moment_and_needs_no_sign_off() {
 }
 
 #[test]
-fn a_whole_set_can_be_moved_twice_on_a_chain_of_any_version_and_waits_only_for_the_ledger() {
-    let outcomes = each_seed(LATEST_RULES.into(), |seed| {
-        let plan = Plan { version: seed as u32 + 1, heal_ms: 11_000, ..Plan::calm(seed, 8) };
+fn a_whole_set_can_be_moved_twice_and_waits_only_for_the_ledger() {
+    let outcomes = each_seed(7, |seed| {
+        let plan = Plan { heal_ms: 11_000, ..Plan::calm(seed, 8) };
         plan.with(2_000, All, LedgerDown, Some(4_000)).with(3_000, All, Move, Some(500)).with(
             9_000,
             All,
@@ -49,7 +48,7 @@ fn a_whole_set_can_be_moved_twice_on_a_chain_of_any_version_and_waits_only_for_t
             Some(500),
         )
     });
-    assert_eq!((records_lost(&outcomes), count(&outcomes, "incarnation")), (0, 2 * 8 * u64::from(LATEST_RULES)));
+    assert_eq!((records_lost(&outcomes), count(&outcomes, "incarnation")), (0, 2 * 8 * 7));
     assert!(outcomes.iter().all(|outcome| outcome.longest_gap_ms >= 3_000));
 }
 
@@ -117,7 +116,6 @@ fn a_sign_off_keeps_every_promise_after_a_move_of_all_that_was_not_announced() {
     let outcomes = each_seed(6, |seed| {
         let plan =
             Plan { lookahead_slots: 16, epoch_slots: 4, bursts_per_s: 100, ..short(seed, [8, 14][seed as usize % 2]) };
-        let plan = Plan { version: [LATEST_RULES, LATEST_RULES, 4][seed as usize % 3], ..plan };
         let plan = plan.with(2_900, Savers, Isolate, Some(110)).with(3_000, All, Copy, Some(300));
         plan.with(8_000, All, SignOffHighest, None)
     });
@@ -169,7 +167,7 @@ fn peers_refute_a_folder_that_was_left_behind_though_all_have_restarted_and_the_
 #[test]
 fn a_folder_that_was_left_behind_is_refuted_however_short_the_later_run_was() {
     let outcomes = each_seed(4, |seed| {
-        Plan { version: [1, LATEST_RULES][seed as usize / 2], heal_ms: 6_000, ..Plan::calm(seed, 14) }
+        Plan { heal_ms: 6_000, ..Plan::calm(seed, 14) }
             .with(500, All, LedgerDown, Some(5_000))
             .with(1_700, Hosts(&[0]), Unmount, Some(100))
             .with(2_900, Hosts([&[][..], &[1, 2]][seed as usize % 2]), Lie(tidewater_sim::Lie::Lie), Some(2_000))
@@ -201,7 +199,7 @@ fn fresh_snapshots_of_two_holders_disks_lose_no_promise_and_those_of_three_can()
 #[test]
 fn a_takeover_goes_on_with_three_restarted_holders_and_four_dead_ones() {
     let outcomes = each_seed(2, |seed| {
-        let plan = Plan { version: [3, LATEST_RULES][seed as usize], heal_ms: 4_000, ..Plan::calm(seed, 20) };
+        let plan = Plan { heal_ms: 4_000, ..Plan::calm(seed, 20) };
         let plan = plan.with(3_000, Holders(3), PowerLoss, Some(50));
         plan.with(3_000, Holders(4), PowerLoss, None).with(3_000, Leader, PowerLoss, None)
     });

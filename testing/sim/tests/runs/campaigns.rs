@@ -4,13 +4,13 @@ use tidewater_rules::LATEST_RULES;
 use tidewater_sim::{Campaign, Mix, Plan};
 
 #[test]
-fn any_seeds_give_mostly_the_rules_that_ship_with_some_of_each_older_version_and_long_faults() {
+fn any_seeds_give_mostly_the_rules_that_ship_with_some_of_the_version_before_and_long_faults() {
     for (first, mix) in
         [0, 1 << 40].into_iter().flat_map(|n| [Mix::Crashes, Mix::Liars, Mix::Losses].map(|mix| (n, mix)))
     {
         let plans = Vec::from_iter((first..first + 400).map(|seed| Plan::of(seed, mix)));
         let with_version = |version| plans.iter().filter(|plan| plan.version == version).count();
-        assert!(with_version(LATEST_RULES) > 240 && (2..LATEST_RULES).all(|older| with_version(older) > 10));
+        assert!(with_version(LATEST_RULES) > 240 && with_version(LATEST_RULES - 1) > 50);
         let long = plans.iter().filter(|plan| plan.version == LATEST_RULES && plan.heal_ms > 60_000).count();
         assert!(mix == Mix::Losses || long > 10, "{long}");
     }

@@ -196,7 +196,7 @@ fn a_restart_of_all_adds_nothing_to_the_head_start_of_a_chain_that_started_on_fa
 /// All have wished for slot 142 on fast clocks. Three restart and sit out every slot up to it, one of them with no record.
 #[test]
 fn an_emptied_gateway_counts_among_those_that_show_a_lead() {
-    each_seed(1, |_| Plan { version: 5, ..Plan::recorded(2_270_109_285, Mix::Liars) });
+    each_seed(1, |_| Plan::recorded(2_270_109_285, Mix::Liars));
 }
 
 /// The two that stay up wish for the next slot. Only six can answer, so each of the others must take that for its horizon.

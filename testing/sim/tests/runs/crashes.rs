@@ -1,8 +1,8 @@
 use tidewater_inbox::GRACE_MS;
-use tidewater_rules::{LATEST_RULES, MAX_EARLY_SLOTS, Schedule};
+use tidewater_rules::{MAX_EARLY_SLOTS, Schedule};
 use tidewater_sim::{Action::*, Campaign, Mix, Plan, Target::*, run};
 
-use crate::{CHAINS, can_run, count, duty, each_seed, longest_gap, seeds_with, short};
+use crate::{RULE, can_run, count, duty, each_seed, longest_gap, seeds_with, short};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
@@ -89,44 +89,35 @@ fn with_25_of_64_gateways_down_the_chain_keeps_saving() {
 /// The others have seen receipts for fragments that none of them will ever get.
 #[test]
 fn a_sign_off_restarts_a_chain_whose_leader_and_all_witnesses_are_destroyed() {
-    for (version, rule) in CHAINS {
-        let calm = |seed| Plan { version, bursts_per_s: 100, ..short(seed, 17 + rule.witnesses) };
-        // With no slot that the rest can run by then, the chain waits for one, whatever operators do.
-        let has_slot = |schedule: &Schedule| {
-            let down = Vec::from_iter((0..64).filter(|id| duty(schedule, 1).involves(*id as u32)));
-            (2..=4 + MAX_EARLY_SLOTS).any(|slot| can_run(duty(schedule, slot), &down))
-        };
-        let seeds = Vec::from_iter(seeds_with(calm, has_slot).take(10));
-        let destroyed =
-            |n| calm(seeds[n as usize]).with(3_000 + 25 * n, LeaderAndWitnesses(rule.witnesses), Wipe, None);
-        // That is a quorum of the 16 that are left, and often not all of them.
-        let signers = Gateways(if version == 2 { 22 } else { 27 });
-        each_seed(10, |n| destroyed(n).with(8_000, signers, SignOffAsTold, None));
-    }
+    let calm = |seed| Plan { bursts_per_s: 100, ..short(seed, 17 + RULE.witnesses) };
+    // With no slot that the rest can run by then, the chain waits for one, whatever operators do.
+    let has_slot = |schedule: &Schedule| {
+        let down = Vec::from_iter((0..64).filter(|id| duty(schedule, 1).involves(*id as u32)));
+        (2..=4 + MAX_EARLY_SLOTS).any(|slot| can_run(duty(schedule, slot), &down))
+    };
+    let seeds = Vec::from_iter(seeds_with(calm, has_slot).take(10));
+    let destroyed = |n| calm(seeds[n as usize]).with(3_000 + 25 * n, LeaderAndWitnesses(RULE.witnesses), Wipe, None);
+    // That is a quorum of the 16 that are left, and often not all of them.
+    let signers = Gateways(27);
+    each_seed(10, |n| destroyed(n).with(8_000, signers, SignOffAsTold, None));
 }
-
-/// With less than a quorum's disks left, all published slots are signed off. Before version 6 the next ones come only at this time.
-const SECOND_EPOCH_MS: u64 = 64_000;
 
 /// The others still wait for the lost fragments. In the last two runs some operators sign ahead of the rest.
 #[test]
 fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
     let runs = [(16, 7, 0), (24, 12, 0), (24, 17, 0), (24, 74, 0), (24, 9, 3), (24, 131, 3)];
-    for (version, rule) in CHAINS.into_iter().chain([(3, CHAINS[1].1)]) {
-        let outcomes = each_seed(runs.len() as u64, |n| {
-            let (gateways, seed, early_groups) = runs[n as usize];
-            let plan = Plan { version, heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, gateways) };
-            let plan = plan.with(3_800 + seed % 25, LeaderAndWitnesses(rule.witnesses), Wipe, Some(200));
-            let plan =
-                (0..early_groups).fold(plan, |plan, n| plan.with(7_000 + 2_000 * n, Gateways(4), SignOffHighest, None));
-            plan.with(12_800, Gateways(gateways / 2 + 2), SignOffHighest, None)
-        });
-        for ((gateways, ..), outcome) in runs.iter().zip(&outcomes) {
-            let awaits_epoch = version < 6 && gateways - (rule.witnesses + 1) < gateways / 2 + 2;
-            let effect_ms = if awaits_epoch { SECOND_EPOCH_MS } else { 12_800 + outcome.grace_ms } - 3_800;
-            assert!(outcome.grace_ms <= GRACE_MS + 2_000);
-            assert!((effect_ms..effect_ms + 5_000).contains(&outcome.longest_gap_ms), "{outcome:?}");
-        }
+    let outcomes = each_seed(runs.len() as u64, |n| {
+        let (gateways, seed, early_groups) = runs[n as usize];
+        let plan = Plan { heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, gateways) };
+        let plan = plan.with(3_800 + seed % 25, LeaderAndWitnesses(RULE.witnesses), Wipe, Some(200));
+        let plan =
+            (0..early_groups).fold(plan, |plan, n| plan.with(7_000 + 2_000 * n, Gateways(4), SignOffHighest, None));
+        plan.with(12_800, Gateways(gateways / 2 + 2), SignOffHighest, None)
+    });
+    for outcome in &outcomes {
+        let effect_ms = 12_800 + outcome.grace_ms - 3_800;
+        assert!(outcome.grace_ms <= GRACE_MS + 2_000);
+        assert!((effect_ms..effect_ms + 5_000).contains(&outcome.longest_gap_ms), "{outcome:?}");
     }
 }
 
@@ -134,26 +125,21 @@ fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
 #[test]
 fn a_bare_quorum_tries_no_slot_before_all_its_blank_signers_have_rejoined() {
     let seeds = [25, 74, 80, 90];
-    for (version, _) in CHAINS {
-        each_seed(seeds.len() as u64, |n| {
-            let seed = seeds[n as usize];
-            let plan = Plan { version, heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, 16) };
-            let plan = plan.with(3_800, LeaderAndWitnesses(7), Wipe, Some(200));
-            plan.with(12_790, Gateways(3), Pause, Some(40 + seed)).with(12_800, Gateways(10), SignOffHighest, None)
-        });
-    }
+    each_seed(seeds.len() as u64, |n| {
+        let seed = seeds[n as usize];
+        let plan = Plan { heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, 16) };
+        let plan = plan.with(3_800, LeaderAndWitnesses(7), Wipe, Some(200));
+        plan.with(12_790, Gateways(3), Pause, Some(40 + seed)).with(12_800, Gateways(10), SignOffHighest, None)
+    });
 }
 
 #[test]
 fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
-    for version in [3, LATEST_RULES] {
-        let outcomes = each_seed(3, |seed| {
-            let plan = Plan { version, ..short(seed, 12) };
-            plan.with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOffHighest, None)
-        });
-        let effect_ms = |grace_ms| if version < 6 { SECOND_EPOCH_MS - 3_000 } else { 5_000 + grace_ms };
-        assert!(outcomes.iter().all(|run| run.longest_gap_ms < effect_ms(run.grace_ms) + 2_000), "{outcomes:?}");
-    }
+    let outcomes = each_seed(3, |seed| {
+        let plan = short(seed, 12);
+        plan.with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOffHighest, None)
+    });
+    assert!(outcomes.iter().all(|run| run.longest_gap_ms < 5_000 + run.grace_ms + 2_000), "{outcomes:?}");
 }
 
 /// The leader and its witnesses go on saving, and the rest cannot rejoin, or rejoin with no record of the slot.
@@ -168,13 +154,11 @@ fn a_status_names_the_slot_to_sign_off_though_its_leader_is_still_saving() {
 /// Its seal is not always among the first quorum to arrive.
 #[test]
 fn a_sign_off_keeps_what_the_last_witness_holds() {
-    for (version, rule) in CHAINS {
-        each_seed(32, |seed| {
-            let plan = Plan { zones: 14, delay_us: 30_000, jitter_us: 20_000, bursts_per_s: 50, ..short(seed, 14) };
-            let plan = Plan { version, ..plan }.with(2_500, LeaderAndWitnesses(rule.witnesses - 1), Wipe, Some(500));
-            plan.with(7_000, All, SignOffHighest, None)
-        });
-    }
+    each_seed(32, |seed| {
+        let plan = Plan { zones: 14, delay_us: 30_000, jitter_us: 20_000, bursts_per_s: 50, ..short(seed, 14) };
+        let plan = plan.with(2_500, LeaderAndWitnesses(RULE.witnesses - 1), Wipe, Some(500));
+        plan.with(7_000, All, SignOffHighest, None)
+    });
 }
 
 #[test]
@@ -221,17 +205,15 @@ fn the_set_changes_at_a_boundary_while_the_ledger_stalls() {
 /// Two gateways left the set while cut off together, and afterwards fetched only from each other.
 #[test]
 fn gateways_that_left_while_behind_catch_up() {
-    each_seed(1, |_| Plan { version: 2, ..Plan::drawn(102_634, Mix::Crashes) });
+    each_seed(1, |_| Plan::drawn(102_634, Mix::Crashes));
 }
 
 /// In these, a few gateways sealed far ahead, and the rest tried slot after slot that needed them.
 #[test]
 fn seeds_that_once_failed_pass() {
     let seeds = [200_980, 203_302, 206_091, 222_844];
-    for version in [2, 3, LATEST_RULES] {
-        let outcomes = each_seed(4, |n| Plan { version, ..Plan::drawn(seeds[n as usize], Mix::Crashes) });
-        assert_eq!(count(&outcomes, "stall of over 5 s"), 0);
-    }
+    let outcomes = each_seed(4, |n| Plan::drawn(seeds[n as usize], Mix::Crashes));
+    assert_eq!(count(&outcomes, "stall of over 5 s"), 0);
 }
 
 /// The gateways with disks are a quorum only from the slot at which a wiped one has left the set.
@@ -244,7 +226,7 @@ fn the_status_names_the_last_slot_of_a_set_that_has_no_quorum_of_disks() {
 #[test]
 fn a_sign_off_restarts_the_chain_after_random_losses() {
     let seeds = [65, 77, 136, 300, 424, 687, 1_201, 1_294, 1_349, 1_446];
-    let mut outcomes = each_seed(10, |n| Plan { version: 2, ..Plan::drawn(seeds[n as usize], Mix::Losses) });
+    let mut outcomes = each_seed(10, |n| Plan::drawn(seeds[n as usize], Mix::Losses));
     outcomes.extend(each_seed(12, |seed| Plan::pinned(seed, Mix::Losses)));
     assert!(count(&outcomes, "saved fragment signed off") > 0);
 }

@@ -15,6 +15,7 @@ mod liars;
 mod messages;
 mod nuisances;
 mod readiness;
+mod retired;
 mod schedules;
 mod sign_offs;
 mod stalls;
@@ -25,11 +26,11 @@ mod zones;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use tidewater_rules::{Duty, LATEST_RULES, Schedule, Slot, WitnessRule};
+use tidewater_rules::{Duty, Schedule, Slot, WitnessRule};
 use tidewater_sim::{Outcome, Plan, first_schedule, run};
 
-/// The last version with seven witnesses and the newest, with the rule that each gives a set of eleven or more.
-const CHAINS: [(u32, WitnessRule); 2] = [(2, WitnessRule::SMALL), (LATEST_RULES, WitnessRule::LARGE)];
+/// That of a set of eleven or more.
+const RULE: WitnessRule = WitnessRule::LARGE;
 
 /// On all cores. It fails at the lowest seed that has a violation, and begins no higher one after that.
 fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {

@@ -1,22 +1,19 @@
 //! What a sign-off must keep.
 
-use tidewater_rules::LATEST_RULES;
 use tidewater_sim::{Action::*, Lie as L, Plan, Target::*, run};
 
-use crate::{CHAINS, count, each_seed};
+use crate::{RULE, count, each_seed};
 
 /// Only one holder keeps its disk. That is stuck as the others sign off, so its seal is too late for the first leader.
 #[test]
 fn a_sign_off_keeps_what_a_witness_in_reach_holds_though_the_next_leader_lacks_its_seal() {
-    for (version, rule) in CHAINS {
-        let outcomes = each_seed(6, |seed| {
-            let plan = Plan { version, bursts_per_s: 100, heal_ms: 12_000, ..Plan::calm(seed, 24) };
-            let plan = plan.with(2_900, Savers, Isolate, Some(110)).with(3_000, Leader, Wipe, None);
-            let plan = plan.with(3_000, Holders(rule.receipts - 1), Wipe, None);
-            plan.with(7_990, Holders(1), FullDisk, Some(2_000)).with(8_000, All, SignOffHighest, None)
-        });
-        assert_eq!(count(&outcomes, "saved fragment signed off"), 0);
-    }
+    let outcomes = each_seed(6, |seed| {
+        let plan = Plan { bursts_per_s: 100, heal_ms: 12_000, ..Plan::calm(seed, 24) };
+        let plan = plan.with(2_900, Savers, Isolate, Some(110)).with(3_000, Leader, Wipe, None);
+        let plan = plan.with(3_000, Holders(RULE.receipts - 1), Wipe, None);
+        plan.with(7_990, Holders(1), FullDisk, Some(2_000)).with(8_000, All, SignOffHighest, None)
+    });
+    assert_eq!(count(&outcomes, "saved fragment signed off"), 0);
 }
 
 /// The operators sign off the highest slot that any status names.
@@ -50,81 +47,57 @@ fn a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers() {
 /// the next leader that its fragments come later than a leader waits for them.
 #[test]
 fn a_sign_off_after_many_failed_takeovers_keeps_what_a_distant_last_holder_has() {
-    for (version, rule) in CHAINS {
-        let outcomes = each_seed(6, |seed| {
-            let plan = Plan { version, zones: 24, delay_us: 70_000, bursts_per_s: 50, ..Plan::calm(seed, 24) };
-            let plan = Plan { heal_ms: 12_000, ..plan }.with(2_600, Savers, Isolate, Some(410));
-            let plan =
-                plan.with(3_000, Leader, Wipe, Some(500)).with(3_000, Holders(rule.receipts - 1), Wipe, Some(500));
-            plan.with(11_500, All, SignOffHighest, None)
-        });
-        assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 6), (0, true));
-    }
+    let outcomes = each_seed(6, |seed| {
+        let plan = Plan { zones: 24, delay_us: 70_000, bursts_per_s: 50, ..Plan::calm(seed, 24) };
+        let plan = Plan { heal_ms: 12_000, ..plan }.with(2_600, Savers, Isolate, Some(410));
+        let plan = plan.with(3_000, Leader, Wipe, Some(500)).with(3_000, Holders(RULE.receipts - 1), Wipe, Some(500));
+        plan.with(11_500, All, SignOffHighest, None)
+    });
+    assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 6), (0, true));
 }
 
 /// The partition never ends, and no operator acts.
 #[test]
 fn witnesses_that_are_cut_off_from_their_peers_end_the_wait_through_the_ledger() {
-    for version in 1..=LATEST_RULES {
-        let outcomes = each_seed(4, |seed| {
-            let plan = Plan { version, bursts_per_s: 50, heal_ms: 8_000, ..Plan::calm(seed, 32) };
-            plan.with(2_900, Savers, Partition, None)
-        });
-        assert!(outcomes.iter().all(|run| run.longest_gap_ms < 6_000 && run.grace_ms == 0), "{outcomes:?}");
-        assert!(count(&outcomes, "tail from the board") > 0 && count(&outcomes, "takeover") >= 4);
-    }
+    let outcomes = each_seed(4, |seed| {
+        let plan = Plan { bursts_per_s: 50, heal_ms: 8_000, ..Plan::calm(seed, 32) };
+        plan.with(2_900, Savers, Partition, None)
+    });
+    assert!(outcomes.iter().all(|run| run.longest_gap_ms < 6_000 && run.grace_ms == 0), "{outcomes:?}");
+    assert!(count(&outcomes, "tail from the board") > 0 && count(&outcomes, "takeover") >= 4);
 }
 
 /// The only holder reaches the ledger and none of its peers. It may have no certificate for what was saved last.
 #[test]
 fn a_sign_off_keeps_what_a_holder_behind_a_partition_brings_to_the_ledger() {
-    for version in 1..=LATEST_RULES {
-        let outcomes = each_seed(6, |seed| {
-            let plan = Plan { version, bursts_per_s: 100, heal_ms: 12_000, ..Plan::calm(seed, 32) };
-            let plan = plan.with(2_900, Savers, Partition, None).with(3_000, Leader, Wipe, None);
-            plan.with(3_000, Holders(if version < 3 { 4 } else { 6 }), Wipe, None).with(
-                8_000,
-                All,
-                SignOffHighest,
-                None,
-            )
-        });
-        assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 6), (0, true));
-    }
+    let outcomes = each_seed(6, |seed| {
+        let plan = Plan { bursts_per_s: 100, heal_ms: 12_000, ..Plan::calm(seed, 32) };
+        let plan = plan.with(2_900, Savers, Partition, None).with(3_000, Leader, Wipe, None);
+        plan.with(3_000, Holders(6), Wipe, None).with(8_000, All, SignOffHighest, None)
+    });
+    assert_eq!((count(&outcomes, "saved fragment signed off"), count(&outcomes, "sign-off") >= 6), (0, true));
 }
 
 /// It brings its tail to the ledger, and never a seal.
 #[test]
 fn a_lying_holder_delays_a_sign_off_and_no_more() {
-    for (version, rule) in CHAINS {
-        each_seed(8, |seed| {
-            let plan = Plan { version, bursts_per_s: 100, heal_ms: 14_000, ..Plan::calm(seed, 32) };
-            let plan =
-                plan.with(2_800, Witnesses(2), Lie(L::Lie), Some(30_000)).with(2_900, Savers, Isolate, Some(110));
-            let plan = plan.with(3_000, Leader, Wipe, None).with(3_000, Holders(rule.receipts), Wipe, None);
-            plan.with(8_000, All, SignOffHighest, None)
-        });
-    }
+    each_seed(8, |seed| {
+        let plan = Plan { bursts_per_s: 100, heal_ms: 14_000, ..Plan::calm(seed, 32) };
+        let plan = plan.with(2_800, Witnesses(2), Lie(L::Lie), Some(30_000)).with(2_900, Savers, Isolate, Some(110));
+        let plan = plan.with(3_000, Leader, Wipe, None).with(3_000, Holders(RULE.receipts), Wipe, None);
+        plan.with(8_000, All, SignOffHighest, None)
+    });
 }
 
 /// The ledger is down while the last entries become final, and then every gateway loses its disk.
 #[test]
 fn a_sign_off_keeps_the_final_entries_that_only_a_follower_holds() {
-    for version in 1..=LATEST_RULES {
-        let outcomes = each_seed(3, |seed| {
-            let plan = Plan {
-                version,
-                followers: 1,
-                heal_ms: 20_000,
-                lookahead_slots: 12,
-                epoch_slots: 4,
-                ..Plan::calm(seed, 8)
-            };
-            let plan = plan.with(2_500, All, LedgerDown, Some(5_500)).with(7_000, Gateways(8), Wipe, Some(500));
-            plan.with(12_000, Gateways(8), SignOffHighest, None)
-        });
-        assert!(count(&outcomes, "tail from the board") > 0);
-    }
+    let outcomes = each_seed(3, |seed| {
+        let plan = Plan { followers: 1, heal_ms: 20_000, lookahead_slots: 12, epoch_slots: 4, ..Plan::calm(seed, 8) };
+        let plan = plan.with(2_500, All, LedgerDown, Some(5_500)).with(7_000, Gateways(8), Wipe, Some(500));
+        plan.with(12_000, Gateways(8), SignOffHighest, None)
+    });
+    assert!(count(&outcomes, "tail from the board") > 0);
 }
 
 /// One gateway keeps final entries that the ledger lacks, and is out of all reach until the ledger has signed off. It then posts
@@ -152,11 +125,9 @@ fn a_late_batch_does_not_overturn_a_sign_off() {
 /// The chain has gone on just before the orders, so no node has had a reason to expect them.
 #[test]
 fn a_sign_off_of_a_running_slot_loses_nothing() {
-    for (version, _) in CHAINS {
-        let plan = |seed| Plan { version, bursts_per_s: 50, heal_ms: 12_000, ..Plan::calm(seed, 16) };
-        let outcomes = each_seed(3, |seed| plan(seed).with(3_000, All, SignOffSlot(20), None));
-        assert!(count(&outcomes, "saved fragment signed off") == 0 && outcomes.iter().all(|run| run.grace_ms > 0));
-    }
+    let plan = |seed| Plan { bursts_per_s: 50, heal_ms: 12_000, ..Plan::calm(seed, 16) };
+    let outcomes = each_seed(3, |seed| plan(seed).with(3_000, All, SignOffSlot(20), None));
+    assert!(count(&outcomes, "saved fragment signed off") == 0 && outcomes.iter().all(|run| run.grace_ms > 0));
 }
 
 /// All restart before or after they have read the order, and a quorum comes back without the ledger. Later the chain needs the
@@ -165,7 +136,7 @@ fn a_sign_off_of_a_running_slot_loses_nothing() {
 fn gateways_that_restart_without_the_ledger_do_not_run_in_slots_that_are_signed_off() {
     let outcomes = each_seed(4, |seed| {
         let at_ms = [3_010, 4_500][seed as usize % 2];
-        Plan { version: [3, LATEST_RULES][seed as usize / 2], heal_ms: 20_000, bursts_per_s: 2, ..Plan::calm(seed, 8) }
+        Plan { heal_ms: 20_000, bursts_per_s: 2, ..Plan::calm(seed, 8) }
             .with(3_005, All, SignOffSlot(20), None)
             .with(at_ms, All, LedgerCut, Some(14_000))
             .with(at_ms, Hosts(&[0, 1, 2, 3, 4, 5]), PowerLoss, Some(500))
@@ -183,7 +154,7 @@ fn one_sign_off_is_enough_though_a_gateway_with_its_disk_is_about_to_leave() {
     let outcomes = each_seed(4, |seed| {
         let plan = Plan { epoch_slots: 2, lookahead_slots: 2, bursts_per_s: 1, ..Plan::calm(seed, 11) };
         let at_ms = 2_500 + 2_000 * seed;
-        Plan { version: LATEST_RULES, heal_ms: at_ms + 10_000, ..plan }
+        Plan { heal_ms: at_ms + 10_000, ..plan }
             .with(100, Hosts(&[0]), Leave, None)
             .with(at_ms, Hosts(&[4, 5, 6, 7, 8, 9, 10]), Wipe, Some(500))
             .with(at_ms + 5_000, All, SignOffHighest, None)
@@ -193,40 +164,39 @@ fn one_sign_off_is_enough_though_a_gateway_with_its_disk_is_about_to_leave() {
 
 /// All but one of those that saved the last fragments are destroyed. That one has not heard the others' receipts, and reaches
 /// only the ledger.
-fn last_holder(seed: u64, version: u32) -> Plan {
-    Plan { version, bursts_per_s: 20, heal_ms: 11_000, ..Plan::calm(seed, 28) }
+fn last_holder(seed: u64) -> Plan {
+    Plan { bursts_per_s: 20, heal_ms: 11_000, ..Plan::calm(seed, 28) }
         .with(900, Savers, Partition, None)
         .with(1_000, Leader, Wipe, None)
         .with(1_000, Holders(6), Wipe, None)
         .with(6_000, All, SignOffHighest, None)
 }
 
-fn assert_keeps_tails(outcomes: &[tidewater_sim::Outcome]) {
+pub fn assert_keeps_tails(outcomes: &[tidewater_sim::Outcome]) {
     assert_eq!(count(outcomes, "saved fragment signed off") + count(outcomes, "five copies signed off"), 0);
     assert!(count(outcomes, "adopted tail") > 0 && outcomes.iter().all(|run| run.grace_ms > 0));
 }
 
-/// Under older rules it takes a witness that still has its record, though not the tail.
 #[test]
 fn a_sign_off_keeps_the_tail_of_a_holder_that_posts_it_and_dies() {
-    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, 4).with(8_000, Holders(1), Wipe, None)));
-    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, LATEST_RULES).with(8_000, Witnesses(10), Wipe, None)));
+    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed).with(8_000, Holders(1), Wipe, None)));
+    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed).with(8_000, Witnesses(10), Wipe, None)));
 }
 
-/// Its holder has died, or is on a copied folder. The next leader leaves out the seals of the witnesses that report it instead.
+/// Its holder has died, or is on a copied folder. The next leader leaves out the seals that carry it.
 #[test]
-fn a_lying_leader_cannot_drop_a_tail_that_a_sign_off_has_kept_under_older_rules() {
+fn a_lying_leader_cannot_drop_a_tail_that_a_sign_off_has_kept() {
     for (at_ms, fault, for_ms) in [(8_000, Wipe, None), (2_000, Copy, Some(100))] {
         assert_keeps_tails(&each_seed(2, |seed| {
-            let plan = Plan { heal_ms: 17_000, ..last_holder(seed, 4) }.with(at_ms, Holders(1), fault, for_ms);
+            let plan = Plan { heal_ms: 17_000, ..last_holder(seed) }.with(at_ms, Holders(1), fault, for_ms);
             plan.with(9_000, Bystanders(28), Lie(L::Fork), Some(8_000))
         }));
     }
 }
 
 #[test]
-fn a_sign_off_keeps_the_tail_on_a_copied_folder_under_older_rules_too() {
-    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed, 4).with(2_000, Holders(1), Copy, Some(100))));
+fn a_sign_off_keeps_the_tail_on_a_copied_folder() {
+    assert_keeps_tails(&each_seed(2, |seed| last_holder(seed).with(2_000, Holders(1), Copy, Some(100))));
 }
 
 /// The emptied witnesses are back, so takeovers are tried in vain until the sign-off. The last holder's disk hangs until 2 s after it.
@@ -258,7 +228,7 @@ fn statuses_count_the_lost_disks_soon_after_a_partition_has_ended() {
 /// A quorum has lost its disks, and the operators look before the partition that hides this has ended.
 fn ordered_too_low(seed: u64) -> Plan {
     let plan = Plan { lookahead_slots: 12, epoch_slots: 4, bursts_per_s: 1, ..Plan::calm(seed, 10) };
-    Plan { version: LATEST_RULES, heal_ms: 13_000, ..plan }
+    Plan { heal_ms: 13_000, ..plan }
         .with(900, Hosts(&[0, 1]), Partition, Some(3_100))
         .with(1_000, Hosts(&[0, 1, 2, 3, 4, 5, 6]), Wipe, Some(500))
         .with(3_990, All, SignOffHighest, None)
@@ -276,7 +246,7 @@ fn one_order_is_enough_though_a_partition_hid_the_lost_disks() {
 #[test]
 fn saving_resumes_right_after_a_sign_off_of_the_whole_schedule() {
     let outcomes = each_seed(3, |seed| {
-        Plan { version: LATEST_RULES, heal_ms: 9_000, ..Plan::calm(seed, 8) }
+        Plan { heal_ms: 9_000, ..Plan::calm(seed, 8) }
             .with(3_000, Gateways([3, 6, 8][seed as usize]), Wipe, Some(500))
             .with(8_000, All, SignOffAsTold, None)
     });
@@ -317,7 +287,7 @@ fn a_second_order_resumes_the_chain_after_one_that_was_too_low() {
 fn a_sign_off_waits_for_a_holder_that_it_has_heard_of() {
     let outcomes = each_seed(2, |seed| {
         let plan = Plan { followers: 1, lookahead_slots: 12, epoch_slots: 4, ..Plan::calm(seed, 8) };
-        Plan { version: LATEST_RULES, patience_ms: 100_000, heal_ms: 45_000, ..plan }
+        Plan { patience_ms: 100_000, heal_ms: 45_000, ..plan }
             .with(2_500, All, LedgerDown, Some(5_500))
             .with(7_000, Gateways(8), Wipe, Some(500))
             .with(11_000, Hosts(&[0]), SignOffHighest, None)
@@ -331,61 +301,23 @@ fn a_sign_off_waits_for_a_holder_that_it_has_heard_of() {
 #[test]
 fn a_loss_that_gateways_know_of_takes_a_further_order() {
     let outcomes = each_seed(3, |seed| {
-        Plan {
-            version: LATEST_RULES,
-            bursts_per_s: 200,
-            lookahead_slots: 12,
-            epoch_slots: 4,
-            heal_ms: 8_000,
-            ..Plan::calm(seed, 16)
-        }
-        .with(1_000, LeaderAndWitnesses(10), Wipe, Some(500))
-        .with(5_000, All, SignOffHighest, None)
+        Plan { bursts_per_s: 200, lookahead_slots: 12, epoch_slots: 4, heal_ms: 8_000, ..Plan::calm(seed, 16) }
+            .with(1_000, LeaderAndWitnesses(10), Wipe, Some(500))
+            .with(5_000, All, SignOffHighest, None)
     });
     assert!(count(&outcomes, "order to give up") > 0 && count(&outcomes, "saved fragment signed off") > 0);
-}
-
-/// Every witness comes back on a copied folder, and six of them hold a tail that has no certificate.
-fn no_witness_has_a_record(seed: u64) -> Plan {
-    Plan { version: 4, epoch_slots: 2, lookahead_slots: 2, heal_ms: 12_000, ..Plan::calm(seed, 19) }
-        .with(900, Witnesses(4), Deafen, Some(100))
-        .with(1_000, Witnesses(10), Copy, Some(500))
-        .with(9_000, All, SignOffHighest, None)
-}
-
-#[test]
-fn a_stuck_chain_that_adopts_the_newest_rules_keeps_a_tail_of_which_no_witness_has_a_record() {
-    assert_keeps_tails(&each_seed(2, |seed| no_witness_has_a_record(seed).with(2_000, All, Adopt, None)));
-}
-
-/// Under those rules only a witness's seal can carry the tail. So the chain waits, and its statuses ask for newer ones.
-#[test]
-fn a_chain_of_version_4_keeps_a_tail_of_which_no_witness_has_a_record() {
-    let outcomes = each_seed(1, no_witness_has_a_record);
-    assert_keeps_tails(&outcomes);
-    assert_eq!(count(&outcomes, "rules adopted for a tail"), 1);
-}
-
-#[test]
-fn no_slot_of_the_old_rules_drops_that_tail_while_the_new_ones_are_on_their_way() {
-    let plan = |seed| Plan { epoch_slots: 4, lookahead_slots: 30, ..no_witness_has_a_record(seed) };
-    assert_keeps_tails(&each_seed(2, |seed| plan(seed).with(2_000, All, Adopt, None)));
-}
-
-/// The epoch is so long that the new rules are published only well after the second order.
-#[test]
-fn a_second_sign_off_does_not_give_that_tail_up() {
-    let plan = |seed| Plan { epoch_slots: 20, heal_ms: 24_000, ..no_witness_has_a_record(seed) };
-    assert_keeps_tails(&each_seed(1, |seed| plan(seed).with(21_000, All, SignOffSlot(12), None)));
 }
 
 /// Slot 2 was armed before the order for slot 1. Its holders are only cut off, and its fate is for the operators to decide.
 #[test]
 fn a_sign_off_reaches_no_later_slot_whose_witnesses_are_merely_missing() {
     let outcomes = each_seed(2, |seed| {
-        Plan { version: LATEST_RULES, heal_ms: 22_000, ..Plan::calm(seed, 24) }
-            .with(4_100, Savers, Isolate, Some(17_000))
-            .with(7_000, All, SignOffSlot(1), None)
+        Plan { heal_ms: 22_000, ..Plan::calm(seed, 24) }.with(4_100, Savers, Isolate, Some(17_000)).with(
+            7_000,
+            All,
+            SignOffSlot(1),
+            None,
+        )
     });
     assert!(outcomes.iter().all(|run| run.grace_ms > 0));
     assert_eq!(count(&outcomes, "saved fragment signed off"), 0);
@@ -397,7 +329,7 @@ fn a_sign_off_reaches_no_later_slot_whose_witnesses_are_merely_missing() {
 fn an_order_that_is_too_low_loses_nothing_of_the_later_slots_that_an_absent_follower_holds() {
     let outcomes = each_seed(2, |seed| {
         let plan = Plan { followers: 1, lookahead_slots: 12, epoch_slots: 4, ..Plan::calm(seed, 8) };
-        Plan { version: LATEST_RULES, heal_ms: 42_000, ..plan }
+        Plan { heal_ms: 42_000, ..plan }
             .with(2_500, All, LedgerDown, Some(7_500))
             .with(9_000, Gateways(8), Wipe, Some(500))
             .with(9_300, Followers(1), BackUp, Some(25_000))

@@ -20,13 +20,7 @@ fn hidden_slot(seed: u64) -> Plan {
 }
 
 #[test]
-fn four_liars_without_a_duty_hide_a_slot_only_under_older_rules() {
-    // In about one draw of six, the liars and the rest can run no slot before the others are back.
-    let is_hidden = |seed: &u64| {
-        let violations = run(&Plan { version: WIDE_RULES - 1, ..hidden_slot(*seed) }, false).violations;
-        violations.iter().any(|violation| violation.contains("did not settle"))
-    };
-    assert!((0..12).into_par_iter().filter(is_hidden).count() >= 6);
+fn four_liars_without_a_duty_hide_no_slot() {
     assert!(count(&each_seed(12, hidden_slot), "slot listed") >= 12);
     each_seed(3, |seed| hidden_slot(seed).with(4_800, Hosts(&[]), LedgerDown, Some(1_600)));
     each_seed(3, |seed| hidden_slot(seed).with(6_300, Hosts(&[]), LedgerDown, Some(5_500)));

@@ -1,4 +1,4 @@
-//! Zones get seats by their size from version 4 on.
+//! Zones get seats by their size.
 
 use tidewater_sim::{Action::*, Campaign, FIRST_SPELL_SEED, Mix, Plan, Target::*};
 
@@ -16,10 +16,7 @@ fn the_loss_of_the_leaders_zone_costs_one_takeover_however_the_set_divides() {
 #[test]
 fn drawn_faults_cost_no_promise() {
     for mix in [Mix::Crashes, Mix::Liars, Mix::Losses] {
-        each_seed(8, |seed| match Plan::pinned(seed, mix) {
-            plan if plan.version == 3 => Plan { version: 4, ..plan },
-            plan => plan,
-        });
+        each_seed(8, |seed| Plan::pinned(seed, mix));
     }
 }
 

@@ -15,9 +15,9 @@ struct Eight(Vec<Rig>);
 
 impl Rig {
     /// Gateway `me` starts on an empty disk.
-    fn emptied(me: GatewayId, version: u32) -> Rig {
+    fn emptied(me: GatewayId) -> Rig {
         let mut rig = Rig::rejoining();
-        let schedule = Schedule::new(Genesis { version, ..rig.base.ctx.schedule.genesis().clone() });
+        let schedule = rig.base.ctx.schedule.clone();
         rig.base.ctx = Context::new(key(me), schedule, 0, Now { at: rig.base.ctx.now, unix_ms: 1_000 });
         let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX };
         Rig { gateway: Gateway::new(&mut rig.base.ctx, &rig.base.chain, &config, None, Vec::new()), me, ..rig }
@@ -63,8 +63,8 @@ impl Rig {
 }
 
 impl Eight {
-    fn new(version: u32) -> Eight {
-        Eight((0..8).map(|id| Rig::emptied(id, version).into_voting()).collect())
+    fn new() -> Eight {
+        Eight((0..8).map(|id| Rig::emptied(id).into_voting()).collect())
     }
 
     fn get(&mut self, id: GatewayId) -> &mut Rig {
@@ -73,8 +73,7 @@ impl Eight {
 
     /// It loses its disk, and reaches all but one. Gives the first slot that it then votes in.
     fn empty(&mut self, id: GatewayId, unreached: GatewayId) -> Slot {
-        let version = self.get(id).base.ctx.schedule.genesis().version;
-        *self.get(id) = Rig::emptied(id, version);
+        *self.get(id) = Rig::emptied(id);
         self.rejoin(id, unreached).expect("it has not rejoined")
     }
 
@@ -117,31 +116,22 @@ impl Eight {
     }
 }
 
-fn an_emptied_gateway_learns_of_its_seal(version: u32) {
-    let mut eight = Eight::new(version);
+#[test]
+fn a_forgotten_wish_hides_no_seal() {
+    let mut eight = Eight::new();
     let forgotten_wish = eight.get(FORGETFUL).comes_to_wish();
     assert_eq!(eight.empty(FORGETFUL, VICTIM), Slot(1));
     let voted = eight.victims_vote(forgotten_wish);
     assert!(UNAWARE.into_iter().all(|id| eight.get(id).voter().0.votes().wished == Slot(0)));
     assert_eq!(voted, Slot(1));
-    *eight.get(VICTIM) = Rig::emptied(VICTIM, version);
+    *eight.get(VICTIM) = Rig::emptied(VICTIM);
     assert_eq!(eight.rejoin(VICTIM, LATE), None, "its seal is hidden");
     assert_eq!(eight.rejoin(VICTIM, NOBODY), Some(voted + 1));
 }
 
 #[test]
-fn a_forgotten_wish_hides_no_seal_under_version_five() {
-    an_emptied_gateway_learns_of_its_seal(5);
-}
-
-#[test]
-fn a_forgotten_wish_hides_no_seal() {
-    an_emptied_gateway_learns_of_its_seal(tidewater_rules::LATEST_RULES);
-}
-
-#[test]
 fn an_emptied_gateways_new_wish_completes_a_quorum() {
-    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    let mut eight = Eight::new();
     eight.empty(FORGETFUL, VICTIM);
     let new_wish = eight.get(FORGETFUL).comes_to_wish();
     assert_eq!(eight.victims_vote(new_wish), Slot(1));
@@ -150,7 +140,7 @@ fn an_emptied_gateways_new_wish_completes_a_quorum() {
 /// The victim's answer is the only high one, as a liar's could be, so it raises no horizon.
 #[test]
 fn an_emptied_gateway_gives_a_peer_its_own_answer_back() {
-    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    let mut eight = Eight::new();
     let (voter, base) = eight.get(VICTIM).voter();
     let agreed = agreed(&base.ctx, Slot(1));
     voter.seal(&mut base.ctx, agreed);
@@ -160,7 +150,7 @@ fn an_emptied_gateway_gives_a_peer_its_own_answer_back() {
 
 #[test]
 fn an_emptied_gateway_stays_unsure_across_a_restart_until_it_has_passed_the_slots_that_were_published() {
-    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    let mut eight = Eight::new();
     eight.empty(FORGETFUL, VICTIM);
     assert_eq!([VICTIM, LATE].map(|asker| eight.answer(FORGETFUL, asker)), [None, Some(Slot(0))]);
     let last = eight.get(FORGETFUL).base.ctx.schedule.end_slot() - 1;
@@ -174,7 +164,7 @@ fn an_emptied_gateway_stays_unsure_across_a_restart_until_it_has_passed_the_slot
 }
 
 #[test]
-fn a_gateway_with_its_record_takes_an_unsure_answer_and_one_of_the_last_release_gets_none() {
+fn a_gateway_with_its_record_takes_an_unsure_answer() {
     let (mut rig, _) = restarted(Some(Votes::default()));
     for peer in Vec::from_iter((0..8).filter(|id| *id != rig.me)) {
         let (nonce, floor) = (crate::recovery::forgotten::unsure(NONCE), rig.base.chain.best().clone());
@@ -183,16 +173,11 @@ fn a_gateway_with_its_record_takes_an_unsure_answer_and_one_of_the_last_release_
     }
     rig.gateway.rejoin(&mut rig.base);
     assert!(rig.gateway.voter().is_some());
-
-    let mut eight = Eight::new(5);
-    eight.empty(FORGETFUL, VICTIM);
-    eight.get(FORGETFUL).hear(VICTIM, Message::Restarted { nonce: NONCE });
-    assert!(eight.get(FORGETFUL).sent().any(|sent| matches!(sent, Message::Horizon { nonce: NONCE, .. })));
 }
 
 #[test]
 fn an_emptied_gateway_asks_a_peer_that_was_away_once_it_hears_it() {
-    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    let mut eight = Eight::new();
     eight.empty(FORGETFUL, VICTIM);
     eight.get(FORGETFUL).hear(VICTIM, Message::Presence(Presence::default()));
     eight.rejoin(FORGETFUL, NOBODY);
@@ -203,7 +188,7 @@ fn an_emptied_gateway_asks_a_peer_that_was_away_once_it_hears_it() {
 
 #[test]
 fn a_peers_answer_outlasts_a_restart_but_not_the_record() {
-    let mut eight = Eight::new(tidewater_rules::LATEST_RULES);
+    let mut eight = Eight::new();
     eight.empty(FORGETFUL, NOBODY);
     eight.get(FORGETFUL).hear(VICTIM, Message::Presence(Presence::default()));
     let Rig { gateway, base, .. } = eight.get(FORGETFUL);

@@ -94,20 +94,14 @@ fn a_gateway_says_whom_it_misses_once_a_takeover_drags_on() {
     assert!(rig.sent().any(|sent| matches!(sent, Message::Missed(missed) if missed == [dead])));
 }
 
-/// Release 0.4.0 reads only the layout without benches, and a node may go back to it until version 6 is ordered.
 #[test]
-fn a_bench_is_journalled_with_its_vote_from_version_six_on() {
-    for version in 5..=tidewater_rules::LATEST_RULES {
-        let mut rig = Rig::voting();
-        let (voter, Base { ctx, .. }) = rig.voter();
-        ctx.schedule = Schedule::new(Genesis { version, ..ctx.schedule.genesis().clone() });
-        let (agreed, bench) = (agreed(ctx, Slot(1)), Some(Bench(1.try_into().unwrap())));
-        ctx.outputs().clear();
-        voter.arm(ctx, agreed, bench);
-        let [Output::Store(tidewater_rules::Record::Votes(votes))] = &ctx.outputs()[..] else { panic!("one record") };
-        let (bytes, old_layout) = (encode(votes), encode(&(Slot(0), vec![Slot(1)], [Slot(0); 3])));
-        assert_eq!(bytes == old_layout, version == 5);
-        let restarted = VoteSender::new(ctx, 0, Some(borsh::from_slice(&bytes).unwrap()), Slot(1), Slot(0));
-        assert_eq!(restarted.bench(Slot(1)), bench.filter(|_| version >= 6));
-    }
+fn a_bench_is_journalled_with_its_vote() {
+    let mut rig = Rig::voting();
+    let (voter, Base { ctx, .. }) = rig.voter();
+    let (agreed, bench) = (agreed(ctx, Slot(1)), Some(Bench(1.try_into().unwrap())));
+    ctx.outputs().clear();
+    voter.arm(ctx, agreed, bench);
+    let [Output::Store(tidewater_rules::Record::Votes(votes))] = &ctx.outputs()[..] else { panic!("one record") };
+    let stored = borsh::from_slice(&encode(votes)).unwrap();
+    assert_eq!(VoteSender::new(ctx, 0, Some(stored), Slot(1), Slot(0)).bench(Slot(1)), bench);
 }
