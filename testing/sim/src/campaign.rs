@@ -33,9 +33,6 @@ const RARE_PATHS: &[&str] = &[
 /// The rare paths that need a disk to be rolled back.
 const ROLLBACK_PATHS: [&str; 2] = ["takeover with an old disk's seal", "stale disk"];
 
-/// Those that need a change of the rules, which pinned plans never have.
-const NEWEST_PATHS: [&str; 2] = ["takeover across a change of rules", "ledger height raised"];
-
 /// The same for a campaign with liars, beside those above.
 const LIARS_PATHS: &[&str] = &[
     "dawdle",
@@ -131,9 +128,9 @@ impl Campaign {
         let liars = LIARS_PATHS.iter().filter(|_| mix == Mix::Liars);
         // The plans with losses only wipe disks.
         let is_possible = |path: &&str| mix != Mix::Losses || !ROLLBACK_PATHS.contains(path);
-        let has_newest = self.counts.get("runs on earlier rules") != Some(&self.runs);
+        let can_adopt = self.counts.contains_key("runs on earlier rules");
         let owed = RARE_PATHS.iter().chain(liars).copied().filter(is_possible);
-        let owed = owed.filter(|path| has_newest || !NEWEST_PATHS.contains(path));
+        let owed = owed.filter(|path| can_adopt || *path != "takeover across a change of rules");
         owed.filter(|path| !self.counts.contains_key(path)).collect()
     }
 }

@@ -186,7 +186,7 @@ fn kill_25_of_64_gateways([seed, warmup]: [&str; 2], slot: u64, takeovers: u64, 
         let settings = [
             seed,
             // The version is part of the chain's id, from which the duties of the chosen dead are drawn.
-            "genesis.version=3",
+            "genesis.version=6",
             "gateways=64",
             "followers=0",
             warmup,
@@ -210,8 +210,8 @@ fn kill_25_of_64_gateways([seed, warmup]: [&str; 2], slot: u64, takeovers: u64, 
 
 #[test]
 fn gateways_keep_up_while_25_of_64_die() {
-    kill_25_of_64_gateways(["seed=1", "warmup_s=6"], 5, 0, 90.0);
-    kill_25_of_64_gateways(["seed=7", "warmup_s=4"], 4, 0, 90.0);
+    kill_25_of_64_gateways(["seed=1", "warmup_s=2"], 3, 0, 90.0);
+    kill_25_of_64_gateways(["seed=8", "warmup_s=2"], 3, 0, 90.0);
 }
 
 #[test]

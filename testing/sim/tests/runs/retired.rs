@@ -5,7 +5,7 @@ use tidewater_sim::{Action::*, Lie, Outcome, Plan, Target::*};
 
 use crate::{count, each_seed, sign_offs::assert_keeps_tails};
 
-/// All nodes get today's program a second after the start. The operators vote a slot later, for rules that begin with slot 6.
+/// All nodes get today's program a second after the start. The operators vote a slot later.
 fn upgraded(seed: u64, version: u32, gateways: usize) -> Plan {
     let plan = Plan { version, epoch_slots: 2, lookahead_slots: 2, bursts_per_s: 20, ..Plan::calm(seed, gateways) };
     plan.with(0, All, OldProgram, Some(1_000)).with(1_000 + SLOT_MS, All, Adopt, None)
@@ -51,7 +51,7 @@ fn a_sign_off_after_the_adoption_keeps_a_tail_of_which_no_witness_has_a_record()
         Plan { heal_ms: 26_000, ..upgraded(seed, version, 19) }
             .with(900, Witnesses(if version < 3 { 3 } else { 4 }), Deafen, Some(100))
             .with(1_000, Witnesses(10), Copy, Some(500))
-            .with(20_000, All, SignOffHighest, None)
+            .with(15_000, All, SignOffHighest, None)
     }));
 }
 
