@@ -5,10 +5,7 @@ use std::{pin::pin, sync::MutexGuard, time::Duration};
 use tidewater_rules::{Level, Promise, Transaction};
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    Client, Error, Ranking,
-    wire::{Hex, Submit},
-};
+use crate::{Client, Error, Ranking, wire::Submit};
 
 impl Client {
     /// With the time as it counts that.
@@ -69,8 +66,7 @@ impl Client {
     async fn offer_again(&self, place: usize, reconnect: bool, transaction: &Transaction) -> Result<Promise, Error> {
         let node = self.node(place);
         let promise = if reconnect {
-            let (transaction, timeout_ms) = (Hex(transaction.bytes().clone()), Some(self.patience.as_millis() as u64));
-            node.reconnected().call("tw_submit", Submit { transaction, wait: Level::Saved, timeout_ms }).await?
+            node.reconnected().call("tw_submit", Submit::new(transaction, Level::Saved, self.patience)).await?
         } else {
             self.pipeline(place, Level::Saved).offer(transaction, self.patience).answer().await?
         };

@@ -14,7 +14,7 @@ use crate::{
     error::require,
     late::{LATE_TIME, Late},
     rpc::SMALL_CALL_BYTES,
-    wire::{Cause, Hex, Submit, fits_a_claim},
+    wire::{Cause, Submit, fits_a_claim},
 };
 
 /// How far ahead of the chain an expiry is set. Of the 30 slots allowed, 10 are left for gateways that trail.
@@ -276,9 +276,7 @@ impl Client {
                 let answer = self.pipeline(place, level).offer(transaction, wait).answer();
                 timeout(limit + LATE_TIME, answer).await.map_err(|_| node.silent(limit + LATE_TIME))??
             } else {
-                let timeout_ms = Some(wait.as_millis() as u64);
-                let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: level, timeout_ms };
-                Box::pin(node.upload("tw_submit", submit, bytes, limit)).await?
+                Box::pin(node.upload("tw_submit", Submit::new(transaction, level, wait), bytes, limit)).await?
             };
             Ok((place, promise))
         };

@@ -66,6 +66,13 @@ pub struct Submit {
     pub timeout_ms: Option<u64>,
 }
 
+impl Submit {
+    /// The gateway may sit on it for `timeout`.
+    pub fn new(transaction: &tidewater_rules::Transaction, wait: Level, timeout: std::time::Duration) -> Submit {
+        Submit { transaction: Hex(transaction.bytes().clone()), wait, timeout_ms: Some(timeout.as_millis() as u64) }
+    }
+}
+
 /// `tw_lookup`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

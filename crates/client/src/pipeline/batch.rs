@@ -8,7 +8,7 @@ use super::Offer;
 use crate::{
     Error, Rpc,
     rpc::{CALL_TIME, upload_time},
-    wire::{Hex, Submit},
+    wire::Submit,
 };
 
 const MAX_COUNT: usize = 256;
@@ -28,12 +28,7 @@ pub(super) fn fill(first: Offer, queue: &mut VecDeque<Offer>) -> Vec<Offer> {
 
 /// Ends early if no caller waits any more.
 pub(super) async fn submit(node: Rpc, level: Level, mut offers: Vec<Offer>) {
-    let call = |Offer { transaction, wait, .. }: &Offer| Submit {
-        transaction: Hex(transaction.bytes().clone()),
-        wait: level,
-        timeout_ms: Some(wait.as_millis() as u64),
-    };
-    let calls: Vec<Submit> = offers.iter().map(call).collect();
+    let calls = Vec::from_iter(offers.iter().map(|offer| Submit::new(&offer.transaction, level, offer.wait)));
     let sending = upload_time(calls.iter().map(|call| 2 * call.transaction.0.len()).sum());
     let limit = offers.iter().map(|offer| offer.wait).max().unwrap_or_default() + sending + CALL_TIME;
     let all_gone = async {

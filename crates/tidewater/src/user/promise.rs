@@ -1,5 +1,7 @@
 //! `send` and `verify`.
 
+mod pipe;
+
 use std::{
     fmt::Display,
     path::{Path, PathBuf},
@@ -33,17 +35,22 @@ pub struct Send {
     /// A transaction that this one must follow in the log: a file with its preconfirmation, or ID:EXPIRY.
     #[arg(long, value_name = "PREDECESSOR")]
     after: Option<String>,
+    /// Read requests such as {"payload": "pay Bob 5", "tag": 7} from standard input, one a line, and print a JSON line for each.
+    #[arg(long, conflicts_with_all = ["payload", "hex", "file", "nonce", "after"])]
+    pipe: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    payload: Payload,
+    payload: Option<Payload>,
 }
 
 impl Send {
     pub async fn run(self) -> Result<()> {
-        let (level, key, payload) = (Level::from(self.wait), keys::load(&self.key)?, self.payload.bytes()?);
+        let (level, key) = (Level::from(self.wait), keys::load(&self.key)?);
+        let payload = self.payload.as_ref().map(Payload::bytes).transpose()?;
         let timeout = self.timeout.unwrap_or(if level == Level::Settled { 90 } else { 15 });
         let client = self.network.client()?.with_timeout(Duration::from_secs(timeout));
+        let Some(payload) = payload else { return pipe::Pipe { client, key, level }.run().await };
         let nonce = self.nonce.unwrap_or(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
         let transaction = match &self.after {
             Some(after) => {

@@ -13,6 +13,7 @@ mod operators;
 mod ordered;
 mod orders;
 mod owners;
+mod pipe;
 mod queue;
 mod releases;
 mod restarts;
