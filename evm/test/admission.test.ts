@@ -12,7 +12,7 @@ import { type Hex, hexToBytes, keccak256 } from "viem";
 
 import { Copy } from "./copy.js";
 import { PATIENCE_MS } from "./programs.js";
-import { type Answer, call, funded, payment, post, unfunded } from "./wallet.js";
+import { type Answer, call, funded, payment, post, range, unfunded } from "./wallet.js";
 
 test("an adapter serves admission", async (t) => {
   // The gateways need an address before any adapter can start.
@@ -68,6 +68,35 @@ test("an adapter serves admission", async (t) => {
     const { verdicts } = await post<{ verdicts: string[] }>(target, JSON.stringify({ transactions }));
     for (const [place, [, cause]] of refusals.entries()) assert.match(verdicts[place] ?? "", cause);
     await assert.rejects(send(await payment(unfunded(), to, 0)), /insufficient funds/);
+  });
+
+  const verdicts = async (raws: Hex[], fields: object = { bytes: 200 }) => {
+    const transactions = raws.map((raw) => ({ sender: "11".repeat(32), payload: raw.slice(2), ...fields }));
+    return (await post<{ verdicts: unknown[] }>(target, JSON.stringify({ transactions }))).verdicts;
+  };
+
+  await t.test("a nonce far past a gap is refused, and a long run with no gap is not", async () => {
+    const sign = (account: number, nonces: number[]) => Promise.all(nonces.map((n) => payment(funded(account), to, n)));
+    const [near, far] = await verdicts(await sign(1, [128, 129]));
+    assert.equal(near, true);
+    assert.match(String(far), /nonce too high/);
+    assert.deepEqual(new Set(await verdicts(await sign(2, range(140)))), new Set([true]));
+  });
+
+  await t.test("a replacement is urgent if it offers a tenth more, and can run", async () => {
+    const bids = (nonce: number, tips: bigint[]) =>
+      Promise.all(tips.map((maxPriorityFeePerGas) => payment(funded(3), to, nonce, { maxPriorityFeePerGas })));
+    const urgent = { urgent: true };
+    assert.deepEqual(await verdicts(await bids(0, [100n, 100n, 50n, 110n, 110n, 120n])), [
+      true,
+      true,
+      true,
+      urgent,
+      true,
+      true,
+    ]);
+    assert.deepEqual(await verdicts(await bids(5, [100n, 200n])), [true, true]);
+    assert.deepEqual(await verdicts(await bids(0, [1000n, 2000n]), {}), [true, true], "a gateway of 0.5.0 asks");
   });
 
   await t.test("a gateway is not ready while its adapter cannot judge", async () => {

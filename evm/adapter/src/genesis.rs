@@ -1,8 +1,12 @@
-//! Ethereum genesis files, with Osaka's rules and system contracts.
+//! Ethereum genesis files, with Osaka's rules and system contracts, and the one for withdrawals.
+
+use std::collections::BTreeSet;
 
 use alloy_eips::{eip2935, eip4788, eip7002, eip7251};
 use alloy_primitives::{Address, B256, U64, U256, address, utils::Unit};
 use serde_json::{Map, Value, json};
+
+use crate::withdrawals;
 
 /// The one that wallets call "localhost".
 pub const CHAIN_ID: u64 = 1337;
@@ -26,14 +30,15 @@ pub const ACCOUNTS: [Address; 10] = [
 ];
 
 pub fn with_funds(chain_id: u64, accounts: impl IntoIterator<Item = Address>) -> Value {
+    let (balance, accounts) = (U256::from(ETHER_EACH) * Unit::ETHER.wei(), BTreeSet::from_iter(accounts));
     let system = [
+        (withdrawals::ADDRESS, &withdrawals::code((balance * U256::from(accounts.len())).to_be_bytes())),
         (eip2935::HISTORY_STORAGE_ADDRESS, &eip2935::HISTORY_STORAGE_CODE),
         (eip4788::BEACON_ROOTS_ADDRESS, &eip4788::BEACON_ROOTS_CODE),
         (eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_ADDRESS, &eip7002::WITHDRAWAL_REQUEST_PREDEPLOY_CODE),
         (eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_ADDRESS, &eip7251::CONSOLIDATION_REQUEST_PREDEPLOY_CODE),
     ];
     let system = system.map(|(address, code)| (address, json!({ "balance": "0x0", "nonce": "0x1", "code": code })));
-    let balance = U256::from(ETHER_EACH) * Unit::ETHER.wei();
     let funded = accounts.into_iter().map(|address| (address, json!({ "balance": balance })));
     let alloc = Map::from_iter(funded.chain(system).map(|(address, account)| (address.to_string(), account)));
 

@@ -15,12 +15,13 @@ enum Command {
     Devnet(devnet::Args),
     /// Serve wallets, and have an engine execute the log. Prints its URL. It is safe to kill
     Run(service::Args),
+    /// Print an engine's settled results for `tidewater attest`, until nobody reads them
+    Reports(service::EngineArgs),
     /// Print an Ethereum genesis file for the engines of a new chain
     Genesis {
         #[arg(long, value_name = "N")]
         chain_id: u64,
-        /// The accounts that begin with 10,000 ether each
-        #[arg(required = true)]
+        /// Accounts that begin with 10,000 ether each. Nothing can be withdrawn until deposits back that ether
         accounts: Vec<Address>,
     },
 }
@@ -34,6 +35,7 @@ async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Devnet(args) => devnet::run(args).await,
         Command::Run(args) => service::run(args).await,
+        Command::Reports(args) => service::report(args).await,
         Command::Genesis { chain_id, accounts } => {
             Ok(writeln!(stdout(), "{:#}", genesis::with_funds(chain_id, accounts))?)
         }

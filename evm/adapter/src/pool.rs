@@ -25,14 +25,15 @@ use tokio::{
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-pub use self::{
-    admission::Candidate,
-    backlog::{Held, PENDING_BLOCKS, Ticket},
-};
 use self::{
+    admission::Recent,
     backlog::{Backlog, keeping_nonce},
     queue::Verdict,
     states::{State, States},
+};
+pub use self::{
+    admission::{Admitted, Candidate},
+    backlog::{Held, PENDING_BLOCKS, Ticket},
 };
 use crate::{
     block::Block,
@@ -56,6 +57,7 @@ pub struct Pool {
     states: States,
     room: Room,
     backlog: Mutex<Backlog>,
+    admitted: Mutex<Recent>,
     /// The time of the last fragment that the backlog has.
     log_time_ms: watch::Sender<u64>,
     /// An account lives as long as a call, or an entry that is not final, holds it.
@@ -102,14 +104,18 @@ impl Account {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, backlog, log_time_ms, accounts) = Default::default();
+        let (room, backlog, admitted, log_time_ms, accounts) = Default::default();
         let (states, ahead_room) = (States::new(engine), Arc::new(Semaphore::new(WAITING_BYTES)));
-        Pool { client, key, chain_id, head, states, room, backlog, log_time_ms, accounts, ahead_room }
+        Pool { client, key, chain_id, head, states, room, backlog, admitted, log_time_ms, accounts, ahead_room }
     }
 
     /// Looks at a transaction, if it is pending.
     pub fn look<T>(&self, hash: &B256, look: impl FnOnce(&Held) -> T) -> Option<T> {
         self.backlog.lock().get(hash).map(look)
+    }
+
+    pub fn pending_count(&self) -> usize {
+        self.backlog.lock().count()
     }
 
     pub fn has(&self, hash: &B256) -> bool {

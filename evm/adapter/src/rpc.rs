@@ -4,19 +4,21 @@ mod methods;
 mod notices;
 mod preconfirmation;
 mod socket;
+mod status;
 
 use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
     body::Bytes,
-    extract::{DefaultBodyLimit, State, WebSocketUpgrade},
+    extract::{DefaultBodyLimit, Path, State, WebSocketUpgrade},
     http::StatusCode,
     response::{IntoResponse, Response},
     routing,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json, value::RawValue};
+use tidewater_rules::WithdrawalProof;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep},
@@ -25,7 +27,12 @@ use tower_http::cors::CorsLayer;
 
 use self::notices::Notices;
 pub use self::{methods::Methods, preconfirmation::Preconfirmations};
-use crate::{error::RpcError, pool::Candidate};
+use crate::{
+    error::RpcError,
+    metrics::{CALLS, VERDICTS},
+    pool::{Admitted, Candidate},
+    withdrawals::Prover,
+};
 
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// A gateway asks about a megabyte at most, in hex.
@@ -34,6 +41,8 @@ const MAX_BATCH: usize = 1_000;
 /// For all calls under way. Each counts as its size and [`CALL_BYTES`].
 const ROOM_BYTES: usize = 256 << 20;
 const CALL_BYTES: usize = 4 << 10;
+/// A proof asks a node for the ledger's state, so it counts as many calls.
+const PROOF_BYTES: usize = 256 << 10;
 /// For all WebSockets and their subscriptions. Each socket counts as two buffers, and each subscription as a call.
 const SOCKET_ROOM_BYTES: usize = 128 << 20;
 const BUFFER_BYTES: usize = 8 << 10;
@@ -44,6 +53,7 @@ type Raw = Box<RawValue>;
 struct Server {
     methods: Arc<Methods>,
     notices: Arc<Notices>,
+    prover: Arc<Prover>,
     room: Arc<Semaphore>,
     socket_room: Arc<Semaphore>,
 }
@@ -80,23 +90,28 @@ impl Answer {
     }
 }
 
-pub fn router(methods: Methods) -> Router {
+pub fn router(methods: Methods, prover: Prover) -> Router {
     let notices = Arc::new(Notices::new(methods.reader.clone()));
     let [room, socket_room] = [ROOM_BYTES, SOCKET_ROOM_BYTES].map(|bytes| Arc::new(Semaphore::new(bytes)));
     Router::new()
         .route("/", routing::post(serve).get(upgrade))
-        .route("/readyz", routing::get(readiness))
+        .route("/readyz", routing::get(status::readiness))
+        .route("/metrics", routing::get(status::metrics))
+        .route("/withdrawal/{number}", routing::get(prove))
         .route("/admission", routing::post(admit).layer(DefaultBodyLimit::max(MAX_QUESTION_BYTES)))
-        .with_state(Server { methods: Arc::new(methods), notices, room, socket_room })
+        .with_state(Server { methods: Arc::new(methods), notices, prover: Arc::new(prover), room, socket_room })
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .layer(CorsLayer::permissive())
 }
 
-async fn readiness(State(server): State<Server>) -> (StatusCode, &'static str) {
-    match server.methods.reader.heads.clone().current() {
-        Some(_) => (StatusCode::OK, "ready\n"),
-        None => (StatusCode::SERVICE_UNAVAILABLE, "the engine has not caught up with the log\n"),
-    }
+async fn prove(
+    State(server): State<Server>,
+    Path(number): Path<u64>,
+) -> Result<Json<WithdrawalProof>, (StatusCode, String)> {
+    let unavailable = |why: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{why:#}\n"));
+    let _room = server.take_room(PROOF_BYTES).map_err(|why| unavailable(why.into()))?;
+    let proof = server.prover.prove(number).await.map_err(unavailable)?;
+    proof.map(Json).ok_or_else(|| (StatusCode::NOT_FOUND, format!("withdrawal {number} is not payable yet\n")))
 }
 
 async fn admit(State(server): State<Server>, body: Bytes) -> Result<Json<Value>, (StatusCode, String)> {
@@ -108,8 +123,17 @@ async fn admit(State(server): State<Server>, body: Bytes) -> Result<Json<Value>,
     let Question { transactions } =
         serde_json::from_slice(&body).map_err(|why| (StatusCode::BAD_REQUEST, why.to_string()))?;
     let _room = server.take_room(body.len() + transactions.len() * CALL_BYTES).map_err(unavailable)?;
+    let knows_urgent = transactions.iter().all(|candidate| candidate.bytes.is_some());
     let verdicts = server.methods.pool.admit(transactions).await.map_err(unavailable)?.into_iter();
-    let verdicts = verdicts.map(|verdict| verdict.map_or_else(|why| json!(why.message), |()| json!(true)));
+    let verdicts = verdicts.map(|verdict| {
+        let (kind, verdict) = match verdict {
+            Ok(Admitted::Urgent) if knows_urgent => ("urgent", json!({ "urgent": true })),
+            Ok(_) => ("admitted", json!(true)),
+            Err(why) => ("refused", json!(why.message)),
+        };
+        VERDICTS.with_label_values(&[kind]).inc();
+        verdict
+    });
     Ok(Json(json!({ "verdicts": Value::from_iter(verdicts) })))
 }
 
@@ -169,10 +193,12 @@ impl Server {
             id = call.id;
             let room = self.take_room(raw.get().len() + CALL_BYTES)?;
             let (methods, params) = (self.methods.clone(), call.params.unwrap_or_default());
-            let soonest = Instant::now() + pause_for(raw.get());
+            let (began, pause) = (Instant::now(), pause_for(raw.get()));
             Ok(tokio::spawn(async move {
                 let result = methods.call(&call.method, &params, holds_up_reads).await;
-                if let Some(left) = soonest.checked_duration_since(Instant::now()) {
+                let labels = [methods::label(&call.method), if result.is_ok() { "result" } else { "error" }];
+                CALLS.with_label_values(&labels).observe(began.elapsed().as_secs_f64());
+                if let Some(left) = pause.checked_sub(began.elapsed()) {
                     sleep(left).await;
                 }
                 (result, room)

@@ -23,6 +23,7 @@ use crate::{
     pool::Pool,
     reader::Reader,
     rpc::{self, Methods, Preconfirmations},
+    withdrawals::{Prover, reports},
 };
 
 #[derive(clap::Args)]
@@ -47,12 +48,26 @@ pub(crate) struct Sources {
     /// The Tidewater key that signs the log's entries, and is paid for broken promises.
     #[arg(long, value_name = "FILE")]
     pub key: PathBuf,
-    /// The engine, which no other adapter may drive.
-    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:8551")]
-    pub engine: Url,
+    #[command(flatten)]
+    pub engine: EngineArgs,
+}
+
+#[derive(clap::Args)]
+pub struct EngineArgs {
+    /// The engine, which only one adapter may drive.
+    #[arg(long = "engine", value_name = "URL", default_value = "http://127.0.0.1:8551")]
+    pub url: Url,
     /// The engine's secret.
     #[arg(long, value_name = "FILE")]
     pub jwt_secret: PathBuf,
+}
+
+impl EngineArgs {
+    pub(crate) fn connect(&self) -> Result<Engine> {
+        let secret = JwtSecret::from_file(&self.jwt_secret);
+        let secret = secret.with_context(|| format!("cannot use the secret {}", self.jwt_secret.display()))?;
+        Engine::new(self.url.clone(), secret)
+    }
 }
 
 #[derive(clap::Args)]
@@ -73,7 +88,15 @@ pub async fn run(args: Args) -> Result<()> {
     let listener = args.listen.bind().await?;
     println!("http://{}", listener.local_addr()?);
     tokio::select! {
-        failed = serve(args.sources, listener, || {}) => failed,
+        failed = serve(args.sources, listener) => failed,
+        () = asked_to_end => Ok(()),
+    }
+}
+
+pub async fn report(engine: EngineArgs) -> Result<()> {
+    let (asked_to_end, engine) = (any_signal([SignalKind::interrupt(), SignalKind::terminate()])?, engine.connect()?);
+    tokio::select! {
+        Err(error) = reports::write(&engine, tokio::io::stdout()) => Err(error),
         () = asked_to_end => Ok(()),
     }
 }
@@ -85,32 +108,25 @@ pub(crate) fn any_signal(kinds: impl IntoIterator<Item = SignalKind>) -> Result<
 }
 
 /// Runs until it fails.
-pub(crate) async fn serve(sources: Sources, listener: TcpListener, when_ready: impl FnOnce()) -> Result<()> {
+pub(crate) async fn serve(sources: Sources, listener: TcpListener) -> Result<()> {
     let (genesis, key) = (read_genesis(&sources.genesis)?, keys::load(&sources.key)?);
     let (client, gateways) = (Client::new(genesis.clone(), sources.nodes)?, Client::new(genesis, sources.gateways)?);
-    let secret = JwtSecret::from_file(&sources.jwt_secret);
-    let secret = secret.with_context(|| format!("cannot use the secret {}", sources.jwt_secret.display()))?;
-    let engine = Engine::new(sources.engine, secret)?;
+    let engine = sources.engine.connect()?;
     let chain_id = chain_id(&engine).await;
 
     let head = Head::default();
-    let mut heads = head.subscribe();
+    let heads = head.subscribe();
     let reader = Arc::new(Reader::new(engine.clone(), heads.clone()));
-    let pool = Arc::new(Pool::new(gateways.clone(), key, chain_id, engine.clone(), heads.clone()));
+    let pool = Arc::new(Pool::new(gateways.clone(), key, chain_id, engine.clone(), heads));
     let preconfirmations = Preconfirmations::new(client.clone(), reader.clone());
-    let router = rpc::router(Methods { reader, pool: pool.clone(), preconfirmations });
+    let router = rpc::router(
+        Methods { reader, pool: pool.clone(), preconfirmations },
+        Prover::new(client.clone(), engine.clone()),
+    );
     let driver = Driver { client, gateways, engine, chain_id, pool, head };
-    let announce = async {
-        while heads.current().is_none() {
-            heads.changed().await;
-        }
-        when_ready();
-        std::future::pending().await
-    };
     tokio::select! {
         error = driver.run() => Err(error),
         served = axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router) => Ok(served?),
-        never = announce => never,
     }
 }
 

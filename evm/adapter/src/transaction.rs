@@ -77,6 +77,7 @@ pub(crate) struct Claim {
     pub next_nonce: u64,
     pub cost: U256,
     pub fee_cap: u128,
+    pub tip: u128,
 }
 
 impl Claim {
@@ -93,6 +94,12 @@ impl Claim {
         }
         let fee_cap = transaction.max_fee_per_gas();
         let fee = U256::from(transaction.gas_limit()) * U256::from(fee_cap);
-        Claim { nonce, next_nonce, cost: fee.saturating_add(transaction.value()), fee_cap }
+        Claim {
+            nonce,
+            next_nonce,
+            cost: fee.saturating_add(transaction.value()),
+            fee_cap,
+            tip: transaction.priority_fee_or_price(),
+        }
     }
 }

@@ -15,16 +15,19 @@ use ethrex_common::{
     Address, Bytes, H256,
     constants::MAX_RLP_BLOCK_SIZE,
     types::{
-        BlockHeader, ELASTICITY_MULTIPLIER, MempoolTransaction, Transaction, Withdrawal,
+        BlockHeader, Code, ELASTICITY_MULTIPLIER, MempoolTransaction, Transaction, Withdrawal,
         compute_receipts_root_and_logs_bloom, compute_transactions_root, requests::compute_requests_hash,
     },
     validate_block_pre_execution,
 };
 use ethrex_crypto::NativeCrypto;
-use ethrex_levm::vm::VMType;
+use ethrex_levm::{errors::InternalError, vm::VMType};
 use ethrex_vm::{BlockExecutionResult, EvmError, backends::levm::LEVM};
 use rayon::prelude::*;
-use tidewater_evm::block::OPEN_RULES;
+use tidewater_evm::{
+    block::OPEN_RULES,
+    withdrawals::{self, WITHDRAWAL_RULES},
+};
 
 use crate::notes::{note_rules, note_skipped};
 
@@ -51,11 +54,12 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// Takes from `given` the fields that do not follow from the parent or from the transactions.
+    /// Takes from `given` the fields that do not follow from the parent or from the transactions. `contract` is for withdrawals.
     pub fn open(
         given: BlockHeader,
         withdrawals: Vec<Withdrawal>,
         rules: u32,
+        contract: &Code,
         blockchain: &Blockchain,
     ) -> Result<Builder, ChainError> {
         let store = blockchain.store();
@@ -80,7 +84,23 @@ impl Builder {
         known.parent_beacon_block_root.take_if(|_| rules >= OPEN_RULES);
         block.vm.apply_system_calls(&known)?;
         let (touched, waiting, skipped) = Default::default();
-        Ok(Builder { parent, block, touched, rules, waiting, skipped })
+        let mut builder = Builder { parent, block, touched, rules, waiting, skipped };
+        builder.install(contract).map_err(EvmError::from)?;
+        Ok(builder)
+    }
+
+    /// An older genesis file lacks the contract, and one whose balances were edited has it with a wrong sum. That could let
+    /// unbacked ether leave, so it is mended under all rules.
+    fn install(&mut self, contract: &Code) -> Result<(), InternalError> {
+        let (db, address) = (&mut self.block.vm.db, Address::from(withdrawals::ADDRESS.into_array()));
+        let account = db.get_account(address)?;
+        if account.info.code_hash != contract.hash && (self.rules >= WITHDRAWAL_RULES || account.has_code()) {
+            db.codes.insert(contract.hash, contract.clone());
+            let account = db.get_account_mut(address)?;
+            (account.info.code_hash, account.info.nonce) = (contract.hash, 1);
+            self.touched.insert(address);
+        }
+        Ok(())
     }
 
     pub fn offer(&mut self, offers: Vec<Offer>, blockchain: &Blockchain) -> Result<(), ChainError> {

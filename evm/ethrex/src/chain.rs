@@ -4,8 +4,13 @@ use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ethrex_blockchain::{Blockchain, BlockchainOptions};
-use ethrex_common::types::{Block, BlockHeader, Genesis};
+use ethrex_common::{
+    U256,
+    types::{Block, BlockHeader, Code, Genesis},
+};
+use ethrex_crypto::NativeCrypto;
 use ethrex_storage::{EngineType, STORE_METADATA_FILENAME, Store, api::tables::MISC_VALUES};
+use tidewater_evm::withdrawals;
 
 use crate::{
     build::{Builder, Offer},
@@ -13,7 +18,13 @@ use crate::{
     secret::remove_if_empty,
 };
 
-pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain>)> {
+/// The code that takes withdrawals. It must know how much ether no deposit has paid for.
+pub fn withdrawal_contract(genesis: &Genesis) -> Code {
+    let ether = genesis.alloc.values().fold(U256::zero(), |sum, account| sum.saturating_add(account.balance));
+    Code::from_bytecode(withdrawals::code(ether.to_big_endian()).0, &NativeCrypto)
+}
+
+pub async fn open(dir: &Path, genesis: Genesis, contract: &Code) -> Result<(Store, Arc<Blockchain>)> {
     ensure!(
         genesis.config.is_osaka_activated(genesis.timestamp) && genesis.config.amsterdam_time.is_none(),
         "the genesis file must begin at the Osaka fork, and name no later one"
@@ -32,7 +43,7 @@ pub async fn open(dir: &Path, genesis: Genesis) -> Result<(Store, Arc<Blockchain
     let options = BlockchainOptions { precompile_cache_enabled: false, ..BlockchainOptions::default() };
     let blockchain = Arc::new(Blockchain::new(store.clone(), options));
     let head = header(&store, store.get_latest_block_number().await?)?;
-    regenerate_state(&store, &blockchain, head.number).await?;
+    regenerate_state(&store, &blockchain, contract, head.number).await?;
     if notes::unnoted_through(&store)?.is_none() {
         notes::set_unnoted_through(head.number, &store)?;
     }
@@ -50,7 +61,7 @@ fn header(store: &Store, number: u64) -> Result<BlockHeader> {
 }
 
 /// Ethrex keeps the state of its last 128 blocks in memory only.
-async fn regenerate_state(store: &Store, blockchain: &Blockchain, head: u64) -> Result<()> {
+async fn regenerate_state(store: &Store, blockchain: &Blockchain, contract: &Code, head: u64) -> Result<()> {
     let mut stored = head;
     while !store.has_state_root(header(store, stored)?.state_root)? {
         stored = stored.checked_sub(1).context("it has the state of no block; delete it to execute the log anew")?;
@@ -60,7 +71,8 @@ async fn regenerate_state(store: &Store, blockchain: &Blockchain, head: u64) -> 
             store.get_block_by_number(number).await?.with_context(|| format!("it lacks block {number}"))?;
         let (rules, root) =
             (notes::rules_of(header.hash(), store)?, header.parent_beacon_block_root.unwrap_or_default());
-        let mut builder = Builder::open(header.clone(), body.withdrawals.unwrap_or_default(), rules, blockchain)?;
+        let mut builder =
+            Builder::open(header.clone(), body.withdrawals.unwrap_or_default(), rules, contract, blockchain)?;
         let offer = |transaction| Offer { transaction, sender: None, waits: false };
         builder.offer(body.transactions.into_iter().map(offer).collect(), blockchain)?;
         let again = builder.close(header.extra_data.clone(), root, blockchain)?;

@@ -7,6 +7,7 @@ mod correct;
 mod fees;
 mod filters;
 mod logs;
+mod metrics;
 mod notes;
 mod open;
 mod pending;
@@ -66,12 +67,13 @@ async fn main() -> Result<()> {
 
     let read_genesis = || anyhow::Ok(serde_json::from_slice(&fs::read(&genesis)?)?);
     let genesis = read_genesis().with_context(|| format!("{} is no Ethereum genesis file", genesis.display()))?;
+    let contract = chain::withdrawal_contract(&genesis);
     let (store, blockchain) =
-        chain::open(&dir, genesis).await.with_context(|| format!("cannot open {}", dir.display()))?;
+        chain::open(&dir, genesis, &contract).await.with_context(|| format!("cannot open {}", dir.display()))?;
     let secret = secret::load_or_create(&jwt_secret)
         .with_context(|| format!("cannot use the secret {}", jwt_secret.display()))?;
     let filters = filters::Filters::open(dir.join("filters")).context("cannot read the stored filters")?;
-    let router = server::router(context::without_peers(store, blockchain)?, filters, secret);
+    let router = server::router(context::without_peers(store, blockchain)?, open::Open::new(contract), filters, secret);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     println!("http://{}", listener.local_addr()?);
     Ok(axum::serve(listener, router).await?)

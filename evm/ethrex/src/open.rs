@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ethrex_blockchain::error::ChainError;
 use ethrex_common::{
     Address, H256,
-    types::{BlockHeader, Transaction, Withdrawal},
+    types::{BlockHeader, Code, Transaction, Withdrawal},
 };
 use ethrex_crypto::NativeCrypto;
 use ethrex_rpc::{RpcApiContext, RpcErr, utils::RpcRequest};
@@ -26,8 +26,8 @@ use crate::{
     view::{View, head},
 };
 
-#[derive(Default)]
 pub struct Open {
+    withdrawal_contract: Code,
     /// With the block's id.
     builder: Mutex<Option<(u64, Builder)>>,
     /// It outlasts the builder, until the closed block is the head.
@@ -35,6 +35,10 @@ pub struct Open {
 }
 
 impl Open {
+    pub fn new(withdrawal_contract: Code) -> Open {
+        Open { withdrawal_contract, builder: Mutex::default(), shown: Mutex::default() }
+    }
+
     /// The engine's head, and what wallets can see of the block after it.
     pub async fn look(&self, view: &View, store: &Store) -> Result<(BlockHeader, Option<Arc<Shown>>), RpcErr> {
         let (_still, head) = (view.still().await, head(store).await?);
@@ -73,7 +77,8 @@ impl Open {
         });
         // JavaScript's numbers have 53 bits.
         let (id, mut current) = (H256::random().to_low_u64_be() >> 11, self.builder.lock());
-        let builder = Builder::open(given, credits.collect(), rules, &context.blockchain).map_err(failed)?;
+        let builder = Builder::open(given, credits.collect(), rules, &self.withdrawal_contract, &context.blockchain)
+            .map_err(failed)?;
         *self.shown.lock() = Some(Arc::new(Shown::new(id, &builder, rules >= OPEN_RULES)));
         *current = Some((id, builder));
         Ok(json!(id))

@@ -1,4 +1,4 @@
-//! One port for all of ethrex's calls, behind the Engine API's authentication.
+//! One port for all of ethrex's calls, behind the Engine API's authentication. Only `/metrics` needs none.
 
 use std::sync::Arc;
 
@@ -15,7 +15,8 @@ use tidewater_evm::engine::Progress;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
 use crate::{
-    filters::Filters, logs, notes, open::Open, pending, reads, receipts::Receipts, recovery::written, steps, view::View,
+    filters::Filters, logs, metrics, notes, open::Open, pending, reads, receipts::Receipts, recovery::written, steps,
+    view::View,
 };
 
 struct Server {
@@ -26,19 +27,24 @@ struct Server {
     filters: Filters,
 }
 
-pub fn router(context: RpcApiContext, filters: Filters, secret: JwtSecret) -> Router {
-    let (view, open, receipts) = Default::default();
+pub fn router(context: RpcApiContext, open: Open, filters: Filters, secret: JwtSecret) -> Router {
+    let (view, receipts) = Default::default();
     Router::new()
         .route("/", routing::post(serve))
+        .layer(middleware::map_request_with_state(secret, authenticate))
+        .route("/metrics", routing::get(scrape))
         .with_state(Arc::new(Server { context, view, open, receipts, filters }))
         .layer(DefaultBodyLimit::disable())
-        .layer(middleware::map_request_with_state(secret, authenticate))
 }
 
 async fn authenticate(State(secret): State<JwtSecret>, request: Request) -> Result<Request, StatusCode> {
     let token = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     let is_signed = token.is_some_and(|token| secret.validate(token).is_ok());
     if is_signed { Ok(request) } else { Err(StatusCode::UNAUTHORIZED) }
+}
+
+async fn scrape(State(server): State<Arc<Server>>) -> Result<String, (StatusCode, String)> {
+    metrics::page(&server.context.storage).await.map_err(|why| (StatusCode::INTERNAL_SERVER_ERROR, why.to_string()))
 }
 
 /// The handlers execute without yielding, so each request gets a thread, and no `eth_call` holds up a block.
@@ -67,8 +73,8 @@ async fn answer(call: RpcRequest, server: &Server) -> Result<Value, RpcErr> {
     let (Server { context, view, open, receipts, filters }, store) = (server, &server.context.storage);
     let result = match call.method.as_str() {
         "tw_openBlock" => open.open(&call, context),
-        "tw_extendBlock" => open.extend(&call, context),
-        "tw_closeBlock" => written(open.close(&call, receipts, context), store),
+        "tw_extendBlock" => metrics::timed("tw_extendBlock", || open.extend(&call, context)),
+        "tw_closeBlock" => written(metrics::timed("tw_closeBlock", || open.close(&call, receipts, context)), store),
         "tw_dropBlock" => Ok(open.drop_block()),
         "tw_progress" => open.look(view, store).await.map(|(head, shown)| {
             json!(Progress { head: head.number, shown: shown.map_or(0, |shown| shown.ran.len()) })

@@ -1,15 +1,21 @@
 //! Tells a gateway which entries could run, so that it keeps the others out of the log.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Address, Bytes, keccak256};
 use futures_util::future::join_all;
 use rayon::prelude::*;
 use serde::Deserialize;
 use tidewater_rules::PublicKey;
 use tokio::{task::spawn_blocking, time::Instant};
 
-use super::{Pool, backlog::Held, queue::Verdict, refused, states::State};
+use super::{
+    Pool,
+    backlog::{Backlog, Held},
+    queue::Verdict,
+    refused,
+    states::State,
+};
 use crate::{
     block::Block,
     error::RpcError,
@@ -18,41 +24,68 @@ use crate::{
 
 /// A gateway that has no answer after 250 ms turns all users away for a while. So what is not judged by then is refused.
 const JUDGING_TIME: Duration = Duration::from_millis(150);
+/// How far past a missing nonce one may be. Such an entry costs nothing if the gap stays. Ethers batches 100 calls.
+const MAX_GAP: u64 = 128;
+/// What was admitted is remembered for once to twice this long, or until twice so many have followed.
+const MEMORY_TIME: Duration = Duration::from_secs(2);
+const MEMORY_ENTRIES: usize = 1 << 16;
 
 #[derive(Deserialize)]
 pub struct Candidate {
     sender: PublicKey,
     payload: Bytes,
+    /// Gateways of release 0.5.0 give no size, and would take an urgent verdict for a malformed one.
+    pub bytes: Option<u64>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Admitted {
+    Plain,
+    /// It replaces another, and pays more for that.
+    Urgent,
+}
+
+enum Checked {
+    /// This adapter has judged its own entries already.
+    Own(Option<Arc<Signed>>),
+    Other(Signed, State),
 }
 
 impl Pool {
-    /// This adapter's own entries have been judged already.
-    pub async fn admit(self: &Arc<Self>, candidates: Vec<Candidate>) -> Result<Vec<Result<(), RpcError>>, RpcError> {
+    pub async fn admit(
+        self: &Arc<Self>,
+        candidates: Vec<Candidate>,
+    ) -> Result<Vec<Result<Admitted, RpcError>>, RpcError> {
         let (deadline, chain_id, own) = (Instant::now() + JUDGING_TIME, self.chain_id, self.key.public());
         let head = self.head.clone().current().ok_or_else(RpcError::behind)?;
-        let check = move |Candidate { sender, payload }| match sender == own {
-            true => Ok(None),
+        let has_others = candidates.iter().any(|candidate| candidate.sender != own);
+        let check = move |Candidate { sender, payload, .. }| match sender == own {
+            true => Ok(Err(keccak256(payload))),
             false if Instant::now() > deadline => Err(RpcError::overloaded("too many transactions to judge in time")),
-            false => check(payload, chain_id, &head).map(Some),
+            false => check(payload, chain_id, &head).map(Ok),
         };
-        let checking = spawn_blocking(move || candidates.into_par_iter().map(check).collect::<Vec<_>>());
-        let judge = async |checked: Result<Option<Signed>, RpcError>| {
-            let Some(signed) = checked? else { return Ok(()) };
-            let judge = |_: &Block, state: &State| self.could_run(&signed, state);
-            self.at_head(signed.from, &mut self.head.clone(), &mut None, deadline, judge).await?
-        };
-        Ok(join_all(checking.await.map_err(RpcError::unavailable)?.into_iter().map(judge)).await)
-    }
-
-    /// An early nonce may only wait for others that are on their way, but once is enough.
-    fn could_run(&self, signed: &Signed, state: &State) -> Result<(), RpcError> {
-        let backlog = self.backlog.lock();
-        match backlog.judge(signed, state)? {
-            Verdict::Early { .. } if backlog.get(&signed.hash).is_some_and(Held::is_in_log) => {
-                Err(RpcError::refused("already known"))
-            }
-            _ => Ok(()),
+        let checked: Vec<_> = match has_others {
+            true => spawn_blocking(move || candidates.into_par_iter().map(check).collect()).await,
+            false => Ok(candidates.into_iter().map(check).collect()),
         }
+        .map_err(RpcError::unavailable)?;
+        let with_state = async |checked: Result<Result<Signed, _>, RpcError>| match checked? {
+            Err(hash) => Ok::<_, RpcError>(Checked::Own(self.look(&hash, |held| held.signed.clone()))),
+            Ok(signed) => {
+                let state =
+                    self.at_head(signed.from, &mut self.head.clone(), &mut None, deadline, |_, state| *state).await?;
+                Ok(Checked::Other(signed, state))
+            }
+        };
+        let checked = join_all(checked.into_iter().map(with_state)).await;
+        // In the batch's order, since each may be the one that the next follows.
+        let (backlog, mut recent) = (self.backlog.lock(), self.admitted.lock());
+        recent.age(Instant::now());
+        let judge = |checked: Result<Checked, RpcError>| match checked? {
+            Checked::Own(signed) => Ok(signed.map_or(Admitted::Plain, |signed| recent.note(&signed, true, &backlog))),
+            Checked::Other(signed, state) => recent.judge(&signed, &state, &backlog),
+        };
+        Ok(checked.into_iter().map(judge).collect())
     }
 }
 
@@ -60,4 +93,56 @@ fn check(raw: Bytes, chain_id: u64, head: &Block) -> Result<Signed, RpcError> {
     let transaction = decode(&raw, chain_id).map_err(refused)?;
     check_limits(&transaction, head).map_err(refused)?;
     Signed::recover(&transaction, raw).ok_or_else(RpcError::bad_signature)
+}
+
+/// What has been admitted, and may not have been read back from the log yet. By sender and nonce.
+#[derive(Default)]
+pub struct Recent {
+    newer: HashMap<(Address, u64), Seen>,
+    older: HashMap<(Address, u64), Seen>,
+    since: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    /// The highest of those with this nonce.
+    tip: u128,
+    has_no_gap: bool,
+}
+
+impl Recent {
+    fn age(&mut self, now: Instant) {
+        if self.since.is_none_or(|since| now >= since + MEMORY_TIME) || self.newer.len() >= MEMORY_ENTRIES {
+            (self.older, self.since) = (mem::take(&mut self.newer), Some(now));
+        }
+    }
+
+    fn get(&self, from: Address, nonce: u64) -> Option<Seen> {
+        self.newer.get(&(from, nonce)).or_else(|| self.older.get(&(from, nonce))).copied()
+    }
+
+    pub(super) fn judge(&mut self, signed: &Signed, state: &State, backlog: &Backlog) -> Result<Admitted, RpcError> {
+        let nonce = signed.claim.nonce;
+        let has_no_gap = match backlog.judge(signed, state)? {
+            Verdict::Next => true,
+            // An early nonce may wait for others that are on their way, but once is enough.
+            Verdict::Early { .. } if backlog.get(&signed.hash).is_some_and(Held::is_in_log) => {
+                return Err(RpcError::refused("already known"));
+            }
+            Verdict::Early { .. } if self.get(signed.from, nonce - 1).is_some_and(|before| before.has_no_gap) => true,
+            Verdict::Early { next } if nonce - next > MAX_GAP => return Err(RpcError::nonce_gap(next, nonce)),
+            Verdict::Early { .. } => false,
+        };
+        Ok(self.note(signed, has_no_gap, backlog))
+    }
+
+    /// As in geth, a replacement must offer a tenth more. One that is behind a gap gains nothing by haste.
+    fn note(&mut self, signed: &Signed, has_no_gap: bool, backlog: &Backlog) -> Admitted {
+        let (from, nonce, tip) = (signed.from, signed.claim.nonce, signed.claim.tip);
+        let rivals = backlog.rivals(signed).map(|rival| rival.signed.claim.tip);
+        let best = rivals.chain(self.get(from, nonce).map(|seen| seen.tip)).max();
+        self.newer.insert((from, nonce), Seen { tip: best.unwrap_or(0).max(tip), has_no_gap });
+        let outbids = best.is_some_and(|best| tip > best && tip - best >= best / 10);
+        if outbids && has_no_gap { Admitted::Urgent } else { Admitted::Plain }
+    }
 }

@@ -186,6 +186,10 @@ impl Backlog {
         same.filter(|held| held.signed.hash != signed.hash)
     }
 
+    pub fn count(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn final_block(&self) -> u64 {
         self.last_final.map_or(0, |(number, _)| number)
     }

@@ -63,6 +63,12 @@ impl Pool {
         self.log_time_ms.send_replace(if time_ms == 0 { u64::MAX } else { time_ms });
     }
 
+    /// How far the last fragment's time is behind this machine's clock. `None` if no time is known.
+    pub fn log_age(&self) -> Option<f64> {
+        let time_ms = Some(*self.log_time_ms.borrow()).filter(|time_ms| (1..u64::MAX).contains(time_ms))?;
+        Some((unix_ms() as f64 - time_ms as f64) / 1000.0)
+    }
+
     /// Waits for a fragment that was signed after this call. All that was saved before the call, through any adapter, lies
     /// before that. On an idle chain, a follower gets one every 100 ms.
     pub async fn catch_up(&self, deadline: Instant) -> Result<(), RpcError> {

@@ -234,6 +234,12 @@ impl Methods {
     }
 }
 
+/// A method's name in the metrics.
+pub(super) fn label(method: &str) -> &'static str {
+    let mut known = ["eth_sendRawTransaction", "eth_sendRawTransactionSync"].into_iter().chain(OF_THE_CHAIN);
+    known.find(|known| *known == method).unwrap_or("other")
+}
+
 pub(super) fn param<T: DeserializeOwned>(params: &[Raw], place: usize) -> Result<T, RpcError> {
     let parsed = serde_json::from_str(params.get(place).map_or("null", |raw| raw.get()));
     parsed.map_err(|why| RpcError::invalid_params(format_args!("argument {place}: {why}")))

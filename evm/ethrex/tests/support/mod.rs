@@ -2,10 +2,10 @@
 
 #![allow(dead_code, reason = "each of them uses a part")]
 
-use std::{fs, process::Stdio};
+use std::{fs, mem, process::Stdio};
 
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope, crypto::secp256k1};
-use alloy_eips::{BlockNumberOrTag, Encodable2718};
+use alloy_eips::{BlockNumberOrTag, Encodable2718, eip4895::Withdrawal};
 use alloy_primitives::{Address, B256, Bytes, Signature, U256, keccak256};
 use alloy_rpc_types_engine::{ForkchoiceState, JwtSecret};
 use serde_json::Value;
@@ -74,6 +74,8 @@ pub struct Ethrex {
     /// These two are for the blocks that it adds.
     pub rules: u32,
     pub origin: Origin,
+    /// For the next block only.
+    pub credits: Vec<Withdrawal>,
     pub process: Child,
     pub dir: TempDir,
 }
@@ -97,7 +99,7 @@ impl Ethrex {
         let secret = JwtSecret::from_file(&dir.path().join("jwt.hex")).unwrap();
         let engine = Engine::new(url.parse().unwrap(), secret).unwrap();
         let head = engine.block(BlockNumberOrTag::Latest).await.unwrap();
-        Ethrex { head, rules: OPEN_RULES, origin: Origin::default(), engine, url, process, dir }
+        Ethrex { head, rules: OPEN_RULES, origin: Origin::default(), credits: Vec::new(), engine, url, process, dir }
     }
 
     /// Adds a block, and returns how many transactions ran.
@@ -113,7 +115,7 @@ impl Ethrex {
 
     /// Offers so many at a time, and gives the hashes of those that ran.
     pub async fn execute_in_parts(&mut self, offers: &[Offered], at_once: usize) -> Vec<B256> {
-        let opening = Opening::new(&self.head, 0, self.rules, self.origin.clone(), Vec::new());
+        let opening = Opening::new(&self.head, 0, self.rules, self.origin.clone(), mem::take(&mut self.credits));
         let (id, mut ran) = (self.engine.open(&opening).await.unwrap(), Vec::new());
         for part in offers.chunks(at_once) {
             ran.extend(self.engine.extend(id, part).await.unwrap().into_iter().map(|(hash, _)| hash));

@@ -17,7 +17,8 @@ const MARKS: [fn(u64) -> u64; 3] = [keeping_nonce, waiting_nonce, |nonce| nonce]
 
 /// It costs 10. `variant` tells rivals apart.
 fn signed(nonce: u64, variant: u8) -> Arc<Signed> {
-    let claim = Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(10), fee_cap: FEE_CAP.into() };
+    let claim =
+        Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(10), fee_cap: FEE_CAP.into(), tip: 0 };
     let hash = B256::left_padding_from(&[&nonce.to_be_bytes()[..], &[variant]].concat());
     Arc::new(Signed { raw: Bytes::new(), hash, from: FROM, claim, fits_a_block: true })
 }
