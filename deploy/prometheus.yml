@@ -6,8 +6,13 @@ global:
 
 rule_files:
   - alerts.yml
+  # - alerts-ethereum.yml
 
 scrape_configs:
   - job_name: tidewater
     static_configs:
       - targets: ["127.0.0.1:7401"]
+  # On an Ethereum chain, also the adapter and its engine:
+  # - job_name: tidewater-ethereum
+  #   static_configs:
+  #     - targets: ["127.0.0.1:8545", "127.0.0.1:8551"]

@@ -36,8 +36,8 @@ import { abi, bytecode } from "./token.js";
 import { type Answer, call, funded, MNEMONIC, payment, post, range, unfunded } from "./wallet.js";
 
 const dir = mkdtempSync(join(tmpdir(), "tidewater-evm-"));
-const start = () =>
-  Program.start(ADAPTER, ["devnet", "--dir", dir, "--tidewater", TIDEWATER, "--listen", "127.0.0.1:0"]);
+const start = (...more: string[]) =>
+  Program.start(ADAPTER, ["devnet", "--dir", dir, "--tidewater", TIDEWATER, "--listen", "127.0.0.1:0", ...more]);
 let devnet = await start();
 const tidewater = new Client(readFileSync(join(dir, "genesis.json"), "utf8"));
 
@@ -213,30 +213,6 @@ const checks: Record<string, () => Promise<void>> = {
     }
   },
 
-  async "entries that bypass the adapter run or are skipped"() {
-    const [wallet, to] = [viem(funded(8)), unfunded().address];
-    const pay = (nonce: number, changes = {}) => payment(wallet.account, to, nonce, changes);
-    const entries = await Promise.all([
-      pay(0),
-      pay(0),
-      pay(2, { value: 10n }),
-      pay(1, { value: 100n, chainId: 1 }),
-      pay(1, { value: 1000n }).then((raw): Hex => `${raw}00`),
-      payment(unfunded(), to, 0),
-      pay(1),
-    ]);
-    const sender = tidewater.ordered(Key.generate());
-    await Promise.all(["junk", ...entries.map((raw) => hexToBytes(raw))].map((payload) => sender.send(payload)));
-    await wallet.waitForTransactionReceipt({ hash: keccak256(await pay(1)), checkReplacement: false });
-    assert.equal(await wallet.getBalance({ address: to }), 2n);
-    const skipped = keccak256(entries[2]);
-    verifyEthereumPreconfirmation(
-      tidewater.verifier,
-      skipped,
-      await call(devnet.url, "tw_getPreconfirmation", skipped),
-    );
-  },
-
   async "an account delegates to code, and its pending nonce counts the authorization"() {
     const [wallet, contractAddress] = [viem(funded(9)), unfunded().address];
     const authorization = await wallet.signAuthorization({ contractAddress, executor: "self" });
@@ -246,6 +222,26 @@ const checks: Record<string, () => Promise<void>> = {
     assert.equal(code, `0xef0100${contractAddress.slice(2).toLowerCase()}`);
   },
 };
+
+async function bypass() {
+  const [wallet, to] = [viem(funded(8)), unfunded().address];
+  const pay = (nonce: number, changes = {}) => payment(wallet.account, to, nonce, changes);
+  const entries = await Promise.all([
+    pay(0),
+    pay(0),
+    pay(2, { value: 10n }),
+    pay(1, { value: 100n, chainId: 1 }),
+    pay(1, { value: 1000n }).then((raw): Hex => `${raw}00`),
+    payment(unfunded(), to, 0),
+    pay(1),
+  ]);
+  const sender = tidewater.ordered(Key.generate());
+  await Promise.all(["junk", ...entries.map((raw) => hexToBytes(raw))].map((payload) => sender.send(payload)));
+  await wallet.waitForTransactionReceipt({ hash: keccak256(await pay(1)), checkReplacement: false });
+  assert.equal(await wallet.getBalance({ address: to }), 2n);
+  const skipped = keccak256(entries[2]);
+  verifyEthereumPreconfirmation(tidewater.verifier, skipped, await call(devnet.url, "tw_getPreconfirmation", skipped));
+}
 
 test("a devnet serves stock wallets, and resumes its chain", { concurrency: true }, async (t) => {
   t.after(async () => {
@@ -258,7 +254,8 @@ test("a devnet serves stock wallets, and resumes its chain", { concurrency: true
   await viem(funded(0)).sendTransaction({ to, value: 1n });
   await devnet.stop("SIGINT");
   assert.equal(devnet.exitCode, 0, devnet.log);
-  devnet = await start();
+  devnet = await start("--", "--admission", "");
+  await t.test("with no admission, entries that bypass the adapter run or are skipped", bypass);
   await viem(funded(0)).sendTransactionSync({ to, value: 2n });
   assert.equal(await viem(funded(0)).getBalance({ address: to }), 3n);
 });

@@ -91,10 +91,7 @@ test("a deposit can be traded and withdrawn, also through the ledger's queue", a
 
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")) as { nodes: DevnetNode[] };
   const gateway = nodes.find(({ role }) => role === "gateway")?.api ?? "";
-  for (const [number, key, amount] of [
-    [0, shunnedKey, 3_000_000],
-    [1, bobsKey, 20_000_000],
-  ] as const) {
+  const collect = async (number: number, key: Hex, amount: number) => {
     const file = join(dir, `${number}.json`);
     writeFileSync(file, await (await fetch(`${devnet.url}/withdrawal/${number}`)).text());
     await tidewater("withdraw", file);
@@ -102,5 +99,6 @@ test("a deposit can be traded and withdrawn, also through the ledger's queue", a
     const isPaid = async () =>
       (await tidewater("balance", "--node", gateway, key.slice(2))).stdout.includes(String(amount));
     await until("the balance on the ledger", isPaid, PATIENCE_MS);
-  }
+  };
+  await Promise.all([collect(0, shunnedKey, 3_000_000), collect(1, bobsKey, 20_000_000)]);
 });

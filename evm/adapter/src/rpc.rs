@@ -207,3 +207,24 @@ impl Server {
         async move { Answer::new(id, async { task?.await.map_err(RpcError::unavailable)?.0 }.await) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OF_ETHERS: &str =
+        r#"{"method":"eth_getTransactionCount","params":["0x01","pending"],"id":2,"jsonrpc":"2.0"}"#;
+
+    #[test]
+    #[should_panic(expected = "ethers waits")]
+    fn ethers_gets_its_nonce_soon_enough_for_a_receipt_in_200_ms() {
+        assert!(pause_for(OF_ETHERS) < Duration::from_millis(200), "ethers waits");
+    }
+
+    #[test]
+    #[should_panic(expected = "ethers is hidden")]
+    fn ethers_is_known_behind_a_proxy_that_rewrites_calls() {
+        let rewritten = r#"{"id":2,"jsonrpc":"2.0","method":"eth_getTransactionCount","params":["0x01","pending"]}"#;
+        assert_eq!(pause_for(rewritten), pause_for(OF_ETHERS), "ethers is hidden");
+    }
+}

@@ -202,4 +202,12 @@ mod tests {
             assert_eq!([pending_logs, logs].map(|logs| String::from_iter(logs.iter().map(name))), [pending, closed]);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "nobody is told")]
+    fn a_rewind_of_an_open_block_with_no_logs_is_told() {
+        let mut told = Told::default();
+        let [_, notice] = [1, 2].map(|id| told.take(Step::Open { id: Some(id), logs: Vec::new() }));
+        assert_ne!(notice, Notice::default(), "nobody is told");
+    }
 }

@@ -281,3 +281,16 @@ fn an_account_cannot_queue_without_end() {
     let code = |nonce| Log::default().judge(nonce, state(0, 99)).err().map(|error| error.code);
     assert_eq!([4_095, 4_096, u64::MAX].map(code), [None, Some(-32005), Some(-32005)]);
 }
+
+#[test]
+#[should_panic(expected = "it is dropped")]
+fn one_account_cannot_fill_the_room_for_skipped_transactions() {
+    let (mut log, raw) = (Log::default(), Bytes::from(vec![0; 128 << 10]));
+    for nonce in 1..=(KEPT_BYTES / raw.len()) as u64 {
+        log.add(&Arc::new(Signed { raw: raw.clone(), ..*signed(nonce, 0) }), keeping_nonce);
+    }
+    let other = Arc::new(Signed { raw, from: Address::with_last_byte(1), ..*signed(0, 1) });
+    log.add(&other, keeping_nonce);
+    log.pass(1, state(0, u64::MAX));
+    assert!(log.has(0, 1), "it is dropped");
+}
