@@ -90,7 +90,7 @@ Another model tried to steal with the first version of this page (7a7ced98), by 
 - On a chain that 0.5.0 had founded, a replica of 0.5.0 kept pace for six blocks beside an order for version 7 with attesters. After its upgrade the order took effect, and a deposit made under 0.5.0 was paid out.
 - The manual's steps take 49 s from a new devnet to a paid withdrawal.
 - [Another model has tested it](test-of-withdrawals.md) on whole nodes, under faults.
-- Not done: the Ethereum engine's side. That needs a way to withdraw, the report's five fields, and proofs from `WithdrawalList`.
+- [Ethereum](ethereum-withdrawals.md) has its own side.
 
 ## Options
 

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
-use alloy_primitives::{Address, Bytes, keccak256};
+use alloy_primitives::{Address, B256, Bytes, keccak256};
 use futures_util::future::join_all;
 use rayon::prelude::*;
 use serde::Deserialize;
@@ -47,8 +47,8 @@ pub enum Admitted {
 
 enum Checked {
     /// This adapter has judged its own entries already.
-    Own(Option<Arc<Signed>>),
-    Other(Signed, State),
+    Own(B256),
+    Other(Box<Signed>),
 }
 
 impl Pool {
@@ -58,34 +58,34 @@ impl Pool {
     ) -> Result<Vec<Result<Admitted, RpcError>>, RpcError> {
         let (deadline, chain_id, own) = (Instant::now() + JUDGING_TIME, self.chain_id, self.key.public());
         let head = self.head.clone().current().ok_or_else(RpcError::behind)?;
-        let has_others = candidates.iter().any(|candidate| candidate.sender != own);
         let check = move |Candidate { sender, payload, .. }| match sender == own {
-            true => Ok(Err(keccak256(payload))),
+            true => Ok(Checked::Own(keccak256(payload))),
             false if Instant::now() > deadline => Err(RpcError::overloaded("too many transactions to judge in time")),
-            false => check(payload, chain_id, &head).map(Ok),
+            false => check(payload, chain_id, &head).map(|signed| Checked::Other(signed.into())),
         };
-        let checked: Vec<_> = match has_others {
-            true => spawn_blocking(move || candidates.into_par_iter().map(check).collect()).await,
-            false => Ok(candidates.into_iter().map(check).collect()),
-        }
-        .map_err(RpcError::unavailable)?;
-        let with_state = async |checked: Result<Result<Signed, _>, RpcError>| match checked? {
-            Err(hash) => Ok::<_, RpcError>(Checked::Own(self.look(&hash, |held| held.signed.clone()))),
-            Ok(signed) => {
-                let state =
-                    self.at_head(signed.from, &mut self.head.clone(), &mut None, deadline, |_, state| *state).await?;
-                Ok(Checked::Other(signed, state))
+        // A wallet's own send waits for this, and needs no other thread.
+        let checked: Vec<_> = match candidates.iter().all(|candidate| candidate.sender == own) {
+            true => candidates.into_iter().map(check).collect(),
+            false => {
+                let checking = spawn_blocking(move || candidates.into_par_iter().map(check).collect());
+                checking.await.map_err(RpcError::unavailable)?
             }
         };
-        let checked = join_all(checked.into_iter().map(with_state)).await;
+        let state = async |checked: &Result<Checked, RpcError>| {
+            let Ok(Checked::Other(signed)) = checked else { return None };
+            self.at_head(signed.from, &mut self.head.clone(), &mut None, deadline, |_, state| *state).await.ok()
+        };
+        let states = join_all(checked.iter().map(state)).await;
         // In the batch's order, since each may be the one that the next follows.
         let (backlog, mut recent) = (self.backlog.lock(), self.admitted.lock());
         recent.age(Instant::now());
-        let judge = |checked: Result<Checked, RpcError>| match checked? {
-            Checked::Own(signed) => Ok(signed.map_or(Admitted::Plain, |signed| recent.note(&signed, true, &backlog))),
-            Checked::Other(signed, state) => recent.judge(&signed, &state, &backlog),
+        let judge = |(checked, state): (Result<Checked, RpcError>, Option<State>)| match checked? {
+            Checked::Own(hash) => {
+                Ok(backlog.get(&hash).map_or(Admitted::Plain, |held| recent.note(&held.signed, true, &backlog)))
+            }
+            Checked::Other(signed) => recent.judge(&signed, &state.ok_or_else(RpcError::behind)?, &backlog),
         };
-        Ok(checked.into_iter().map(judge).collect())
+        Ok(checked.into_iter().zip(states).map(judge).collect())
     }
 }
 
@@ -121,7 +121,7 @@ impl Recent {
         self.newer.get(&(from, nonce)).or_else(|| self.older.get(&(from, nonce))).copied()
     }
 
-    pub(super) fn judge(&mut self, signed: &Signed, state: &State, backlog: &Backlog) -> Result<Admitted, RpcError> {
+    fn judge(&mut self, signed: &Signed, state: &State, backlog: &Backlog) -> Result<Admitted, RpcError> {
         let nonce = signed.claim.nonce;
         let has_no_gap = match backlog.judge(signed, state)? {
             Verdict::Next => true,
