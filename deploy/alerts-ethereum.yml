@@ -14,7 +14,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} serves no wallets; /readyz says why."
       - alert: TidewaterAdapterClockIsOff
-        # An idle chain has a fragment every 100 ms, and a takeover pauses it for less than a second.
+        # A fragment normally takes some tens of milliseconds to come.
         expr: min_over_time(tidewater_evm_log_age_seconds[1m]) > 1 or max_over_time(tidewater_evm_log_age_seconds[1m]) < -0.05
         for: 1m
         labels: { severity: warning }

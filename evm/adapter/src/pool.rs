@@ -11,7 +11,7 @@ mod tests;
 use std::{
     collections::HashMap,
     mem,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicI64},
     time::Duration,
 };
 
@@ -60,6 +60,7 @@ pub struct Pool {
     admitted: Mutex<Recent>,
     /// The time of the last fragment that the backlog has.
     log_time_ms: watch::Sender<u64>,
+    log_age_ms: AtomicI64,
     /// An account lives as long as a call, or an entry that is not final, holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
     /// For the entries that wait in the log.
@@ -104,9 +105,22 @@ impl Account {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, backlog, admitted, log_time_ms, accounts) = Default::default();
+        let (room, backlog, admitted, log_time_ms, log_age_ms, accounts) = Default::default();
         let (states, ahead_room) = (States::new(engine), Arc::new(Semaphore::new(WAITING_BYTES)));
-        Pool { client, key, chain_id, head, states, room, backlog, admitted, log_time_ms, accounts, ahead_room }
+        Pool {
+            client,
+            key,
+            chain_id,
+            head,
+            states,
+            room,
+            backlog,
+            admitted,
+            log_time_ms,
+            log_age_ms,
+            accounts,
+            ahead_room,
+        }
     }
 
     /// Looks at a transaction, if it is pending.

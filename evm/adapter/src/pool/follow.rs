@@ -1,6 +1,9 @@
 //! Keeps the backlog in step with the log, and sends again what the blocks have skipped.
 
-use std::{mem, sync::Arc};
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use alloy_primitives::{Address, B256, Bytes};
 use anyhow::Result;
@@ -61,12 +64,12 @@ impl Pool {
     /// All entries up to a fragment with this time have been read. Before version 5 of the rules, fragments have none.
     pub fn pass_time(&self, time_ms: u64) {
         self.log_time_ms.send_replace(if time_ms == 0 { u64::MAX } else { time_ms });
+        self.log_age_ms.store(if time_ms == 0 { 0 } else { unix_ms() as i64 - time_ms as i64 }, Relaxed);
     }
 
-    /// How far the last fragment's time is behind this machine's clock. `None` if no time is known.
-    pub fn log_age(&self) -> Option<f64> {
-        let time_ms = Some(*self.log_time_ms.borrow()).filter(|time_ms| (1..u64::MAX).contains(time_ms))?;
-        Some((unix_ms() as f64 - time_ms as f64) / 1000.0)
+    /// How old the last fragment was when it came, by this machine's clock.
+    pub fn log_age(&self) -> f64 {
+        self.log_age_ms.load(Relaxed) as f64 / 1000.0
     }
 
     /// Waits for a fragment that was signed after this call. All that was saved before the call, through any adapter, lies

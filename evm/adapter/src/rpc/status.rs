@@ -11,7 +11,7 @@ impl Server {
             return Some("the engine has not caught up with the log\n");
         }
         // Then no call that waits for the log's time to pass this clock can end in time.
-        let is_late = self.methods.pool.log_age().is_some_and(|age| age > PATIENCE.as_secs_f64());
+        let is_late = self.methods.pool.log_age() > PATIENCE.as_secs_f64();
         is_late.then_some("the log's time is over 8 s behind this machine's clock\n")
     }
 }
@@ -22,14 +22,9 @@ pub async fn readiness(State(server): State<Server>) -> (StatusCode, &'static st
 
 pub async fn metrics(State(server): State<Server>) -> String {
     let (pool, is_ready) = (&server.methods.pool, server.trouble().is_none());
-    let gauges = [
-        ("tidewater_evm_ready", "1 if /readyz passes.", Some(is_ready.into())),
-        (
-            "tidewater_evm_pending_transactions",
-            "Those that may run, or are not final.",
-            Some(pool.pending_count() as f64),
-        ),
-        ("tidewater_evm_log_age_seconds", "This machine's clock, less the time of the last fragment.", pool.log_age()),
-    ];
-    metrics::page(gauges.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))))
+    metrics::page([
+        ("tidewater_evm_ready", "1 if /readyz passes.", is_ready.into()),
+        ("tidewater_evm_pending_transactions", "Those that may run, or are not final.", pool.pending_count() as f64),
+        ("tidewater_evm_log_age_seconds", "How old the last fragment was when it came, by this clock.", pool.log_age()),
+    ])
 }
