@@ -51,7 +51,7 @@ pub(crate) struct Pooling {
 }
 
 fn has_pools(ctx: &Context, slot: Slot) -> bool {
-    ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES)
+    crate::trial("none", 0) == 0 && ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES)
 }
 
 fn median(values: impl Iterator<Item = u64>) -> u64 {
