@@ -176,22 +176,17 @@ pub enum Message {
         end: Position,
         age_ms: u32,
     },
-    /// Gateway to its hub, in place of a [`Message::Forward`].
+    /// Gateway to its hub, in place of a [`Message::Forward`]. One that `is_spare` has gone to another hub too.
     ToHub {
         slot: Slot,
         batch: PooledBatch,
+        is_spare: bool,
     },
     /// Hub to leader. With `copied`, the slot's witnesses get this message too.
     Pool {
         slot: Slot,
         batches: Vec<PooledBatch>,
         copied: bool,
-    },
-    /// Hub to gateway: its batch that ends at offset `to` has left. With `is_full`, the hub could not afford copies.
-    Pooled {
-        slot: Slot,
-        to: u64,
-        is_full: bool,
     },
 }
 
@@ -201,7 +196,7 @@ impl Message {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
             Message::Query { slot, .. } => Some(*slot),
-            Message::ToHub { slot, .. } | Message::Pool { slot, .. } | Message::Pooled { slot, .. } => Some(*slot),
+            Message::ToHub { slot, .. } | Message::Pool { slot, .. } => Some(*slot),
             Message::Taken { header, .. } => Some(header.slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
             Message::Appeal { slot, .. } | Message::Shard { slot, .. } | Message::PeerShard { slot, .. } => Some(*slot),

@@ -63,7 +63,7 @@ pub enum Output {
         /// Gateways that have it already.
         holders: Vec<GatewayId>,
     },
-    /// Decode and check this, and give it as a message `from` that node, who has coded it.
+    /// Decode and check this, and give it as a message `from` that node: a coded one, or its own pool.
     Reassembled {
         from: PublicKey,
         message: Vec<u8>,

@@ -111,7 +111,6 @@ impl Verify for Message {
             Message::Epoch(epoch) => epoch.collect(schedule, batch),
             // A hub only passes a batch on.
             Message::ToHub { .. }
-            | Message::Pooled { .. }
             | Message::Gap { .. }
             | Message::Starting(_)
             | Message::Noted { .. }

@@ -37,7 +37,6 @@ impl Channel {
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
             Message::Presence(_)
             | Message::ToHub { .. }
-            | Message::Pooled { .. }
             | Message::Armed { .. }
             | Message::Working { .. }
             | Message::Ping { .. }

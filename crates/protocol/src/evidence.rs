@@ -143,7 +143,6 @@ impl EquivocationDetector {
             Message::Forward { .. }
             | Message::ToHub { .. }
             | Message::Pool { .. }
-            | Message::Pooled { .. }
             | Message::Armed { .. }
             | Message::Fetch { .. }
             | Message::Restarted { .. }

@@ -289,7 +289,7 @@ impl Machine for Node {
     }
 
     fn gather_period(&self) -> Span {
-        self.base.ctx.saving.distance.batch_period()
+        self.gateway.as_ref().map_or(Span::ZERO, |gateway| gateway.saving.batch_period(&self.base.ctx.saving))
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

@@ -10,7 +10,7 @@ use std::{
 use tidewater_messages::{Delivery, Event, Message, Output};
 use tidewater_rules::{Duty, GatewayId, Hash, PublicKey, Slot};
 use tidewater_safety::{Core, Signer, Unsynced};
-use tidewater_time::{Moment, Span};
+use tidewater_time::Moment;
 
 use crate::{Distance, Loss, Uplink};
 
@@ -33,8 +33,8 @@ pub struct Context {
     pub loss: Loss,
     pub distance: Distance,
     pub uplink: Uplink,
-    /// The gateways that its links have found to be near, and the least round trip to each.
-    pub(crate) neighbours: BTreeMap<GatewayId, Span>,
+    /// The gateways that its links have found to be near.
+    pub(crate) neighbours: BTreeSet<GatewayId>,
     /// What it shares with each gateway, for the tags of pooled batches.
     secrets: BTreeMap<GatewayId, Option<Hash>>,
     random: u64,
@@ -60,11 +60,6 @@ impl Context {
         let mixed = (self.random ^ (self.random >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         mixed ^ (mixed >> 31)
-    }
-
-    /// `None` if the gateway is neither near nor this one.
-    pub(crate) fn trip_to_neighbour(&self, gateway: GatewayId) -> Option<Span> {
-        if Some(gateway) == self.me { Some(Span::ZERO) } else { self.neighbours.get(&gateway).copied() }
     }
 
     pub(crate) fn secret_with(&mut self, gateway: GatewayId) -> Option<Hash> {

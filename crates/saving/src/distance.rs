@@ -12,10 +12,10 @@ const BATCH_PERIODS: (Span, Span) = (Span::from_micros(500), Span::from_ms(12));
 const CUT_PERIODS: (Span, Span) = (Span::from_micros(750), Span::from_ms(25));
 /// Sound gateways save within three and a half round trips, or this.
 const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
-/// The batch period grows by a third of any longer wait, up to this, the pool period by half of that and the cut period by a quarter.
+/// The batch period grows by a third of any longer wait, up to this, and the cut period by a quarter.
 const MAX_EASING: Span = Span::from_ms(28);
-/// A busy hub takes this long to answer, however near it is.
-const LEAST_HUB_MARGIN: Span = Span::from_ms(3);
+/// A busy hub's pool takes this long to reach another, however near that is.
+const HUB_MARGIN: Span = Span::from_ms(2);
 /// Within this round trip, a further leg costs less than the messages that would save it.
 const NEARBY: Span = Span::from_ms(3);
 /// The fixed timers allow for round trips up to this.
@@ -35,15 +35,13 @@ pub struct Distance {
     pub(crate) wait: Span,
     pub(crate) loss: Loss,
     pub(crate) gateways: usize,
-    /// It has neighbours that pool batches.
-    pub(crate) has_hubs: bool,
 }
 
 impl Default for Distance {
     /// Between cities.
     fn default() -> Distance {
-        let (present_round_trip, shortest_tick, wait, loss, gateways, has_hubs) = Default::default();
-        Distance { round_trip: Span::from_ms(12), present_round_trip, shortest_tick, wait, loss, gateways, has_hubs }
+        let (present_round_trip, shortest_tick, wait, loss, gateways) = Default::default();
+        Distance { round_trip: Span::from_ms(12), present_round_trip, shortest_tick, wait, loss, gateways }
     }
 }
 
@@ -53,36 +51,40 @@ impl Distance {
         (self.round_trip * twelfths / 12).clamp(bounds.0, bounds.1).max(self.shortest_tick)
     }
 
-    /// The least time between a gateway's batches. Under loss a short one takes three datagrams, and in runs a dozen. Without
-    /// hubs, those of many gateways would bury the ones on duty.
+    /// The least time between a gateway's batches. Under loss a short one takes three datagrams, and in runs a dozen. Those
+    /// of many gateways would bury the ones on duty.
     pub fn batch_period(self) -> Span {
         let (is_heavy, in_runs) = (u64::from(self.loss.is_heavy()), u64::from(self.loss.is_heavy_in_runs()));
         let twelfths = match self.gateways {
             ..=FEW_GATEWAYS => 4,
-            _ if self.has_hubs => 3 + 2 * in_runs,
             gateways => 4 + 2 * u64::from(gateways > MANY_GATEWAYS) + 2 * is_heavy + 4 * in_runs,
         };
         self.period(twelfths, BATCH_PERIODS) + self.easing()
     }
 
-    /// The least time between a hub's pools.
-    pub fn pool_period(self) -> Span {
-        self.period(if self.loss.is_heavy_in_runs() { 4 } else { 2 }, BATCH_PERIODS) + self.easing() / 2
+    /// The same for a gateway that has hubs.
+    pub(crate) fn pooled_batch_period(self) -> Span {
+        self.period(crate::trial("batch", 3) + 2 * u64::from(self.loss.is_heavy_in_runs()), BATCH_PERIODS) + self.easing()
+    }
+
+    /// The longest time between a hub's pools. Its next receipt is overdue by then.
+    pub(crate) fn pool_period(self) -> Span {
+        self.cut_period() * crate::trial("pool", 5) / 4
     }
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
-        self.period(3, CUT_PERIODS) + self.easing() / 4
+        self.period(crate::trial("cut", 3), CUT_PERIODS) + self.easing() / 4
     }
 
     fn easing(self) -> Span {
         let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
-        if self.gateways > MANY_GATEWAYS { MAX_EASING.min(excess / 3) } else { Span::ZERO }
+        if self.gateways > MANY_GATEWAYS && crate::trial("ease", 1) == 1 { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
-    /// How long a hub has to confirm a batch, beyond the round trip to it. Under overload, early repeats would add to it.
-    pub fn hub_patience(self) -> Span {
-        self.pool_period() + LEAST_HUB_MARGIN.max(self.round_trip / 3) + self.easing()
+    /// How long a second hub waits for the first one's pool. Under overload, early repeats would add to it.
+    pub(crate) fn hub_patience(self) -> Span {
+        self.pool_period() + HUB_MARGIN * crate::trial("margin", 2) / 2 + self.easing()
     }
 
     /// Whether a detour by a gateway that is this round `trip` away adds little to a wait.
@@ -107,12 +109,11 @@ mod tests {
 
     #[test]
     fn only_a_wait_beyond_the_distance_lengthens_the_periods() {
-        let periods_ms = |(wait_ms, has_hubs)| {
-            let distance = Distance { wait: Span::from_ms(wait_ms), gateways: 64, has_hubs, ..Distance::default() };
+        let periods_ms = |wait_ms| {
+            let distance = Distance { wait: Span::from_ms(wait_ms), gateways: 64, ..Distance::default() };
             (distance.batch_period().ms(), distance.cut_period().ms())
         };
-        let cases = [(0, false), (42, false), (78, false), (500, false), (500, true)];
-        assert_eq!(cases.map(periods_ms), [(6, 3), (6, 3), (18, 6), (34, 10), (31, 10)]);
+        assert_eq!([0, 42, 78, 500].map(periods_ms), [(6, 3), (6, 3), (18, 6), (34, 10)]);
     }
 
     #[test]

@@ -35,7 +35,7 @@ mod witness;
 use tidewater_messages::Output;
 use tidewater_rules::{FragmentId, Slot};
 use tidewater_safety::{Chain, Change, Losses, Seen, Witness};
-use tidewater_time::{MS, Moment, MovingAverage};
+use tidewater_time::{MS, Moment, MovingAverage, Span};
 
 pub use self::{
     context::{Context, Deferred},
@@ -124,6 +124,11 @@ impl Saving {
     /// How many submissions are not saved yet.
     pub fn pending(&self) -> usize {
         self.outbox.clients.waiting() + self.successors.len()
+    }
+
+    /// The least time between its batches.
+    pub fn batch_period(&self, ctx: &Context) -> Span {
+        self.outbox.route.batch_period(ctx)
     }
 
     pub fn deadline(&self) -> Moment {

@@ -45,8 +45,9 @@ impl Saving {
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
                 state.copies.add(from, from, start..to, entries);
             }
-            Message::ToHub { batch, .. } if is_open && batch.origin == from => state.hub.add(ctx, &state.duty, batch),
-            Message::Pooled { to, is_full, .. } => self.outbox.route.pooling.confirmed(from, slot, to, is_full),
+            Message::ToHub { batch, is_spare, .. } if is_open && ctx.witnesses(slot) && batch.origin == from => {
+                state.hub.add(ctx, batch, is_spare);
+            }
             Message::Pool { batches, copied, .. } if is_open && ctx.leads(slot) => {
                 for batch in batches {
                     if ctx.secret_with(batch.origin).is_some_and(|secret| batch.is_authentic(&secret, slot)) {
@@ -54,7 +55,8 @@ impl Saving {
                     }
                 }
             }
-            Message::Pool { batches, copied: true, .. } if is_filling => {
+            Message::Pool { batches, copied: true, .. } if is_filling && state.duty.involves(from) => {
+                state.hub.hear_pool(&batches);
                 for batch in batches {
                     state.copies.add(from, batch.origin, batch.from..batch.to, batch.entries);
                 }

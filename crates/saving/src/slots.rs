@@ -37,7 +37,7 @@ pub(crate) struct SlotState {
     pub copies: Copies,
     pub reassembly: Reassembly,
     pub proposals: Proposals,
-    /// Off duty: the batches that it pools for its neighbours.
+    /// As a witness too: the batches that it pools for its neighbours.
     pub hub: Hub,
     /// As leader or witness: the receipts, and the answers that wait for them.
     pub receipts: Tally,

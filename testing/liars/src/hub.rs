@@ -1,52 +1,52 @@
-//! A hub that confirms each batch at once, and then passes it on late, twice or never.
+//! A hub whose pools reach the witnesses at once, so that no second hub steps in, and the leader late, twice or never.
 
-use std::collections::BTreeMap;
-
-use tidewater_protocol::{Checked, Input, Message, Moment, Span};
-use tidewater_rules::PublicKey;
+use tidewater_protocol::{Message, Moment, Output, Span};
 
 use crate::{Lie, stage::Stage};
 
-/// Under [`Lie::TricklePools`], the time between one gateway's batches. Its stream never stands still for long.
+/// Under [`Lie::TricklePools`], the time between pools. No stream stands still for long.
 const TRICKLE: Span = Span::from_ms(30);
-/// Under [`Lie::ShufflePools`], the longest that a batch is held.
+/// Under [`Lie::ShufflePools`], the longest that a pool is held.
 const SHUFFLE_MS: u64 = 300;
 const MAX_HELD: usize = 10_000;
 
 #[derive(Default)]
 pub struct Hub {
-    /// Each with the time at which the honest node gets it.
-    held: Vec<(Moment, Checked)>,
-    /// When each gateway's next batch trickles through.
-    next_at: BTreeMap<PublicKey, Moment>,
+    /// Each with the time at which it leaves.
+    held: Vec<(Moment, Output)>,
+    /// When the next pool trickles through.
+    next_at: Moment,
 }
 
 impl Hub {
-    /// Gives `input` back, unless it is a batch that the hub keeps.
-    pub fn admit(&mut self, stage: &mut Stage, input: Input) -> Option<Input> {
+    /// Gives `output` back, unless it is a pool for the leader that the hub keeps.
+    pub fn send(&mut self, stage: &mut Stage, output: Output) -> Option<Output> {
         let lie = [Lie::TricklePools, Lie::ShufflePools].into_iter().find(|lie| stage.is_on(*lie));
-        let (Some(lie), Input::Message(checked)) = (lie, &input) else { return Some(input) };
-        let Message::ToHub { slot, batch } = checked.message() else { return Some(input) };
+        let (Some(lie), Output::Send { to, delivery, message: pool @ Message::Pool { slot, .. } }) = (lie, &output)
+        else {
+            return Some(output);
+        };
+        if to.len() > 1 {
+            return Some(output);
+        }
         stage.report(lie, *slot, Vec::new());
-        stage.send(vec![checked.sender()], Message::Pooled { slot: *slot, to: batch.to, is_full: false });
-        let now = stage.now.at;
+        let (now, send) = (stage.now.at, || Output::Send { to: to.clone(), delivery: *delivery, message: pool.clone() });
         if lie == Lie::TricklePools {
-            let next_at = self.next_at.entry(checked.sender()).or_default();
-            *next_at = now.max(*next_at + TRICKLE);
-            self.held.push((*next_at, checked.clone()));
+            self.next_at = now.max(self.next_at + TRICKLE);
+            self.held.push((self.next_at, send()));
         } else {
             for _ in 0..stage.rng.u8(0..3) {
                 let late_ms = if stage.rng.bool() { stage.rng.u64(..SHUFFLE_MS) } else { 0 };
-                self.held.push((now + Span::from_ms(late_ms), checked.clone()));
+                self.held.push((now + Span::from_ms(late_ms), send()));
             }
         }
         self.held.truncate(MAX_HELD);
         None
     }
 
-    /// The batches that have waited long enough.
-    pub fn release(&mut self, stage: &Stage) -> Vec<Input> {
-        self.held.extract_if(.., |(at, _)| *at <= stage.now.at).map(|(_, batch)| Input::Message(batch)).collect()
+    /// The pools that have waited long enough.
+    pub fn release(&mut self, stage: &Stage) -> Vec<Output> {
+        self.held.extract_if(.., |(at, _)| *at <= stage.now.at).map(|(_, pool)| pool).collect()
     }
 
     pub fn deadline(&self) -> Moment {

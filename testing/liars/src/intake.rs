@@ -47,7 +47,7 @@ impl Intake {
         if stage.is_on(Lie::Overtake)
             && let Input::Message(checked) = &input
             && let Message::Forward { slot, entries, copied: true, .. }
-            | Message::ToHub { slot, batch: PooledBatch { entries, .. } } = checked.message()
+            | Message::ToHub { slot, batch: PooledBatch { entries, .. }, .. } = checked.message()
             && let Some(last) = entries.transactions().last().filter(|_| !stage.leads(*slot))
         {
             stage.report(Lie::Overtake, *slot, Vec::new());

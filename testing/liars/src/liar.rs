@@ -110,7 +110,7 @@ impl Machine for Liar {
             }
             _ => {}
         }
-        if let Some(input) = self.hub.admit(stage, input).and_then(|input| self.intake.admit(stage, input)) {
+        if let Some(input) = self.intake.admit(stage, input) {
             self.node.handle(now, input);
         }
     }
@@ -120,10 +120,12 @@ impl Machine for Liar {
             return self.node.poll(now);
         }
         (self.stage.now, self.stage.running, self.stage.alive) = (now, self.status(now).slot, self.alive(now));
-        for input in self.intake.release(&self.stage).into_iter().chain(self.hub.release(&self.stage)) {
+        for input in self.intake.release(&self.stage) {
             self.node.handle(now, input);
         }
-        for mut output in self.node.poll(now) {
+        let mut outputs = self.node.poll(now);
+        outputs = outputs.into_iter().filter_map(|output| self.hub.send(&mut self.stage, output)).collect();
+        for mut output in outputs.into_iter().chain(self.hub.release(&self.stage)) {
             // Plots are made of whole fragments.
             if let Output::Send { message, .. } = &mut output
                 && let Message::Compact(compact) = message

@@ -64,7 +64,7 @@ pub enum Lie {
     FalseAppeals,
     /// As leader, leaves out all that one gateway forwards, and orders what that appeals.
     CensorOneGateway,
-    /// As witness or hub, forwards the last transaction of each copy as if its own user had sent it.
+    /// As witness, forwards the last transaction of each copy as if its own user had sent it.
     Overtake,
     /// As witness, sends the leader a successor without its predecessor. As leader, signs fragments that have one early.
     Misorder,
@@ -72,9 +72,9 @@ pub enum Lie {
     ClaimNoSignOff,
     /// As leader, names no newer block of the ledger than it had when it began to lie.
     OldHeights,
-    /// As hub, confirms each batch at once, and passes each gateway's on far more slowly than they come.
+    /// As hub, gives the leader its pools far more slowly than they come.
     TricklePools,
-    /// As hub, confirms each batch at once, and drops, repeats and reorders them.
+    /// As hub, drops, repeats and reorders the leader's pools.
     ShufflePools,
 }
 

@@ -209,7 +209,7 @@ impl Outbox {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.next_flush.unwrap_or(Moment::NEVER).min(self.clients.deadline()).min(self.route.pooling.deadline())
+        self.next_flush.unwrap_or(Moment::NEVER).min(self.clients.deadline())
     }
 
     fn end(&self) -> u64 {

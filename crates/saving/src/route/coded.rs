@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewater_messages::ShardList;
 use tidewater_rules::{Duty, GatewayId, Hash, MAX_FRAGMENT_BYTES, PublicKey, Schedule, Slot, encode};
 
-use crate::Context;
+use crate::{Context, distance::FEW_GATEWAYS};
 use tidewater_messages::{Delivery, Message, Output};
 use tidewater_time::Span;
 
@@ -34,7 +34,7 @@ fn hash(shard: &[u8]) -> Hash {
 pub(crate) fn send_to_witnesses(ctx: &mut Context, duty: &Duty, message: Message) {
     let bytes = borsh::object_length(&message).unwrap_or(0);
     // Its copies count double in a set that is large enough for hubs, where it has much else to send.
-    let weight = if ctx.distance.has_hubs { 2 } else { 1 };
+    let weight = if ctx.distance.gateways > FEW_GATEWAYS { 2 } else { 1 };
     let is_affordable = ctx.uplink.affords_copies(ctx.now, weight * bytes * duty.witnesses.len());
     let is_coded = !is_affordable && (LEAST_BYTES..=MAX_BYTES).contains(&bytes);
     if is_coded {

@@ -1,66 +1,60 @@
-//! A hub: a gateway off duty that pools its neighbours' batches, and sends those on duty one stream in place of many.
+//! A hub: a witness that pools its neighbours' batches, and sends the others on duty one stream in place of many.
 //!
-//! It checks no signature and keeps nothing that it has sent. It confirms a batch once that has left, and the origin
-//! [takes another way](super::pooling) if it does not. What is beyond its capacity goes to the leader alone, and it says so.
+//! A pool leaves with the witness's next receipt, which goes to the same gateways, so it mostly costs no send. Each batch also
+//! goes to a second hub as a *spare*. That one gets the first one's pools, and passes on only what they fail to bring.
 
-use tidewater_messages::{Delivery, MAX_BATCH_BYTES, Message, PooledBatch};
-use tidewater_rules::{Duty, Slot};
-use tidewater_time::{Moment, RateLimiter, Span};
+use tidewater_messages::{MAX_BATCH_BYTES, Message, Output, PooledBatch};
+use tidewater_rules::{Duty, Slot, encode};
+use tidewater_time::Moment;
 
-use super::{affords_copies, send_to_duty};
-use crate::{Context, uplink::share_of_copies};
-
-/// The most that a hub copies, whatever its line. Crowded machines that sent more dropped packets, and held up every fragment:
-/// see journal/hubs.md.
-const MAX_COPY_BYTES_PER_S: u64 = 40_000_000;
-/// It copies this much of its capacity at once.
-const BURST: Span = Span::from_ms(20);
-
-/// The rate of batches that a hub with this line copies.
-pub(crate) fn capacity(line_bytes_per_s: Option<u64>, duty: &Duty) -> u64 {
-    let copies = line_bytes_per_s.map_or(u64::MAX, share_of_copies).min(MAX_COPY_BYTES_PER_S);
-    (copies / duty.witnesses.len() as u64).max(1)
-}
+use super::send_to_duty;
+use crate::Context;
 
 #[derive(Default)]
 pub(crate) struct Hub {
-    batches: Vec<PooledBatch>,
+    /// Each with the time from which it is to be passed on.
+    held: Vec<(Moment, PooledBatch)>,
     bytes: usize,
-    /// When the next pool may leave. After a pause, a batch leaves at once.
-    next_at: Moment,
-    copied: RateLimiter,
+    /// Until then a pool waits for a receipt. After a pause, a batch leaves at once.
+    waits_until: Moment,
 }
 
 impl Hub {
-    pub fn add(&mut self, ctx: &Context, duty: &Duty, batch: PooledBatch) {
-        let (bytes, is_off_duty) = (batch.size(), ctx.me.is_some_and(|me| !duty.involves(me)));
-        if is_off_duty && self.bytes + bytes <= MAX_BATCH_BYTES && ctx.trip_to_neighbour(batch.origin).is_some() {
-            self.bytes += bytes;
-            self.batches.push(batch);
+    pub fn add(&mut self, ctx: &Context, batch: PooledBatch, is_spare: bool) {
+        if self.bytes + batch.size() <= MAX_BATCH_BYTES {
+            self.bytes += batch.size();
+            self.held.push((if is_spare { ctx.now + ctx.distance.hub_patience() } else { Moment::START }, batch));
         }
+    }
+
+    /// Drops the spares of what another hub has passed on. Only a hub that was given a batch knows its tag.
+    pub fn hear_pool(&mut self, batches: &[PooledBatch]) {
+        let is_needless = |(from, held): &mut (Moment, PooledBatch)| {
+            *from > Moment::START && batches.iter().any(|batch| batch.tag == held.tag)
+        };
+        self.bytes -= self.held.extract_if(.., is_needless).map(|(_, batch)| batch.size()).sum::<usize>();
     }
 
     pub fn deadline(&self) -> Moment {
-        if self.batches.is_empty() { Moment::NEVER } else { self.next_at }
+        self.held.iter().map(|(from, _)| *from).min().unwrap_or(Moment::NEVER).max(self.waits_until)
     }
 
-    /// Sends the pool if it is time.
+    /// Sends a pool if it is time.
     pub fn poll(&mut self, ctx: &mut Context, slot: Slot, duty: &Duty) {
-        if ctx.now < self.deadline() {
+        let is_vote = |output: &Output| matches!(output, Output::Send { message: Message::Vote(_), .. });
+        if self.held.is_empty() || !(ctx.now >= self.deadline() || (crate::trial("ride", 1) == 1 && ctx.outputs().iter().any(is_vote))) {
             return;
         }
-        self.next_at = ctx.now + ctx.distance.pool_period();
-        let (batches, bytes) = (std::mem::take(&mut self.batches), std::mem::take(&mut self.bytes));
-        let ends = Vec::from_iter(batches.iter().map(|batch| (batch.origin, batch.to)));
-        let mut after = self.copied;
-        after.charge(ctx.now, bytes as u64, capacity(ctx.uplink.limit_bytes_per_s, duty));
-        let copied = after.debt(ctx.now) <= BURST && affords_copies(ctx, duty, bytes);
-        if copied {
-            self.copied = after;
-        }
-        send_to_duty(ctx, duty, copied, Message::Pool { slot, batches, copied });
-        for (origin, to) in ends {
-            ctx.send([origin], Delivery::Redundant, Message::Pooled { slot, to, is_full: !copied });
+        let batches = Vec::from_iter(self.held.extract_if(.., |(from, _)| *from <= ctx.now).map(|(_, batch)| batch));
+        let bytes: usize = batches.iter().map(PooledBatch::size).sum();
+        if bytes > 0 {
+            (self.bytes, self.waits_until) = (self.bytes - bytes, ctx.now + ctx.distance.pool_period());
+            let pool = |copied| Message::Pool { slot, batches, copied };
+            if let Some(copy) = send_to_duty(ctx, duty, bytes, pool) {
+                // It has not checked the signatures, and its loop has no time for that.
+                let from = ctx.public_key();
+                ctx.outputs().push(Output::Reassembled { from, message: encode(&copy) });
+            }
         }
     }
 }

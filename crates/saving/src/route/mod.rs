@@ -6,7 +6,7 @@
 //! | Gateway | Way | Messages to those on duty |
 //! | --- | --- | --- |
 //! | Quiet | The leader inlines its batches, whole or [coded] | One for each batch |
-//! | With many neighbours, while most batches are short | A [hub] pools them, and copies the pool | Eleven for each pool |
+//! | Light, in a large set, with two witnesses nearby | One of those is its [hub], and copies pools of batches | Two for each batch |
 //! | Any other | It copies them itself | Eleven for each batch |
 //!
 //! No wait enters into that choice, and where two gateways disagree it only costs messages.
@@ -15,15 +15,15 @@ pub mod coded;
 pub mod hub;
 pub mod pooling;
 
-use tidewater_messages::{Delivery, Message, PooledBatch};
+use tidewater_messages::{Delivery, Message, PooledBatch, Presence};
 use tidewater_rules::{Duty, GatewayId, MAX_LIARS, Slot};
 use tidewater_time::{Moment, MovingAverage, RateLimiter, Span};
 
-use self::pooling::Pooling;
+use self::pooling::{Hubs, Pooling};
 use crate::{Context, Peers, distance::FEW_GATEWAYS};
 
-/// From this rate on, a gateway is no hub, and spreads its own batches over all hubs.
-const HEAVY_BYTES_PER_S: u64 = 1_000_000;
+/// From this rate on, a gateway's batches fill datagrams by themselves. A hub would save little, and have much to send.
+const HEAVY_BYTES_PER_S: u64 = 300_000;
 /// A larger batch has a large transaction, which would hold up the rest of a pool.
 const MAX_POOLED_BYTES: usize = 40 << 10;
 
@@ -43,7 +43,7 @@ const BUSIEST_ONE_IN: usize = 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Way {
     Inlined,
-    Pooled { hub: GatewayId },
+    Pooled(Hubs),
     Copied,
 }
 
@@ -56,6 +56,8 @@ pub(crate) struct Route {
     /// since it begins with a backlog.
     allowance: (Slot, u64),
     inlined: RateLimiter,
+    /// It is light and has hubs for the running slot, so its batches cost those on duty little.
+    pub has_hubs: bool,
 }
 
 impl Route {
@@ -70,8 +72,23 @@ impl Route {
     /// Works out its allowance and its hubs, while `slot` runs.
     pub fn plan(&mut self, ctx: &mut Context, peers: &dyn Peers, slot: Slot) {
         let Some(duty) = ctx.duty(slot) else { return };
-        self.allowance = (slot, allowance(ctx, peers, &duty));
-        self.pooling.plan(ctx, peers, slot, &duty);
+        let (presences, gateways) = (peers.presences(ctx.now), peers.audience().len());
+        self.allowance = (slot, allowance(ctx, &presences, gateways, &duty));
+        self.pooling.plan(ctx, if gateways > FEW_GATEWAYS { &presences } else { &[] });
+        self.has_hubs = self.hubs(ctx, slot).is_some();
+        if self.has_hubs {
+            ctx.prepare_secrets(peers.audience());
+        }
+    }
+
+    fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
+        let is_light = u64::from(self.bytes_per_s(ctx.now)) < crate::trial("heavy", HEAVY_BYTES_PER_S);
+        self.pooling.hubs(ctx, slot).filter(|hubs| is_light || hubs.second.is_none())
+    }
+
+    /// The least time between its batches.
+    pub fn batch_period(&self, ctx: &Context) -> Span {
+        if self.has_hubs { ctx.distance.pooled_batch_period() } else { ctx.distance.batch_period() }
     }
 
     /// The way of its next batch, which has `bytes`.
@@ -81,20 +98,19 @@ impl Route {
             self.inlined.charge(ctx.now, bytes as u64, 2 * allowance);
             return Way::Inlined;
         }
-        let hub = (bytes <= MAX_POOLED_BYTES).then(|| self.pooling.hub(ctx, slot, rate >= HEAVY_BYTES_PER_S));
-        hub.flatten().map_or(Way::Copied, |hub| Way::Pooled { hub })
+        self.hubs(ctx, slot).filter(|_| bytes <= MAX_POOLED_BYTES).map_or(Way::Copied, Way::Pooled)
     }
 
     /// Sends a new batch that the witnesses will need.
     pub fn send(&mut self, ctx: &mut Context, slot: Slot, batch: PooledBatch) {
         match self.choose(ctx, slot, batch.size()) {
             Way::Inlined => inline(ctx, slot, batch),
-            Way::Pooled { hub } => self.pooling.hand(ctx, hub, slot, batch),
+            Way::Pooled(hubs) => hubs.hand(ctx, slot, batch),
             Way::Copied => {
-                if let Some(duty) = ctx.duty(slot) {
-                    let copied = affords_copies(ctx, &duty, batch.size());
-                    send_to_duty(ctx, &duty, copied, batch.into_forward(slot, copied));
-                }
+                let Some(duty) = ctx.duty(slot) else { return };
+                let copy = send_to_duty(ctx, &duty, batch.size(), |copied| batch.into_forward(slot, copied));
+                let own = copy.filter(|_| ctx.witnesses(slot));
+                ctx.loopback.extend(own);
             }
         }
     }
@@ -104,40 +120,40 @@ fn inline(ctx: &mut Context, slot: Slot, batch: PooledBatch) {
     ctx.send(ctx.leader(slot), Delivery::Urgent, batch.into_forward(slot, false));
 }
 
-fn affords_copies(ctx: &mut Context, duty: &Duty, bytes: usize) -> bool {
-    ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len())
-}
-
-/// Sends the leader a batch or a pool, and the witnesses too if it says that it is `copied`.
+/// Sends the leader a batch or a pool of `bytes`, and the other witnesses too if its line affords that. Gives their copy.
 ///
 /// The leader gets it last. Else a sender that stalls between two sends would hold up a whole fragment, and not just its own part.
-fn send_to_duty(ctx: &mut Context, duty: &Duty, copied: bool, message: Message) {
+fn send_to_duty(ctx: &mut Context, duty: &Duty, bytes: usize, message: impl FnOnce(bool) -> Message) -> Option<Message> {
+    let copied = ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len());
+    let message = message(copied);
     if copied {
         // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing. A hub's next pool
         // soon mends its last.
         let is_lone = ctx.loss.is_heavy_in_runs() && matches!(message, Message::Forward { .. });
-        ctx.send(duty.witnesses, if is_lone { Delivery::Urgent } else { Delivery::Redundant }, message.clone());
+        let delivery = if is_lone || crate::trial("sure", 0) == 1 { Delivery::Urgent } else { Delivery::Redundant };
+        ctx.send_keys(ctx.keys(duty.witnesses), delivery, message.clone());
     }
-    ctx.send([duty.leader], Delivery::Urgent, message);
+    ctx.send([duty.leader], Delivery::Urgent, message.clone());
+    copied.then_some(message)
 }
 
 /// The rate of a gateway's line. One that has not met a limit is taken to be like those that have, if liars alone cannot say so.
-fn line_of(ctx: &Context, peers: &dyn Peers, gateway: Option<GatewayId>) -> u64 {
-    let mut known = Vec::from_iter(peers.presences(ctx.now).into_iter().map(|(id, said)| (said.line_bytes_per_s, id)));
+fn line_of(presences: &[(GatewayId, &Presence)], gateway: GatewayId) -> u64 {
+    let mut known = Vec::from_iter(presences.iter().map(|(id, said)| (said.line_bytes_per_s, *id)));
     known.retain(|(rate, _)| *rate > 0);
     known.sort_unstable();
-    let own = known.iter().find(|(_, id)| Some(*id) == gateway).map(|(rate, _)| *rate);
+    let own = known.iter().find(|(_, id)| *id == gateway).map(|(rate, _)| *rate);
     own.unwrap_or(known.get(MAX_LIARS).map_or(u64::MAX, |(rate, _)| *rate).min(ASSUMED_BYTES_PER_S))
 }
 
 /// One gateway's even share of what the leader can inline.
-fn allowance(ctx: &Context, peers: &dyn Peers, duty: &Duty) -> u64 {
-    let (gateways, is_short) = (peers.audience().len(), ctx.distance.is_short());
+fn allowance(ctx: &Context, presences: &[(GatewayId, &Presence)], gateways: usize, duty: &Duty) -> u64 {
+    let is_short = ctx.distance.is_short();
     // Few gateways' copies are few. Loss in runs calls for more parity than the leader's line has room for.
     if (gateways <= FEW_GATEWAYS && !is_short) || ctx.loss.is_heavy_in_runs() {
         return 0;
     }
-    let share = line_of(ctx, peers, Some(duty.leader)) / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
+    let share = line_of(presences, duty.leader) / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
     // The relay takes half as much again as the log.
     let budget = ctx.loss.payload_of(share).saturating_sub(ctx.uplink.log_bytes_per_s * 3 / 2);
     budget / (duty.witnesses.len() * gateways.max(1)) as u64

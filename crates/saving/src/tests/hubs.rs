@@ -1,12 +1,15 @@
 //! Pools, and hubs that are slow or lie.
 
-use tidewater_messages::{PooledBatch, check};
+use std::collections::BTreeSet;
+
+use tidewater_messages::{Delivery, PooledBatch, check};
+use tidewater_rules::{Duty, Vote};
 
 use super::{
     copies::{SOURCE, compacted, copy, entries, filled},
     *,
 };
-use crate::route::{Route, Way};
+use crate::route::{Route, Way, pooling::Hubs};
 
 const GATEWAYS: GatewayId = 40;
 const SLOT: Slot = Slot(1);
@@ -27,18 +30,25 @@ fn gateway(me: GatewayId, more: impl Fn(GatewayId, Presence) -> Presence) -> Rig
     rig
 }
 
-fn hub_of(rig: &mut Rig) -> Option<GatewayId> {
+fn hubs_of(rig: &mut Rig) -> Option<Hubs> {
     match rig.saving.outbox.route.choose(&rig.base.ctx.saving, SLOT, 1_000) {
-        Way::Pooled { hub } => Some(hub),
+        Way::Pooled(hubs) => Some(hubs),
         _ => None,
     }
 }
 
-/// An even gateway that is off duty, and no hub.
+fn duty() -> Duty {
+    Rig::among(GATEWAYS).base.ctx.duty(SLOT).unwrap()
+}
+
+/// The even gateways that are off duty.
+fn members() -> impl Iterator<Item = GatewayId> {
+    let duty = duty();
+    (0..GATEWAYS).step_by(2).filter(move |id| !duty.involves(*id))
+}
+
 fn member() -> Rig {
-    let is_member = |rig: &mut Rig| !rig.base.ctx.duty(SLOT).unwrap().involves(rig.me) && hub_of(rig) != Some(rig.me);
-    let mut rigs = (0..GATEWAYS).step_by(2).map(|me| gateway(me, |_, said| said));
-    rigs.find_map(|mut rig| is_member(&mut rig).then_some(rig)).unwrap()
+    gateway(members().next().unwrap(), |_, said| said)
 }
 
 /// Each message with its receivers.
@@ -72,61 +82,43 @@ fn pool(batches: Vec<PooledBatch>) -> Message {
 }
 
 #[test]
-fn neighbours_agree_on_a_hub_that_is_near_off_duty_and_steady() {
+fn gateways_share_the_witnesses_that_are_near_and_steady_and_show_nobody_else_a_batch() {
     let hubs_with = |more: &dyn Fn(GatewayId, Presence) -> Presence| {
-        let hubs = (0..GATEWAYS).step_by(2).map(|me| hub_of(&mut gateway(me, more)).unwrap());
-        Vec::from_iter(std::collections::BTreeSet::from_iter(hubs))
+        let hubs = members().map(|me| hubs_of(&mut gateway(me, more)).unwrap());
+        hubs.map(|hubs| (hubs.first, hubs.second.filter(|id| *id != hubs.first).unwrap())).unzip()
     };
-    let [hub] = hubs_with(&|_, said| said)[..] else { panic!("they disagree") };
-    assert!(hub % 2 == 0 && !member().base.ctx.duty(SLOT).unwrap().involves(hub));
-    let flaws: [fn(Presence) -> Presence; 4] = [
+    let near = BTreeSet::from_iter(duty().witnesses.into_iter().filter(|id| id % 2 == 0));
+    assert_eq!(hubs_with(&|_, said| said), (near.clone(), near.clone()));
+    let flaws: [fn(Presence) -> Presence; 3] = [
         |said| Presence { lateness_us: 2_000, ..said },
         |said| Presence { declines: true, ..said },
-        |said| Presence { line_bytes_per_s: 10_000_000, ..said },
-        |said| Presence { forwarded_bytes_per_s: 1_000_000, ..said },
+        |said| Presence { line_bytes_per_s: 1, ..said },
     ];
+    let poor = *near.first().unwrap();
     for flaw in flaws {
-        let hubs = hubs_with(&|id, said| if id == hub { flaw(said) } else { said });
-        assert!(!hubs.contains(&hub), "{hubs:?}");
+        let (firsts, _): (BTreeSet<_>, _) = hubs_with(&|id, said| if id == poor { flaw(said) } else { said });
+        assert!(!firsts.contains(&poor) && firsts.is_subset(&near), "{firsts:?}");
     }
-    // Each hub is planned for 2 MB/s.
-    assert_eq!(hubs_with(&|_, said| Presence { forwarded_bytes_per_s: 300_000, ..said }).len(), 3);
 }
 
 #[test]
-fn a_heavy_gateway_takes_all_hubs_in_turn() {
-    let mut rig = gateway(member().me, |_, said| Presence { forwarded_bytes_per_s: 300_000, ..said });
-    assert_eq!(hub_of(&mut rig), hub_of(&mut rig));
-    rig.saving.outbox.route.note(rig.base.ctx.now, 2_000_000);
-    let [first, second, third, fourth] = [(); 4].map(|()| hub_of(&mut rig).unwrap());
-    assert!(first != second && second != third && third != first && fourth == first);
+fn a_heavy_gateway_copies_its_own_batches_unless_it_is_a_hub_anyway() {
+    let witness = duty().witnesses[0];
+    for (me, expected) in [(member().me, None), (witness, Some(Hubs { first: witness, second: None }))] {
+        let mut rig = gateway(me, |_, said| said);
+        rig.saving.outbox.route.note(rig.base.ctx.now, 20_000_000);
+        assert_eq!(hubs_of(&mut rig), expected);
+    }
 }
 
 #[test]
-fn a_gateway_with_few_neighbours_copies_its_own_batches_and_the_leader_gets_them_last() {
+fn a_gateway_with_one_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
     let mut rig = member();
-    rig.base.ctx.saving.follow_round_trips((0..GATEWAYS).map(|id| (id, if id < 6 { MS } else { 12 * MS })).collect());
+    rig.base.ctx.saving.follow_round_trips((0..GATEWAYS).map(|id| (id, if id == duty().witnesses[0] { MS } else { 12 * MS })).collect());
     rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
     let sent = forward(&mut rig, Span::ZERO, 0..1);
     assert!(sent.iter().all(|(_, sent)| matches!(sent, Message::Forward { copied: true, .. })));
     assert_eq!((sent[0].0.len(), &sent[1].0[..]), (10, &[rig.leader][..]));
-}
-
-#[test]
-fn gateways_copy_their_own_batches_under_a_heavy_load_or_once_their_hub_is_full() {
-    let mut rig = member();
-    rig.base.ctx.saving.uplink.log_bytes_per_s = 8_000_000;
-    rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
-    assert_eq!(hub_of(&mut rig), None);
-    assert_eq!(hub_of(&mut gateway(rig.me, |_, said| Presence { forwarded_bytes_per_s: 400_000, ..said })), None);
-
-    let mut rig = member();
-    let hub = hub_of(&mut rig).unwrap();
-    forward(&mut rig, Span::ZERO, 0..1);
-    for (from, expected) in [(rig.leader, Some(hub)), (hub, None)] {
-        rig.hear(from, Message::Pooled { slot: SLOT, to: 1, is_full: true });
-        assert_eq!(hub_of(&mut rig), expected);
-    }
 }
 
 #[test]
@@ -141,53 +133,30 @@ fn nothing_is_pooled_under_rules_that_older_nodes_share() {
 }
 
 #[test]
-fn a_late_hub_costs_one_short_wait_and_is_used_again_once_it_confirms() {
+fn hubs_that_drop_a_batch_are_left_once_the_leader_shows_the_gap() {
     let mut rig = member();
-    let (hub, began) = (hub_of(&mut rig).unwrap(), rig.base.ctx.now);
-    assert!(matches!(&forward(&mut rig, Span::ZERO, 0..1)[..], [(to, Message::ToHub { .. })] if *to == [hub]));
-    let wait = rig.saving.deadline().since(began);
-    assert_eq!(wait, 7 * MS);
-    let again = forward(&mut rig, wait, 0..0);
-    assert!(
-        matches!(&again[..], [(to, Message::Forward { from: 0, to: 1, copied: false, .. })] if *to == [rig.leader])
-    );
-
-    let second = hub_of(&mut rig).unwrap();
-    assert_ne!(second, hub);
-    rig.hear(second, Message::Pooled { slot: SLOT, to: 1, is_full: false });
-    assert_eq!(hub_of(&mut rig), Some(second));
-    rig.hear(hub, Message::Pooled { slot: SLOT, to: 1, is_full: false });
-    assert_eq!(hub_of(&mut rig), Some(hub));
-}
-
-#[test]
-fn a_hub_that_confirms_what_it_drops_is_left_once_the_leader_shows_the_gap() {
-    let mut rig = member();
-    let hub = hub_of(&mut rig).unwrap();
-    forward(&mut rig, Span::ZERO, 0..1);
-    rig.hear(hub, Message::Pooled { slot: SLOT, to: 1, is_full: false });
+    let hubs = hubs_of(&mut rig).unwrap();
+    let sent = forward(&mut rig, Span::ZERO, 0..1);
+    assert!(matches!(&sent[..], [(_, Message::ToHub { is_spare: false, .. }), (_, Message::ToHub { is_spare: true, .. })]));
+    assert_eq!([sent[0].0[0], sent[1].0[0]], [hubs.first, hubs.second.unwrap()]);
     assert!(forward(&mut rig, 20 * MS, 0..0).is_empty());
     assert!(matches!(&forward(&mut rig, 40 * MS, 0..0)[..], [(_, Message::Forward { from: 1, to: 1, .. })]));
-    assert_eq!(hub_of(&mut rig), Some(hub), "the leader may only be slow");
+    assert_eq!(hubs_of(&mut rig), Some(hubs), "the leader may only be slow");
     rig.hear(rig.leader, Message::Gap { slot: SLOT, from: 0, to: 1 });
     assert!(matches!(&sends(&mut rig)[..], [(_, Message::Forward { from: 0, to: 1, .. })]));
-    assert_eq!(hub_of(&mut rig), None);
+    assert_eq!(hubs_of(&mut rig), None);
 }
 
 #[test]
 fn a_stream_that_moves_but_trails_leaves_its_hub_only_if_the_leader_lacks_an_old_batch() {
     let mut rig = member();
-    let (hub, header) = (hub_of(&mut rig).unwrap(), Header { slot: SLOT, ..rig.base.chain.held().header.header });
+    let (hubs, header) = (hubs_of(&mut rig).unwrap(), Header { slot: SLOT, ..rig.base.chain.held().header.header });
     // It sends a batch every 5 ms, and the leader takes one every 20.
     let mut asked = Vec::new();
     for n in 0..50 {
         for (_, sent) in forward(&mut rig, 5 * MS, n..n + 1) {
-            match sent {
-                Message::ToHub { batch, .. } => {
-                    rig.hear(hub, Message::Pooled { slot: SLOT, to: batch.to, is_full: false })
-                }
-                Message::Forward { from, to, .. } => asked.push((from, to)),
-                _ => {}
+            if let Message::Forward { from, to, .. } = sent {
+                asked.push((from, to));
             }
         }
         rig.saving.outbox.taken(&rig.base.ctx.saving, &header, n as u64 / 4);
@@ -195,40 +164,52 @@ fn a_stream_that_moves_but_trails_leaves_its_hub_only_if_the_leader_lacks_an_old
     let [(overdue @ 20..30, end)] = asked[..] else { panic!("{asked:?}") };
     assert_eq!(overdue, end);
     rig.hear(rig.leader, Message::Gap { slot: SLOT, from: overdue, to: 50 });
-    assert!(sends(&mut rig).is_empty() && hub_of(&mut rig) == Some(hub), "the leader is only slow");
+    assert!(sends(&mut rig).is_empty() && hubs_of(&mut rig) == Some(hubs), "the leader is only slow");
     rig.hear(rig.leader, Message::Gap { slot: SLOT, from: 15, to: overdue });
     assert!(matches!(&sends(&mut rig)[..], [(_, Message::Forward { from: 15, to: 50, .. })]));
-    assert_eq!(hub_of(&mut rig), None);
+    assert_eq!(hubs_of(&mut rig), None);
+}
+
+/// The origins of the batches that a hub passes to the leader after `wait`.
+fn pooled(rig: &mut Rig, wait: Span) -> Vec<GatewayId> {
+    rig.base.ctx.now += wait;
+    rig.poll();
+    let to_leader = sends(rig).into_iter().filter(|(to, _)| *to == [duty().leader]);
+    let batches = |(_, sent)| if let Message::Pool { batches, .. } = sent { batches } else { Vec::new() };
+    to_leader.flat_map(batches).map(|batch| batch.origin).collect()
+}
+
+fn hand(rig: &mut Rig, origin: GatewayId, is_spare: bool) -> PooledBatch {
+    let batch = tagged(rig, origin, 0, 0, &rig.transactions(1, 10)[0]);
+    rig.hear(origin, Message::ToHub { slot: SLOT, batch: batch.clone(), is_spare });
+    batch
 }
 
 #[test]
-fn a_hub_pools_its_neighbours_own_batches_and_copies_them_up_to_its_capacity() {
-    let mut rig = member();
-    let [flooder, light] = [2, 4].map(|step| (rig.me + step) % GATEWAYS);
-    let (far, transaction) = (rig.me + 1, &rig.transactions(1, 10_000)[0]);
-    let mut hand = |from, origin, offset| {
-        let batch = tagged(&rig, origin, 0, offset, transaction);
-        rig.hear(from, Message::ToHub { slot: SLOT, batch });
-    };
-    hand(flooder, light, 1);
-    hand(far, far, 0);
-    hand(light, light, 0);
-    (0..5).for_each(|offset| hand(flooder, flooder, offset));
-    rig.poll();
-    let sent = sends(&mut rig);
-    let Message::Pool { batches, copied: true, .. } = &sent[0].1 else { panic!("no pool is copied") };
-    let origins = Vec::from_iter(batches.iter().map(|batch| batch.origin));
-    assert_eq!(origins, [&[light][..], &[flooder; 5]].concat());
-    assert_eq!((sent[0].0.len(), &sent[1].0[..]), (10, &[rig.leader][..]));
-    assert_eq!(Vec::from_iter(sent[2..].iter().map(|(to, _)| to[0])), origins);
+fn a_pool_leaves_at_once_after_a_pause_and_else_with_the_next_receipt_or_when_that_is_overdue() {
+    let mut rig = gateway(duty().witnesses[0], |_, said| said);
+    let batch = hand(&mut rig, 1, false);
+    rig.hear(2, Message::ToHub { slot: SLOT, batch, is_spare: false });
+    assert_eq!(pooled(&mut rig, Span::ZERO), [1]);
 
-    for offset in 5..10 {
-        let batch = tagged(&rig, flooder, 0, offset, transaction);
-        rig.hear(flooder, Message::ToHub { slot: SLOT, batch });
-    }
-    rig.base.ctx.now = rig.saving.deadline();
-    rig.poll();
-    assert!(matches!(&sends(&mut rig)[0], (to, Message::Pool { copied: false, .. }) if *to == [rig.leader]));
+    hand(&mut rig, 2, false);
+    assert_eq!(pooled(&mut rig, MS), []);
+    let (fragment, signature) = (rig.base.chain.held_id(), Signature([0; 64]));
+    let receipt = Vote { kind: VoteKind::Receipt, fragment, signer: rig.me, signature };
+    rig.base.ctx.saving.send([rig.leader], Delivery::Redundant, Message::Vote(receipt));
+    assert_eq!(pooled(&mut rig, Span::ZERO), [2]);
+
+    hand(&mut rig, 3, false);
+    assert_eq!([3 * MS, MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![3]]);
+}
+
+#[test]
+fn a_second_hub_soon_passes_on_what_the_first_has_not_and_nothing_else() {
+    let (me, first) = (duty().witnesses[0], duty().witnesses[1]);
+    let mut rig = gateway(me, |_, said| said);
+    let [passed, held] = [1, 2].map(|origin| hand(&mut rig, origin, true));
+    rig.hear(first, pool(vec![passed, PooledBatch { tag: [0; _], ..held }]));
+    assert_eq!([5 * MS, MS, 50 * MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![2], vec![]]);
 }
 
 #[test]
@@ -271,7 +252,8 @@ fn a_bad_signature_spoils_no_other_batch_of_its_pool() {
 #[test]
 fn a_witness_fills_from_whoever_has_the_true_copy() {
     let mut rig = Rig::voting();
-    let (all, [liar, hub]) = (rig.transactions(3, 10), [SOURCE + 1, SOURCE + 2]);
+    let (all, witnesses) = (rig.transactions(3, 10), rig.base.ctx.duty(SLOT).unwrap().witnesses);
+    let (liar, hub) = (witnesses[1], witnesses[2]);
     let (fragment, compact) = compacted(&rig, &all[..2]);
     rig.hear(SOURCE, copy(0, &all[0]));
     rig.hear(hub, pool(vec![tagged(&rig, SOURCE, 0, 1, &all[1])]));

@@ -26,15 +26,15 @@ fn hubs_that_confirm_batches_and_hold_them_back_are_soon_left() {
     }
 }
 
-/// Like a witness, it sees a later transaction before the leader has the earlier one.
+/// Whoever sees a later transaction before the leader has the earlier one can send it ahead. Only those on duty may.
 #[test]
-fn a_lying_hub_can_reorder_only_transactions_without_predecessors() {
-    let plan = |successors_percent, seed| {
+fn no_liar_off_duty_reorders_a_connection_and_no_hub_a_successor() {
+    let plan = |liars, successors_percent, seed| {
         let calm = Plan { zones: 2, bursts_per_s: 300, successors_percent, heal_ms: 3_800, ..short(seed, 24) };
-        calm.with(2_800, Hubs(1), Lie(L::Overtake), Some(900))
+        calm.with(2_800, liars, Lie(L::Overtake), Some(900))
     };
-    let outcomes = each_seed(3, |seed| plan(100, seed));
+    let outcomes = each_seed(3, |seed| plan(Bystanders(24), 0, seed));
+    assert!(count(&outcomes, "pool") > 300 && count(&outcomes, "copy passed off as its own") == 0, "{outcomes:?}");
+    let outcomes = each_seed(3, |seed| plan(Hubs(1), 100, seed));
     assert!(count(&outcomes, "copy passed off as its own") >= 3 && count(&outcomes, "successors settled") >= 100);
-    let mut violations = (0..3).flat_map(|seed| tidewater_sim::run(&plan(0, seed), false).violations);
-    assert!(violations.any(|violation| violation.contains("overtook")));
 }

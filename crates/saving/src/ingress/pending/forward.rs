@@ -97,14 +97,13 @@ impl Outbox {
         if self.streams.values().any(|stream| stream.probes > MAX_PROBES) {
             self.start_streams_again();
         }
-        self.route.pooling.poll(ctx, |slot| self.streams.contains_key(&slot));
         self.next_flush = None;
         self.free_done();
         if self.is_idle() {
             return;
         }
         // A driver gathers for a whole period, and what it brings must not wait a moment more.
-        let flush_at = self.flushed_at + ctx.distance.batch_period() * 3 / 4;
+        let flush_at = self.flushed_at + self.route.batch_period(ctx) * 3 / 4;
         for slot in running.into_iter().chain(next) {
             let small_window = (ctx.uplink.is_in_doubt && Some(slot) == running).then_some(SMALL_FIRST_BYTES);
             let mut stream = self.streams.remove(&slot).unwrap_or(Stream { small_window, ..Stream::default() });
@@ -149,7 +148,7 @@ impl Outbox {
 
     /// Asks the leader about batches that left long ago. A hub that passes them on at a trickle never lets the stream stand still.
     fn check_hubs(&mut self, ctx: &mut Context, slot: Slot, stream: &mut Stream) {
-        stream.pooled = stream.pooled.or(ctx.distance.has_hubs.then_some((stream.sent, ctx.now)));
+        stream.pooled = stream.pooled.or(self.route.has_hubs.then_some((stream.sent, ctx.now)));
         let patience = MAX_HUB_DELAY + ctx.distance.round_trip + ctx.uplink.slack_for(stream.in_flight_bytes);
         let Some((sent, _)) = stream.pooled.filter(|(_, at)| ctx.since(*at) > patience) else { return };
         stream.pooled = Some((stream.sent, ctx.now));
@@ -191,7 +190,7 @@ impl Outbox {
             (to, stream.pooled, stream.overdue) = (stream.sent, None, 0);
         }
         if is_held_back || from <= stream.taken.max(self.first_waiting) {
-            // What the stream has been waiting for is lost, though a hub may have confirmed it.
+            // What the stream has been waiting for is lost, maybe by a hub.
             self.route.pooling.avoid_through(slot);
         }
         let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
