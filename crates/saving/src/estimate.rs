@@ -48,7 +48,8 @@ impl Loss {
 impl Context {
     /// Takes the least round trip to each gateway that it has a link with.
     pub fn follow_round_trips(&mut self, trips: Vec<(GatewayId, Span)>) {
-        self.neighbours = trips.into_iter().filter(|(_, trip)| self.distance.is_near(*trip)).map(|(id, _)| id).collect();
+        self.neighbours =
+            trips.into_iter().filter(|(_, trip)| self.distance.is_near(*trip)).map(|(id, _)| id).collect();
     }
 
     /// Takes a new estimate, for a set of so many `gateways`.

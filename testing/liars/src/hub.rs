@@ -30,7 +30,8 @@ impl Hub {
             return Some(output);
         }
         stage.report(lie, *slot, Vec::new());
-        let (now, send) = (stage.now.at, || Output::Send { to: to.clone(), delivery: *delivery, message: pool.clone() });
+        let (now, send) =
+            (stage.now.at, || Output::Send { to: to.clone(), delivery: *delivery, message: pool.clone() });
         if lie == Lie::TricklePools {
             self.next_at = now.max(self.next_at + TRICKLE);
             self.held.push((self.next_at, send()));

@@ -82,7 +82,7 @@ impl Route {
     }
 
     fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
-        let is_light = u64::from(self.bytes_per_s(ctx.now)) < crate::trial("heavy", HEAVY_BYTES_PER_S);
+        let is_light = u64::from(self.bytes_per_s(ctx.now)) < HEAVY_BYTES_PER_S;
         self.pooling.hubs(ctx, slot).filter(|hubs| is_light || hubs.second.is_none())
     }
 
@@ -123,14 +123,19 @@ fn inline(ctx: &mut Context, slot: Slot, batch: PooledBatch) {
 /// Sends the leader a batch or a pool of `bytes`, and the other witnesses too if its line affords that. Gives their copy.
 ///
 /// The leader gets it last. Else a sender that stalls between two sends would hold up a whole fragment, and not just its own part.
-fn send_to_duty(ctx: &mut Context, duty: &Duty, bytes: usize, message: impl FnOnce(bool) -> Message) -> Option<Message> {
+fn send_to_duty(
+    ctx: &mut Context,
+    duty: &Duty,
+    bytes: usize,
+    message: impl FnOnce(bool) -> Message,
+) -> Option<Message> {
     let copied = ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len());
     let message = message(copied);
     if copied {
         // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing. A hub's next pool
         // soon mends its last.
         let is_lone = ctx.loss.is_heavy_in_runs() && matches!(message, Message::Forward { .. });
-        let delivery = if is_lone || crate::trial("sure", 0) == 1 { Delivery::Urgent } else { Delivery::Redundant };
+        let delivery = if is_lone { Delivery::Urgent } else { Delivery::Redundant };
         ctx.send_keys(ctx.keys(duty.witnesses), delivery, message.clone());
     }
     ctx.send([duty.leader], Delivery::Urgent, message.clone());

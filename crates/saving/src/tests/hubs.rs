@@ -114,7 +114,9 @@ fn a_heavy_gateway_copies_its_own_batches_unless_it_is_a_hub_anyway() {
 #[test]
 fn a_gateway_with_one_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
     let mut rig = member();
-    rig.base.ctx.saving.follow_round_trips((0..GATEWAYS).map(|id| (id, if id == duty().witnesses[0] { MS } else { 12 * MS })).collect());
+    rig.base.ctx.saving.follow_round_trips(
+        (0..GATEWAYS).map(|id| (id, if id == duty().witnesses[0] { MS } else { 12 * MS })).collect(),
+    );
     rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
     let sent = forward(&mut rig, Span::ZERO, 0..1);
     assert!(sent.iter().all(|(_, sent)| matches!(sent, Message::Forward { copied: true, .. })));
@@ -137,7 +139,10 @@ fn hubs_that_drop_a_batch_are_left_once_the_leader_shows_the_gap() {
     let mut rig = member();
     let hubs = hubs_of(&mut rig).unwrap();
     let sent = forward(&mut rig, Span::ZERO, 0..1);
-    assert!(matches!(&sent[..], [(_, Message::ToHub { is_spare: false, .. }), (_, Message::ToHub { is_spare: true, .. })]));
+    assert!(matches!(
+        &sent[..],
+        [(_, Message::ToHub { is_spare: false, .. }), (_, Message::ToHub { is_spare: true, .. })]
+    ));
     assert_eq!([sent[0].0[0], sent[1].0[0]], [hubs.first, hubs.second.unwrap()]);
     assert!(forward(&mut rig, 20 * MS, 0..0).is_empty());
     assert!(matches!(&forward(&mut rig, 40 * MS, 0..0)[..], [(_, Message::Forward { from: 1, to: 1, .. })]));
