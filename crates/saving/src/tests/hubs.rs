@@ -198,7 +198,7 @@ fn a_pool_leaves_at_once_after_a_pause_and_else_with_the_next_receipt_or_when_th
     assert_eq!(pooled(&mut rig, Span::ZERO), [1]);
 
     hand(&mut rig, 2, false);
-    assert_eq!(pooled(&mut rig, MS), []);
+    assert!(pooled(&mut rig, MS).is_empty());
     let (fragment, signature) = (rig.base.chain.held_id(), Signature([0; 64]));
     let receipt = Vote { kind: VoteKind::Receipt, fragment, signer: rig.me, signature };
     rig.base.ctx.saving.send([rig.leader], Delivery::Redundant, Message::Vote(receipt));
