@@ -17,7 +17,8 @@ const MARKS: [fn(u64) -> u64; 3] = [keeping_nonce, waiting_nonce, |nonce| nonce]
 
 /// It costs 10. `variant` tells rivals apart.
 fn signed(nonce: u64, variant: u8) -> Arc<Signed> {
-    let claim = Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(10), fee_cap: FEE_CAP.into() };
+    let claim =
+        Claim { nonce, next_nonce: nonce.saturating_add(1), cost: U256::from(10), fee_cap: FEE_CAP.into(), tip: 0 };
     let hash = B256::left_padding_from(&[&nonce.to_be_bytes()[..], &[variant]].concat());
     Arc::new(Signed { raw: Bytes::new(), hash, from: FROM, claim, fits_a_block: true })
 }
@@ -279,4 +280,17 @@ fn a_nonce_is_used_once() {
 fn an_account_cannot_queue_without_end() {
     let code = |nonce| Log::default().judge(nonce, state(0, 99)).err().map(|error| error.code);
     assert_eq!([4_095, 4_096, u64::MAX].map(code), [None, Some(-32005), Some(-32005)]);
+}
+
+#[test]
+#[should_panic(expected = "it is dropped")]
+fn one_account_cannot_fill_the_room_for_skipped_transactions() {
+    let (mut log, raw) = (Log::default(), Bytes::from(vec![0; 128 << 10]));
+    for nonce in 1..=(KEPT_BYTES / raw.len()) as u64 {
+        log.add(&Arc::new(Signed { raw: raw.clone(), ..*signed(nonce, 0) }), keeping_nonce);
+    }
+    let other = Arc::new(Signed { raw, from: Address::with_last_byte(1), ..*signed(0, 1) });
+    log.add(&other, keeping_nonce);
+    log.pass(1, state(0, u64::MAX));
+    assert!(log.has(0, 1), "it is dropped");
 }
