@@ -1,10 +1,6 @@
 //! The public handle.
 
-use std::{
-    io,
-    net::SocketAddr,
-    sync::Arc,
-};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;

@@ -15,14 +15,10 @@ use tidewater_runtime::{Micros, Next, Priority, Thread};
 use crate::shared::Shared;
 
 const MAX_WAITING_BYTES: usize = 16 << 20;
-/// A gigabit line sends what the budget lets ahead in twice this time.
-const LOOK_AGAIN_MICROS: Micros = 500;
+/// The line is still sending what the budget has let ahead after this time.
+const LOOK_AGAIN_MICROS: Micros = 900;
 /// By then a parcel's shards have been asked of someone else, or fetched.
 const PATIENCE_MICROS: Micros = 500_000;
-
-fn x(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |value| value.parse().unwrap())
-}
 
 /// Parcels with the time at which each came, oldest first.
 #[derive(Default)]
@@ -85,7 +81,7 @@ impl Worker {
         let waited = now.saturating_sub(*came_at);
         let has_room = |next: &mut Datagrams| network.has_room_for_plain(next.contents.len(), waited);
         let Some(Datagrams { to, contents, each_bytes }) = coded.pop_front_if(has_room) else {
-            return Next::At(now + x("LOOK", LOOK_AGAIN_MICROS));
+            return Next::At(now + LOOK_AGAIN_MICROS);
         };
         network.send_plain(&to, &contents, each_bytes);
         Next::Now

@@ -11,7 +11,7 @@ use tidewater_safety::Watch;
 use crate::{Delivery, Message, Moment, Output, Span, context::Context};
 use tidewater_time::Every;
 
-/// A follower does it less often: the relay shows it the saved branch anyway.
+/// The relay shows everyone the saved branch anyway. So a gateway hurries only while the log stands still or a proof is fresh.
 const COMPARE_EVERY: [Span; 2] = [Span::from_ms(400), Span::from_ms(100)];
 /// A log that has not grown for this long has stalled. That leaves a follower several comparisons within a slot.
 pub(crate) const STALL: Span = Span::from_ms(700);
@@ -224,7 +224,8 @@ impl EquivocationDetector {
             ctx.send_keys(to, Delivery::Urgent, Message::Offence(offence));
         }
         self.answer_callers(ctx);
-        if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some())]) {
+        let hurries = is_stalled || self.convicted.values().any(|(_, since, size)| is_fresh(ctx, *since, *size));
+        if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some() && hurries)]) {
             return;
         }
         // A takeover can skip many slots at once, while the last one's headers are still under way.

@@ -49,7 +49,13 @@ pub(crate) struct Reserve {
 
 impl Relay {
     /// Cuts a bundle, sends it on its way, and gives its place among those passing.
-    pub(crate) fn launch(&mut self, slot: Slot, bytes: &Bytes, holders: &[GatewayId], targets: Vec<GatewayId>) -> usize {
+    pub(crate) fn launch(
+        &mut self,
+        slot: Slot,
+        bytes: &Bytes,
+        holders: &[GatewayId],
+        targets: Vec<GatewayId>,
+    ) -> usize {
         let spreaders = self.choose_spreaders(&targets);
         let mut usual = data_shards_for(bytes.len(), spreaders.len());
         if usual == 1 && targets.len() > FEW_TARGETS {
@@ -59,9 +65,8 @@ impl Relay {
             }
         }
         let is_wide = self.gateways.line_bytes_per_s.is_none_or(|rate| rate >= WIDE_LINE_BYTES_PER_S);
-        let data_shards =
-            if is_wide && self.inbox.loss.is_slight() { fewest_data_shards(bytes.len(), usual) } else { usual };
-        let data_shards = data_shards.min(std::env::var("MOST").map_or(99, |most| most.parse().unwrap()));
+        let is_few = self.inbox.loss.is_slight() || std::env::var("FEW").is_ok();
+        let data_shards = if is_wide && is_few { fewest_data_shards(bytes.len(), usual) } else { usual };
         let paths = if data_shards == usual { LEAST_PATHS.min(spreaders.len()) } else { 0 };
         // At least a quarter more are spread than are needed.
         let least = paths.max(data_shards + data_shards.div_ceil(DATA_STRIPES));

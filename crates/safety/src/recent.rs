@@ -26,7 +26,11 @@ impl<K: Ord, V> Recent<K, V> {
         let (mut low, mut high, mut step) = (0, self.len(), 1);
         while low < high {
             let probe = high.saturating_sub(step).max(low.midpoint(high));
-            if self.0[probe].0 < *key { low = probe + 1 } else { high = probe }
+            if self.0[probe].0 < *key {
+                low = probe + 1
+            } else {
+                high = probe
+            }
             step = step.saturating_mul(2);
         }
         low

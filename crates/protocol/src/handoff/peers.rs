@@ -65,6 +65,8 @@ pub(crate) struct PeerTable {
     /// What each of those has last said of itself, and when.
     starts: BTreeMap<GatewayId, (Start, Moment)>,
     clock: Clock,
+    /// No peer has wished for a later slot. It spares most turns a look at them all.
+    highest_wish: Slot,
 }
 
 impl PeerTable {
@@ -93,6 +95,7 @@ impl PeerTable {
         self.starts.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
+        self.highest_wish = self.highest_wish.max(presence.wish);
         let own_ms = self.clock_ms(ctx);
         let age_ms = own_ms.saturating_sub(presence.chain_ms);
         let waited_ms = waited_ms(ctx, age_ms);
@@ -214,7 +217,8 @@ impl PeerTable {
         let end = self.end_slot(ctx);
         running + 1 >= end
             || self.left_ms(ctx, end - 1) < SLOT_MS / 2
-            || self.alive(ctx.now).filter(|(_, said)| said.wish >= end).count() > MAX_LIARS
+            || (self.highest_wish >= end
+                && self.alive(ctx.now).filter(|(_, said)| said.wish >= end).count() > MAX_LIARS)
     }
 
     /// Whether the gateway has said that it stutters or that its line is thin.

@@ -20,10 +20,6 @@ const REPEATED_BYTES: usize = 256 << 10;
 /// An adopted tail is relayed by this much at a time, beyond what is new. That is three times the peak's stream in all.
 const CATCH_UP_BYTES: usize = 448 << 10;
 
-fn x(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |value| value.parse().unwrap())
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Haste {
     /// Only a thin stream's entries may leave.
@@ -106,9 +102,6 @@ impl Publisher {
             _ if is_prompt => (THIN_ROUND_TRIPS * ctx.distance.round_trip).clamp(THIN_EVERY, PUBLISH_EVERY),
             Haste::BetweenHeartbeats => return,
             Haste::None if is_thin => PUBLISH_EVERY,
-            Haste::None if unpublished_bytes < x("FULL_KB", 0) as usize * 1024 && !ctx.uplink.is_narrow() => {
-                (THIN_ROUND_TRIPS * ctx.distance.round_trip).min(Span::from_ms(x("BUSY_MS", 40)))
-            }
             Haste::None => Span::ZERO,
         };
         if !self.every.due(ctx.now, period) {
