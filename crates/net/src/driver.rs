@@ -39,9 +39,7 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_WAITING_HELLOS: usize = 512;
 /// A gigabit line brings one send's datagrams in this time.
 pub const GATHER: Micros = 500;
-/// A card that merges datagrams hands over more than this many at once, and then little is left to gather.
-const FEW_DATAGRAMS: usize = 16;
-/// A reading that finds this many batches may have left more.
+/// A reading that finds this many datagrams may have left more.
 const FULL_READING: usize = 32;
 /// The worker that runs the timers, and the other.
 const BACKGROUND: usize = 0;
@@ -346,13 +344,13 @@ impl Driver {
         if self.now() < *rests_until {
             return Next::At(std::mem::take(rests_until));
         }
-        let (mut batches, mut is_piecemeal) = (0, false);
+        let mut datagrams = 0;
         let result = self.socket.receive(&mut |arrival, batch, segment| {
+            datagrams += batch.len().div_ceil(segment.max(1));
             self.take(reception, arrival, batch, segment, out);
-            is_piecemeal |= std::mem::take(&mut out.is_amid_send) && batch.len() <= FEW_DATAGRAMS * segment;
-            batches += 1;
         });
-        *rests_until = if is_piecemeal && batches < FULL_READING { self.now() + GATHER } else { 0 };
+        let is_piecemeal = std::mem::take(&mut out.is_amid_send) && datagrams < FULL_READING;
+        *rests_until = if is_piecemeal { self.now() + GATHER } else { 0 };
         if let Err(error) = result {
             tracing::warn!(%error, "cannot receive");
             thread::sleep(Duration::from_millis(10));

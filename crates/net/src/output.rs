@@ -27,7 +27,7 @@ pub struct Output {
     /// The size of the batch that is being received, and the contents of its plain datagrams.
     pub batch_bytes: usize,
     pub plain: Vec<u8>,
-    /// That batch goes on with a send of which an earlier one has just brought a part.
+    /// A batch has gone on with a send of which an earlier one had just brought a part.
     pub is_amid_send: bool,
     /// A timer was set that is earlier than the driver expects, or strays were left for its thread.
     pub wake: bool,

@@ -65,8 +65,8 @@ impl Relay {
             }
         }
         let is_wide = self.gateways.line_bytes_per_s.is_none_or(|rate| rate >= WIDE_LINE_BYTES_PER_S);
-        let is_few = self.inbox.loss.is_slight() || std::env::var("FEW").is_ok();
-        let data_shards = if is_wide && is_few { fewest_data_shards(bytes.len(), usual) } else { usual };
+        let data_shards =
+            if is_wide && self.inbox.loss.is_slight() { fewest_data_shards(bytes.len(), usual) } else { usual };
         let paths = if data_shards == usual { LEAST_PATHS.min(spreaders.len()) } else { 0 };
         // At least a quarter more are spread than are needed.
         let least = paths.max(data_shards + data_shards.div_ceil(DATA_STRIPES));
