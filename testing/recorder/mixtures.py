@@ -40,12 +40,12 @@ async def strand(run: Run, first: int, meanwhile: Callable[[list[str]], Awaitabl
     return spell
 
 
-@scenario(replace(TWENTY, genesis={"version": 4, "block_ms": 2000, "epoch_slots": 8, "lookahead_slots": 24}))
+@scenario(replace(TWENTY, genesis={"version": 6, "block_ms": 2000, "epoch_slots": 8, "lookahead_slots": 24}))
 async def boundary(run: Run) -> None:
-    """The last slot before version 5 is signed off, or with `shift=0` the first under it. Three holders lose disks."""
-    await asyncio.gather(*(run.command(name, "rules", "adopt", "--version", 5) for name in run.gateways))
+    """The last slot before version 7 is signed off, or with `shift=0` the first under it. Three holders lose disks."""
+    await asyncio.gather(*(run.command(name, "rules", "adopt", "--version", 7) for name in run.gateways))
     async with asyncio.timeout(300):
-        while not (firsts := [epoch["first_slot"] for epoch in run.chain.epochs if epoch.get("terms")]):
+        while not (firsts := [epoch["first_slot"] for epoch in run.chain.epochs if run.chain.version(epoch["first_slot"]) == 7]):
             await sleep(0.2)
         while run.slot < (first := firsts[0] + run.options.get("shift", -1)):
             await sleep(0.01)

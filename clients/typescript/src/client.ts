@@ -1,7 +1,7 @@
 import { isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { Teller, type Ticket, type Withdrawal } from "./bridge.js";
-import { Clock, EXPIRY_SLOTS, TOLERANCE_SLOTS } from "./clock.js";
+import { Clock, EXPIRY_SLOTS } from "./clock.js";
 import { amount, bool, bytes32, option, plainHex, u64 } from "./codec.js";
 import { type Key, toHex } from "./crypto.js";
 import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
@@ -30,7 +30,6 @@ import { type Peer, uploadMs } from "./peer.js";
 import { Pipeline } from "./pipeline.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { type AsOf, Recency } from "./recency.js";
-import { rulesOf } from "./schedule.js";
 import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { isTimeout, promptly, sleep, within } from "./time.js";
@@ -38,7 +37,6 @@ import {
   checkTransaction,
   parseTransaction,
   signTransaction,
-  SUCCESSOR_RULES,
   type Transaction,
 } from "./transaction.js";
 import { Verifier } from "./verifier.js";
@@ -136,20 +134,10 @@ export class Client {
     const bytes = typeof payload === "string" ? utf8ToBytes(payload) : copy(payload);
     const after = options.after && parseTransaction(copy(options.after));
     const expiry = await this.#clock.expiry(patience(options));
-    if (!after || (after.expiry >= expiry - EXPIRY_SLOTS / 2 && (await this.#hasSuccessors(options))))
+    if (!after || after.expiry >= expiry - EXPIRY_SLOTS / 2)
       return signTransaction(this.verifier.chain, key, nonce, expiry, bytes, after);
     if ((await this.outcome(after.bytes, options)).outcome === "never_ordered") throw new ExpiredError(after.bytes);
     return signTransaction(this.verifier.chain, key, nonce, await this.#clock.expiry(patience(options)), bytes);
-  }
-
-  /** Whether the chain's rules have them, also for a gateway that trails. */
-  async #hasSuccessors(options: CallOptions): Promise<boolean> {
-    if (this.verifier.genesis.version >= SUCCESSOR_RULES) return true;
-    const slot = Math.max(0, (await this.#clock.expiry(patience(options))) - EXPIRY_SLOTS - TOLERANCE_SLOTS);
-    const rules = await this.#nodes.ask(patience(options), (peer) =>
-      peer.verify((verifier) => rulesOf(verifier.genesis, verifier.epoch(slot), slot)),
-    );
-    return rules >= SUCCESSOR_RULES;
   }
 
   /** A sender whose transactions keep the order of its calls. */
@@ -165,7 +153,7 @@ export class Client {
         ? this.#keepingBytes(promptly(delivery, Infinity, options.signal), transaction, options)
         : delivery;
     };
-    return new OrderedSender(this, key, (options) => this.#hasSuccessors(options), deliver);
+    return new OrderedSender(this, key, deliver);
   }
 
   /**

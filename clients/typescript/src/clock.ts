@@ -7,7 +7,7 @@ import type { Verifier } from "./verifier.js";
 
 /** A gateway takes an expiry from 0 to 30 slots ahead, so this leaves room for error on both sides. */
 export const EXPIRY_SLOTS = 20;
-export const TOLERANCE_SLOTS = 5;
+const TOLERANCE_SLOTS = 5;
 /** The chain can skip 16 slots at once, which takes most of an expiry that rests on an earlier reading. */
 const FRESH_MS = 4000;
 

@@ -6,10 +6,7 @@ import type { Transaction } from "./transaction.js";
 /** How much a sender may have signed and not saved. A gateway takes a tenth of a second to save that for one address. */
 const ROOM_BYTES = 512 << 10;
 
-/**
- * Sends transactions without waiting for each. The log has them in the order of the calls, and none without those before it.
- * On a chain whose rules have no successors it sends each once the one before is saved, so the order is as safe as that promise.
- */
+/** Sends transactions without waiting for each. The log has them in the order of the calls, and none without those before it. */
 export class OrderedSender {
   /** Gives the last transaction, once it has been signed and handed on. */
   #last: Promise<Uint8Array | undefined> = Promise.resolve(undefined);
@@ -21,7 +18,6 @@ export class OrderedSender {
   constructor(
     private readonly client: Client,
     private readonly key: Key,
-    private readonly hasSuccessors: (options: CallOptions) => Promise<boolean>,
     private readonly deliver: (transaction: Transaction, options: CallOptions) => Promise<Preconfirmation>,
   ) {}
 
@@ -33,10 +29,9 @@ export class OrderedSender {
     const own = payload instanceof Uint8Array ? new Uint8Array(payload) : payload;
     const started = this.#last.then(async (last) => {
       this.#checkEarlier();
-      const isPipelined = await this.hasSuccessors(options);
-      while (this.#openBytes >= (isPipelined ? ROOM_BYTES : 1)) await this.#awaitOldest();
+      while (this.#openBytes >= ROOM_BYTES) await this.#awaitOldest();
       this.#checkEarlier();
-      const transaction = await this.client.sign(this.key, own, { ...options, after: isPipelined ? last : undefined });
+      const transaction = await this.client.sign(this.key, own, { ...options, after: last });
       options.signal?.throwIfAborted();
       const [{ bytes }, saved] = [transaction, this.deliver(transaction, options)];
       this.#open.push({ ended: saved.catch((cause: unknown) => this.#fail(cause)), bytes: bytes.length });

@@ -7,8 +7,6 @@ import { check } from "./errors.js";
 export const MAX_PAYLOAD_BYTES = 131_072;
 /** A transaction may be ordered in the slot of its expiry, and in this many before it. */
 export const VALIDITY_SLOTS = 32;
-/** The first version of the rules in which a transaction may name a predecessor. */
-export const SUCCESSOR_RULES = 5;
 const HEAD_BYTES = 61;
 const PREDECESSOR_BYTES = 40;
 const SIGNATURE_BYTES = 64;

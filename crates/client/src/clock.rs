@@ -19,7 +19,7 @@ const READING_AGE: Duration = Duration::from_secs(4);
 /// Between two rounds of nodes that all fail.
 const PAUSE: Duration = Duration::from_millis(100);
 /// Opinions this near agree. An expiry leaves twice as much room on either side.
-pub(crate) const TOLERANCE_SLOTS: u64 = 5;
+const TOLERANCE_SLOTS: u64 = 5;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {

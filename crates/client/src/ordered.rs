@@ -7,11 +7,11 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, Promise, Refusal, SUCCESSOR_RULES, SecretKey, Transaction};
+use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, Promise, Refusal, SecretKey, Transaction};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use self::window::{Unsaved, Window};
-use crate::{Client, Error, Outcome, clock::TOLERANCE_SLOTS, send::EXPIRY_SLOTS};
+use crate::{Client, Error, Outcome, send::EXPIRY_SLOTS};
 
 /// How much a sender may have signed and not saved. A gateway takes a tenth of a second to save that for one address.
 const ROOM_BYTES: u32 = 512 << 10;
@@ -21,8 +21,8 @@ const WRAPPER_BYTES: usize = 165;
 impl Client {
     /// Signs a transaction that is ordered behind `after`, or not at all.
     ///
-    /// A successor is valid no longer than its predecessor. If that would leave it under 20 s, or the chain's rules have no
-    /// successors, this waits until the predecessor is final and signs a plain transaction. If the predecessor is proved never
+    /// A successor is valid no longer than its predecessor. If that would leave it under 20 s,
+    /// this waits until the predecessor is final and signs a plain transaction. If the predecessor is proved never
     /// to be ordered, the error is [`Refusal::PredecessorMissing`].
     pub async fn sign_after(
         &self,
@@ -32,7 +32,7 @@ impl Client {
         payload: &[u8],
     ) -> Result<Transaction, Error> {
         let slot = self.current_slot().await?;
-        if after.expiry >= slot + EXPIRY_SLOTS / 2 && self.has_successors().await? {
+        if after.expiry >= slot + EXPIRY_SLOTS / 2 {
             let (chain, expiry) = (*self.verifier().chain(), slot + EXPIRY_SLOTS);
             return Transaction::sign_after(&chain, key, nonce, expiry, Some(after), payload).map_err(Error::Refused);
         }
@@ -42,15 +42,6 @@ impl Client {
         }
     }
 
-    /// Whether the chain's rules have them, also for a gateway that trails.
-    async fn has_successors(&self) -> Result<bool, Error> {
-        if self.verifier().genesis().version >= SUCCESSOR_RULES {
-            return Ok(true);
-        }
-        let slot = self.current_slot().await?.saturating_sub(TOLERANCE_SLOTS);
-        Ok(self.checked(|verifier| verifier.schedule().rules(slot)).await? >= SUCCESSOR_RULES)
-    }
-
     pub fn ordered(&self, key: SecretKey) -> OrderedSender {
         let room = Arc::new(Semaphore::new(ROOM_BYTES as usize));
         OrderedSender { client: self.clone(), key, room, window: None, last: None, has_failed: Arc::default() }
@@ -58,8 +49,6 @@ impl Client {
 }
 
 /// Sends transactions without waiting for each. The log has them in their order, and none without those before it.
-///
-/// On a chain whose rules have no successors it sends each once the one before is saved, so the order is as safe as that promise.
 pub struct OrderedSender {
     client: Client,
     key: SecretKey,
@@ -88,14 +77,12 @@ impl OrderedSender {
     ///
     /// Once one has failed to be saved, all further ones are refused as [`Refusal::PredecessorMissing`].
     pub async fn send(&mut self, nonce: u64, payload: &[u8]) -> Result<Sent, Error> {
-        let is_pipelined = self.client.has_successors().await?;
-        let bytes =
-            if is_pipelined { (payload.len().min(MAX_PAYLOAD_BYTES) + WRAPPER_BYTES) as u32 } else { ROOM_BYTES };
+        let bytes = (payload.len().min(MAX_PAYLOAD_BYTES) + WRAPPER_BYTES) as u32;
         let room = self.room.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         if self.has_failed.load(Relaxed) {
             return Err(Error::Refused(Refusal::PredecessorMissing));
         }
-        let transaction = match self.last.filter(|_| is_pipelined) {
+        let transaction = match self.last {
             Some(after) => self.client.sign_after(&self.key, nonce, after, payload).await?,
             None => self.client.sign(&self.key, nonce, payload).await?,
         };

@@ -1,6 +1,6 @@
 //! Following a change of the rules: a gateway tells the ledger which it runs, and any node says when it lacks some.
 
-use tidewater_rules::{LATEST_RULES, Slot, Terms};
+use tidewater_rules::{LATEST_RULES, OLDEST_RUNNING_RULES, Slot, Terms};
 
 use crate::Tasks;
 
@@ -9,12 +9,22 @@ use crate::Tasks;
 pub(super) struct Told {
     ordered: Option<Terms>,
     lacked: Option<(Slot, u32)>,
+    is_retired: bool,
 }
 
 impl Tasks<'_> {
     /// Runs once for each block, so a failure is mended by the next.
     pub(super) async fn follow_adoption(&self, told: &mut Told) {
-        let lacked = self.shared.schedule().lacked_rules();
+        let schedule = self.shared.schedule();
+        let (lacked, version) = (schedule.lacked_rules(), schedule.newest_terms().rules);
+        let is_retired =
+            version < OLDEST_RUNNING_RULES && schedule.end_slot() > schedule.genesis().slot_at(self.ledger_ms());
+        if !std::mem::replace(&mut told.is_retired, is_retired) && is_retired {
+            tracing::error!(
+                version,
+                "this program orders nothing under the chain's rules; `tidewater doctor` says what to do"
+            );
+        }
         if std::mem::replace(&mut told.lacked, lacked) != lacked
             && let Some((Slot(slot), version)) = lacked
         {

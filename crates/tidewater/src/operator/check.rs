@@ -3,13 +3,44 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tidewater_client::{keys, read_genesis};
+use tidewater_client::{keys, read_genesis, unix_ms};
 use tidewater_node::{Config, Role};
-use tidewater_rules::naming::{check_address, check_label};
+use tidewater_rules::{
+    OLDEST_RUNNING_RULES, Schedule,
+    naming::{check_address, check_label},
+};
+use tidewater_store::OsDisk;
 
 pub fn run(path: &Path) -> Result<()> {
-    show!("{}", load(path)?.to_toml()?.trim_end())?;
+    let config = load(path)?;
+    show!("{}", config.to_toml()?.trim_end())?;
+    // It is no fault of the node's, which must be able to start for its chain to adopt anything.
+    if let Some((found, step)) = retired_rules(&cached_schedule(&config)?) {
+        remark!("As far as the data folder knows, {found}. {step}");
+    }
     Ok(())
+}
+
+pub fn cached_schedule(config: &Config) -> Result<Schedule> {
+    Ok(tidewater_settle::cached_schedule(&read_genesis(&config.genesis)?, &OsDisk, &config.data_dir))
+}
+
+/// What is wrong and what to do, if the slot that is due has rules that this program no longer runs.
+pub fn retired_rules(schedule: &Schedule) -> Option<(String, String)> {
+    let (first, last) = (schedule.retired_below(), schedule.end_slot() - 1);
+    let old = schedule.rules(first.checked_sub(1)?).ok()?;
+    let found = format!("the chain is on version {old} of the rules, under which this program orders nothing");
+    let step = if schedule.is_retired(last) {
+        format!(
+            "While gateways run release 0.5.0, upgrade none: have a quorum order `adopt --version {OLDEST_RUNNING_RULES}` first, \
+             which needs no stop. If they run this program, the same order resumes the chain, once every gateway is up."
+        )
+    } else if schedule.genesis().slot_at(unix_ms()) < first {
+        format!("Newer rules begin at slot {first}. Upgrade no gateway before that.")
+    } else {
+        return None;
+    };
+    Some((found, step))
 }
 
 pub fn load(path: &Path) -> Result<Config> {

@@ -96,6 +96,6 @@ async fn examine(patient: &Patient) -> Vec<Finding> {
     let chain = chain::examine(patient, &ledger, view.as_ref());
     let others = [files, machine::buffers(), outbound, chain].into_iter().chain(rejoining::examine(patient, &ledger));
     let others = others.chain(ledger.findings(patient, &process));
-    let others = others.chain(settling::examine(patient, &process, &ledger, view.as_ref().map(|view| &view.status)));
+    let others = others.chain(settling::examine(patient, &process, &ledger, view.as_ref()));
     others.chain(life).chain(disk).chain(inbound).collect()
 }

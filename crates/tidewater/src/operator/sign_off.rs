@@ -42,6 +42,12 @@ fn position(text: &str) -> Result<Position> {
 pub async fn run(Args { node, slot, dry_run, give_up }: Args) -> Result<()> {
     let config = node.gateway()?;
     let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?);
+    // The old rules would give up an upload by a timer.
+    ensure!(
+        !super::check::cached_schedule(&config)?.is_retired(slot),
+        "slot {slot} has rules that this program no longer runs, so nothing was ordered. \
+         Adopt newer ones first, and sign off the slot that `tidewater status` then names"
+    );
     let rpc = Rpc::new(&config.api.local_url())?;
     let status = rpc.status().await?;
     remark!("{}\n\n{}\n", situation(&status), consequences(slot));

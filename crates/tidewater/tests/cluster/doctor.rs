@@ -215,3 +215,19 @@ async fn the_doctor_advises_newer_rules_without_calling_the_old_ones_a_fault() {
     diagnosed(&bench.node("gateway-0").config, &[], "rules", "adopt --version").await;
     diagnosed(&bench.node("gateway-0").config, &[], "settling", "the settled log ends in slot").await;
 }
+
+#[tokio::test]
+async fn every_command_says_what_to_do_about_rules_that_no_longer_run() {
+    let mut bench = Bench::planned(8, 0, |plan| plan.genesis.version = 5);
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    let (dir, config) = (bench.folder.path(), &bench.node("gateway-0").config);
+    let said = async || Some(Report::of(config)).filter(|report| report.says("chain", "adopt version 6"));
+    let report = eventually("the chain asks for newer rules", said).await;
+    assert!(report.faults().contains(&"rules") && report.says("rules", "version 5 of the rules"));
+    let checked = outcome(dir, &format!("config check {}", config.display()));
+    assert!(checked.status.success() && String::from_utf8_lossy(&checked.stderr).contains("`adopt --version 6` first"));
+    fails(dir, &format!("sign-off --slot 1 --config {}", config.display()), "Adopt newer ones first");
+    let log = config.with_file_name("node.log");
+    let has_logged = async || fs::read_to_string(&log).ok().filter(|text| text.contains("orders nothing"));
+    eventually("the node logs it", has_logged).await;
+}

@@ -15,6 +15,7 @@ use tidewater_rules::{Block, Incarnation, LATEST_RULES, Member, PublicKey, Sched
 use tidewater_store::OsDisk;
 
 use super::{Check, Finding, Patient, Process, finding::listed};
+use crate::operator::check::retired_rules;
 
 /// Each try gives a replica about a second.
 const TRIES: usize = 4;
@@ -137,7 +138,14 @@ impl Ledger {
             let found = format!("the chain needs version {needed}, and the running node has up to {running}");
             return Check::Rules.wrong(found, "Restart the node with this program, on the same folder.");
         }
-        match self.adoption.as_ref().map(|adoption| Vec::from_iter(adoption.not_ready())) {
+        let lagging = self.adoption.as_ref().map(|adoption| Vec::from_iter(adoption.not_ready()));
+        if let Some((mut found, step)) = retired_rules(&self.schedule).filter(|_| self.adoption.is_some()) {
+            if let Some(lagging) = lagging.filter(|lagging| needed > published && !lagging.is_empty()) {
+                found += &format!("; version {needed} is ordered, and waits for {}", listed(&lagging));
+            }
+            return Check::Rules.wrong(found, step);
+        }
+        match lagging {
             Some(lagging) if needed > published && !lagging.is_empty() => {
                 Check::Rules.note(format!("version {needed} is ordered, and waits for {}", listed(&lagging)))
             }
