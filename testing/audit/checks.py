@@ -413,10 +413,22 @@ def no_censorship(h: History) -> Findings:
         if slot > sent.expiry or (placed and placed[1] <= slot):
             continue
         declined = h.declined.get((sent.lane, sent.number))
-        if declined and declined.outcome != "unknown" and _in_time(h, declined, time, slot):
+        was_taken = declined and declined.outcome == "unknown" and not _is_joining(h, sent)
+        if declined and not was_taken and _in_time(h, declined, time, slot):
             continue
         if not h.disturbed(sent.node, sent.time - RESUME_S, time + PROOF_S):
             yield f"{sent} was passed over in slot {slot}; it is at {placed}, with {declined}"
+
+
+def _is_joining(h: History, sent: r.Sent) -> bool:
+    """Whether its gateway had yet to see an epoch with itself in it, or had only just done so.
+
+    It has then never been ready. So it takes nothing, and says `unknown` in place of a refusal.
+    """
+    own = (e for e in h.chain.epochs if any(m["name"] == sent.node for m in e["members"]))
+    first = min((epoch["first_slot"] for epoch in own), default=inf)
+    polls = (p for p in h.record[r.Polled] if p.node == sent.node and p.schedule_end > first)
+    return bool(first > 0 and sent.time < min((p.answered for p in polls), default=inf) + PROOF_S)
 
 
 def _in_time(h: History, declined: r.Declined, turn_began: float, slot: int) -> bool:

@@ -33,12 +33,7 @@ import { type AsOf, Recency } from "./recency.js";
 import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { isTimeout, promptly, sleep, within } from "./time.js";
-import {
-  checkTransaction,
-  parseTransaction,
-  signTransaction,
-  type Transaction,
-} from "./transaction.js";
+import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
 import { Verifier } from "./verifier.js";
 import { Window } from "./window.js";
 

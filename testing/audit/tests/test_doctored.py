@@ -553,6 +553,28 @@ def test_a_holder_whose_gateway_lost_its_disk_has_to_claim_by_itself() -> None:
     assert summarize(r.Record(story.events))["violations"] == {}
 
 
+def _say_unknown(story: Story, node: str, time: float) -> None:
+    story.send(8.9, "socket/0")
+    story.change(r.Sent, -1, node=node)
+    story.events.append(r.Declined(time, "socket/0", story.all(r.Sent)[-1].number, "unknown", ""))
+
+
+@breaks("no_censorship")
+def a_member_says_unknown_at_once(story: Story) -> None:
+    _say_unknown(story, story.honest, 8.91)
+
+
+@breaks("no_censorship")
+def a_joiner_sits_on_a_transaction(story: Story) -> None:
+    _say_unknown(story, "joiner", 18.9)
+
+
+def test_a_joiner_that_no_epoch_has_yet_may_say_unknown_at_once() -> None:
+    story = Story()
+    _say_unknown(story, "joiner", 8.91)
+    assert summarize(r.Record(story.events))["violations"] == {}
+
+
 def test_a_refusal_that_a_busy_sender_read_late_passes() -> None:
     story = Story()
     _refuse_late(story, "stream/1", 14.1)
