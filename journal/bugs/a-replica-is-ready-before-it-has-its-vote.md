@@ -9,5 +9,7 @@ An orderly stop had the same gap: it saw that a majority stayed, and left while 
 **Fix.** A replica is not ready while any membership in its log leaves it without a vote. An orderly stop waits until none needs the one that stops. And the leader does not vote out a replica that has just taken an entry, though it has not yet answered a ping.
 That last window is a few hundred milliseconds wide, and was only argued.
 
+My first version also listed a replica under `voted_out` before that was committed. Operators take that field to mean that the others can restart, and a test that does so failed in one run of eight. The field is as it was.
+
 **Tests.** `a_replica_that_was_voted_out_stands_in_as_soon_as_it_is_ready` failed at its first run without the fix. `an_orderly_stop_waits_until_…` passed without it for 32 delays, which nearly had me drop that half.
 With a slow disk under the entry that gives the vote back, five of twelve delays stopped the ledger.

@@ -424,9 +424,10 @@ impl Shared {
         let status = self.status();
         let lacks_files = !self.healing.census.lock().holds_all(status.height);
         let voted_out = self.raft().as_ref().map(quorum::voted_out).unwrap_or_default();
+        let lacks_vote = self.raft().is_some_and(|raft| quorum::lacks_vote(&raft, self.me));
         let waiting_for = (self.stuck.load(Relaxed).then(|| "its disk does not answer".into()))
             .or(self.why_stale())
-            .or(voted_out.contains(&(self.me as u32)).then(|| "it was voted out, and has no vote yet".into()))
+            .or(lacks_vote.then(|| "it was voted out, and has no vote yet".into()))
             .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()))
             .map(|why| if self.journal.hangs() { "its disk does not answer".into() } else { why });
         Status { ready: waiting_for.is_none(), waiting_for, voted_out, history: self.history.status(), ..status }

@@ -122,17 +122,31 @@ pub async fn run(shared: Arc<Shared>) {
     }
 }
 
-/// Those that any entry may still need: by the committed membership, or by a later one in this replica's log.
-fn needed(raft: &Raft) -> Places {
+/// The committed membership, and the last in this replica's log. The next entry may need a quorum of either.
+fn memberships(raft: &Raft) -> [Membership; 2] {
     let metrics = raft.metrics().borrow_watched().clone();
-    let needs = [metrics.committed_membership_config, metrics.membership_config].map(|it| Needed::by(it.membership()));
-    needs.iter().flat_map(|needed| &needed.released | &needed.bound).collect()
+    [metrics.committed_membership_config, metrics.membership_config].map(|stored| stored.membership().clone())
 }
 
-/// The places of those that can stand in for nobody.
-pub fn voted_out(raft: &Raft) -> Vec<u32> {
-    let (needed, replicas) = (needed(raft), raft.metrics().borrow_watched().membership_config.nodes().count());
+fn needed(membership: &Membership) -> Places {
+    let Needed { released, bound } = Needed::by(membership);
+    &released | &bound
+}
+
+fn without_vote(membership: &Membership) -> Vec<u32> {
+    let (needed, replicas) = (needed(membership), membership.nodes().count());
     (0..replicas as u32).filter(|place| 2 * needed.len() > replicas && !needed.contains(&u64::from(*place))).collect()
+}
+
+/// The places of those that can stand in for nobody. That is committed, so the others can restart without them.
+pub fn voted_out(raft: &Raft) -> Vec<u32> {
+    let [committed, _] = memberships(raft);
+    without_vote(&committed)
+}
+
+/// Whether a replica has no vote, or is about to lose it.
+pub fn lacks_vote(raft: &Raft, replica: usize) -> bool {
+    memberships(raft).iter().any(|membership| without_vote(membership).contains(&(replica as u32)))
 }
 
 impl Shared {
@@ -168,8 +182,8 @@ impl Shared {
             let words = answers.into_iter().flatten().map(|(_, word)| word);
             let staying = Vec::from_iter(words.filter(|word| word.takes_part && word.heirs.is_none()));
             // It is still needed if one of those that stay has only just returned.
-            let is_spare =
-                staying.len() >= majority && self.raft().is_none_or(|raft| !needed(&raft).contains(&(self.me as u64)));
+            let is_needed = |raft: Raft| memberships(&raft).iter().any(|it| needed(it).contains(&(self.me as u64)));
+            let is_spare = staying.len() >= majority && !self.raft().is_some_and(is_needed);
             if is_spare || staying.len() + silent + 1 < majority || !self.takes_part() {
                 return;
             }
