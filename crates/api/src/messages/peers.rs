@@ -3,7 +3,7 @@
 
 use tidewater_client::{
     Error, Rpc,
-    wire::{Cause, Messages, MessagesFrom},
+    wire::{Messages, MessagesFrom},
 };
 use tidewater_rules::{Schedule, Verify};
 
@@ -33,10 +33,5 @@ impl Peers {
 }
 
 async fn ask(url: &str, asked: MessagesFrom) -> Result<Option<Messages>, Error> {
-    let gateway = Rpc::new(url)?;
-    match gateway.messages(MessagesFrom { direct: true, ..asked }).await {
-        // A gateway of 0.4.0 does not know `direct`, and never asks others.
-        Err(Error::Rpc(error)) if error.cause() == Cause::InvalidParams => gateway.messages(asked).await,
-        answer => answer,
-    }
+    Rpc::new(url)?.messages(MessagesFrom { direct: true, ..asked }).await
 }

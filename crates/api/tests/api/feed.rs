@@ -6,10 +6,7 @@ use axum::{Router, extract::RawQuery, routing};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tidewater_api::Limits;
-use tidewater_client::{
-    Client, Cursor, Error, Event, Feed, FeedOptions, Rpc,
-    wire::{Cause, FeedPage, RpcError},
-};
+use tidewater_client::{Client, Cursor, Error, Event, Feed, FeedOptions, Rpc, wire::FeedPage};
 use tidewater_inbox::{Action, Request};
 use tidewater_rules::*;
 use tokio::{
@@ -443,15 +440,12 @@ async fn old_messages_that_were_just_fetched_are_kept_beside_many_newer_ones() {
     assert_eq!(ask(0).await["messages"][0]["number"], 0);
 }
 
-/// A gateway that knows no `direct`, and gives the answers of `node` after `change`.
-async fn older_gateway(node: &Node, change: fn(&mut Value)) -> String {
+/// A gateway that gives the answers of `node` after `change`.
+async fn gateway_before(node: &Node, change: fn(&mut Value)) -> String {
     let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.rpc());
     let url = format!("http://{}", listener.local_addr().unwrap());
     let answer = async move |body: String| {
         let params = serde_json::from_str::<Value>(&body).unwrap()["params"].take();
-        if params.get("direct").is_some() {
-            return json!({ "id": 1, "error": RpcError::new(Cause::InvalidParams, "unknown field") }).to_string();
-        }
         let mut result = node.call("tw_messages", params).await.unwrap();
         change(&mut result);
         json!({ "id": 1, "result": result }).to_string()
@@ -465,11 +459,11 @@ async fn a_node_without_the_ledger_has_the_whole_feed_from_an_honest_gateway_amo
     let (chain, apart) = (Chain::usual(), Chain::new());
     let node = Node::with(&apart.world, chain.world.log.clone(), Limits::trusting_loopback());
     let gateway_apis = vec![
-        older_gateway(&chain.node, |found| *found = Value::Null).await,
-        older_gateway(&chain.node, |found| found["messages"][0]["amount"] = 99.into()).await,
+        gateway_before(&chain.node, |found| *found = Value::Null).await,
+        gateway_before(&chain.node, |found| found["messages"][0]["amount"] = 99.into()).await,
         // It has no ledger either.
         apart.node.url.clone(),
-        older_gateway(&chain.node, |_| {}).await,
+        gateway_before(&chain.node, |_| {}).await,
     ];
     *apart.world.quirks.lock().unwrap() = Quirks { gives_no_block: true, gateway_apis, ..Quirks::default() };
 
