@@ -224,7 +224,9 @@ impl EquivocationDetector {
             ctx.send_keys(to, Delivery::Urgent, Message::Offence(offence));
         }
         self.answer_callers(ctx);
-        let hurries = is_stalled || self.convicted.values().any(|(_, since, size)| is_fresh(ctx, *since, *size));
+        // One that has only just been flooded needs no repeat yet.
+        let is_to_repeat = |since, size| is_fresh(ctx, since, size) && ctx.since(since) >= COMPARE_EVERY[1];
+        let hurries = is_stalled || self.convicted.values().any(|(_, since, size)| is_to_repeat(*since, *size));
         if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some() && hurries)]) {
             return;
         }
