@@ -6,9 +6,9 @@
  */
 
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { Agent, request } from "node:http";
-import { tmpdir } from "node:os";
+import { cpus, tmpdir } from "node:os";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -96,6 +96,17 @@ async function pay(raw: Hex, due: number): Promise<number> {
   return wait;
 }
 
+/** How long the cores that this may use have been idle, and have been at all. */
+function coreTimes(): [number, number] {
+  const mask = BigInt(
+    `0x${/Cpus_allowed:\s(\S+)/.exec(readFileSync("/proc/self/status", "utf8"))?.[1]?.replaceAll(",", "")}`,
+  );
+  const own = cpus().filter((_, core) => (mask >> BigInt(core)) & 1n);
+  const sum = (times: number[]) => times.reduce((a, b) => a + b);
+  return [sum(own.map(({ times }) => times.idle)), sum(own.flatMap(({ times }) => Object.values(times)))];
+}
+
+const [idleBefore, allBefore] = coreTimes();
 const waits: Promise<number>[] = [];
 let due = performance.now();
 for (const raw of raws) {
@@ -104,6 +115,8 @@ for (const raw of raws) {
   waits.push(pay(raw, due));
 }
 report(`eth_sendRawTransactionSync at ${rate} a second`, await Promise.all(waits));
+const [idle, all] = coreTimes();
+console.log(`the cores were ${(100 - (100 * (idle - idleBefore)) / (all - allBefore)).toFixed(0)}% busy`);
 agent.destroy();
 await devnet.stop("SIGINT");
 rmSync(dir, { recursive: true });
