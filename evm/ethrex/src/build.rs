@@ -22,6 +22,8 @@ use ethrex_common::{
 };
 use ethrex_crypto::NativeCrypto;
 use ethrex_levm::{errors::InternalError, vm::VMType};
+use ethrex_storage::{Store, error::StoreError, hash_address};
+use ethrex_trie::NodeRef;
 use ethrex_vm::{BlockExecutionResult, EvmError, backends::levm::LEVM};
 use rayon::prelude::*;
 use tidewater_evm::{
@@ -29,7 +31,10 @@ use tidewater_evm::{
     withdrawals::{self, WITHDRAWAL_RULES},
 };
 
-use crate::notes::{note_rules, note_skipped};
+use crate::{
+    notes::{note_rules, note_skipped},
+    preload::load_path,
+};
 
 /// More than RLP adds to a transaction in a block, and to the block's two outer lists as they grow.
 const TRANSACTION_FRAMING: u64 = 4;
@@ -51,6 +56,8 @@ pub struct Builder {
     /// By the sender and the nonce that they wait for.
     waiting: HashMap<(Address, u64), Vec<MempoolTransaction>>,
     skipped: Vec<H256>,
+    /// Of the parent's state, with the paths to the changed accounts in memory.
+    state_root: NodeRef,
 }
 
 impl Builder {
@@ -84,7 +91,8 @@ impl Builder {
         known.parent_beacon_block_root.take_if(|_| rules >= OPEN_RULES);
         block.vm.apply_system_calls(&known)?;
         let (touched, waiting, skipped) = Default::default();
-        let mut builder = Builder { parent, block, touched, rules, waiting, skipped };
+        let state_root = store.open_state_trie(parent.state_root)?.root;
+        let mut builder = Builder { parent, block, touched, rules, waiting, skipped, state_root };
         builder.install(contract).map_err(EvmError::from)?;
         Ok(builder)
     }
@@ -121,7 +129,15 @@ impl Builder {
                 }
             }
         }
-        Ok(())
+        Ok(self.preload(blockchain.store())?)
+    }
+
+    fn preload(&mut self, store: &Store) -> Result<(), StoreError> {
+        let (trie, accounts) =
+            (store.open_state_trie(self.parent.state_root)?, &self.block.vm.db.current_accounts_state);
+        let mut changed =
+            self.touched.iter().filter(|address| accounts.get(*address).is_some_and(|it| !it.is_unmodified()));
+        Ok(changed.try_for_each(|address| load_path(&mut self.state_root, &hash_address(address), trie.db()))?)
     }
 
     /// Whether its sender has nothing at this point of the block, it costs something, and this is its only try.
@@ -189,8 +205,10 @@ impl Builder {
         blockchain.apply_withdrawals(block)?;
         let (changes, receipts) = (block.vm.get_state_transitions()?, mem::take(&mut block.receipts));
         let PayloadBuildContext { payload: mut block, requests, .. } = self.block;
+        let mut state = store.open_state_trie(self.parent.state_root)?;
+        state.root = self.state_root;
         let (tries, (transactions_root, (receipts_root, logs_bloom))) = rayon::join(
-            || store.apply_account_updates_batch(block.header.parent_hash, &changes),
+            || store.apply_account_updates_from_trie_batch(&mut state, &changes),
             || {
                 rayon::join(
                     || compute_transactions_root(&block.body.transactions, &NativeCrypto),
@@ -198,7 +216,9 @@ impl Builder {
                 )
             },
         );
-        let tries = tries?.ok_or(ChainError::ParentStateNotFound)?;
+        let tries = tries?;
+        // Freeing it takes milliseconds.
+        rayon::spawn(|| drop(state));
         block.header = BlockHeader {
             state_root: tries.state_trie_hash,
             transactions_root,

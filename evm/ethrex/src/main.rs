@@ -11,6 +11,7 @@ mod metrics;
 mod notes;
 mod open;
 mod pending;
+mod preload;
 mod reads;
 mod receipts;
 mod recovery;
