@@ -85,3 +85,26 @@ No run on idle cores has been made. Of our own, two things stand in the way:
 
 - The close took 33 to 44 ms in that stretch, and up to 140 under contention. I take most of it to be the state trie, on one thread. Its nodes could be loaded while the block is open.
 - Letting go of a final block's transactions holds the driver for 15 to 30 ms.
+
+## Loading the trie while the block is open
+
+Timers in the close showed the state trie at 55 to 71 of its 61 to 76 ms, with 2,000 transfers. Ethrex walks to each account twice, and decodes every node on the way both times.
+The engine now loads those paths after each fragment (860b77ce). The nodes keep their hashes, so ethrex's own update runs on them as before, and the blocks' hashes are the same. Contracts' storage is not loaded yet.
+
+| The close of 2,000 transfers to new accounts, engine alone, in turn, ms | Before | After |
+| --- | --- | --- |
+| 500 accounts in the genesis | 30 to 47 | 28 to 40 |
+| 200,000 accounts | 93 to 154 | 36 to 49 |
+
+Each cell has twelve blocks of three runs. RocksDB was not optimised, which flatters the second row.
+I had expected most of the first row to go. A profile of a whole devnet showed about 15 ms of processor time in a close that took 60: the rest is the wait for a core.
+
+## Why ethers is still told by its fields
+
+| Option | Verdict |
+| --- | --- |
+| Hold every pending nonce | Viem and all other libraries would pay 250 ms. |
+| Hold each send that shares a batch with `eth_blockNumber`, as ethers' do | Another guess, and it would slow a `NonceManager` too. |
+| Hold nothing | A stock wallet's second send fails. |
+
+A stock wallet's sends cannot be less than 250 ms apart whatever the server does, so 200 ms is out of reach. Two tests that are expected to fail keep both limits in view.

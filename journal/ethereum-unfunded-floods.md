@@ -30,3 +30,17 @@ Funded transfers through the adapter ran at 4,720 a second with the adapter of 0
 
 **Without admission the aim of 6 s is still missed.** The adapter recovers each sender, and fell behind in the two runs that had a load of over 100 on the machine.
 Admission does not stop a funded account from sending nonces past a gap, or copies of a transaction that has not been read back yet.
+
+## What is left
+
+The devnet now uses admission. That refuses a nonce over 128 past a gap, unless it has just admitted the run that leads to it: a sender's burst comes before any of it is read back.
+
+The case has no admission, and failed in three of three runs, with waits of up to 11 s and then an error. Its four cores were 98% busy, and other work took about a quarter of them.
+
+| Of the case's own processor time | Share |
+| --- | --: |
+| The nodes, and the kernel | 54% |
+| The adapter. Three quarters of that recover senders, at 42 µs each. | 27% |
+| The engine. Two thirds of that note skips in RocksDB, which was not optimised. | 9% |
+
+So the engine skips cheaply, and recovers no sender. The three cores that the nodes share with the adapter are what is short. No rule can do without that one recovery, so the cure remains a price or admission at every gateway.

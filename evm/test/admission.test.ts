@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer, request } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
 import { Client, Key } from "@tidewater/client";
-import { Devnet, until } from "@tidewater/testing";
+import { Devnet, ROOT, until } from "@tidewater/testing";
 import { type Hex, hexToBytes, keccak256 } from "viem";
 
 import { Copy } from "./copy.js";
@@ -70,33 +71,30 @@ test("an adapter serves admission", async (t) => {
     await assert.rejects(send(await payment(unfunded(), to, 0)), /insufficient funds/);
   });
 
-  const verdicts = async (raws: Hex[], fields: object = { bytes: 200 }) => {
-    const transactions = raws.map((raw) => ({ sender: "11".repeat(32), payload: raw.slice(2), ...fields }));
-    return (await post<{ verdicts: unknown[] }>(target, JSON.stringify({ transactions }))).verdicts;
-  };
-
-  await t.test("a nonce far past a gap is refused, and a long run with no gap is not", async () => {
-    const sign = (account: number, nonces: number[]) => Promise.all(nonces.map((n) => payment(funded(account), to, n)));
-    const [near, far] = await verdicts(await sign(1, [128, 129]));
-    assert.equal(near, true);
-    assert.match(String(far), /nonce too high/);
-    assert.deepEqual(new Set(await verdicts(await sign(2, range(140)))), new Set([true]));
+  await t.test("a replacement with a higher tip is urgent, for gateways that know that verdict", async () => {
+    // What a busy machine does not judge in time is refused, and then offered again with higher tips.
+    let tip = 1n;
+    const outbid = (fields: object) => async () => {
+      const raws = await Promise.all(
+        range(2).map(() => payment(funded(3), to, 0, { maxPriorityFeePerGas: (tip += tip / 8n + 1n) })),
+      );
+      const transactions = raws.map((raw) => ({ sender: "11".repeat(32), payload: raw.slice(2), ...fields }));
+      const { verdicts } = await post<{ verdicts: unknown[] }>(target, JSON.stringify({ transactions }));
+      return verdicts.some((verdict) => typeof verdict === "string") ? undefined : verdicts[1];
+    };
+    assert.equal(await until("a verdict", outbid({}), PATIENCE_MS), true);
+    assert.deepEqual(await until("a verdict", outbid({ bytes: 200 }), PATIENCE_MS), { urgent: true });
   });
 
-  await t.test("a replacement is urgent if it offers a tenth more, and can run", async () => {
-    const bids = (nonce: number, tips: bigint[]) =>
-      Promise.all(tips.map((maxPriorityFeePerGas) => payment(funded(3), to, nonce, { maxPriorityFeePerGas })));
-    const urgent = { urgent: true };
-    assert.deepEqual(await verdicts(await bids(0, [100n, 100n, 50n, 110n, 110n, 120n])), [
-      true,
-      true,
-      true,
-      urgent,
-      true,
-      true,
-    ]);
-    assert.deepEqual(await verdicts(await bids(5, [100n, 200n])), [true, true]);
-    assert.deepEqual(await verdicts(await bids(0, [1000n, 2000n]), {}), [true, true], "a gateway of 0.5.0 asks");
+  await t.test("both programs have every metric that the alerts name", async () => {
+    const pages = await Promise.all(
+      [judge.url, judge.engine.url].map(async (url) => (await fetch(`${url}/metrics`)).text()),
+    );
+    const names = readFileSync(`${ROOT}deploy/alerts-ethereum.yml`, "utf8").match(/tidewater_\w+/g) ?? [];
+    assert(names.length > 0);
+    for (const name of names) assert.match(pages.join(""), new RegExp(`^${name} -?[\\d.]+$`, "m"));
+    assert.match(pages.join(""), /^tidewater_evm_verdicts_total{verdict="urgent"} [1-9]/m);
+    assert.equal((await fetch(judge.engine.url, { method: "POST", body: "{}" })).status, 401);
   });
 
   await t.test("a gateway is not ready while its adapter cannot judge", async () => {

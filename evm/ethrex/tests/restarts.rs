@@ -90,6 +90,10 @@ async fn what_an_earlier_release_has_skipped_can_be_found() {
     };
     ethrex.execute(std::slice::from_ref(&early)).await;
     assert_eq!(offered_to(&ethrex).await, Some(U64::ONE));
+    // A kill can lose the newest blocks.
+    for _ in 0..4 {
+        ethrex.execute(&[]).await;
+    }
     ethrex.process.kill().await.unwrap();
     let store = Store::new(ethrex.dir.path().join("data"), EngineType::RocksDB).unwrap();
     store.delete(MISC_VALUES, [b"tidewater/skips/", &keccak256(&early)[..]].concat()).unwrap();

@@ -146,3 +146,41 @@ impl Recent {
         if outbids && has_no_gap { Admitted::Urgent } else { Admitted::Plain }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::U256;
+
+    use super::*;
+    use crate::transaction::Claim;
+
+    fn judge(recent: &mut Recent, nonce: u64, tip: u128) -> Result<Admitted, RpcError> {
+        let claim = Claim { nonce, next_nonce: nonce + 1, cost: U256::ONE, fee_cap: tip, tip };
+        let signed = Signed { raw: Bytes::new(), hash: B256::ZERO, from: Address::ZERO, claim, fits_a_block: true };
+        let state = State { progress: Default::default(), nonce: 0, balance: U256::ONE };
+        recent.judge(&signed, &state, &Backlog::default())
+    }
+
+    #[test]
+    fn a_nonce_far_past_a_gap_is_refused_and_a_long_run_is_not() {
+        let mut recent = Recent::default();
+        assert!((1..=MAX_GAP).all(|nonce| judge(&mut recent, nonce, 0).is_ok()));
+        assert_eq!(judge(&mut recent, MAX_GAP + 1, 0), Err(RpcError::nonce_gap(0, MAX_GAP + 1)));
+        assert!((0..3 * MAX_GAP).all(|nonce| judge(&mut recent, nonce, 0).is_ok()));
+
+        // The run has not reached the log.
+        (0..2).for_each(|turns| recent.age(Instant::now() + turns * MEMORY_TIME));
+        assert!(judge(&mut recent, 3 * MAX_GAP, 0).is_err());
+    }
+
+    #[test]
+    fn a_replacement_is_urgent_if_it_offers_a_tenth_more_and_can_run() {
+        let mut recent = Recent::default();
+        let mut is_urgent = |nonce, tip| judge(&mut recent, nonce, tip) == Ok(Admitted::Urgent);
+        assert_eq!(
+            [100, 100, 50, 110, 110, 120].map(|tip| is_urgent(0, tip)),
+            [false, false, false, true, false, false]
+        );
+        assert_eq!([100, 200].map(|tip| is_urgent(5, tip)), [false, false]);
+    }
+}
