@@ -3,7 +3,10 @@
 use std::{os::unix::process::CommandExt, process::Command};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{self, Signal};
+use rustix::{
+    process::{self, Signal},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
 
 use crate::observe::ThreadTimes;
 
@@ -13,6 +16,40 @@ pub fn make_thread_punctual() {
     let lowest = libc::sched_param { sched_priority: 1 };
     // SAFETY: the pointer is to a live value, and 0 names the calling thread.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &lowest) };
+}
+
+/// The cores of the threads that send the load.
+///
+/// A [punctual](make_thread_punctual) thread stays on its core, and takes it from whoever is there. A node's loop that is too
+/// busy to sleep is not moved off either, and would run at half speed for a tenth of a second.
+pub struct ClientCores(CpuSet);
+
+impl ClientCores {
+    /// They get an eighth of the machine at most.
+    const ONE_IN: usize = 8;
+
+    /// Keeps the calling thread, and all that it starts from now on, off one core for each of the `lanes`. On a machine that
+    /// cannot spare those, all share every core.
+    pub fn reserve(lanes: usize, nodes: usize) -> Result<ClientCores> {
+        let all = sched_getaffinity(None)?;
+        let (clients, others) = Self::divide(all, lanes, nodes).unwrap_or((all, all));
+        sched_setaffinity(None, &others)?;
+        Ok(ClientCores(clients))
+    }
+
+    fn divide(all: CpuSet, lanes: usize, nodes: usize) -> Option<(CpuSet, CpuSet)> {
+        let (count, mut clients, mut others) = (all.count() as usize, CpuSet::new(), all);
+        for core in (0..CpuSet::MAX_CPU).rev().filter(|core| all.is_set(*core)).take(lanes) {
+            clients.set(core);
+            others.unset(core);
+        }
+        ((1..=count / Self::ONE_IN).contains(&lanes) && lanes + nodes <= count).then_some((clients, others))
+    }
+
+    /// Moves the calling thread there, with all that it starts from now on.
+    pub fn enter(&self) {
+        sched_setaffinity(None, &self.0).expect("the lab had these cores at its start");
+    }
 }
 
 /// Becomes `command`, which dies when the thread of `parent` that started it does.
@@ -53,4 +90,22 @@ pub fn rss_mb(pid: u32) -> Option<f64> {
 fn status_mb(pid: u32, field: &str) -> Option<f64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     Some(status.split_once(field)?.1.split_whitespace().next()?.parse::<f64>().ok()? / 1024.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_get_cores_of_their_own_only_where_the_nodes_have_enough() {
+        let set = |cores: std::ops::Range<usize>| {
+            let mut set = CpuSet::new();
+            cores.for_each(|core| set.set(core));
+            set
+        };
+        assert_eq!(ClientCores::divide(set(4..36), 2, 11), Some((set(34..36), set(4..34))));
+        for (cores, lanes, nodes) in [(32, 2, 75), (32, 5, 11), (4, 1, 1), (32, 0, 11)] {
+            assert_eq!(ClientCores::divide(set(0..cores), lanes, nodes), None);
+        }
+    }
 }

@@ -40,6 +40,7 @@ use crate::{
     observe::{self, Effort, HostLoad, Lags, Sizes},
     report::{Part, faults_fired},
     scenario::Scenario,
+    system::ClientCores,
 };
 
 /// How much later than planned a run may start, with its transactions' expiry still far enough ahead.
@@ -72,6 +73,7 @@ pub struct Run {
     signer: Signer,
     /// The first stretch.
     traffic: Vec<Arc<Signed>>,
+    client_cores: ClientCores,
     /// Which gateways get their traffic from this host.
     local: Vec<bool>,
     share: Share,
@@ -122,7 +124,9 @@ impl Run {
         }
         let traffic = sign(&signer, &layout, planned_ms, load::deal(scenario, draw, &local));
 
-        eprintln!("starting {} nodes", layout.nodes.iter().filter(|node| node.is_local()).count());
+        let nodes = layout.nodes.iter().filter(|node| node.is_local()).count();
+        eprintln!("starting {nodes} nodes");
+        let client_cores = ClientCores::reserve(traffic.len(), nodes)?;
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         let (keepers, chain) = (Keepers::start(&layout)?, Chain::watch(runtime.handle(), &layout.genesis));
         end_on_signal(&runtime, &keepers, &data)?;
@@ -135,6 +139,7 @@ impl Run {
             clock,
             signer,
             traffic,
+            client_cores,
             local,
             share,
             busiest,

@@ -31,6 +31,7 @@ impl Run {
                 let lanes = traffic.into_iter().map(|lane| Lane::new(setting, lane, Streams::new())).collect();
                 scope.spawn(move || {
                     thread::sleep(clock.until(at_us).saturating_sub(CONNECT_LEAD));
+                    self.client_cores.enter();
                     load::run(lanes, clock)
                 })
             };
