@@ -17,7 +17,7 @@ fn main() {
     let url = std::env::var("ADMISSION_URL").expect("ADMISSION_URL names a running application");
     let (began, (judged, verdicts)) = (Instant::now(), mpsc::channel());
     let deliver = move |all: Judged| _ = judged.send((began.elapsed(), all));
-    let admission = Admission::start(&Settings { url, ..Settings::default() }, deliver).unwrap().unwrap();
+    let admission = Admission::start(&Settings { url, ..Settings::default() }, || None, deliver).unwrap().unwrap();
     sleep(Duration::from_secs(1));
     assert_eq!(admission.trouble(), None);
     let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));

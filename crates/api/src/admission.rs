@@ -55,6 +55,8 @@ impl Settings {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Admitted,
+    /// Admitted, and to go ahead of what other connections have waiting.
+    Urgent,
     /// With the application's reason.
     NotAdmitted(String),
     /// The application has not judged it.
@@ -72,6 +74,7 @@ struct State {
 struct Stage {
     state: Mutex<State>,
     arrivals: Notify,
+    price: Box<dyn Fn() -> Option<u64> + Send + Sync>,
     deliver: Box<dyn Fn(Judged) + Send + Sync>,
 }
 
@@ -82,15 +85,16 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// `None` if no application is set. `deliver` gets each submission once, and those of one client that are admitted in
+    /// `None` if no application is set. `deliver` gets each submission once, and those of one connection that are admitted in
     /// their order. It runs on the stage's thread, or within [`Admission::offer`].
     pub fn start(
         settings: &Settings,
+        price: impl Fn() -> Option<u64> + Send + Sync + 'static,
         deliver: impl Fn(Judged) + Send + Sync + 'static,
     ) -> io::Result<Option<Admission>> {
         let Some(application) = Application::of(settings)? else { return Ok(None) };
         let state = Mutex::new(State { queue: Queue::default(), trouble: Some("it has not answered yet".into()) });
-        let stage = Arc::new(Stage { state, arrivals: Notify::new(), deliver: Box::new(deliver) });
+        let stage = Arc::new(Stage { state, arrivals: Notify::new(), price: Box::new(price), deliver: Box::new(deliver) });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ((running, dropped), asking) = (oneshot::channel(), stage.clone());
         runtime.spawn(async move { asking.run(&application).await });
@@ -134,7 +138,7 @@ impl Stage {
     async fn await_answers(&self, application: &Application, in_a_row: u32) {
         let mut answered = 0;
         loop {
-            match application.judge(&[]).await {
+            match application.judge(&[], (self.price)()).await {
                 Ok(_) if answered + 1 == in_a_row => return,
                 Ok(_) => answered += 1,
                 Err(why) => (answered, self.state.lock().unwrap().trouble) = (0, Some(why)),
@@ -150,7 +154,7 @@ impl Stage {
             if batch.is_empty() && timeout(PROBE_EVERY, self.arrivals.notified()).await.is_ok() {
                 continue;
             }
-            match application.judge(&batch).await {
+            match application.judge(&batch, (self.price)()).await {
                 Ok(_) if batch.is_empty() => {}
                 Ok(verdicts) => (self.deliver)(batch.into_iter().zip(verdicts).collect()),
                 Err(why) => return (batch, why),

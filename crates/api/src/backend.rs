@@ -74,6 +74,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// What a MiB of the log costs, if the chain has fees.
+    fn price(&self) -> Option<u64> {
+        None
+    }
+
     /// What is wrong with the node's links to the others, if anything.
     fn network_warning(&self) -> Option<String> {
         None

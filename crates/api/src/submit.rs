@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_client::wire::{At, Cause, RpcError, fits_a_claim};
-use tidewater_protocol::{Client, Submission, Ticket};
+use tidewater_protocol::{Client, Submission, Ticket, Vouch};
 use tidewater_rules::{Level, Promise, Refusal, Transaction};
 use tokio::{
     sync::mpsc,
@@ -24,11 +24,17 @@ use crate::{
 /// An arrival up to this size is checked where it was read, which holds that thread for under a millisecond.
 const INLINE_COUNT: usize = 32;
 const INLINE_BYTES: usize = 256 * 1024;
+const BRIEF_BYTES: usize = 2_048;
 /// A bad signature costs as much to find as this many good ones do to check.
 const BAD_SIGNATURE_COST: u64 = 16;
 
 fn is_small(transactions: &[Transaction]) -> bool {
     transactions.len() <= INLINE_COUNT && transactions.iter().map(|t| t.bytes().len()).sum::<usize>() <= INLINE_BYTES
+}
+
+/// Whether it is no more than a few cancels.
+fn is_brief(transactions: &[Transaction]) -> bool {
+    transactions.iter().map(|transaction| transaction.bytes().len()).sum::<usize>() <= BRIEF_BYTES
 }
 
 fn take_out<T>(items: &mut Vec<T>, refused: &[(usize, Refusal)]) -> impl Iterator<Item = T> {
@@ -52,7 +58,7 @@ impl Server {
             match verdict {
                 Ok(()) => {
                     let peer = peer_at(place);
-                    passed.push(Submission { ticket, client: peer.client(), connection: peer.number, transaction });
+                    passed.push(Submission { ticket, client: peer.client(), connection: peer.number, vouch: Vouch::None, transaction });
                 }
                 Err(refusal) => refused.push((place, refusal)),
             }
@@ -87,7 +93,9 @@ impl Server {
         owners: &mut Vec<T>,
         transactions: &mut Vec<Transaction>,
     ) -> Vec<(T, Refusal)> {
-        if transactions.is_empty() || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
+        // Only the admission service can tell whether one is urgent, and so has room where others have none.
+        let may_be_urgent = self.admission.is_some() && is_brief(transactions);
+        if transactions.is_empty() || may_be_urgent || !self.answers.is_pressed() || self.answers.recent.gap.is_open() {
             return Vec::new();
         }
         let refused = self.backend.screen(client, transactions);

@@ -6,23 +6,15 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 use tidewater_rules::{Fees, GatewayId, Hash, Schedule, Slot};
 
 use crate::{
-    BatchSummary, Gateway, Metered, Rejection, Standing, Total, accounts::Accounts, registry::Registry,
+    BatchSummary, Funds, Gateway, Metered, Purse, Rejection, Standing, Total, accounts::Accounts, registry::Registry,
     rejection::ensure,
 };
 
 /// How many blocks a bill takes totals for, once its slot has settled. Five minutes let a leader restart.
 pub const BILL_BLOCKS: u64 = 25;
-
-/// What a MiB costs in the newest slot that has fees.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Price {
-    pub slot: Slot,
-    pub price: u64,
-}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Bill {
@@ -108,8 +100,16 @@ impl Bills {
         self.0.front().is_some_and(|oldest| oldest.slot < gateway.end_slot)
     }
 
-    pub fn price(&self) -> Option<Price> {
-        self.0.back().map(|bill| Price { slot: bill.slot, price: bill.price })
+    /// From the time that the `newest` terms have fees, so that gateways know them before their first slot.
+    pub fn funds(&self, newest: Option<Fees>, settled: Slot, registry: &Registry, accounts: &Accounts) -> Option<Funds> {
+        let price = self.0.back().map(|bill| bill.price).or(newest.map(|fees| fees.least_price))?;
+        let purse = |(&gateway, Gateway { member, .. }): (&GatewayId, &Gateway)| {
+            let staker = registry.staker(gateway);
+            let debt = registry.tabs.get(&staker).map_or(0, |tab| tab.debt);
+            Purse { gateway, staker, available: accounts.balance(&member.key).saturating_sub(debt) }
+        };
+        let open_from = self.0.front().map_or(settled, |bill| bill.slot);
+        Some(Funds { price, open_from, purses: registry.gateways.iter().map(purse).collect() })
     }
 
     /// Closes the bills that are due in the block at `height`, whose log ends in slot `settled`. Gives what is burnt.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, GatewayId, Hash, Invalid, PublicKey, Slot, merkle::Tree};
 
-use crate::{Account, Bridge, Charge, ClaimRecord, Gateway, Paid, Price, Slashing, Tab};
+use crate::{Account, Bridge, Charge, ClaimRecord, Funds, Gateway, Paid, Slashing, Tab};
 
 /// The most items in one answer.
 pub const MAX_ANSWER_ITEMS: usize = 4096;
@@ -35,7 +35,7 @@ pub enum Item {
     Charge(Box<Charge>),
     Bridge(Box<Bridge>),
     Paid(Paid),
-    Price(Price),
+    Funds(Funds),
     Tab(Tab),
 }
 
@@ -51,7 +51,7 @@ pub enum Key {
     Bridge,
     /// A [`Paid::page`].
     Paid(u64),
-    Price,
+    Funds,
     Tab(GatewayId),
 }
 
@@ -67,7 +67,7 @@ impl Key {
             Key::Claim(id, slot) => (5, id.0, slot.0),
             Key::Bridge => (6, [0; 32], 0),
             Key::Paid(page) => (7, [0; 32], page),
-            Key::Price => (8, [0; 32], 0),
+            Key::Funds => (8, [0; 32], 0),
             Key::Tab(id) => (9, [0; 32], id.into()),
         }
     }
@@ -96,7 +96,7 @@ impl Item {
             Item::Claim(claim) => Key::Claim(claim.id, claim.slot),
             Item::Bridge(_) => Key::Bridge,
             Item::Paid(paid) => Key::Paid(paid.page),
-            Item::Price(_) => Key::Price,
+            Item::Funds(_) => Key::Funds,
             Item::Tab(tab) => Key::Tab(tab.gateway),
         }
     }
@@ -128,8 +128,9 @@ impl Query {
         Query { first: Key::Account(PublicKey([0; 32])), last: Key::Account(PublicKey([255; 32])) };
     pub const CLAIMS: Query =
         Query { first: Key::Claim(Hash::ZERO, Slot(0)), last: Key::Claim(Hash([255; 32]), Slot::MAX) };
-    /// The price, and every gateway's tab.
-    pub const FEES: Query = Query { first: Key::Price, last: Key::Tab(GatewayId::MAX) };
+    /// The funds, and every gateway's tab.
+    pub const FEES: Query = Query { first: Key::Funds, last: Key::Tab(GatewayId::MAX) };
+    pub const FUNDS: Query = Query { first: Key::Funds, last: Key::Funds };
     pub const BRIDGE: Query = Query { first: Key::Bridge, last: Key::Bridge };
 
     /// The page that says whether withdrawal `number` has been paid.
@@ -174,7 +175,7 @@ pub struct Page {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub paid: Vec<Paid>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub price: Option<Price>,
+    pub funds: Option<Funds>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tabs: Vec<Tab>,
     /// Asks for the rest, if they did not all fit.
@@ -210,7 +211,7 @@ impl Answer {
                 Item::Claim(claim) => page.claims.push(claim),
                 Item::Bridge(bridge) => page.bridge = Some(*bridge),
                 Item::Paid(paid) => page.paid.push(paid),
-                Item::Price(price) => page.price = Some(price),
+                Item::Funds(funds) => page.funds = Some(funds),
                 Item::Tab(tab) => page.tabs.push(tab),
             }
         }

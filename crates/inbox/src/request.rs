@@ -96,7 +96,7 @@ impl Action {
                         "the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"
                     ),
                 )?;
-                Ok(terms.money()?.require_no_fees()?)
+                Ok(terms.money().map(drop)?)
             }
             Action::Leave | Action::Rejoin | Action::Withdraw | Action::NameOwner(_) | Action::NameProvider(None) => {
                 Ok(())

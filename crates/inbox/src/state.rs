@@ -363,7 +363,8 @@ impl State {
         items.extend(self.accounts.iter().copied().map(Item::Account));
         items.extend(self.claims().copied().map(Item::Claim));
         items.extend(self.withdrawals.items());
-        items.extend(self.bills.price().map(Item::Price));
+        let fees = self.schedule.newest_terms().fees();
+        items.extend(self.bills.funds(fees, self.inbox.tip.slot, &self.registry, &self.accounts).map(Item::Funds));
         items.extend(self.registry.tabs.values().copied().map(Item::Tab));
         items
     }

@@ -13,8 +13,6 @@ use crate::{Standing, accounts::Accounts, registry::Registry};
 const CREDIT_PARTS: u64 = 8;
 /// A gateway that owes more than one part in this many has to leave.
 const LEAVING_PARTS: u64 = 16;
-/// An allowance that is not used is kept for this long.
-const FREE_BURST_MS: u64 = 12_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Tab {
@@ -34,7 +32,7 @@ pub struct Tab {
 impl Tab {
     /// Covers what it can of `bytes` from the allowance, in a slot from `start_ms` to `end_ms`. Gives the rest.
     pub(crate) fn beyond_allowance(&mut self, bytes: u64, fees: &Fees, start_ms: u64, end_ms: u64) -> u64 {
-        let from_ms = self.free_from_ms.max(start_ms.saturating_sub(FREE_BURST_MS));
+        let from_ms = self.free_from_ms.max(start_ms.saturating_sub(Fees::FREE_BURST_MS));
         let free = bytes.min(end_ms.saturating_sub(from_ms).saturating_mul(fees.free_bytes_per_s) / 1_000);
         self.free_from_ms = from_ms + (free * 1_000).div_ceil(fees.free_bytes_per_s);
         bytes - free

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_fees::SignedTotal;
 use tidewater_rules::{
     ArmVote, Certificate, Entries, Fragment, FragmentId, GatewayId, Generation, Hash, Header, Offence, Position,
     Segment, Signature, SignedEpoch, SignedHeader, SignedSeal, Slot, Vote,
@@ -193,6 +194,8 @@ pub enum Message {
         to: u64,
         is_full: bool,
     },
+    /// Gateway to a slot's leader, during the slot and after it.
+    Total(SignedTotal),
 }
 
 impl Message {

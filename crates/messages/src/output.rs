@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_fees::SignedTotal;
 use tidewater_rules::{
     ArmVote, Backing, Errand, GatewayId, Hash, Offence, Position, PublicKey, Record, Refusal, Segment, SignedEpoch,
     SignedHeader, Slot, Transaction, Vote, merkle::Tree,
@@ -101,6 +102,8 @@ pub enum Output {
     Receipts(Vec<Vote>),
     /// A proof that this node had not seen, to be handed to the ledger.
     Offence(Arc<Offence>),
+    /// For the ledger, once its slot has settled. It is this gateway's own, or another's for a slot that this one has led.
+    Total(SignedTotal),
     /// For the ledger's board.
     Errand(Errand),
     Event(Event),

@@ -100,6 +100,7 @@ impl Verify for Message {
                 floor.collect(schedule, batch)
             }
             Message::Generation(generation) => generation.collect(schedule, batch),
+            Message::Total(total) => total.collect(schedule, batch),
             Message::Arm(vote) => vote.collect(schedule, batch),
             Message::Seal(seal) => seal.collect(schedule, batch),
             Message::Log(segment) => segment.collect(schedule, batch),

@@ -175,6 +175,10 @@ impl Backend for NodeBackend {
         self.settler.adoption()
     }
 
+    fn price(&self) -> Option<u64> {
+        self.settler.accounts().funds.as_ref().map(|funds| funds.price)
+    }
+
     fn clock_warning(&self) -> Option<String> {
         self.settler.clock_offsets().warning()
     }

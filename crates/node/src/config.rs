@@ -90,6 +90,10 @@ pub struct GatewayConfig {
     #[serde(skip_serializing)]
     direct_bytes: Option<usize>,
     pub drain_timeout_ms: u64,
+    /// Serves strangers beyond the free allowance, at the gateway's own cost. It is 0 by default, since anyone could then drain
+    /// the balance. Raise it where the chain pays for its users: see journal/fees.md. Earlier releases would refuse the key.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub sponsored_bytes_per_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,9 +153,13 @@ impl Default for ApiConfig {
     }
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
 impl Default for GatewayConfig {
     fn default() -> GatewayConfig {
-        GatewayConfig { max_backlog_bytes: 4 << 30, direct_bytes: None, drain_timeout_ms: 10_000 }
+        GatewayConfig { max_backlog_bytes: 4 << 30, direct_bytes: None, drain_timeout_ms: 10_000, sponsored_bytes_per_s: 0 }
     }
 }
 

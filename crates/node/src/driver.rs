@@ -55,6 +55,7 @@ pub enum Command {
 /// Makes state machines.
 pub struct Builder {
     pub config: Config,
+    pub sponsored_bytes_per_s: u64,
     pub entropy: Entropy,
     pub wrap: WrapMachine,
 }
@@ -64,6 +65,7 @@ impl Builder {
         let (config, schedule) = (Config { seed: self.entropy.u64(), ..self.config.clone() }, shared.schedule());
         let mut node = Node::new(config.clone(), (*schedule).clone(), recovered, shared.clocks.now());
         node.hear_ledger(shared.clocks.now(), LedgerWord { is_asking: true, ..LedgerWord::default() });
+        node.handle(shared.clocks.now(), Input::Sponsored(self.sponsored_bytes_per_s));
         (self.wrap)(node, &config, &schedule)
     }
 }
@@ -279,6 +281,7 @@ impl Driver {
             | Output::Refused { .. }
             | Output::Promised(_)
             | Output::Errand(_)
+            | Output::Total(_)
             | Output::Arms(_)
             | Output::Dropped(_)
             | Output::Receipts(_) => {

@@ -1,6 +1,8 @@
 //! What a machine is told only once, and its successor after a skip ahead must be told again.
 
-use tidewater_protocol::Input;
+use std::sync::Arc;
+
+use tidewater_protocol::{Funds, Input};
 use tidewater_rules::PublicKey;
 
 #[derive(Default)]
@@ -8,6 +10,7 @@ pub struct Lasting {
     drains: bool,
     peers: Vec<PublicKey>,
     disk_has_stalled: bool,
+    funds: Option<Arc<Funds>>,
 }
 
 impl Lasting {
@@ -16,13 +19,14 @@ impl Lasting {
             Input::Drain => self.drains = true,
             Input::Peers(peers) => self.peers.clone_from(peers),
             Input::DiskStalled(stalled) => self.disk_has_stalled = *stalled,
+            Input::Funds(funds) => self.funds = Some(funds.clone()),
             _ => {}
         }
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> + use<> {
         let states = [Input::Peers(self.peers.clone()), Input::DiskStalled(self.disk_has_stalled)];
-        states.into_iter().chain(self.drains.then_some(Input::Drain))
+        states.into_iter().chain(self.drains.then_some(Input::Drain)).chain(self.funds.clone().map(Input::Funds))
     }
 }
 

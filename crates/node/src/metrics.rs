@@ -1,6 +1,7 @@
 //! Metrics, in Prometheus's text format.
 
 mod attendance;
+mod money;
 mod programs;
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
@@ -207,6 +208,9 @@ pub fn scrape(shared: &Shared, log: &Log, settler: &Settler, registration: Optio
     sheet.counter("ledger_calls", "Attempts to call a replica of the ledger", settler.requests());
     if shared.gateway {
         sheet.registration(registration);
+        let (accounts, schedule) = (settler.accounts(), shared.schedule());
+        sheet.fees(&accounts, &schedule, schedule.id_of(&shared.me));
+        accounts.bridge.iter().for_each(|bridge| sheet.bridge(bridge, settler.status().settled_slot));
     }
     add_core(&mut sheet, shared);
     sheet.finish()

@@ -133,6 +133,7 @@ impl Audience for ApiAndLedger {
     fn deliver(&self, answer: Output) {
         match answer {
             Output::Refused { .. } => self.answers.deliver(answer),
+            Output::Total(total) => self.settler.keep_total(total),
             Output::Errand(errand) => self.settler.run_errand(errand),
             _ => self.answered.push(answer),
         }

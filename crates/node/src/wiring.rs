@@ -127,7 +127,8 @@ impl Unconnected {
         let protocol =
             tidewater_protocol::Config { key, gateway, seed: 0, max_backlog_bytes: config.gateway.max_backlog_bytes };
 
-        let builder = Builder { config: protocol, entropy, wrap: parts.machine };
+        let sponsored_bytes_per_s = config.gateway.sponsored_bytes_per_s;
+        let builder = Builder { config: protocol, sponsored_bytes_per_s, entropy, wrap: parts.machine };
         let journal = Box::new(RelayedJournal::new(shared.clone(), parts.journal, &parts.recovered));
         let outlets = Outlets { journal, audience: parts.audience, server: Server::new(&shared) };
         let mut driver = Driver::new(shared.clone(), builder, parts.recovered, outlets)?;
@@ -221,6 +222,7 @@ impl Core {
                 });
             }
             Update::Block(block) => shared.give(Input::Block(block)),
+            Update::Funds(funds) => shared.give(Input::Funds(funds)),
             Update::Bulletin(bulletin) => shared.relay.give(Job::Announce(bulletin)),
             Update::Segment(segment) => shared.give(Input::Settled(segment)),
             Update::Board(board) => shared.give(Input::Board(board)),

@@ -51,6 +51,10 @@ pub enum Input {
     Replay(Box<crate::RecentIds>),
     /// What an earlier process of this gateway has promised, in the order of the log. It is ordered again if it loses.
     Resume(Vec<Placed>),
+    /// What the gateways can pay, by the ledger's latest block. Until it is given, each is taken to have enough.
+    Funds(Arc<crate::Funds>),
+    /// How many bytes a second the gateway pays for that nobody vouches for.
+    Sponsored(u64),
     /// How many bytes of the log are saved but not settled.
     Backlog(u64),
     /// About how late the node reads what arrives, for want of a core. It fetches that much later.

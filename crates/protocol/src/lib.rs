@@ -18,11 +18,12 @@ pub use gateway::attendance::{Attendance, Attendee, Condition, Remedy};
 pub use io::{Config, Input, LedgerWord, Machine, Now, Status};
 pub use node::Node;
 pub use recovery::keeper::Keeper;
+pub use tidewater_fees::Funds;
 pub use tidewater_messages::{
     Checked, CompactFragment, Delivery, Event, MAX_POOLED_RECEIPTS, Message, Origin, Output, PooledBatch, Presence,
     Promised, ShardList, Share, Ticket, check, checksum,
 };
 pub use tidewater_safety::{Dropped, MAX_UNFINAL_FRAGMENTS, RecentIds, VoidSlotReport};
-pub use tidewater_saving::{Client, Loss, NetEstimate, Placed, Submission, code_for_witnesses};
+pub use tidewater_saving::{Client, Loss, NetEstimate, Placed, Submission, Vouch, code_for_witnesses};
 pub use tidewater_time::{Moment, Span};
 pub use unready::UnreadyReason;

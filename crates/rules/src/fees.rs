@@ -25,9 +25,20 @@ pub struct Fees {
 }
 
 impl Fees {
+    /// An allowance that is not used is kept for this long.
+    pub const FREE_BURST_MS: u64 = 12_000;
+
+    /// The defaults. The allowance holds the largest transaction, and the target is above 40,000 small ones a second.
+    pub fn for_stake(stake: u64) -> Fees {
+        let most_price = stake / STAKE_MIB;
+        let least_price = (most_price / 150).max(1);
+        Fees { free_bytes_per_s: 16 << 10, target_bytes_per_s: 16 << 20, least_price, most_price }
+    }
+
     pub(crate) fn validate(&self, stake: u64) -> Result<(), Invalid> {
         let rates = [self.free_bytes_per_s, self.target_bytes_per_s];
         require(rates.iter().all(|rate| (1..=1 << 32).contains(rate)), "the rates of fees must be from 1 to 2^32")?;
+        require(stake >= STAKE_MIB, "fees need a stake of 65536 or more")?;
         require((1..=self.most_price).contains(&self.least_price), "least_price must be from 1 to most_price")?;
         require(self.most_price <= stake / STAKE_MIB, "most_price must be at most a 65536th of the stake")
     }

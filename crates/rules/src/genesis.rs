@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, Epoch, GatewayId, Hash, Invalid, LATEST_RULES, Member, Money, PublicKey, SLOT_MS, Slot, Terms,
+    ChainId, Epoch, Fees, GatewayId, Hash, Invalid, LATEST_RULES, Member, Money, PublicKey, SLOT_MS, Slot, Terms,
     error::require, layout::is_zero, naming,
 };
 
@@ -77,11 +77,18 @@ impl Genesis {
         }
     }
 
+    /// Gives it the default fees, and each of its gateways `balance` to pay them from, unless that has one.
+    pub fn charge_fees(&mut self, balance: u64) {
+        self.money.get_or_insert_default().fees = Some(Fees::for_stake(self.stake));
+        let keys = self.gateways.iter().map(|gateway| gateway.key);
+        let unfunded = Vec::from_iter(keys.filter(|key| self.balances.iter().all(|(funded, _)| funded != key)));
+        self.balances.extend(unfunded.into_iter().map(|key| (key, balance)));
+    }
+
     /// Reads and validates the JSON of a genesis file.
     pub fn from_json(text: &str) -> Result<Genesis, String> {
         let genesis: Genesis = serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|e| e.to_string())?;
         genesis.validate().map_err(|e| e.to_string())?;
-        genesis.money.iter().try_for_each(Money::require_no_fees).map_err(|e| e.to_string())?;
         // Chains of earlier versions may be running with such a file.
         if genesis.version >= 3 {
             genesis.check_for_slips()?;

@@ -50,12 +50,6 @@ impl Attesters {
 }
 
 impl Money {
-    /// Keeps fees off, in genesis files and in votes. They would pay operators and make floods cost money, but gateways sign
-    /// no totals yet, so each leader would pay for its whole slot. Delete this once they do: journal/fees.md lists the work.
-    pub fn require_no_fees(&self) -> Result<(), Invalid> {
-        require(self.fees.is_none(), "this release cannot charge fees")
-    }
-
     /// As [`Terms::extension`] holds it. That is empty for the default, so no settings have two encodings.
     pub fn to_extension(&self) -> Vec<u8> {
         if *self == Money::default() { Vec::new() } else { encode(self) }

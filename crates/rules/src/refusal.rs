@@ -35,6 +35,8 @@ pub enum Refusal {
     NotAGateway,
     #[error("the transaction that it must follow is neither in the log nor on its way from this gateway")]
     PredecessorMissing,
+    #[error("the gateway's free allowance is used up, and it cannot pay for this or does not; try another")]
+    AllowanceSpent,
 }
 
 impl Refusal {
@@ -43,6 +45,7 @@ impl Refusal {
         match self {
             Refusal::Overloaded | Refusal::PredecessorMissing => Some(100),
             Refusal::Unavailable => Some(250),
+            Refusal::AllowanceSpent => Some(1_000),
             Refusal::BacklogFull | Refusal::ScheduleEnded => Some(2_000),
             _ => None,
         }

@@ -7,12 +7,13 @@ use std::{
     ops::Deref,
 };
 
+use tidewater_fees::{Budget, Collector, Meter};
 use tidewater_messages::{Delivery, Event, Message, Output};
 use tidewater_rules::{Duty, GatewayId, Hash, PublicKey, Slot};
 use tidewater_safety::{Core, Signer, Unsynced};
 use tidewater_time::{Moment, Span};
 
-use crate::{Distance, Loss, Uplink};
+use crate::{Client, Distance, Loss, Uplink};
 
 /// A statement that waits for the disk, where it then goes if it is for peers, and when it began to wait.
 pub struct Deferred {
@@ -33,6 +34,10 @@ pub struct Context {
     pub loss: Loss,
     pub distance: Distance,
     pub uplink: Uplink,
+    /// Its part in fees. Only a gateway has a meter.
+    pub budget: Budget<Client>,
+    pub meter: Option<Meter>,
+    pub collector: Collector,
     /// The gateways that its links have found to be near, and the least round trip to each.
     pub(crate) neighbours: BTreeMap<GatewayId, Span>,
     /// What it shares with each gateway, for the tags of pooled batches.
@@ -51,7 +56,8 @@ impl Deref for Context {
 impl Context {
     pub fn new(signer: Signer, seed: u64) -> Context {
         let (outputs, loopback, deferred, loss, distance, uplink, neighbours, secrets) = Default::default();
-        Context { signer, outputs, loopback, deferred, loss, distance, uplink, neighbours, secrets, random: seed }
+        let (budget, meter, collector) = Default::default();
+        Context { signer, outputs, loopback, deferred, loss, distance, uplink, budget, meter, collector, neighbours, secrets, random: seed }
     }
 
     /// SplitMix64.

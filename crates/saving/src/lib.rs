@@ -11,6 +11,7 @@
 //! | `aggregate` | Brings the receipts to the users' gateways |
 //! | `route`, `uplink`, `distance` | Which way a batch takes, and how long it is gathered |
 //! | `window` | How much may be on its way |
+//! | `fees` | Passes on the totals by which gateways pay for their bytes |
 //! | `slots`, `receive` | The state of each slot, and who may add to it |
 
 mod aggregate;
@@ -18,6 +19,7 @@ mod checkpoint;
 mod context;
 mod distance;
 mod estimate;
+mod fees;
 mod ingress;
 mod interface;
 mod leader;
@@ -41,7 +43,7 @@ pub use self::{
     context::{Context, Deferred},
     distance::Distance,
     estimate::{Loss, NetEstimate},
-    ingress::submission::{Client, Placed, Submission},
+    ingress::submission::{Client, Placed, Submission, Vouch},
     interface::{BEHIND, GAP_WAIT, Opened, Peers, Progress, REORDER_WAIT, Scope, View, Want},
     listing::Listing,
     route::{busiest, coded::code_for_witnesses},
@@ -134,6 +136,7 @@ impl Saving {
     pub fn follow_chain(&mut self, ctx: &mut Context, chain: &mut Chain) {
         self.slots.follow(ctx, chain.running());
         self.outbox.follow_slot(chain.running());
+        ctx.budget.follow_slot(&ctx.signer.schedule, chain.running());
         let (mut finalized, mut lost) = (false, Vec::new());
         for change in std::mem::take(&mut chain.changes) {
             match change {
@@ -144,6 +147,7 @@ impl Saving {
                     }
                     self.outbox.logged(ctx, &fragments, &certificate);
                     for fragment in &fragments {
+                        ctx.collector.saved(fragment);
                         let sizes = fragment.entries().iter().map(|(_, transaction)| transaction.bytes().len());
                         ctx.uplink.meet(ctx.now, fragment.size(), sizes);
                     }

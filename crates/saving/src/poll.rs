@@ -27,6 +27,7 @@ impl Saving {
     pub fn begin_turn(&mut self, scope: &mut Scope) {
         self.receipts.time_saving(scope);
         self.release_held(scope);
+        scope.ctx.pass_totals_on(!scope.view.is_serving);
     }
 
     /// Complains if the log or its transactions are late. Says whether the running leader has passed one over.
@@ -52,6 +53,7 @@ impl Saving {
     /// Leads a slot that [has begun](Saving::begin_slot). It does not count on the witnesses that are known to be `down`.
     pub fn lead(&mut self, scope: &mut Scope, opened: Opened, down: &[GatewayId]) {
         if let Some(state) = self.slots.get_mut(opened.proposer.slot()) {
+            scope.ctx.collector.begin(scope.ctx.signer.now, &scope.ctx.signer.schedule, opened.proposer.slot());
             let mut leader = Leader::new(scope, state.duty, opened, self.outbox.save_time);
             leader.routes.pass_over(|id| down.contains(&id));
             (state.proposal_window, state.leader) =
@@ -110,6 +112,7 @@ impl Saving {
                 // A leader that declines is at the end of its turn, and closes as soon as it has a successor.
                 let declines = scope.view.declines && permit.bound() > slot;
                 (leader.clock_ms, leader.declines) = (scope.view.clock_ms, declines);
+                state.intake.barred.clone_from(scope.ctx.collector.barred(scope.ctx.signer.now));
                 leader.extend(scope, permit, &mut self.seen, &mut state.intake, &mut state.proposal_window);
                 leader.resend(scope.ctx, &state.receipts);
             }

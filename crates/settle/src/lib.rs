@@ -10,6 +10,7 @@ mod epochs;
 mod file;
 mod follow;
 mod listing;
+mod money;
 mod post;
 mod repair;
 mod report;
@@ -26,7 +27,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_inbox::AdoptionStatus;
+use tidewater_inbox::{AdoptionStatus, Funds};
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
 use tidewater_relay::Bulletin;
 use tidewater_rules::{
@@ -43,6 +44,7 @@ pub use crate::bulletins::bulletin_patience;
 use crate::{
     epochs::{Epochs, Past},
     file::File,
+    money::Money,
     report::Reports,
     time::LedgerTimes,
 };
@@ -71,7 +73,7 @@ impl Default for Settings {
 pub struct Config {
     pub key: SecretKey,
     pub gateway: bool,
-    /// An existing folder, for the files `epochs`, `ledger.state`, `notes` and `proofs`.
+    /// An existing folder, for the files `epochs`, `ledger.state`, `notes`, `proofs` and `totals`.
     pub dir: PathBuf,
     pub disk: Arc<dyn Disk>,
     pub clock: Clock,
@@ -85,6 +87,8 @@ pub enum Update {
     Schedule(Schedule),
     /// The latest block, for a gateway.
     Block(Arc<SignedBlock>),
+    /// What the gateways can pay, for a gateway.
+    Funds(Arc<Funds>),
     /// What a gateway tells its followers of that block.
     Bulletin(Arc<Bulletin>),
     /// Settled fragments that continue the final log or the segment before. A batch's last segment has its checkpoint.
@@ -151,6 +155,7 @@ struct Shared {
     ledger_file: File,
     notes_file: File,
     reports: Reports,
+    money: Money,
     errands: Mutex<Vec<Errand>>,
     /// The votes of the last [`Errand::List`].
     unlisted: Mutex<Vec<ArmVote>>,
@@ -278,6 +283,7 @@ impl Settler {
             heads: watch::Sender::new(block),
             bulletin: watch::Sender::new(None),
             reports: Reports::open(file(config.dir.join("proofs"))),
+            money: Money::open(file(config.dir.join("totals"))),
             notes_file: file(config.dir.join("notes")),
             errands: Mutex::default(),
             unlisted: Mutex::default(),
@@ -376,6 +382,9 @@ impl Settler {
             () = self.0.ledger_file.keep() => {}
             () = self.0.notes_file.keep() => {}
             () = self.0.reports.file.keep() => {}
+            () = self.0.money.file.keep() => {}
+            () = self.0.money.store_totals() => {}
+            () = tasks.deal_in_money(), if self.0.config.gateway => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
             () = tasks.show_last_block(), if self.0.config.gateway => {}
             () = tasks.announce(), if self.0.config.gateway => {}

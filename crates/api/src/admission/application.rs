@@ -22,6 +22,9 @@ const MAX_REASON_BYTES: usize = 200;
 
 #[derive(Serialize)]
 struct Question {
+    /// What a MiB costs the gateway.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    price: Option<u64>,
     transactions: Vec<Shown>,
 }
 
@@ -36,6 +39,8 @@ struct Shown {
     #[serde(skip_serializing_if = "Option::is_none")]
     after: Option<Hash>,
     payload: Hex,
+    /// What it is charged for.
+    bytes: usize,
 }
 
 impl Shown {
@@ -43,7 +48,8 @@ impl Shown {
         let fields = transaction.fields();
         let (nonce, payload) = (fields.nonce().to_string(), Hex(transaction.bytes().slice_ref(fields.payload())));
         let after = fields.after().map(|predecessor| predecessor.id);
-        Shown { id: transaction.id(), sender: fields.sender(), nonce, expiry: fields.expiry(), after, payload }
+        let bytes = transaction.bytes().len();
+        Shown { id: transaction.id(), sender: fields.sender(), nonce, expiry: fields.expiry(), after, payload, bytes }
     }
 }
 
@@ -58,7 +64,10 @@ fn verdict(json: Value) -> Result<Verdict, &'static str> {
         Value::String(reason) => {
             Ok(Verdict::NotAdmitted(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into()))
         }
-        _ => Err("a verdict is neither true nor a reason"),
+        Value::Object(fields) if fields.len() == 1 && fields.get("urgent").is_some_and(Value::is_boolean) => {
+            Ok(if fields["urgent"] == true { Verdict::Urgent } else { Verdict::Admitted })
+        }
+        _ => Err(r#"a verdict is neither true nor a reason nor {"urgent": true}"#),
     }
 }
 
@@ -91,14 +100,14 @@ impl Application {
     }
 
     /// A verdict for each, or what has gone wrong.
-    pub async fn judge(&self, batch: &[Submission]) -> Result<Vec<Verdict>, String> {
-        let verdicts = tokio::time::timeout(self.timeout, self.ask(batch)).await;
+    pub async fn judge(&self, batch: &[Submission], price: Option<u64>) -> Result<Vec<Verdict>, String> {
+        let verdicts = tokio::time::timeout(self.timeout, self.ask(batch, price)).await;
         let verdicts = verdicts.map_err(|_| format!("no answer in {} ms", self.timeout.as_millis()))?;
         verdicts.map_err(|error| format!("{:.MAX_REASON_BYTES$}", root_cause(&*error)))
     }
 
-    async fn ask(&self, batch: &[Submission]) -> Result<Vec<Verdict>, Box<dyn Error + Send + Sync>> {
-        let question = serde_json::to_vec(&Question { transactions: batch.iter().map(Shown::of).collect() })?;
+    async fn ask(&self, batch: &[Submission], price: Option<u64>) -> Result<Vec<Verdict>, Box<dyn Error + Send + Sync>> {
+        let question = serde_json::to_vec(&Question { price, transactions: batch.iter().map(Shown::of).collect() })?;
         let request = Request::post(&self.url).header(CONTENT_TYPE, "application/json").body(question.into())?;
         let response = self.http.request(request).await?;
         if response.status() != StatusCode::OK {

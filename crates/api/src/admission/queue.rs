@@ -1,4 +1,5 @@
 //! The submissions that wait for the application. Clients take turns, so one that floods delays only itself.
+//! A connection that has nothing waiting goes first in its client's turn, since its transaction may prove urgent.
 
 use std::collections::VecDeque;
 
@@ -17,7 +18,10 @@ fn cost(submission: &Submission) -> usize {
 
 #[derive(Default)]
 struct Waiting {
-    submissions: VecDeque<Submission>,
+    first: VecDeque<Submission>,
+    rest: VecDeque<Submission>,
+    /// How many each connection has there.
+    counts: FxHashMap<u64, usize>,
     bytes: usize,
 }
 
@@ -37,8 +41,12 @@ impl Queue {
             return Err(submission);
         }
         let waiting = self.clients.entry(client).or_default();
-        self.turns.extend(waiting.submissions.is_empty().then_some(client));
-        waiting.submissions.push_back(submission);
+        self.turns.extend(waiting.counts.is_empty().then_some(client));
+        let count = waiting.counts.entry(submission.connection).or_default();
+        // A successor stays behind its predecessor, on whichever connection that came.
+        let goes_first = *count == 0 && submission.transaction.fields().after().is_none();
+        *count += 1;
+        if goes_first { &mut waiting.first } else { &mut waiting.rest }.push_back(submission);
         waiting.bytes += cost;
         self.bytes += cost;
         Ok(())
@@ -52,10 +60,12 @@ impl Queue {
     fn pop(&mut self) -> Option<Submission> {
         let client = self.turns.pop_front()?;
         let waiting = self.clients.get_mut(&client)?;
-        let submission = waiting.submissions.pop_front()?;
+        let submission = waiting.first.pop_front().or_else(|| waiting.rest.pop_front())?;
+        let left = waiting.counts.remove(&submission.connection)? - 1;
+        waiting.counts.extend((left > 0).then_some((submission.connection, left)));
         waiting.bytes -= cost(&submission);
         self.bytes -= cost(&submission);
-        if waiting.submissions.is_empty() {
+        if waiting.counts.is_empty() {
             self.clients.remove(&client);
         } else {
             self.turns.push_back(client);
@@ -64,6 +74,6 @@ impl Queue {
     }
 
     pub fn into_all(self) -> impl Iterator<Item = Submission> {
-        self.clients.into_values().flat_map(|waiting| waiting.submissions)
+        self.clients.into_values().flat_map(|waiting| waiting.first.into_iter().chain(waiting.rest))
     }
 }

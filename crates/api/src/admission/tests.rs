@@ -23,6 +23,7 @@ impl Rig {
         let application = move |body: Bytes| async move {
             let question: Value = serde_json::from_slice(&body).unwrap();
             let (batch, (respond, response)) = (question["transactions"].as_array().unwrap(), oneshot::channel());
+            assert_eq!(question["price"], 120);
             if batch.is_empty() {
                 admit(&[], respond)
             } else {
@@ -36,7 +37,7 @@ impl Rig {
         let deliver = move |all: Judged| {
             _ = judged.send(all.into_iter().map(|(submission, verdict)| (submission.ticket, verdict)).collect());
         };
-        let admission = Admission::start(&settings, deliver).unwrap().unwrap();
+        let admission = Admission::start(&settings, || Some(120), deliver).unwrap().unwrap();
         let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
         let transaction = Transaction::sign(&chain, &key, u64::MAX, Slot(20), b"pay").unwrap();
         let rig = Rig { admission, questions, verdicts, transaction };
@@ -71,11 +72,11 @@ async fn the_application_sees_each_transaction_and_gives_its_reason() {
     let (batch, respond) = rig.questions.recv().await.unwrap();
     let (id, sender) = (rig.transaction.id(), rig.transaction.fields().sender());
     let shown =
-        json!({ "id": id, "sender": sender, "nonce": "18446744073709551615", "expiry": 20, "payload": "706179" });
+        json!({ "id": id, "sender": sender, "nonce": "18446744073709551615", "expiry": 20, "payload": "706179", "bytes": rig.transaction.bytes().len() });
     assert_eq!(batch, vec![shown; 3]);
-    respond.send((StatusCode::OK, json!({ "verdicts": ["no funds", true, "€".repeat(99)] }).to_string())).unwrap();
+    respond.send((StatusCode::OK, json!({ "verdicts": ["no funds", { "urgent": true }, "€".repeat(99)] }).to_string())).unwrap();
     let (short, cut) = (Verdict::NotAdmitted("no funds".into()), Verdict::NotAdmitted("€".repeat(66)));
-    assert_eq!(rig.verdicts.recv().await.unwrap(), [(0, short), (1, Verdict::Admitted), (2, cut)]);
+    assert_eq!(rig.verdicts.recv().await.unwrap(), [(0, short), (1, Verdict::Urgent), (2, cut)]);
 }
 
 #[tokio::test]
@@ -152,5 +153,5 @@ fn bad_settings_are_named() {
         assert!(error.to_string().starts_with("admission.url"));
     }
     assert!(Settings { timeout_ms: 0, ..Settings::default() }.validate().is_err());
-    assert!(Admission::start(&Settings::default(), drop).unwrap().is_none());
+    assert!(Admission::start(&Settings::default(), || None, drop).unwrap().is_none());
 }

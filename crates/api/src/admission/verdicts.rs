@@ -1,6 +1,6 @@
 //! What a gateway does with the verdicts.
 
-use tidewater_protocol::Output;
+use tidewater_protocol::{Output, Submission, Vouch};
 
 use super::{Judged, Verdict};
 use crate::{
@@ -9,15 +9,23 @@ use crate::{
     novelty::{Novelty, novelty, turn_away},
 };
 
+fn vouch(verdict: &Verdict) -> Vouch {
+    match verdict {
+        Verdict::Admitted => Vouch::Admitted,
+        Verdict::Urgent => Vouch::Urgent,
+        Verdict::NotAdmitted(_) | Verdict::Refused(_) => Vouch::None,
+    }
+}
+
 /// A repeat of what the node holds goes on whatever the verdict. Its application may refuse a payment because that very
 /// payment has emptied the account, and the sender must still learn its position.
 pub(crate) fn act_on(judged: Judged, backend: &dyn Backend, answers: &Answers) {
-    let doubted = judged.iter().filter(|(_, verdict)| *verdict != Verdict::Admitted);
+    let doubted = judged.iter().filter(|(_, verdict)| vouch(verdict) == Vouch::None);
     let mut doubted = novelty(doubted.map(|(submission, _)| &submission.transaction), backend, answers).into_iter();
     let (mut admitted, mut refused) = (Vec::with_capacity(judged.len()), Vec::new());
     for (submission, verdict) in judged {
-        match if verdict == Verdict::Admitted { None } else { doubted.next() } {
-            None | Some(Novelty::Repeat) => admitted.push(submission),
+        match if vouch(&verdict) == Vouch::None { doubted.next() } else { None } {
+            None | Some(Novelty::Repeat) => admitted.push(Submission { vouch: vouch(&verdict), ..submission }),
             Some(novelty) => refused.push((submission.ticket, verdict, novelty)),
         }
     }

@@ -166,7 +166,7 @@ fn the_price_follows_the_load_within_its_bounds_and_the_allowance_goes_by_time()
     let mut world = charging();
     let mut price_after = |slots, bytes| {
         (0..slots).for_each(|_| _ = world.bill(bytes));
-        world.page(Query::FEES).price.unwrap().price
+        world.page(Query::FEES).funds.unwrap().price
     };
     assert_eq!(price_after(10, 16 * MIB), FEES.least_price);
     assert!((3_400..3_900).contains(&price_after(10, 900 * MIB)));
@@ -260,12 +260,11 @@ fn a_running_chain_gets_fees_with_the_first_slot_of_their_terms() {
 }
 
 #[test]
-fn nobody_can_turn_fees_on_yet_and_those_that_cannot_work_are_refused() {
+fn fees_that_cannot_work_are_refused() {
     let mut world = World::new(9);
     let genesis = Genesis { time_ms: 1_800_000_000_000, money: Some(money(FEES)), ..world.state.genesis().clone() };
-    assert!(Genesis::from_json(&serde_json::to_string(&genesis).unwrap()).unwrap_err().contains("cannot charge fees"));
+    assert_eq!(Genesis::from_json(&serde_json::to_string(&genesis).unwrap()), Ok(genesis));
     for (fees, why) in [
-        (FEES, "cannot charge fees"),
         (Fees { free_bytes_per_s: 0, ..FEES }, "rates"),
         (Fees { target_bytes_per_s: u64::MAX, ..FEES }, "rates"),
         (Fees { least_price: 0, ..FEES }, "least_price"),

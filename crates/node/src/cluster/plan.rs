@@ -8,13 +8,17 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::keys;
-use tidewater_rules::{GatewayId, Genesis, Hash, Member, Replica, SecretKey};
+use tidewater_rules::{GatewayId, Genesis, Hash, MONEY_RULES, Member, Replica, SecretKey};
 
 use super::{Cluster, NodeEntry, Ports, command};
 use crate::{Config, Role, write_json};
 
 /// How many stakes a funded account starts with.
 const FUNDED_STAKES: u64 = 4;
+/// What a gateway has for fees, in stakes. That buys 64 TiB at the highest price.
+const FEE_STAKES: u64 = 1_000;
+/// More than a gateway can carry.
+const SPONSORED_BYTES_PER_S: u64 = 10_000_000_000;
 
 /// Where one node runs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,6 +149,17 @@ impl Plan {
             }
         }
         Plan { genesis, nodes }
+    }
+
+    /// Gives the chain the default fees, if its rules have any. One person has all its keys, so its gateways get money
+    /// enough, and pay for everyone. Call it once the genesis has been edited.
+    pub fn charge_fees(&mut self) {
+        if self.genesis.version >= MONEY_RULES {
+            self.genesis.charge_fees(FEE_STAKES * self.genesis.stake);
+            for node in self.nodes.iter_mut().filter(|node| node.placement.role == Role::Gateway) {
+                node.config.gateway.sponsored_bytes_per_s = SPONSORED_BYTES_PER_S;
+            }
+        }
     }
 
     pub fn validate(&self) -> Result<()> {

@@ -38,6 +38,9 @@ impl Gateway {
 
     fn receive_in_slot(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
         if base.ctx.leader(slot) == Some(from) {
+            if let (Message::Propose { fragment, origins }, true) = (&message, base.ctx.me == Some(from)) {
+                base.ctx.saving.collector.ordered(fragment, origins.iter().map(|run| (run.gateway, run.count)));
+            }
             self.hear_leader(base, slot, &message);
         }
         if matches!(message, Message::Appeal { .. }) && slot == base.chain.running() {
@@ -78,6 +81,7 @@ impl Gateway {
                 ctx.note_wish(from, presence.arms_from, presence.wish.min(chain.running() + 1));
                 self.stirred |= news && (presence.wish > chain.running() || presence.declines);
             }
+            Message::Total(signed) if signed.total.gateway == from => ctx.saving.collector.hear(signed),
             Message::Missed(gateways) => self.pacemaker.benching.hear(ctx, from, gateways),
             Message::Arm(vote) => {
                 self.candidate.vote(ctx, vote);

@@ -10,6 +10,7 @@ use std::{
 };
 
 use foldhash::HashMap;
+use tidewater_fees::SharedBucket;
 use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, PublicKey, Transaction};
 
 use super::allowance::{ADDRESS_BYTES_PER_S, Allowances};
@@ -23,6 +24,10 @@ const MAX_WAITING_BYTES: usize = 48 << 20;
 pub(crate) const MAX_SOJOURN: Span = Span::from_ms(1_000);
 /// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
 const SMALL: usize = 16;
+
+/// How much may pass the queues as urgent, and for how long that is saved up. It is about 700 cancels a second.
+const URGENT_BYTES_PER_S: u64 = 128 << 10;
+const URGENT_BURST: Span = Span::from_ms(500);
 
 /// An address's window is its rate for a trip, and for this long at least.
 const LEAST_TRIP: Span = Span::from_ms(25);
@@ -160,6 +165,9 @@ pub(crate) struct Clients {
     /// How often each transaction is held, in all and by each client.
     names: Counts<Predecessor>,
     clients_names: Counts<(Predecessor, Client)>,
+    /// How many are held for each connection.
+    connections: Counts<(Client, u64)>,
+    urgent: SharedBucket<Client>,
     /// The clients that must send nothing now, since it would overtake an orphan of theirs.
     held_up: BTreeSet<Client>,
     /// The turn that was served last.
@@ -244,6 +252,13 @@ impl Clients {
         service.stalled_at == now || (sojourn <= max_sojourn && is_short)
     }
 
+    /// Whether an urgent submission may pass the queues. It passes nothing of its own connection.
+    pub fn hurries(&mut self, now: Moment, &Submission { client, connection, ref transaction, .. }: &Submission) -> bool {
+        self.connections.of((client, connection)) == 0
+            && !self.held_up.contains(&client)
+            && self.urgent.take(now, client, transaction.bytes().len() as u64, URGENT_BYTES_PER_S, URGENT_BURST)
+    }
+
     pub fn note_overflow(&mut self, client: Client) {
         self.accounts.entry(client).and_modify(|account| account.has_overflowed = true);
     }
@@ -308,6 +323,7 @@ impl Clients {
         let name = Predecessor::from(&submission.transaction);
         self.names.add(name);
         self.clients_names.add((name, client));
+        self.connections.add((client, submission.connection));
         account.held.push_back((now, submission));
         None
     }
@@ -353,7 +369,8 @@ impl Clients {
         taken
     }
 
-    fn end_hold(&mut self, Submission { client, transaction, .. }: &Submission) {
+    fn end_hold(&mut self, Submission { client, connection, transaction, .. }: &Submission) {
+        self.connections.remove((*client, *connection));
         self.names.remove(transaction.into());
         self.clients_names.remove((transaction.into(), *client));
         self.end_wait(*client, transaction, 0);

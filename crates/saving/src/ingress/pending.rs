@@ -373,7 +373,7 @@ impl Outbox {
     /// Marks those of `ids` that are waiting as saved in `fragment`.
     fn save(&mut self, ctx: &mut Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Answered {
         let mut answered = Answered::default();
-        let mut measured = false;
+        let (mut measured, mut own_bytes) = (false, 0);
         self.measure_trip(ctx, fragment.position.slot, ids);
         for (id, place) in ids.iter().zip(first..) {
             let Some(offset) = self.waiting.get(id).copied() else { continue };
@@ -387,9 +387,18 @@ impl Outbox {
                 self.rely_on(fragment);
             }
             self.saved_end = self.saved_end.max(offset + 1);
+            let Item { client, forwarded_at, ref transaction, .. } = *self.item(offset);
+            match (client, transaction.bytes().len() as u64) {
+                _ if forwarded_at == Moment::START => {}
+                (Client::Gateway(appellant), bytes) => ctx.budget.appeal_saved(ctx.signer.now, appellant, bytes),
+                (_, bytes) => own_bytes += bytes,
+            }
             let state = if self.item(offset).is_adopted() { State::Done } else { State::Saved(fragment) };
             let tickets = self.resolve(id, state);
             answered.add(place, &self.item(offset).transaction, tickets);
+        }
+        if let Some(meter) = ctx.meter.as_mut().filter(|_| own_bytes > 0) {
+            meter.saved(ctx.signer.now, fragment, own_bytes);
         }
         answered
     }

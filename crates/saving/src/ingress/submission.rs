@@ -14,6 +14,17 @@ pub enum Client {
     Gateway(GatewayId),
 }
 
+/// What the operator's admission service has said of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vouch {
+    /// It was not asked.
+    None,
+    /// The gateway may pay for it.
+    Admitted,
+    /// It also goes ahead of what other connections have waiting.
+    Urgent,
+}
+
 /// A transaction whose chain and signature have been checked.
 #[derive(Clone, Debug)]
 pub struct Submission {
@@ -21,6 +32,7 @@ pub struct Submission {
     pub client: Client,
     /// Which of the client's connections it came on. A successor that waits for its predecessor holds up only that one.
     pub connection: u64,
+    pub vouch: Vouch,
     pub transaction: Transaction,
 }
 

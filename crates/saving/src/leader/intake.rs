@@ -1,7 +1,7 @@
 //! A leader's queues of forwarded transactions: one stream from each gateway, kept in order and served evenly.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
@@ -63,6 +63,8 @@ pub(crate) struct Intake {
     streams: BTreeMap<GatewayId, Stream>,
     /// The gateway that comes first in the next fragment.
     turn: GatewayId,
+    /// The gateways whose streams wait, since the leader would have to pay for them.
+    pub barred: BTreeSet<GatewayId>,
 }
 
 impl Intake {
@@ -126,24 +128,28 @@ impl Intake {
         self.streams.get(&origin).filter(|stream| stream.id == id).map_or(0, |stream| stream.taken)
     }
 
+    fn served(&self) -> impl Iterator<Item = &Stream> {
+        self.streams.iter().filter(|(origin, _)| !self.barred.contains(origin)).map(|(_, stream)| stream)
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.streams.values().all(|stream| stream.queue.is_empty())
+        self.served().all(|stream| stream.queue.is_empty())
     }
 
     /// How many bytes of transactions can be taken.
     pub fn ready_bytes(&self) -> usize {
-        self.streams.values().map(|stream| stream.ready_bytes).sum()
+        self.served().map(|stream| stream.ready_bytes).sum()
     }
 
     pub fn has_copies(&self) -> bool {
-        self.streams.values().any(|stream| stream.queue.iter().any(|(_, batch)| batch.copied_by.is_some()))
+        self.served().any(|stream| stream.queue.iter().any(|(_, batch)| batch.copied_by.is_some()))
     }
 
     /// Takes batches, each from the gateway that has had least, until they fill `room` bytes or a fragment. `seen` is at the
     /// leader's tip.
     pub fn take(&mut self, room: usize, seen: &Seen) -> Vec<Taken> {
         let mut bytes = 0;
-        let ready = self.streams.iter_mut().filter(|(_, stream)| !stream.queue.is_empty());
+        let ready = self.streams.iter_mut().filter(|(id, stream)| !stream.queue.is_empty() && !self.barred.contains(id));
         let share = |(origin, stream): (&GatewayId, _)| {
             (Taken { origin: *origin, batches: Vec::new(), wants_signed: false }, stream)
         };

@@ -18,6 +18,8 @@ use super::{
 
 /// With fewer, the ledger stops when any one does.
 const MIN_REPLICAS: usize = 3;
+/// A founding gateway gets one part in this many of a stake for its fees. A thief with its node's key could take that.
+const FEE_BALANCE_PARTS: u64 = 10;
 /// Stands for the owner of a gateway whose operator has passed `--no-owner`.
 const NO_OWNER: &str = "none";
 
@@ -65,12 +67,15 @@ pub struct GenesisArgs {
     /// When the first slot starts, in Unix milliseconds [default: now]
     #[arg(long, value_name = "MS", value_parser = time_ms)]
     time_ms: Option<u64>,
-    /// An opening balance on the ledger. May be repeated.
+    /// An opening balance on the ledger. May be repeated. A gateway with none gets a tenth of a stake, for its fees.
     #[arg(long, value_name = "KEY=AMOUNT", value_parser = balance)]
     fund: Vec<(PublicKey, u64)>,
     /// The public key of an attester, who is trusted with the deposits. May be repeated. With none, nothing can be withdrawn.
     #[arg(long, value_name = "KEY")]
     attester: Vec<PublicKey>,
+    /// Charge no fees. Anyone can then fill the log for nothing, and operators earn nothing.
+    #[arg(long)]
+    no_fees: bool,
     /// What `describe` printed for each ledger replica and gateway. Their order does not matter.
     #[arg(value_name = "DESCRIPTOR", required = true)]
     descriptors: Vec<PathBuf>,
@@ -142,6 +147,9 @@ pub fn genesis(args: GenesisArgs) -> Result<()> {
     }
     for (descriptor, path) in descriptors {
         descriptor.add_to(&mut genesis).with_context(|| format!("bad file {}", path.display()))?;
+    }
+    if !args.no_fees {
+        genesis.charge_fees(genesis.stake / FEE_BALANCE_PARTS);
     }
     let check = || {
         founders::check(&genesis)?;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, AdoptionStatus, VOTE_RULES, Vote};
 use tidewater_ledger_client::Client;
-use tidewater_rules::{Attesters, Money, PublicKey, Terms};
+use tidewater_rules::{Attesters, Fees, Money, PublicKey, Terms};
 
 use super::{
     NodeArgs,
@@ -77,22 +77,51 @@ pub struct Changes {
     /// A new number voids the attesters' results and ends a dispute, as any other change of theirs does.
     #[arg(long, value_name = "N")]
     attester_round: Option<u32>,
+    /// Whether gateways pay for their bytes. Any of the four options below turns that on too.
+    #[arg(long, value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new())]
+    fees: Option<bool>,
+    /// What each gateway may bring for nothing [at first: 16384]
+    #[arg(long, value_name = "N")]
+    free_bytes_per_s: Option<u64>,
+    /// The price rises while the log grows faster than this [at first: 16777216]
+    #[arg(long, value_name = "N")]
+    target_bytes_per_s: Option<u64>,
+    /// The lowest price of a MiB [at first: a 150th of the highest]
+    #[arg(long, value_name = "AMOUNT")]
+    least_price: Option<u64>,
+    /// The highest [at first, and at most: a 65536th of the stake]
+    #[arg(long, value_name = "AMOUNT")]
+    most_price: Option<u64>,
 }
 
 impl Changes {
     pub fn vote(&self, status: &AdoptionStatus, block_ms: u64) -> Result<Vote> {
         let coming = status.coming_terms();
         let Money { attesters, fees } = coming.money()?;
-        let money = Money { attesters: self.attesters(attesters, block_ms)?, fees };
+        let stake = self.stake.unwrap_or(coming.stake);
+        let money = Money { attesters: self.attesters(attesters, block_ms)?, fees: self.fees(fees, stake)? };
         let terms = Terms {
             rules: self.version.unwrap_or(coming.rules),
-            stake: self.stake.unwrap_or(coming.stake),
+            stake,
             lookahead_slots: self.lookahead_slots.unwrap_or(coming.lookahead_slots),
             claim_blocks: self.claim_blocks.unwrap_or(coming.claim_blocks),
             extension: money.to_extension(),
         };
         terms.money()?;
         Ok(status.vote_for(terms))
+    }
+
+    fn fees(&self, coming: Option<Fees>, stake: u64) -> Result<Option<Fees>> {
+        let settings = [self.free_bytes_per_s, self.target_bytes_per_s, self.least_price, self.most_price];
+        let has_settings = settings.iter().any(Option::is_some);
+        ensure!(self.fees != Some(false) || !has_settings, "--fees off goes with no other option of the fees");
+        let old = coming.unwrap_or(Fees::for_stake(stake));
+        Ok(self.fees.unwrap_or(coming.is_some() || has_settings).then_some(Fees {
+            free_bytes_per_s: self.free_bytes_per_s.unwrap_or(old.free_bytes_per_s),
+            target_bytes_per_s: self.target_bytes_per_s.unwrap_or(old.target_bytes_per_s),
+            least_price: self.least_price.unwrap_or(old.least_price),
+            most_price: self.most_price.unwrap_or(old.most_price),
+        }))
     }
 
     fn attesters(&self, coming: Option<Attesters>, block_ms: u64) -> Result<Option<Attesters>> {
@@ -152,12 +181,18 @@ async fn cast(
 /// Says all that the terms hold, since an owner signs a vote on the strength of it.
 pub fn words(terms @ Terms { rules, stake, lookahead_slots, claim_blocks, extension }: &Terms) -> String {
     let further = match terms.money() {
-        Ok(Money { attesters, fees: None }) => {
-            attesters.iter().map(|attesters| format!(", {}", attester_words(attesters))).collect()
+        Ok(Money { attesters, fees }) => {
+            let parts = attesters.iter().map(attester_words).chain(fees.iter().map(fee_words));
+            parts.map(|part| format!(", {part}")).collect()
         }
         _ => format!(", further settings that this program cannot read: {}", hex::encode(extension)),
     };
     format!("version {rules}, stake {stake}, lookahead_slots {lookahead_slots}, claim_blocks {claim_blocks}{further}")
+}
+
+fn fee_words(Fees { free_bytes_per_s, target_bytes_per_s, least_price, most_price }: &Fees) -> String {
+    let rates = format!("free_bytes_per_s {free_bytes_per_s}, target_bytes_per_s {target_bytes_per_s}");
+    format!("fees with {rates}, least_price {least_price}, most_price {most_price}")
 }
 
 pub fn attester_words(Attesters { keys, delay_blocks, round }: &Attesters) -> String {

@@ -408,6 +408,7 @@ impl Audience for Inside {
             Output::Errand(tidewater_rules::Errand::Keep(notes)) if !notes.generations.is_empty() => {
                 self.0.storage.lock().unwrap().disk.folder.keep(0, notes)
             }
+            Output::Total(total) => cause(Effect::Outward(Outward::Total(total))),
             Output::Errand(tidewater_rules::Errand::List(votes)) => cause(Effect::Outward(Outward::List(votes))),
             _ => self.1.push(answer),
         }

@@ -76,6 +76,8 @@ pub struct Host {
     pub offences: Vec<Arc<Offence>>,
     /// The votes of a slot that its node wants the ledger to list.
     pub unlisted: Option<Vec<ArmVote>>,
+    /// The totals that wait for their slots to settle.
+    pub totals: tidewater_inbox::WaitingTotals,
     /// For each poll, its time and how many saved entries the node held.
     pub polls: Vec<(Nanos, u64)>,
     /// Counts its processes.
@@ -111,6 +113,7 @@ impl Host {
             clients: Clients::default(),
             offences: Vec::new(),
             unlisted: None,
+            totals: Default::default(),
             polls: Vec::new(),
             life: 0,
             outbox: Vec::new(),
@@ -301,6 +304,7 @@ impl Host {
                 Outward::ToTheSocket(batch) => self.deliver(now, batch),
                 Outward::Answers(answers) => self.answer(now, answers),
                 Outward::Offence(offence) => self.offences.push(offence),
+                Outward::Total(total) => self.totals.add(total),
                 Outward::List(votes) => self.unlisted = Some(votes),
             }
         }

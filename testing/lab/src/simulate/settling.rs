@@ -156,6 +156,11 @@ impl Settling {
             }
             if gateway {
                 self.post(hosts, replicas, leader);
+                let due = hosts[self.host].totals.due(self.block.map_or(Slot(0), |block| block.tip.position.slot));
+                if !due.is_empty() {
+                    hosts[self.host].totals.remove(&due);
+                    _ = replicas.submit(Request::Totals(due), now);
+                }
             }
         }
     }
@@ -217,6 +222,9 @@ impl Settling {
             let blocks = blocks.map(|(_, block)| Arc::new(ledger.sign(*block))).collect();
             let update = Update::Bulletin(Arc::new(Bulletin { blocks, epochs, slashings }));
             host.tell(now, |core| core.hear_ledger(update));
+            if let Some(funds) = replicas.query(Query::FUNDS).ok().and_then(|(_, page)| page.funds) {
+                host.tell(now, |core| core.hear_ledger(Update::Funds(Arc::new(funds))));
+            }
         }
         let storage = host.installation.storage.lock().unwrap();
         let key = &host.installation.key;

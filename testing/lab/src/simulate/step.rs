@@ -76,6 +76,7 @@ pub enum Outward {
     Answers(Answers),
     Offence(Arc<Offence>),
     List(Vec<ArmVote>),
+    Total(tidewater_inbox::SignedTotal),
 }
 
 /// What a step may ask about its thread and process.

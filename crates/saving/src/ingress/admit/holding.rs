@@ -6,7 +6,7 @@
 use tidewater_rules::{Predecessor, Refusal};
 
 use super::STALLED;
-use crate::{Client, Saving, Scope, Submission};
+use crate::{Client, Saving, Scope, Submission, Vouch};
 use tidewater_messages::Output;
 use tidewater_time::Span;
 
@@ -23,11 +23,27 @@ enum Whereabouts {
 }
 
 impl Saving {
-    /// Takes an admitted submission.
-    pub(super) fn take(&mut self, scope: &mut Scope, submission: Submission) {
-        let after = submission.transaction.fields().after();
+    /// Whether a submission may pass all that is held, since it is urgent and has nothing to stay behind.
+    pub(super) fn hurries(&mut self, scope: &Scope, submission: &Submission) -> bool {
+        let has_come = |after| self.outbox.leads_up_to(after, scope.chain, &self.seen);
+        submission.vouch == Vouch::Urgent
+            && submission.transaction.fields().after().is_none_or(has_come)
+            && !self.successors.has_line_for(submission)
+            && self.outbox.clients.hurries(scope.ctx.now, submission)
+    }
+
+    /// Takes an admitted submission, if the gateway can afford it.
+    pub(super) fn take(&mut self, scope: &mut Scope, submission: Submission, hurries: bool) {
+        let Submission { client, vouch, ref transaction, .. } = submission;
+        let is_vouched = vouch != Vouch::None || matches!(client, Client::Trusted(_));
+        if !scope.ctx.budget.take(scope.ctx.signer.now, client, transaction.bytes().len() as u64, is_vouched) {
+            return self.refuse_held(scope, submission, Refusal::AllowanceSpent);
+        }
+        let after = transaction.fields().after();
         let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, submission.client, after));
-        if predecessor == Whereabouts::Ahead && !self.successors.has_line_for(&submission) {
+        if hurries {
+            self.enqueue(scope, submission);
+        } else if predecessor == Whereabouts::Ahead && !self.successors.has_line_for(&submission) {
             self.submit(scope, submission);
         } else if self.successors.has_room_for(&submission) {
             self.successors.add(scope.ctx.now, submission);

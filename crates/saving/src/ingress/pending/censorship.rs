@@ -143,10 +143,10 @@ impl Outbox {
         own.map(|item| &item.transaction).take_while(fits).collect()
     }
 
-    /// Whether `from` has waited long enough since its last appeal to make one of this size.
+    /// Whether `from` has waited long enough since its last appeal to make one of this size, and has allowance left for it.
     pub fn heeds(&mut self, ctx: &Context, from: GatewayId, bytes: usize) -> bool {
         let heeds_at = self.appeals.heeds_at.entry(from).or_default();
-        let is_due = ctx.now >= *heeds_at;
+        let is_due = ctx.now >= *heeds_at && ctx.budget.heeds_appeal(ctx.now, from);
         if is_due {
             // Half, since the network may bring two appeals closer together.
             *heeds_at = ctx.now + spacing(bytes) / 2;

@@ -1,0 +1,163 @@
+//! A leader pays for the bytes that nobody signs for. So it collects totals, and bars the gateways that owe too many.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use tidewater_rules::{Fees, Fragment, FragmentId, GatewayId, Hash, MAX_PAYLOAD_BYTES, Schedule, Slot};
+use tidewater_time::Moment;
+
+use crate::{Funds, SignedTotal, fees_of};
+
+/// What one gateway may leave unsigned with one leader, over all its turns. That is twice the largest send window, and a
+/// total leaves with the batches that its bytes have made room for. So an honest gateway never meets it.
+pub const MARGIN_BYTES: u64 = 4 << 20;
+/// Each byte that a gateway signs for forgives one part in this many of a byte that a crash has left unsigned.
+const FORGIVEN_PARTS: u64 = 32;
+/// What a gateway may bring beyond its means in a slot: others' appeals, and what it has taken during a stall.
+const SLACK_BYTES: u64 = 2 * MAX_PAYLOAD_BYTES as u64;
+/// A total can come after its slot has ended.
+const KEPT_TURNS: usize = 4;
+
+/// One gateway's bytes in one slot.
+#[derive(Default)]
+struct Account {
+    ordered: u64,
+    signed: u64,
+    /// A total whose fragment is not known to be saved. One that names a fragment which never is would be void.
+    waiting: Option<SignedTotal>,
+}
+
+struct Turn {
+    fees: Fees,
+    began_at: Moment,
+    /// What each gateway has in the fragments that are not saved.
+    unsaved: BTreeMap<FragmentId, Vec<(GatewayId, u64)>>,
+    /// The slot's bytes through each saved fragment with entries, and through the last.
+    saved: HashMap<Hash, u64>,
+    saved_bytes: u64,
+    accounts: BTreeMap<GatewayId, Account>,
+}
+
+#[derive(Default)]
+pub struct Collector {
+    /// Until the ledger has said, every gateway is taken to be able to pay. Its stake stands behind what it signs.
+    funds: Option<Arc<Funds>>,
+    turns: BTreeMap<Slot, Turn>,
+    /// The unsigned bytes of each stake, so that a new key sheds none.
+    owed: BTreeMap<GatewayId, u64>,
+    barred: BTreeSet<GatewayId>,
+    /// Those that count, for the ledger.
+    collected: Vec<SignedTotal>,
+}
+
+fn staker(funds: &Option<Arc<Funds>>, gateway: GatewayId) -> GatewayId {
+    funds.as_ref().map_or(gateway, |funds| funds.staker(gateway))
+}
+
+impl Collector {
+    pub fn hear_funds(&mut self, funds: Arc<Funds>) {
+        for (gateway, bytes) in std::mem::take(&mut self.owed) {
+            *self.owed.entry(funds.staker(gateway)).or_default() += bytes;
+        }
+        self.funds = Some(funds);
+    }
+
+    /// Begins to lead `slot`. Since its last turn, it has forgiven each gateway its own share of that one's allowance.
+    pub fn begin(&mut self, now: Moment, schedule: &Schedule, slot: Slot) {
+        self.barred.clear();
+        let (Some(fees), Ok(epoch)) = (fees_of(schedule, slot), schedule.epoch(slot)) else {
+            return self.turns.clear();
+        };
+        let since_ms = self.turns.last_key_value().map_or(0, |(_, last)| now.since(last.began_at).ms());
+        let forgiven = since_ms.saturating_mul(fees.free_bytes_per_s) / (1_000 * epoch.members.len() as u64);
+        self.owed.retain(|_, owed| {
+            *owed = owed.saturating_sub(forgiven);
+            *owed > 0
+        });
+        // What its earlier turns have not saved by now has cost it nothing.
+        let unsaved = self.turns.values_mut().flat_map(|turn| std::mem::take(&mut turn.unsaved).into_values());
+        for (gateway, bytes) in Vec::from_iter(unsaved.flatten()) {
+            self.forgive(gateway, bytes);
+        }
+        let (unsaved, saved, accounts) = Default::default();
+        self.turns.insert(slot, Turn { fees, began_at: now, unsaved, saved, saved_bytes: 0, accounts });
+        if self.turns.len() > KEPT_TURNS {
+            self.turns.pop_first();
+        }
+        self.barred = schedule.epochs().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
+    }
+
+    fn forgive(&mut self, gateway: GatewayId, bytes: u64) {
+        if let Some(owed) = self.owed.get_mut(&staker(&self.funds, gateway)) {
+            *owed = owed.saturating_sub(bytes);
+        }
+    }
+
+    /// It has signed a fragment, whose entries are these runs: each a gateway and a number of entries.
+    pub fn ordered(&mut self, fragment: &Fragment, runs: impl Iterator<Item = (GatewayId, u32)>) {
+        let Some(turn) = self.turns.get_mut(&fragment.header().slot) else { return };
+        if fragment.entries().is_empty() || turn.unsaved.contains_key(&fragment.id()) {
+            return;
+        }
+        let mut sizes = fragment.entries().iter().map(|(_, entry)| entry.bytes().len() as u64);
+        let shares = Vec::from_iter(runs.map(|(gateway, count)| (gateway, sizes.by_ref().take(count as usize).sum())));
+        for &(gateway, bytes) in &shares {
+            turn.accounts.entry(gateway).or_default().ordered += bytes;
+            *self.owed.entry(staker(&self.funds, gateway)).or_default() += bytes;
+            self.barred.insert(gateway);
+        }
+        turn.unsaved.insert(fragment.id(), shares);
+    }
+
+    /// The log has taken this fragment, which may be anybody's.
+    pub fn saved(&mut self, fragment: &Fragment) {
+        let (id, bytes) = (fragment.id(), fragment.entries().bytes().len() as u64);
+        let Some(turn) = self.turns.get_mut(&id.position.slot) else { return };
+        if turn.unsaved.remove(&id).is_some() {
+            turn.saved_bytes += bytes;
+            turn.saved.insert(id.hash, turn.saved_bytes);
+            let names_it = |waiting: &mut SignedTotal| waiting.total.fragment == id.hash;
+            let ready = turn.accounts.values_mut().filter_map(|account| account.waiting.take_if(names_it));
+            Vec::from_iter(ready).into_iter().for_each(|signed| self.hear(signed));
+        }
+    }
+
+    /// Takes a total whose signature has been checked, if the ledger will.
+    pub fn hear(&mut self, signed: SignedTotal) {
+        let total = signed.total;
+        let Some(turn) = self.turns.get_mut(&total.slot) else { return };
+        let account = turn.accounts.entry(total.gateway).or_default();
+        match turn.saved.get(&total.fragment) {
+            None => account.waiting = Some(signed),
+            Some(most) if (account.signed + 1..=*most).contains(&total.bytes) => {
+                let more = total.bytes - std::mem::replace(&mut account.signed, total.bytes);
+                self.forgive(total.gateway, more + more / FORGIVEN_PARTS);
+                self.collected.push(signed);
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn take_collected(&mut self) -> Vec<SignedTotal> {
+        std::mem::take(&mut self.collected)
+    }
+
+    /// The gateways that its latest turn must not serve now. Only those that were barred or have been served are looked at.
+    pub fn barred(&mut self, now: Moment) -> &BTreeSet<GatewayId> {
+        if let Some((_, turn)) = self.turns.last_key_value() {
+            let free_ms = Fees::FREE_BURST_MS + now.since(turn.began_at).ms();
+            let free_bytes = SLACK_BYTES + free_ms.saturating_mul(turn.fees.free_bytes_per_s) / 1_000;
+            self.barred.retain(|&gateway| {
+                let ordered = turn.accounts.get(&gateway).map_or(0, |account| account.ordered);
+                let cannot_pay = |funds: &Arc<Funds>| {
+                    ordered.saturating_sub(free_bytes) > Fees::bytes_for(funds.of(gateway), funds.price)
+                };
+                self.owed.get(&staker(&self.funds, gateway)).is_some_and(|owed| *owed >= MARGIN_BYTES)
+                    || self.funds.as_ref().is_some_and(cannot_pay)
+            });
+        }
+        &self.barred
+    }
+}
