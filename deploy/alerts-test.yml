@@ -246,3 +246,44 @@ tests:
             exp_annotations: { summary: "a finds that the chain can spare one gateway at most." }
           - exp_labels: { severity: critical, instance: b }
             exp_annotations: { summary: "b finds that the chain can spare one gateway at most." }
+
+  - name: money runs low at one gateway and out at another, and the attesters are in every kind of trouble
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_fee_funds{instance="a"}', values: 100000-100x30 }
+      - { series: 'tidewater_fee_funds{instance="b"}', values: 0x30 }
+      - { series: 'tidewater_fee_funds{instance="c"}', values: 100000-1x30 }
+      - { series: 'tidewater_fee_debt{instance="a"}', values: 0x30 }
+      - { series: 'tidewater_fee_debt{instance="b"}', values: 5x30 }
+      - { series: 'tidewater_bridge_disputed{instance="a"}', values: 0x20 1x10 }
+      - { series: 'tidewater_bridge_holds{instance="a"}', values: 1x30 }
+      - { series: 'tidewater_bridge_result_age_seconds{instance="a"}', values: 3000+60x30 }
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: TidewaterFundsWillRunOut
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a will have no money for fees within three days; transfer some to its key." }
+      - eval_time: 30m
+        alertname: TidewaterOwesFees
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: "b owes fees, and is held to its free allowance; transfer money to its key." }
+      - { eval_time: 10m, alertname: TidewaterAttestersDispute }
+      - eval_time: 30m
+        alertname: TidewaterAttestersDispute
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "An attester disputes a result, so nothing is withdrawn until the operators vote." }
+      - { eval_time: 10m, alertname: TidewaterResultsAreHeld }
+      - eval_time: 30m
+        alertname: TidewaterResultsAreHeld
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "An attester holds results back; `tidewater bridge` names it." }
+      - eval_time: 30m
+        alertname: TidewaterResultsHaveStopped
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The attesters have agreed on no result for an hour of the log, so new withdrawals wait."

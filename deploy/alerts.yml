@@ -105,6 +105,35 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has lost stake; its live page shows the slashing or the charge."
+      - alert: TidewaterFundsWillRunOut
+        expr: tidewater_fee_funds > 0 and predict_linear(tidewater_fee_funds[1h], 3 * 86400) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} will have no money for fees within three days; transfer some to its key."
+      - alert: TidewaterOwesFees
+        expr: tidewater_fee_debt > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} owes fees, and is held to its free allowance; transfer money to its key."
+      - alert: TidewaterAttestersDispute
+        expr: max(tidewater_bridge_disputed) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "An attester disputes a result, so nothing is withdrawn until the operators vote."
+      - alert: TidewaterResultsAreHeld
+        expr: max(tidewater_bridge_holds) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "An attester holds results back; `tidewater bridge` names it."
+      - alert: TidewaterResultsHaveStopped
+        expr: min(tidewater_bridge_result_age_seconds) > 3600
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The attesters have agreed on no result for an hour of the log, so new withdrawals wait."
       - alert: TidewaterLosesTurns
         expr: increase(tidewater_events_total{event="lost_turn"}[30m]) > 2
         labels: { severity: warning }

@@ -4,7 +4,7 @@ from . import formats as f
 from .borsh import U64, Json, require, row, variant
 from .chain import Chain
 
-KINDS = ("totals", "gateway", "slashing", "charge", "account", "claim", "bridge", "paid")
+KINDS = ("totals", "gateway", "slashing", "charge", "account", "claim", "bridge", "paid", "funds", "tab")
 MAX_CLAIMS, FULL_POOL_RULES = 250_000, 5
 PENALTIES = {"first": {"slashing": 0}, "last": {"charge": 2**53 - 1}}
 LAST_KEY = {"claim": ["ff" * 32, 2**53 - 1]}
@@ -25,7 +25,7 @@ def key_of(item: Json) -> Json:
     match kind:
         case "gateway":
             return {kind: body["member"]["id"]}
-        case "slashing":
+        case "slashing" | "tab":
             return {kind: body["gateway"]}
         case "charge":
             return {kind: body["slot"]}

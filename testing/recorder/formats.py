@@ -22,7 +22,7 @@ LEVELS = ["signed", "saved", "final", "settled"]
 SIGNED, SAVED, FINAL, SETTLED = range(4)
 INVALID = ["malformed", "unknown_version", "payload_too_large", "wrong_chain", "bad_signature"]
 REFUSALS = [*INVALID, "expired", "expiry_too_far", "overloaded", "backlog_full", "schedule_ended"]
-REFUSALS += ["unavailable", "not_a_gateway", "predecessor_missing"]
+REFUSALS += ["unavailable", "not_a_gateway", "predecessor_missing", "allowance_spent"]
 # It stands in front of an epoch or a block that has the fields of version 5.
 MARK = b"\xff" * 8
 

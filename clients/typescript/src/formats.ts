@@ -233,6 +233,16 @@ export const Item = variants({
   }),
   bridge: Bridge,
   paid: struct({ page: u64, bits: hex }),
+  funds: struct({ price: u64, open_from: u64, purses: list(struct({ gateway: u32, staker: u32, available: amount })) }),
+  tab: struct({
+    gateway: u32,
+    brought_bytes: amount,
+    paid: amount,
+    earned: amount,
+    debt: amount,
+    credit: amount,
+    free_from_ms: u64,
+  }),
 });
 export type Item = Value<typeof Item>;
 
@@ -245,6 +255,8 @@ const ItemKey = variants({
   charge: u64,
   bridge: null,
   paid: u64,
+  funds: null,
+  tab: u32,
 });
 export type ItemKey = Value<typeof ItemKey>;
 export const Query = struct({ first: ItemKey, last: ItemKey });

@@ -22,6 +22,7 @@ const Refusal = variants({
   unavailable: null,
   not_a_gateway: null,
   predecessor_missing: null,
+  allowance_spent: null,
 });
 
 const RETRY_MS: Partial<Record<Value<typeof Refusal>, number>> = {
@@ -31,6 +32,7 @@ const RETRY_MS: Partial<Record<Value<typeof Refusal>, number>> = {
   schedule_ended: 2000,
   unavailable: 250,
   predecessor_missing: 100,
+  allowance_spent: 1000,
 };
 
 const Run = struct({ offset: u32, tags: list(u64), path: list(bytes32) });

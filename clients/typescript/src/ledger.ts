@@ -39,6 +39,8 @@ function keyOf(item: Item): ItemKey {
   if ("account" in item) return { account: item.account.key };
   if ("bridge" in item) return "bridge";
   if ("paid" in item) return { paid: item.paid.page };
+  if ("funds" in item) return "funds";
+  if ("tab" in item) return { tab: item.tab.gateway };
   return { claim: [item.claim.id, item.claim.slot] };
 }
 
@@ -47,6 +49,8 @@ function rank(key: ItemKey): string {
   const digits = (number: number) => String(number).padStart(16, "0");
   if (key === "totals") return "0";
   if (key === "bridge") return "6";
+  if (key === "funds") return "8";
+  if ("tab" in key) return `9${digits(key.tab)}`;
   if ("paid" in key) return `7${digits(key.paid)}`;
   if ("gateway" in key) return `1${digits(key.gateway)}`;
   if ("slashing" in key) return `2${digits(key.slashing)}`;

@@ -6,7 +6,7 @@ mod reader;
 mod track;
 
 use futures_util::StreamExt;
-use tidewater_rules::{Entries, Level, Position, QueuedMessage, Slot};
+use tidewater_rules::{Entries, Level, Position, PublicKey, QueuedMessage, Slot};
 use tokio::{sync::mpsc, task::JoinHandle};
 
 pub use self::cursor::Cursor;
@@ -27,6 +27,8 @@ pub enum Event {
         slot: Slot,
         time_ms: u64,
         ledger_height: u64,
+        /// The key of the gateway that orders it, so that an engine can pay that.
+        leader: PublicKey,
     },
     /// The ledger's next message. A block's messages come before its fragments.
     Message(QueuedMessage),

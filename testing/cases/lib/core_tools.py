@@ -17,7 +17,7 @@ from small_chain import DIR, T0, TW, Chain, Node, no_owner, say, tw, until
 
 REFUSALS = (
     "malformed unknown_version payload_too_large wrong_chain bad_signature expired expiry_too_far overloaded "
-    "backlog_full schedule_ended unavailable not_a_gateway predecessor_missing"
+    "backlog_full schedule_ended unavailable not_a_gateway predecessor_missing allowance_spent"
 ).split()
 
 

@@ -105,9 +105,10 @@ export class FeedReader {
     if (first === "elsewhere") track.rewind(await blockBefore(peer, track.began));
     if (typeof first !== "number") return 0;
     for (const fragment of answer.fragments.slice(first)) {
-      // An engine asks the verifier for each block's terms, and a page's evidence needs only its last epoch.
-      if (fragment.header.sequence === 0) await peer.verify((verifier) => verifier.epoch(fragment.header.slot));
-      track.begin(fragment, answer.raises);
+      // A page's evidence needs only its last epoch, so this may fetch another.
+      const { slot, sequence } = fragment.header;
+      const duty = sequence === 0 ? await peer.verify((verifier) => verifier.duty(slot)) : undefined;
+      track.begin(fragment, answer.raises, duty?.leader.key);
       while (track.dueMessage !== undefined) {
         track.giveMessages(await readMessages(peer, track.dueMessage, fragment.header.ledger_height ?? 0));
         if (track.events.length > MAX_HELD_EVENTS) return 0;

@@ -16,8 +16,8 @@ const MAX_OPEN = 1 << 16;
 const MAX_UNSETTLED_SLOTS = 1 << 12;
 
 type Happening =
-  /** A block begins. Slots that nobody led are left out. */
-  | { event: "slot"; slot: number; timeMs: number; ledgerHeight: number }
+  /** A block begins. Slots that nobody led are left out. `leader` is the key of the gateway that orders it. */
+  | { event: "slot"; slot: number; timeMs: number; ledgerHeight: number; leader: string }
   /** The ledger's next message. A block's messages come before its fragments. */
   | ({ event: "message" } & Message)
   /** The next entries. With none, it only tells the time. */
@@ -139,8 +139,8 @@ export class Track {
     this.#tell(this.#at, happening);
   }
 
-  /** Gives what comes before the next fragment's messages. */
-  begin({ header, hash }: Fragment, raises: Block[]) {
+  /** Gives what comes before the next fragment's messages. An opening comes with its slot's `leader`. */
+  begin({ header, hash }: Fragment, raises: Block[], leader?: string) {
     const [parent, { slot, sequence, time_ms: timeMs = 0, ledger_height: ledgerHeight = 0 }] = [this.#tip, header];
     if (parent) {
       let { due } = this.#at;
@@ -153,7 +153,8 @@ export class Track {
       [this.#at, this.#tip] = [{ ...this.#at, slot, sequence, hash, due, step: Step.start, ...opening }, undefined];
       if (opening && !parent.closing) this.#give(Step.takeover, { event: "slot_closed", slot: parent.slot });
     }
-    if (this.#at.step === Step.takeover) this.#give(Step.start, { event: "slot", slot, timeMs, ledgerHeight });
+    if (leader && this.#at.step === Step.takeover)
+      this.#give(Step.start, { event: "slot", slot, timeMs, ledgerHeight, leader });
   }
 
   /** The number of the next message, if it comes before the slot's entries. */

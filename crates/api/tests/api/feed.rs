@@ -151,7 +151,7 @@ fn standing(events: &[(Cursor, Event)]) -> Events {
 
 fn words(events: &[(Cursor, Event)]) -> String {
     let word = |(_, event): &(Cursor, Event)| match event {
-        Event::Slot { slot, time_ms, ledger_height } => format!("[{slot}@{time_ms}^{ledger_height}"),
+        Event::Slot { slot, time_ms, ledger_height, .. } => format!("[{slot}@{time_ms}^{ledger_height}"),
         Event::Message(message) => format!("m{}", message.number),
         Event::Fragment { entries, .. } => format!("+{}", entries.len()),
         Event::SlotClosed { slot } => format!("{slot}]"),

@@ -14,7 +14,7 @@ use super::{
     track::{Fit, Track},
 };
 use crate::{
-    Client, Error, Rpc,
+    Client, Error, Rpc, Verifier,
     wire::{FeedPage, FeedRead, MessagesFrom},
 };
 
@@ -140,7 +140,12 @@ impl Reader {
             }
         };
         for part in page.fragments.into_iter().skip(first) {
-            self.track.begin(&part.fragment, &answer)?;
+            let leader = |verifier: &Verifier| {
+                let schedule = verifier.schedule();
+                schedule.key(schedule.duty(part.fragment.slot)?.leader)
+            };
+            let leader = if part.fragment.sequence == 0 { Some(self.client.checked(leader).await?) } else { None };
+            self.track.begin(&part.fragment, leader, &answer)?;
             while let Some(number) = self.track.due_message() {
                 self.flush().await;
                 let asked = MessagesFrom { number, height: part.fragment.ledger_height, direct: false };

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_rules::{ChainId, FragmentId, Header, Invalid, Level, Position, QueuedMessage};
+use tidewater_rules::{ChainId, FragmentId, Header, Invalid, Level, Position, PublicKey, QueuedMessage};
 
 use super::{Cursor, Event, cursor::Step};
 use crate::wire::{FeedPage, FeedRead, PageFragment};
@@ -165,8 +165,8 @@ impl Track {
         self.events.push((self.at, event));
     }
 
-    /// Gives what comes before the next fragment's messages.
-    pub fn begin(&mut self, header: &Header, answer: &FeedPage) -> Result<(), Invalid> {
+    /// Gives what comes before the next fragment's messages. An opening comes with its slot's `leader`.
+    pub fn begin(&mut self, header: &Header, leader: Option<PublicKey>, answer: &FeedPage) -> Result<(), Invalid> {
         let Header { slot, time_ms, ledger_height, .. } = *header;
         if let Some(parent) = self.tip {
             if ledger_height > parent.ledger_height {
@@ -182,8 +182,8 @@ impl Track {
                 }
             }
         }
-        if self.at.step == Step::Takeover {
-            self.give(Step::Start, Event::Slot { slot, time_ms, ledger_height });
+        if let Some(leader) = leader.filter(|_| self.at.step == Step::Takeover) {
+            self.give(Step::Start, Event::Slot { slot, time_ms, ledger_height, leader });
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod attest;
 mod check;
 mod doctor;
 mod enqueue;
+mod fees;
 pub mod first_boots;
 mod founders;
 mod founding;
@@ -69,6 +70,8 @@ pub enum Command {
     Withdraw(withdraw::Args),
     /// Show the deposits, the attesters, and the engine's results that they have signed.
     Bridge(withdraw::LedgerArgs),
+    /// Show the price of bytes, and what each gateway has brought, paid and earned.
+    Fees(withdraw::LedgerArgs),
     /// Sign the results that an engine reports on standard input, and object to any others.
     Attest(attest::Args),
     /// Pay from one key's balance on the ledger to another's.
@@ -128,6 +131,7 @@ impl Command {
             Command::Rules(command) => block_on(rules::run(command)),
             Command::Enqueue(args) => block_on(enqueue::run(args)),
             Command::Withdraw(args) => block_on(withdraw::run(args)),
+            Command::Fees(args) => block_on(fees::show(args)),
             Command::Bridge(args) => block_on(withdraw::show(args)),
             Command::Attest(args) => block_on(attest::run(args)),
             Command::Transfer(args) => block_on(membership::transfer(args)),

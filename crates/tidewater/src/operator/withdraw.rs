@@ -15,10 +15,10 @@ use crate::user::read_text;
 #[derive(clap::Args)]
 pub struct LedgerArgs {
     #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    pub genesis: PathBuf,
     /// Print JSON.
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 #[derive(clap::Args)]

@@ -61,8 +61,9 @@ impl Feed {
 fn write_json(out: &mut impl Write, cursor: Cursor, event: Event) -> io::Result<()> {
     write!(out, r#"{{"event":"#)?;
     match event {
-        Event::Slot { slot, time_ms, ledger_height } => {
-            write!(out, r#""slot","slot":{slot},"time_ms":{time_ms},"ledger_height":{ledger_height}"#)
+        Event::Slot { slot, time_ms, ledger_height, leader } => {
+            write!(out, r#""slot","slot":{slot},"time_ms":{time_ms},"ledger_height":{ledger_height}"#)?;
+            write!(out, r#","leader":"{leader}""#)
         }
         Event::Message(QueuedMessage { number, sender, amount, payload }) => {
             let payload = hex::encode(payload);
@@ -87,7 +88,7 @@ fn write_json(out: &mut impl Write, cursor: Cursor, event: Event) -> io::Result<
 /// For people, so it leaves out empty fragments and most cursors.
 fn write_text(out: &mut impl Write, cursor: Cursor, event: Event) -> io::Result<()> {
     match event {
-        Event::Slot { slot, time_ms, ledger_height } => {
+        Event::Slot { slot, time_ms, ledger_height, .. } => {
             writeln!(out, "slot {slot} at {time_ms} ms, ledger height {ledger_height}")
         }
         Event::Message(QueuedMessage { number, sender, amount, payload }) => {
