@@ -1,7 +1,7 @@
 # The steps that .ci/run and .ci/quick share.
 
 # The crates whose tests read no clock and open no socket, so that a busy machine cannot fail them.
-export LOGIC_CRATES='claimant|erasure|inbox|messages|protocol|relay|rules|safety|saving|sigcheck|time'
+export LOGIC_CRATES='claimant|erasure|fees|inbox|messages|protocol|relay|rules|safety|saving|sigcheck|time'
 # What Cargo builds and tests. All calls of a run name the same, since another choice of features would build anew.
 scope=(--workspace)
 

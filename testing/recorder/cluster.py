@@ -98,6 +98,8 @@ class Cluster:
         fund = f"--fund={self.set_up('key', 'new', out / 'user.key').strip()}={10**12}"
         self.set_up("genesis", "--name", "record", "--out", path, fund, *(out / f"{name}.json" for name in founders))
         genesis = json.loads(path.read_text()) | settings.genesis
+        if genesis["version"] < 7:
+            genesis.pop("money", None)
         path.write_text(json.dumps(genesis))
         surroundings = {"seed": settings.seed, "network": settings.wrapped, "power_loss": True, "liars": False}
         (out / "lab.json").write_text(json.dumps(surroundings | {"peers": self.peers}))
@@ -122,11 +124,14 @@ class Cluster:
         self.peers.append({"name": name, "role": role, "key": key, "address": f"{node.host}:7400", "zone": zone})
         asks = role == "gateway" and self.settings.admission
         admission = f'[admission]\nurl = "http://{node.host}:7500"\n' if asks else ""
+        has_fees = "sponsored" in self.set_up("config", "defaults") and self.settings.genesis.get("version", 7) >= 7
+        sponsorship = "gateway.sponsored_bytes_per_s = 10_000_000_000\n" * has_fees
         archives = "".join(
             f'[[ledger.archives]]\nfolder = "{path}"\nredundant = true\n' for path in self.archives if role == "ledger"
         )
         node.config.write_text(
-            f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n[network]\nlisten = "{node.host}:7400"\n'
+            f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n{sponsorship}'
+            f'[network]\nlisten = "{node.host}:7400"\n'
             f'[api]\nlisten = "{node.host}:7401"\nlimits.trusted = ["127.0.0.1", "::1"]\n'
             f"{self.settings.config}\n{admission}{archives}"
         )

@@ -10,7 +10,7 @@ import sys
 import time
 
 from bridges import door
-from small_chain import CHILDREN, DIR, Chain, Node, base_times, no_owner, sh, tw, until
+from small_chain import CHILDREN, DIR, Chain, Node, base_times, edit_genesis, no_owner, sh, tw, until
 
 ORDER = 2**252 + 27742317777372353535851937790883648493
 R_SCALAR, R_POINT = 7654321, base_times(7654321)  # one R keeps signing cheap; every key here is a throwaway
@@ -132,8 +132,7 @@ class LedgerChain(Chain):
             f"{self.funded.hex}={10**11}",
             *[f"{n.dir}.json" for n in self.nodes],
         )
-        self.settings = {**json.load(open(self.genesis)), **settings}
-        json.dump(self.settings, open(self.genesis, "w"))
+        self.settings = edit_genesis(self.genesis, settings)
         for node in self.nodes:
             tw("init", "--config", node.config, *no_owner())
         self.nonce, self.promised, self.slot = iter(range(1 << 60)), {}, 0

@@ -100,6 +100,11 @@ impl Machine for Liar {
             return forwards.into_iter().flatten().for_each(|forward| self.handle(now, Input::Message(forward)));
         }
         match &input {
+            Input::Funds(funds) if stage.is_on(Lie::Freeload) => {
+                let mut pretended = (**funds).clone();
+                pretended.purses.iter_mut().for_each(|purse| purse.available = u64::MAX);
+                return self.node.handle(now, Input::Funds(pretended.into()));
+            }
             Input::Schedule(schedule) => stage.schedule = schedule.clone(),
             Input::Peers(peers) => peers.iter().for_each(|peer| stage.meet(*peer)),
             Input::Message(checked) => {
@@ -134,6 +139,12 @@ impl Machine for Liar {
             }
             if let Output::Offence(offence) | Output::Send { message: Message::Offence(offence), .. } = &output
                 && self.is_against_itself(offence)
+            {
+                continue;
+            }
+            if let Output::Total(signed) | Output::Send { message: Message::Total(signed), .. } = &output
+                && self.stage.is_on(Lie::Freeload)
+                && Some(signed.total.gateway) == self.stage.me()
             {
                 continue;
             }

@@ -76,6 +76,8 @@ pub enum Lie {
     TricklePools,
     /// As hub, confirms each batch at once, and drops, repeats and reorders them.
     ShufflePools,
+    /// Signs for none of its bytes, and takes all that its users bring, whatever its balance.
+    Freeload,
 }
 
 /// Something that the honest node did not sign.

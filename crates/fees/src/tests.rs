@@ -1,0 +1,186 @@
+use std::sync::Arc;
+
+use tidewater_rules::{
+    Entries, Fees, Fragment, GatewayId, Genesis, Hash, Header, Member, Replica, Schedule, SecretKey, Slot, Transaction,
+};
+use tidewater_time::{Moment, Span};
+
+use crate::{Budget, Collector, Funds, MARGIN_BYTES, Meter, Purse, SignedTotal, Total, WaitingTotals};
+
+const SLOT: Slot = Slot(0);
+const NOW: Moment = Moment::from_ms(60_000);
+const FREE_BYTES_PER_S: u64 = 16 << 10;
+/// The size of each entry here.
+const ENTRY_BYTES: u64 = 1 << 17;
+
+fn key(id: GatewayId) -> SecretKey {
+    SecretKey::from_seed([id as u8 + 1; 32])
+}
+
+fn schedule() -> Schedule {
+    let text = String::new;
+    let member = |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
+    let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
+    let mut genesis = Genesis::new("fees", 0, ledger, (0..8).map(member).collect());
+    genesis.charge_fees(0);
+    Schedule::new(genesis)
+}
+
+/// Gateway 1 can pay for so many bytes, and has the stake of gateway `staker`.
+fn funds(bytes: u64, staker: GatewayId, open_from: Slot) -> Arc<Funds> {
+    Arc::new(Funds { price: 1 << 20, open_from, purses: vec![Purse { gateway: 1, staker, available: bytes }] })
+}
+
+/// A leader that serves only gateway 1.
+struct Rig {
+    schedule: Schedule,
+    collector: Collector,
+    tip: Header,
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let (schedule, mut collector) = (schedule(), Collector::default());
+        collector.begin(NOW, &schedule, SLOT);
+        Rig { tip: Header::genesis(schedule.chain()), schedule, collector }
+    }
+
+    fn order(&mut self) -> Fragment {
+        let sign = |size| Transaction::sign(self.schedule.chain(), &key(50), 0, SLOT, &vec![0; size]).unwrap();
+        let entries = Entries::from_iter([&sign(ENTRY_BYTES as usize - sign(0).bytes().len())]);
+        let fragment = Fragment::sign(self.schedule.chain(), &key(0), &self.tip, None, entries, false);
+        self.tip = fragment.header().header;
+        self.collector.ordered(&fragment, [(1, 1)].into_iter());
+        fragment
+    }
+
+    fn is_barred(&mut self) -> bool {
+        self.collector.barred(NOW).contains(&1)
+    }
+
+    /// Saves entries until the gateway is barred, or has `most` of them. It signs for each if `signs`. Gives their bytes.
+    fn serve(&mut self, most: u64, signs: bool) -> u64 {
+        let mut bytes = 0;
+        while bytes < most * ENTRY_BYTES && !self.is_barred() {
+            let fragment = self.order();
+            self.collector.saved(&fragment);
+            bytes += ENTRY_BYTES;
+            if signs {
+                self.collector.hear(self.total(fragment.id().hash, bytes));
+            }
+        }
+        bytes
+    }
+
+    fn total(&self, fragment: Hash, bytes: u64) -> SignedTotal {
+        Total { gateway: 1, slot: self.tip.slot, fragment, bytes }.sign(self.schedule.chain(), &key(1))
+    }
+
+    fn lead_again(&mut self, after: Span) {
+        self.tip.slot = self.tip.slot + 1;
+        self.collector.begin(NOW + after, &self.schedule, self.tip.slot);
+    }
+}
+
+#[test]
+fn a_gateway_that_never_signs_gets_one_margin_and_then_its_share_of_its_allowance() {
+    assert_eq!(Rig::new().serve(100, true), 100 * ENTRY_BYTES);
+    let mut rig = Rig::new();
+    assert_eq!(rig.serve(100, false), MARGIN_BYTES);
+    rig.lead_again(Span::ZERO);
+    assert!(rig.is_barred());
+    rig.collector.hear_funds(funds(u64::MAX, 9, SLOT));
+    rig.lead_again(Span::ZERO);
+    assert!(rig.is_barred() && rig.collector.barred(NOW).len() == 1, "a new key sheds nothing");
+    rig.lead_again(Span::from_ms(8 * 2 * ENTRY_BYTES * 1_000 / FREE_BYTES_PER_S));
+    assert_eq!(rig.serve(100, false), 2 * ENTRY_BYTES);
+}
+
+#[test]
+fn a_crash_is_forgiven_by_what_is_signed_later_and_an_unsaved_fragment_at_once() {
+    let mut rig = Rig::new();
+    rig.serve(4, false);
+    (0..20).for_each(|_| drop(rig.order()));
+    rig.lead_again(Span::ZERO);
+    assert_eq!(rig.serve(128, true), 128 * ENTRY_BYTES);
+    assert_eq!(rig.serve(100, false), MARGIN_BYTES);
+}
+
+#[test]
+fn only_a_total_that_the_ledger_will_take_counts() {
+    let mut rig = Rig::new();
+    rig.serve(31, false);
+    let (saved, unsaved) = (rig.tip.hash(), rig.order());
+    let early = rig.total(unsaved.id().hash, MARGIN_BYTES);
+    for void in [rig.total(Hash::ZERO, 1), rig.total(saved, MARGIN_BYTES), early] {
+        rig.collector.hear(void);
+        assert!(rig.is_barred() && rig.collector.take_collected().is_empty());
+    }
+    rig.collector.saved(&unsaved);
+    rig.collector.hear(early);
+    assert_eq!((rig.is_barred(), rig.collector.take_collected()), (false, vec![early]));
+}
+
+#[test]
+fn a_leader_serves_a_signer_only_as_far_as_it_can_pay() {
+    let served = [0, 10 * ENTRY_BYTES].map(|bytes| {
+        let mut rig = Rig::new();
+        rig.collector.hear_funds(funds(bytes, 1, SLOT));
+        rig.serve(100, true) / ENTRY_BYTES
+    });
+    assert_eq!(served, [4, 14]);
+}
+
+#[test]
+fn totals_are_signed_twice_a_second_or_sooner_for_many_bytes_or_a_stop() {
+    let (mut rig, mut meter, ms) = (Rig::new(), Meter::new(key(1)), Span::from_ms);
+    let (first, second, schedule) = (rig.order().id(), rig.order().id(), &rig.schedule);
+    meter.saved(NOW, second, 10);
+    meter.saved(NOW + ms(400), first, 5);
+    assert_eq!(meter.sign(NOW + ms(499), schedule, 1, false), []);
+    assert_eq!(meter.sign(NOW + ms(500), schedule, 1, false), [rig.total(second.hash, 15)]);
+    assert_eq!(meter.sign(NOW + ms(5_000), schedule, 1, true), []);
+    meter.saved(NOW, second, 1 << 20);
+    let large = meter.sign(NOW, schedule, 1, false);
+    meter.saved(NOW, second, 1);
+    let last = meter.sign(NOW, schedule, 1, true);
+    assert_eq!([large[0].total.bytes, last[0].total.bytes], [15 + (1 << 20), 16 + (1 << 20)]);
+
+    let mut waiting = WaitingTotals::default();
+    [last[0], large[0]].into_iter().for_each(|signed| waiting.add(signed));
+    waiting.remove(&large);
+    assert_eq!((waiting.due(SLOT), waiting.due(SLOT + 1)), (vec![], last));
+}
+
+/// What a client gets of 1,000 bytes in each millisecond, for a minute.
+fn flood(budget: &mut Budget<u8>, minute: u64, is_vouched: bool) -> u64 {
+    let taken = (0..60_000).filter(|ms| budget.take(Moment::from_ms(minute * 60_000 + ms), 0, 1_000, is_vouched));
+    1_000 * taken.count() as u64
+}
+
+#[test]
+fn the_balance_goes_only_to_what_is_vouched_for_or_sponsored_and_only_once() {
+    let (mut budget, allowance) = (Budget::default(), 36 * FREE_BYTES_PER_S..=72 * FREE_BYTES_PER_S);
+    budget.follow_slot(&schedule(), SLOT);
+    budget.hear_funds(&funds(10_000_000, 1, SLOT), 1);
+    assert!(allowance.contains(&flood(&mut budget, 0, false)));
+    assert!(budget.take(NOW, 1, 10_000, false), "a flood leaves some of the allowance to others");
+    assert!(allowance.contains(&(flood(&mut budget, 2, true) - 10_000_000)));
+    budget.hear_funds(&funds(10_000_000, 1, SLOT), 1);
+    assert!(allowance.contains(&flood(&mut budget, 4, true)), "the ledger has not charged it yet");
+    budget.hear_funds(&funds(100_000_000, 1, SLOT + 1), 1);
+    budget.sponsored_bytes_per_s = 100_000;
+    assert!((4_000_000..7_500_000).contains(&flood(&mut budget, 6, false)));
+}
+
+#[test]
+fn appeals_that_get_saved_use_up_the_appellants_share_alone() {
+    let mut budget = Budget::<u8>::default();
+    budget.follow_slot(&schedule(), SLOT);
+    budget.appeal_saved(NOW, 1, ENTRY_BYTES);
+    assert!(budget.heeds_appeal(NOW, 1));
+    budget.appeal_saved(NOW, 1, ENTRY_BYTES + FREE_BYTES_PER_S);
+    let heeds = |after_ms, appellant| budget.heeds_appeal(NOW + Span::from_ms(after_ms), appellant);
+    assert_eq!([heeds(7_900, 1), heeds(8_100, 1), heeds(0, 2)], [false, true, true]);
+    assert_eq!(Fees::for_stake(1 << 30).free_bytes_per_s, FREE_BYTES_PER_S);
+}

@@ -1,0 +1,150 @@
+//! Fees: bringing totals to the ledger, telling gateways their funds, and judging what each has been charged.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tidewater_inbox::{BILL_BLOCKS, Command, Page, Query, Request, SignedTotal, State, WaitingTotals};
+use tidewater_protocol::{Input, Machine, Message};
+use tidewater_rules::{Fees, GatewayId, Genesis, Hash, MONEY_RULES, Slot};
+
+use crate::world::World;
+
+/// So low that the little traffic of a run is paid for.
+const FREE_BYTES_PER_S: u64 = 256;
+
+#[derive(Default)]
+pub struct Till {
+    /// By host. A crash loses them all here, which is worse than a node's file does.
+    waiting: BTreeMap<usize, (u32, WaitingTotals)>,
+    /// The block that each host's process was last told of.
+    told: BTreeMap<usize, (u32, u64)>,
+    /// The transactions that each host has been sent or has forwarded.
+    brought: BTreeSet<(usize, Hash)>,
+    /// The highest totals that honest hosts have signed, and the fragments that those name.
+    signed: BTreeMap<(Slot, GatewayId), (usize, u64, Hash)>,
+}
+
+/// Every second gateway of an odd seed has no balance. The allowance is then the usual one, which covers a run's traffic.
+pub fn charge_fees(genesis: &mut Genesis, has_poor: bool) {
+    if genesis.version >= MONEY_RULES {
+        let poor = genesis.gateways.iter().filter(|member| has_poor && member.id % 2 == 1).map(|member| (member.key, 0));
+        genesis.balances.extend(Vec::from_iter(poor));
+        genesis.charge_fees(genesis.stake);
+        let fees = genesis.money.as_mut().and_then(|money| money.fees.as_mut()).expect("it has just got them");
+        *fees = Fees { least_price: fees.most_price, ..*fees };
+        fees.free_bytes_per_s = if has_poor { fees.free_bytes_per_s } else { FREE_BYTES_PER_S };
+    }
+}
+
+fn accounts(state: &State) -> Page {
+    let answer = state.block().zip(state.answer(&Query::FEES));
+    answer.map(|(block, answer)| answer.verify(&Query::FEES, block).expect("it is the state's own")).unwrap_or_default()
+}
+
+impl World<'_> {
+    pub fn note_forwarded(&mut self, index: usize, message: &Message) {
+        if let Message::Forward { entries, .. } = message {
+            self.till.brought.extend(entries.ids().iter().map(|id| (index, *id)));
+        }
+    }
+
+    pub fn keep_total(&mut self, index: usize, signed: SignedTotal) {
+        let (host, total) = (&self.hosts[index], signed.total);
+        let (life, waiting) = self.till.waiting.entry(index).or_default();
+        if std::mem::replace(life, host.life) != host.life {
+            *waiting = WaitingTotals::default();
+        }
+        waiting.add(signed);
+        if !host.lied && self.ledger.schedule.key(total.gateway) == Ok(host.key.public()) {
+            let highest = self.till.signed.entry((total.slot, total.gateway)).or_insert((index, 0, total.fragment));
+            *highest = (index, total.bytes, total.fragment).max(*highest);
+        }
+    }
+
+    /// A gateway's dealings with the ledger.
+    pub fn deal_in_money(&mut self, index: usize) {
+        let (unix_ms, host) = (self.unix_ms(), &mut self.hosts[index]);
+        let (now, is_online, life) = (host.now(self.time), host.is_online() && host.gateway, host.life);
+        let (Some(process), Some(&block)) = (host.process.as_mut().filter(|_| is_online), self.ledger.state.block()) else {
+            return;
+        };
+        if self.till.told.insert(index, (life, block.height)) == Some((life, block.height)) {
+            return;
+        }
+        if let Some(funds) = accounts(&self.ledger.state).funds {
+            process.machine.handle(now, Input::Funds(Arc::new(funds)));
+        }
+        if let Some((_, waiting)) = self.till.waiting.get_mut(&index).filter(|(of_life, _)| *of_life == life) {
+            let due = waiting.due(block.tip.position.slot);
+            waiting.remove(&due);
+            _ = self.ledger.request(Request::Totals(due), unix_ms);
+        }
+    }
+
+    /// Closes the bills of the settled slots in a copy of the ledger, and checks them against the log.
+    pub fn judge_fees(&mut self) {
+        let (mut state, genesis) = (self.ledger.state.clone(), self.ledger.schedule.genesis());
+        let totals = Vec::from_iter(self.till.waiting.values().flat_map(|(_, waiting)| waiting.due(state.tip().slot)));
+        _ = state.apply(Command::Totals(totals.iter().map(|signed| signed.total).collect()), self.unix_ms());
+        for block in 1..=BILL_BLOCKS + 2 {
+            _ = state.apply(Command::EndBlock { entropy: Hash::ZERO }, self.unix_ms() + block * genesis.block_ms);
+        }
+        let Page { funds: Some(funds), tabs, .. } = accounts(&state) else { return };
+        let (money, mut wrongs) = (state.totals(), Vec::new());
+        if Some(money.balances + money.stakes + money.pools + money.burnt) != genesis.supply() {
+            wrongs.push(format!("money is not conserved: {money:?}"));
+        }
+        let (paid, earned) = tabs.iter().fold((0, 0), |(paid, earned), tab| (paid + tab.paid, earned + tab.earned));
+        if 2 * earned > paid {
+            wrongs.push(format!("gateways have earned {earned} of the {paid} that they paid"));
+        }
+
+        let submitted = self.oracle.submissions.iter().map(|sent| (sent.connection.0, sent.transaction.id()));
+        self.till.brought.extend(submitted);
+        // By the slot's leader: the bytes of the slots that are billed, and those that honest gateways have signed for.
+        let (mut led, mut own) = (BTreeMap::<GatewayId, u64>::new(), BTreeMap::<GatewayId, u64>::new());
+        let mut log_bytes = 0;
+        for fragments in self.ledger.log.chunk_by(|one, next| one.header().slot == next.header().slot) {
+            let (slot, schedule) = (fragments[0].header().slot, &self.ledger.schedule);
+            if slot >= funds.open_from || schedule.terms(slot).ok().and_then(|terms| terms.fees()).is_none() {
+                continue;
+            }
+            let entries = || fragments.iter().flat_map(|fragment| fragment.entries().iter());
+            let bytes: u64 = entries().map(|(_, entry)| entry.bytes().len() as u64).sum();
+            *led.entry(schedule.duty(slot).expect("it has run").leader).or_default() += bytes;
+            log_bytes += bytes;
+            for (&(_, gateway), &(index, signed, named)) in self.till.signed.range((slot, 0)..(slot + 1, 0)) {
+                let brought = entries().filter(|(id, _)| self.till.brought.contains(&(index, **id)));
+                let brought: u64 = brought.map(|(_, entry)| entry.bytes().len() as u64).sum();
+                *own.entry(gateway).or_default() += brought;
+                if signed > brought && fragments.iter().any(|fragment| fragment.id().hash == named) {
+                    wrongs.push(format!("node {index} signed for {signed} bytes of slot {slot}, and brought {brought}"));
+                }
+            }
+        }
+        let billed: u64 = tabs.iter().map(|tab| tab.brought_bytes).sum();
+        if billed < log_bytes && state.gateways().count() >= genesis.gateways.len() {
+            wrongs.push(format!("only {billed} of {log_bytes} bytes were billed"));
+        }
+        for tab in tabs.iter().filter(|tab| self.is_honest(tab.gateway)) {
+            let excess = tab.brought_bytes.saturating_sub(own.get(&tab.gateway).copied().unwrap_or(0));
+            if excess > led.get(&tab.gateway).copied().unwrap_or(0) {
+                wrongs.push(format!("gateway {} was billed for {excess} bytes that it neither brought nor led", tab.gateway));
+            }
+            self.oracle.add("bytes billed to an honest leader", excess);
+        }
+        let liars_debt = tabs.iter().filter(|tab| !self.is_honest(tab.gateway)).map(|tab| tab.debt).sum();
+        for (path, count) in [("billed bytes", billed), ("fees paid", paid), ("fees earned", earned), ("liars' debt", liars_debt)] {
+            self.oracle.add(path, count);
+        }
+        wrongs.into_iter().for_each(|wrong| self.oracle.violation(wrong));
+    }
+
+    /// A twin runs under the same key.
+    fn is_honest(&self, gateway: GatewayId) -> bool {
+        let key = self.ledger.schedule.key(gateway);
+        !self.hosts.iter().any(|host| host.lied && Ok(host.key.public()) == key)
+    }
+}
