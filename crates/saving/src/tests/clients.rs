@@ -321,3 +321,25 @@ fn an_address_gets_its_rate_however_short_the_trip_is() {
         assert!((10_000_000..11_200_000).contains(&saved), "{saved} bytes in 2 s at a trip of {trip_ms} ms");
     }
 }
+
+#[test]
+fn an_urgent_transaction_passes_other_connections_within_a_small_room() {
+    let mut rig = Rig::voting();
+    let mut all = rig.transactions(3_000, 1_000).into_iter();
+    let mut is_sent = |rig: &mut Rig, client, connection, vouch| {
+        let transaction = all.next().unwrap();
+        rig.base.chain.progress_at = rig.base.ctx.now;
+        rig.admit(vec![Submission { ticket: 0, client, connection, vouch, transaction: transaction.clone() }]);
+        rig.saving.outbox.holds(&transaction.id())
+    };
+    let (hog, other) = (Client::Address(0), Client::Address(1));
+    (0..1_000).for_each(|_| _ = is_sent(&mut rig, hog, 0, Vouch::Admitted));
+    rig.base.ctx.now += 2_100 * MS;
+    let is_refused = |output: &Output| matches!(output, Output::Refused { refusal: Refusal::Overloaded, .. });
+    assert!(!is_sent(&mut rig, hog, 1, Vouch::Admitted) && rig.base.ctx.outputs().iter().any(is_refused));
+    assert!(!is_sent(&mut rig, hog, 0, Vouch::Urgent), "a connection keeps its order");
+    let hurried = (0..100).filter(|_| is_sent(&mut rig, hog, 1, Vouch::Urgent)).count();
+    assert!((25..32).contains(&hurried), "{hurried}");
+    (0..1_000).for_each(|_| _ = is_sent(&mut rig, other, 0, Vouch::Admitted));
+    assert!(is_sent(&mut rig, other, 1, Vouch::Urgent), "some of the room is left");
+}

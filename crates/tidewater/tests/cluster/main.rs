@@ -5,6 +5,7 @@ mod attendance;
 mod devnet;
 mod disks;
 mod doctor;
+mod fees;
 mod founders;
 mod harness;
 mod hosts;
