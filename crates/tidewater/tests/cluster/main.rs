@@ -5,7 +5,6 @@ mod attendance;
 mod devnet;
 mod disks;
 mod doctor;
-mod fees;
 mod founders;
 mod harness;
 mod hosts;
