@@ -3,7 +3,7 @@
 One address with no money put 5 MB/s into everybody's log through one lax gateway, and operators earned nothing. So the ledger charges gateways for bytes, and leaves it to them and to engines to charge users.
 No transaction, header or vote changes, and nothing waits for a fee.
 
-**Only the ledger's half is built.** `Money::require_no_fees` refuses votes and genesis files that name fees, since without totals each leader would pay for its whole slot. [What remains](#what-remains) is listed below.
+The ledger's half is in `inbox`, and [the gateways' half](#the-gateways-half) in the crate `fees`.
 
 ## Terms and state
 
@@ -11,14 +11,15 @@ No transaction, header or vote changes, and nothing waits for a fee.
 Fees  { free_bytes_per_s, target_bytes_per_s, least_price, most_price }     in `Money`, as in withdrawals.md; prices are for a MiB
 Total { gateway, slot, fragment: Hash, bytes }                              signed as tagged("total", Total), for the purpose `ledger` and this chain
 Bill  { slot, leader, witnesses, price, times, bytes, its fragments' hashes, each gateway's highest total, closes_height }
-Tab   { gateway, brought_bytes, paid, earned, debt, credit, free_from_ms }  one for each stake, under the state root with the price
+Tab   { gateway, brought_bytes, paid, earned, debt, credit, free_from_ms }  one for each stake, under the state root
+Funds { price, open_from, purses: [{ gateway, staker, available }] }        all that a gateway reads of it, once in a block
 ```
 
 A total says: "of this slot's entries up to this fragment, I brought so many bytes." A gateway's balance is the account of its node's key. All times are those in the log's headers.
 
 1. **A bill opens** when the inbox takes the first fragment of a slot whose own terms have `Fees`. It counts the entries' bytes only, so openings and queued messages cost a leader nothing.
-2. **The price follows from the log alone.** It starts at `least_price`. Each slot moves it by up to a 32nd, and by at least 1, as its bytes stand to the target for its duration. So a gateway knows it before the slot, also while the ledger is down.
-3. **Anyone may bring totals.** One counts if its signer is in the slot's set, its bill is open and has that many bytes, and **the inbox has that very fragment**. The highest of each gateway stays.
+2. **The price follows from the log alone.** It starts at `least_price`. Each slot moves it by up to a 32nd, and by at least 1, as its bytes stand to the target for its duration. Gateways go by the last block's, which is near enough.
+3. **Anyone may bring totals.** One counts if its signer is in the slot's set or a later one, its bill is open and has that many bytes, and **the inbox has that very fragment**. The highest of each gateway stays.
 4. **A bill closes** 25 blocks after the first block whose tip is past its slot. For each total, in the order of ids:
    - The allowance covers what it can. It grows by `free_bytes_per_s`, and keeps what is unused for 12 s before the slot.
    - The rest costs the bill's price, rounded up. It comes from the signer's balance, and then becomes its **debt**, up to its **credit** of an eighth of its stake. A slashing leaves both as they were.
@@ -67,19 +68,48 @@ Another model tried to steal with the first version of this page (5af4e4f2), by 
 | Drain a funded gateway as its user, in the coalition's own slots | Possible wherever a gateway spends its balance on strangers, so it must not, below. Rejected: capping pay by the slot's real bytes. Distinct transactions drain just as well as repeats, and the cap would let a leader raise its pay with junk. |
 | A leader frames a gateway as owing totals | Each leader goes by its own memory. |
 
-## What remains
+## The gateways' half
 
-The gateways' half, in `saving` and `node`:
+| Part | Does | Hooks in `saving` |
+| --- | --- | --- |
+| `Budget` | Takes a transaction if it is vouched for or sponsored and the balance covers it beside the open bills, or else if the allowance does. | one, at admission |
+| `Meter` | Adds up the bytes that the gateway has forwarded and seen saved. It signs 500 ms after a new byte, or at 512 KiB, or at once when it stops. | one sum where answers are made |
+| `Collector` | As leader, counts each gateway's bytes, takes totals, and bars a gateway at 4 MiB unsigned, or past its means in one slot. | a set of barred streams in the intake |
 
-- A gateway signs its total for the leader a few times a second, stores it with its promises, and brings its last ones to the ledger itself. The leader stores and brings the others', and passes them to the next leader.
-- The leader stops serving a gateway whose *saved* and unsigned bytes pass a **margin**: what it has signed for in the last second, and 256 KiB at least. The leader remembers what stays unsigned, and lets the allowance wear that off.
-- A leader serves a gateway up to its allowance and its balance in a signed block, less what that leader has seen of it since. A gateway with debt gets only its allowance. An honest gateway counts its own open bills, and tells its users when it cannot pay.
-- By default a gateway spends its balance only on what its admission service or a trusted address vouches for, or within a stated rate.
-- An appeal counts against the appellant's allowance and margin, at the leader and at every forwarder. Otherwise an appellant that never signs makes a leader pay or lose its turn. Forwarders sign for none of it.
-- Witnesses stop a slot at a rate that is a term, well above 300,000 transactions a second.
+A total goes to the leader, and both bring it to the ledger after the slot has settled. The leader writes the others' to a file a second after it gets them. A gateway's own are worth no write, since the leader has them:
+writing them too would be 32 syncs a second across the set, on disks that users wait for. So the leader gets about 150 small messages a second at the peak, beside 80,000 datagrams.
 
-Then: delete `require_no_fees`; options for `rules adopt` and `genesis`; fees and funded gateways on new chains; the items `price` and `tab` in the formats, the OpenRPC document, the TypeScript client and the audit;
-commands, metrics and an alert; the price for admission services; the leader's name in the feed; the manual; and the cost in processor time at the peak.
+A leader counts a total only once it has seen the named fragment saved, and only up to the slot's bytes there. Otherwise a liar could replace its valid total with one that the ledger will void.
+
+### The margin is a constant
+
+| Option | Verdict |
+| --- | --- |
+| What the gateway has signed in the last second, and 256 KiB at least (the first design) | A leader has heard nothing for two minutes when its turn begins. A heavy gateway would start slowly after every handoff, which users would wait for. |
+| Bytes that have been unsigned for some time | A timer, which a lossy or far gateway would trip. And a liar gets the leader's whole rate for that time. |
+| Sign before sending | It lies on the transaction's way, and a leader could charge for what it never orders. |
+| **Twice the send window** | A gateway learns of saved bytes in the same turn that opens its window, so the total leaves with the next batches. An honest one cannot get that far ahead, at any rate or distance. |
+
+What stays unsigned is remembered by stake, so a new key sheds nothing. It was by name at first, until it turned out that two gateways may share one, so a liar could have had an honest one barred.
+Each leader forgives a 64th of the allowance, in a set of 64, so all together forgive one allowance. That alone would bar a heavy gateway for hours after two crashes. So each signed byte also forgives a 32nd of a byte.
+
+### Appeals
+
+Every gateway forwards an appeal, the leader takes the first copy, and only the appellant signs. One that never does could make leaders pay for 64 KiB a second through each of 64 forwarders, and get those barred.
+So a forwarder takes 256 KiB from one appellant, and then its own share of that one's allowance. Only what gets saved counts, so a censor cannot use that up by ignoring it.
+Rejected: forwarders naming the appellant to the leader. That needs signed appeals, and a leader that then refuses must prove to the forwarders that it is no censor.
+
+### What a liar can still shift to honest leaders
+
+- 4 MiB and a fragment for each leader, so about 270 MiB in a set of 64, which costs each of them 0.006% of a stake at the top price. It gets that again from a leader that restarts, and by leaving and staking anew, which takes over ten minutes.
+- 16 MiB of appeals, as often.
+- Then two allowances, and a 32nd of what it pays for.
+- Its bytes of the last second before a leader's crash.
+
+### Not built
+
+A ceiling on a slot's bytes, enforced by witnesses. It would be one more term and one more reason to refuse a fragment, on the path that users wait for. A leader's own flood is its debt already,
+and the limit on what is not final holds it to about 200 MB a second.
 
 ## Options
 
