@@ -28,7 +28,16 @@ fn main() {
             sleep((sent * GAP).saturating_sub(start.elapsed()));
             let (ticket, client) = (began.elapsed().as_nanos() as u64, Client::Trusted(0));
             admission
-                .offer(vec![Submission { ticket, client, connection: 0, transaction: transaction.clone() }; together])
+                .offer(vec![
+                    Submission {
+                        ticket,
+                        client,
+                        connection: 0,
+                        vouch: tidewater_protocol::Vouch::None,
+                        transaction: transaction.clone()
+                    };
+                    together
+                ])
                 .unwrap();
         }
         let waits = verdicts.iter().flat_map(|(at, all)| {

@@ -94,7 +94,8 @@ impl Admission {
     ) -> io::Result<Option<Admission>> {
         let Some(application) = Application::of(settings)? else { return Ok(None) };
         let state = Mutex::new(State { queue: Queue::default(), trouble: Some("it has not answered yet".into()) });
-        let stage = Arc::new(Stage { state, arrivals: Notify::new(), price: Box::new(price), deliver: Box::new(deliver) });
+        let stage =
+            Arc::new(Stage { state, arrivals: Notify::new(), price: Box::new(price), deliver: Box::new(deliver) });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ((running, dropped), asking) = (oneshot::channel(), stage.clone());
         runtime.spawn(async move { asking.run(&application).await });

@@ -75,7 +75,11 @@ impl Server {
         tokio::spawn(async move { kept.follow(&*node).await });
         let (node, routes) = (backend.clone(), answers.clone());
         let priced = backend.clone();
-        let admission = Admission::start(admission, move || priced.price(), move |judged| admission::act_on(judged, &*node, &routes))?;
+        let admission = Admission::start(
+            admission,
+            move || priced.price(),
+            move |judged| admission::act_on(judged, &*node, &routes),
+        )?;
         let stall = Duration::from_millis(limits.stall_ms.clamp(1, 3_600_000));
         Ok(Server {
             identity,

@@ -58,7 +58,13 @@ impl Server {
             match verdict {
                 Ok(()) => {
                     let peer = peer_at(place);
-                    passed.push(Submission { ticket, client: peer.client(), connection: peer.number, vouch: Vouch::None, transaction });
+                    passed.push(Submission {
+                        ticket,
+                        client: peer.client(),
+                        connection: peer.number,
+                        vouch: Vouch::None,
+                        transaction,
+                    });
                 }
                 Err(refusal) => refused.push((place, refusal)),
             }

@@ -77,7 +77,7 @@ impl Rig {
     }
 
     fn lead_again(&mut self, after: Span) {
-        self.tip.slot = self.tip.slot + 1;
+        self.tip.slot += 1;
         self.collector.begin(NOW + after, &self.schedule, self.tip.slot);
     }
 }

@@ -101,7 +101,13 @@ impl Bills {
     }
 
     /// From the time that the `newest` terms have fees, so that gateways know them before their first slot.
-    pub fn funds(&self, newest: Option<Fees>, settled: Slot, registry: &Registry, accounts: &Accounts) -> Option<Funds> {
+    pub fn funds(
+        &self,
+        newest: Option<Fees>,
+        settled: Slot,
+        registry: &Registry,
+        accounts: &Accounts,
+    ) -> Option<Funds> {
         let price = self.0.back().map(|bill| bill.price).or(newest.map(|fees| fees.least_price))?;
         let purse = |(&gateway, Gateway { member, .. }): (&GatewayId, &Gateway)| {
             let staker = registry.staker(gateway);

@@ -159,7 +159,12 @@ fn is_zero(number: &u64) -> bool {
 
 impl Default for GatewayConfig {
     fn default() -> GatewayConfig {
-        GatewayConfig { max_backlog_bytes: 4 << 30, direct_bytes: None, drain_timeout_ms: 10_000, sponsored_bytes_per_s: 0 }
+        GatewayConfig {
+            max_backlog_bytes: 4 << 30,
+            direct_bytes: None,
+            drain_timeout_ms: 10_000,
+            sponsored_bytes_per_s: 0,
+        }
     }
 }
 

@@ -57,7 +57,21 @@ impl Context {
     pub fn new(signer: Signer, seed: u64) -> Context {
         let (outputs, loopback, deferred, loss, distance, uplink, neighbours, secrets) = Default::default();
         let (budget, meter, collector) = Default::default();
-        Context { signer, outputs, loopback, deferred, loss, distance, uplink, budget, meter, collector, neighbours, secrets, random: seed }
+        Context {
+            signer,
+            outputs,
+            loopback,
+            deferred,
+            loss,
+            distance,
+            uplink,
+            budget,
+            meter,
+            collector,
+            neighbours,
+            secrets,
+            random: seed,
+        }
     }
 
     /// SplitMix64.

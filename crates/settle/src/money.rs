@@ -66,7 +66,9 @@ impl Tasks<'_> {
             let Ok(Some(block)) = heads.wait_for(is_new).await.map(|head| *head) else { return };
             scatter(0..genesis.block_ms.min(4_000) / 2).await;
             // `follow` logs a ledger that cannot be reached.
-            if self.hand_in_totals(block.tip.position.slot).await.is_ok() && self.read_accounts(done_height).await.is_ok() {
+            if self.hand_in_totals(block.tip.position.slot).await.is_ok()
+                && self.read_accounts(done_height).await.is_ok()
+            {
                 done_height = block.height;
             }
             sleep(PAUSE).await;

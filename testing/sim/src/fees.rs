@@ -7,7 +7,7 @@ use std::{
 
 use tidewater_inbox::{BILL_BLOCKS, Command, Page, Query, Request, SignedTotal, State, WaitingTotals};
 use tidewater_protocol::{Input, Machine, Message};
-use tidewater_rules::{Fees, GatewayId, Genesis, Hash, MONEY_RULES, Slot};
+use tidewater_rules::{GatewayId, Genesis, Hash, MONEY_RULES, Slot};
 
 use crate::world::World;
 
@@ -26,15 +26,17 @@ pub struct Till {
     signed: BTreeMap<(Slot, GatewayId), (usize, u64, Hash)>,
 }
 
-/// Every second gateway of an odd seed has no balance. The allowance is then the usual one, which covers a run's traffic.
-pub fn charge_fees(genesis: &mut Genesis, has_poor: bool) {
+/// Gateways with no balances get the usual allowance, which covers a small run's traffic.
+pub fn charge_fees(genesis: &mut Genesis, has_balances: bool) {
     if genesis.version >= MONEY_RULES {
-        let poor = genesis.gateways.iter().filter(|member| has_poor && member.id % 2 == 1).map(|member| (member.key, 0));
-        genesis.balances.extend(Vec::from_iter(poor));
-        genesis.charge_fees(genesis.stake);
+        genesis.charge_fees(if has_balances { genesis.stake } else { 0 });
         let fees = genesis.money.as_mut().and_then(|money| money.fees.as_mut()).expect("it has just got them");
-        *fees = Fees { least_price: fees.most_price, ..*fees };
-        fees.free_bytes_per_s = if has_poor { fees.free_bytes_per_s } else { FREE_BYTES_PER_S };
+        fees.least_price = fees.most_price;
+        if has_balances {
+            fees.free_bytes_per_s = FREE_BYTES_PER_S;
+            // A spare keeps some once it has staked.
+            genesis.balances.iter_mut().for_each(|(_, balance)| *balance += genesis.stake / 2);
+        }
     }
 }
 
@@ -43,13 +45,15 @@ fn accounts(state: &State) -> Page {
     answer.map(|(block, answer)| answer.verify(&Query::FEES, block).expect("it is the state's own")).unwrap_or_default()
 }
 
-impl World<'_> {
+impl Till {
     pub fn note_forwarded(&mut self, index: usize, message: &Message) {
         if let Message::Forward { entries, .. } = message {
-            self.till.brought.extend(entries.ids().iter().map(|id| (index, *id)));
+            self.brought.extend(entries.ids().iter().map(|id| (index, *id)));
         }
     }
+}
 
+impl World<'_> {
     pub fn keep_total(&mut self, index: usize, signed: SignedTotal) {
         let (host, total) = (&self.hosts[index], signed.total);
         let (life, waiting) = self.till.waiting.entry(index).or_default();
@@ -67,7 +71,8 @@ impl World<'_> {
     pub fn deal_in_money(&mut self, index: usize) {
         let (unix_ms, host) = (self.unix_ms(), &mut self.hosts[index]);
         let (now, is_online, life) = (host.now(self.time), host.is_online() && host.gateway, host.life);
-        let (Some(process), Some(&block)) = (host.process.as_mut().filter(|_| is_online), self.ledger.state.block()) else {
+        let (Some(process), Some(&block)) = (host.process.as_mut().filter(|_| is_online), self.ledger.state.block())
+        else {
             return;
         };
         if self.till.told.insert(index, (life, block.height)) == Some((life, block.height)) {
@@ -120,7 +125,8 @@ impl World<'_> {
                 let brought: u64 = brought.map(|(_, entry)| entry.bytes().len() as u64).sum();
                 *own.entry(gateway).or_default() += brought;
                 if signed > brought && fragments.iter().any(|fragment| fragment.id().hash == named) {
-                    wrongs.push(format!("node {index} signed for {signed} bytes of slot {slot}, and brought {brought}"));
+                    wrongs
+                        .push(format!("node {index} signed for {signed} bytes of slot {slot}, and brought {brought}"));
                 }
             }
         }
@@ -131,12 +137,17 @@ impl World<'_> {
         for tab in tabs.iter().filter(|tab| self.is_honest(tab.gateway)) {
             let excess = tab.brought_bytes.saturating_sub(own.get(&tab.gateway).copied().unwrap_or(0));
             if excess > led.get(&tab.gateway).copied().unwrap_or(0) {
-                wrongs.push(format!("gateway {} was billed for {excess} bytes that it neither brought nor led", tab.gateway));
+                wrongs.push(format!(
+                    "gateway {} was billed for {excess} bytes that it neither brought nor led",
+                    tab.gateway
+                ));
             }
             self.oracle.add("bytes billed to an honest leader", excess);
         }
         let liars_debt = tabs.iter().filter(|tab| !self.is_honest(tab.gateway)).map(|tab| tab.debt).sum();
-        for (path, count) in [("billed bytes", billed), ("fees paid", paid), ("fees earned", earned), ("liars' debt", liars_debt)] {
+        for (path, count) in
+            [("billed bytes", billed), ("fees paid", paid), ("fees earned", earned), ("liars' debt", liars_debt)]
+        {
             self.oracle.add(path, count);
         }
         wrongs.into_iter().for_each(|wrong| self.oracle.violation(wrong));

@@ -13,6 +13,7 @@ mod claims;
 mod denials;
 mod disk;
 mod faults;
+mod fees;
 mod folders;
 #[cfg(test)]
 mod health;

@@ -83,6 +83,7 @@ impl World<'_> {
             ticket,
             client: Client::Trusted(0),
             connection: 0,
+            vouch: tidewater_protocol::Vouch::None,
             transaction,
         };
         self.happen(Happening::Input(index, Input::Submit(tickets.into_iter().map(submit).collect()).into()));
@@ -139,6 +140,7 @@ impl World<'_> {
             self.tell_of_slashings(index);
             self.tell_of_ledger(index);
             self.keep_folder(index);
+            self.deal_in_money(index);
         }
     }
 

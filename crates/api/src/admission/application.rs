@@ -106,7 +106,11 @@ impl Application {
         verdicts.map_err(|error| format!("{:.MAX_REASON_BYTES$}", root_cause(&*error)))
     }
 
-    async fn ask(&self, batch: &[Submission], price: Option<u64>) -> Result<Vec<Verdict>, Box<dyn Error + Send + Sync>> {
+    async fn ask(
+        &self,
+        batch: &[Submission],
+        price: Option<u64>,
+    ) -> Result<Vec<Verdict>, Box<dyn Error + Send + Sync>> {
         let question = serde_json::to_vec(&Question { price, transactions: batch.iter().map(Shown::of).collect() })?;
         let request = Request::post(&self.url).header(CONTENT_TYPE, "application/json").body(question.into())?;
         let response = self.http.request(request).await?;

@@ -55,7 +55,13 @@ impl Rig {
         let (client, transaction) = (Client::Trusted(client), &self.transaction);
         self.admission.offer(
             tickets
-                .map(|ticket| Submission { ticket, client, connection: 0, transaction: transaction.clone() })
+                .map(|ticket| Submission {
+                    ticket,
+                    client,
+                    connection: 0,
+                    vouch: tidewater_protocol::Vouch::None,
+                    transaction: transaction.clone(),
+                })
                 .collect(),
         )
     }
@@ -71,10 +77,11 @@ async fn the_application_sees_each_transaction_and_gives_its_reason() {
     rig.offer(0, 0..3).unwrap();
     let (batch, respond) = rig.questions.recv().await.unwrap();
     let (id, sender) = (rig.transaction.id(), rig.transaction.fields().sender());
-    let shown =
-        json!({ "id": id, "sender": sender, "nonce": "18446744073709551615", "expiry": 20, "payload": "706179", "bytes": rig.transaction.bytes().len() });
+    let shown = json!({ "id": id, "sender": sender, "nonce": "18446744073709551615", "expiry": 20, "payload": "706179", "bytes": rig.transaction.bytes().len() });
     assert_eq!(batch, vec![shown; 3]);
-    respond.send((StatusCode::OK, json!({ "verdicts": ["no funds", { "urgent": true }, "€".repeat(99)] }).to_string())).unwrap();
+    respond
+        .send((StatusCode::OK, json!({ "verdicts": ["no funds", { "urgent": true }, "€".repeat(99)] }).to_string()))
+        .unwrap();
     let (short, cut) = (Verdict::NotAdmitted("no funds".into()), Verdict::NotAdmitted("€".repeat(66)));
     assert_eq!(rig.verdicts.recv().await.unwrap(), [(0, short), (1, Verdict::Urgent), (2, cut)]);
 }

@@ -8,6 +8,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 
+use tidewater_fees::Meter;
 use tidewater_rules::{
     Basis, FragmentId, GatewayId, Header, MAX_LIARS, Opening, PublicKey, Refusal, Slot, Transaction, Votes,
 };
@@ -92,6 +93,7 @@ impl Gateway {
     ) -> Self {
         let peer_answers = PeerAnswers::new(ctx);
         let rejoin = Rejoin::new(ctx, peer_answers.nonce);
+        ctx.saving.meter = Some(Meter::new(config.key.clone()));
         let mut gateway = Gateway {
             saving: Saving::new(&mut ctx.saving, config.max_backlog_bytes, witnessed),
             standing: Standing::Rejoining { rejoin, votes, signed_off_below: Slot(0) },
@@ -206,6 +208,8 @@ impl Gateway {
             }
             (Input::WantSigned(wanted), _) => self.saving.want_signed(wanted),
             (Input::Block(block), _) => base.ctx.block = Some(block),
+            (Input::Funds(funds), _) => base.ctx.saving.hear_funds(funds),
+            (Input::Sponsored(bytes_per_s), _) => base.ctx.saving.budget.sponsored_bytes_per_s = bytes_per_s,
             (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,
             (Input::Net(net), _) => base.ctx.saving.follow_network(net, self.peers.audience.len()),
             (Input::RoundTrips(trips), _) => base.ctx.saving.follow_round_trips(trips),

@@ -101,6 +101,7 @@ impl Rig {
             ticket: 7,
             client: CLIENT,
             connection: 0,
+            vouch: crate::Vouch::None,
             transaction: transaction.clone(),
         };
         self.gateway.handle(&mut self.base, Input::Submit(transactions.iter().map(submission).collect()));

@@ -47,8 +47,9 @@ impl Saving {
                 self.outbox.join_or_push(scope.ctx, submission);
                 continue;
             }
-            match self.judge(scope, &conditions, client, transaction, &nothing) {
-                Verdict::Take => self.take(scope, submission),
+            let hurries = self.hurries(scope, &submission);
+            match self.judge(scope, &conditions, client, transaction, (!hurries).then_some(&nothing)) {
+                Verdict::Take => self.take(scope, submission, hurries),
                 Verdict::Found(index) => self.answer_found(scope, submission, index),
                 Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
             }
@@ -119,7 +120,7 @@ impl Saving {
             if self.outbox.holds(&transaction.id()) {
                 continue;
             }
-            match self.judge(scope, &conditions, client, transaction, &ahead) {
+            match self.judge(scope, &conditions, client, transaction, Some(&ahead)) {
                 Verdict::Take => ahead.add(transaction),
                 Verdict::Refuse(refusal) if refusal.retry_after_ms().is_some() => refused.push((place, refusal)),
                 Verdict::Found(_) | Verdict::Refuse(_) => {}
@@ -175,14 +176,14 @@ impl Saving {
         }
     }
 
-    /// For a transaction that is not in flight, if `ahead` joins its client's queue before it.
+    /// For a transaction that is not in flight, if `ahead` joins its client's queue before it. One that hurries has no queue.
     fn judge(
         &mut self,
         scope: &Scope,
         conditions: &Conditions,
         client: Client,
         transaction: &Transaction,
-        ahead: &Usage,
+        ahead: Option<&Usage>,
     ) -> Verdict {
         let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
         let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
@@ -199,12 +200,18 @@ impl Saving {
             _ if !transaction.fields().is_known_to(conditions.rules) => Refusal::UnknownVersion,
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
             _ if expiry > scope.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
-            _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
-            _ if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, service) => Refusal::Overloaded,
-            _ if is_repeat && !clients.has_spare_send_window(client, ahead, send_window.prompt_bytes()) => {
-                Refusal::Overloaded
-            }
-            _ => return Verdict::Take,
+            _ => match ahead {
+                Some(ahead) if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
+                Some(ahead) if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, service) => {
+                    Refusal::Overloaded
+                }
+                Some(ahead)
+                    if is_repeat && !clients.has_spare_send_window(client, ahead, send_window.prompt_bytes()) =>
+                {
+                    Refusal::Overloaded
+                }
+                _ => return Verdict::Take,
+            },
         };
         if refusal == Refusal::Overloaded {
             self.outbox.clients.note_overflow(client);

@@ -253,7 +253,11 @@ impl Clients {
     }
 
     /// Whether an urgent submission may pass the queues. It passes nothing of its own connection.
-    pub fn hurries(&mut self, now: Moment, &Submission { client, connection, ref transaction, .. }: &Submission) -> bool {
+    pub fn hurries(
+        &mut self,
+        now: Moment,
+        &Submission { client, connection, ref transaction, .. }: &Submission,
+    ) -> bool {
         self.connections.of((client, connection)) == 0
             && !self.held_up.contains(&client)
             && self.urgent.take(now, client, transaction.bytes().len() as u64, URGENT_BYTES_PER_S, URGENT_BURST)

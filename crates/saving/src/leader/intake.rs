@@ -149,7 +149,8 @@ impl Intake {
     /// leader's tip.
     pub fn take(&mut self, room: usize, seen: &Seen) -> Vec<Taken> {
         let mut bytes = 0;
-        let ready = self.streams.iter_mut().filter(|(id, stream)| !stream.queue.is_empty() && !self.barred.contains(id));
+        let ready =
+            self.streams.iter_mut().filter(|(id, stream)| !stream.queue.is_empty() && !self.barred.contains(id));
         let share = |(origin, stream): (&GatewayId, _)| {
             (Taken { origin: *origin, batches: Vec::new(), wants_signed: false }, stream)
         };

@@ -11,7 +11,7 @@ const TRIP: Span = Span::from_ms(25);
 fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submission {
     let chain = tidewater_rules::ChainId::new(tidewater_rules::Hash::ZERO);
     let transaction = Transaction::sign(&chain, &key(sender), 0, Slot(9), &vec![0; payload_bytes]).unwrap();
-    Submission { ticket: 0, client, connection: 0, transaction }
+    Submission { ticket: 0, client, connection: 0, vouch: Vouch::None, transaction }
 }
 
 /// Says whether it is sent at once.
@@ -127,7 +127,13 @@ fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
 fn a_held_transaction_that_was_saved_through_another_gateway_is_answered() {
     let mut rig = Rig::voting();
     let all = rig.transactions(3, 100_000);
-    let submit = |(ticket, transaction)| Submission { ticket, client: Client::Address(0), connection: 0, transaction };
+    let submit = |(ticket, transaction)| Submission {
+        ticket,
+        client: Client::Address(0),
+        connection: 0,
+        vouch: Vouch::None,
+        transaction,
+    };
     rig.admit((0..).zip(all.clone()).map(submit).collect());
     assert!(!rig.saving.outbox.holds(&all[2].id()));
     let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
@@ -143,7 +149,7 @@ fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
     let mut rig = Rig::voting();
     for (ticket, transaction) in (0..).zip(rig.transactions(2_000, 1_000)) {
         rig.base.ctx.now += MS;
-        rig.admit(vec![Submission { ticket, client: CLIENT, connection: 0, transaction }]);
+        rig.admit(vec![Submission { ticket, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
     }
     assert_eq!(rig.saving.outbox.clients.waiting(), 2_000);
     assert!(rig.saving.outbox.clients.in_flight_bytes() < 128 << 10);
@@ -156,7 +162,7 @@ fn what_was_refused_gets_only_spare_send_window() {
     all[..2].iter().for_each(|transaction| rig.saving.refused.insert(rig.base.ctx.now, &transaction.id()));
     rig.base.chain.progress_at = rig.base.ctx.now;
     for transaction in [0].into_iter().chain(2..200).chain([1, 200]).map(|n| all[n].clone()) {
-        rig.admit(vec![Submission { ticket: 0, client: CLIENT, connection: 0, transaction }]);
+        rig.admit(vec![Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction }]);
     }
     assert_eq!([0, 1, 200].map(|n| rig.saving.outbox.holds(&all[n].id())), [true, false, true]);
 }
@@ -178,7 +184,10 @@ fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
     let submit = |rig: &mut Rig, some: &[Transaction]| {
         for transaction in some.iter().cloned() {
             rig.with(|saving, scope| {
-                saving.submit(scope, Submission { ticket: 0, client: CLIENT, connection: 0, transaction })
+                saving.submit(
+                    scope,
+                    Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction },
+                )
             });
         }
     };
@@ -206,7 +215,8 @@ fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
     let all = rig.transactions(100, 1_000);
     for transaction in all.iter().cloned() {
         rig.with(|saving, scope| {
-            saving.submit(scope, Submission { ticket: 0, client: CLIENT, connection: 0, transaction })
+            saving
+                .submit(scope, Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction })
         });
     }
     grow(&mut rig, 1, 1);
@@ -224,7 +234,10 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
         rig.base.ctx.saving.uplink.limit_bytes_per_s = Some(125_000);
         for transaction in rig.transactions(100, 1_000) {
             rig.with(|saving, scope| {
-                saving.submit(scope, Submission { ticket: 0, client: CLIENT, connection: 0, transaction })
+                saving.submit(
+                    scope,
+                    Submission { ticket: 0, client: CLIENT, connection: 0, vouch: Vouch::None, transaction },
+                )
             });
         }
         let ctx = &mut rig.base.ctx;
@@ -253,7 +266,13 @@ fn answers_when_closed(rig: &mut Rig, transaction: &Transaction) -> (Vec<(usize,
     rig.follow_chain();
     rig.base.ctx.outputs().clear();
     let screened = rig.with(|saving, scope| saving.screen(scope, CLIENT, std::slice::from_ref(transaction)));
-    rig.admit(vec![Submission { ticket: 7, client: CLIENT, connection: 0, transaction: transaction.clone() }]);
+    rig.admit(vec![Submission {
+        ticket: 7,
+        client: CLIENT,
+        connection: 0,
+        vouch: Vouch::None,
+        transaction: transaction.clone(),
+    }]);
     (screened, rig.base.ctx.outputs().pop())
 }
 
@@ -273,7 +292,13 @@ fn a_gateway_that_is_cut_off_answers_a_repeat_from_its_log() {
 fn a_gateway_stands_by_an_answer_that_its_log_lacks() {
     let mut rig = Rig::voting();
     let all = rig.transactions(2, 0);
-    rig.admit(vec![Submission { ticket: 1, client: CLIENT, connection: 0, transaction: all[1].clone() }]);
+    rig.admit(vec![Submission {
+        ticket: 1,
+        client: CLIENT,
+        connection: 0,
+        vouch: Vouch::None,
+        transaction: all[1].clone(),
+    }]);
     let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, &all);
     let placed = Message::Placed {
         header: *fragment.header(),

@@ -74,7 +74,13 @@ fn a_repeat_that_was_answered_from_the_log_goes_to_the_next_leader_once_if_its_f
     let (genesis, all) = (gateway.base.chain.held().header.header, gateway.transactions(2, 0));
     open(&mut gateway, Slot(1), &genesis, &all);
     for ticket in 0..3 {
-        gateway.admit(vec![Submission { ticket, client: CLIENT, connection: 0, transaction: all[1].clone() }]);
+        gateway.admit(vec![Submission {
+            ticket,
+            client: CLIENT,
+            connection: 0,
+            vouch: Vouch::None,
+            transaction: all[1].clone(),
+        }]);
         assert!(matches!(gateway.base.ctx.outputs().pop(), Some(Output::Found { index: 1, .. })));
     }
     assert_eq!(taken(&mut gateway, &mut leader), []);
@@ -114,7 +120,13 @@ fn every_copy_of_a_waiting_transaction_is_answered_and_a_flood_of_them_keeps_the
     for (copies, least) in [(1_000, 1_000), (3 << 19, 1 << 19)] {
         let mut rig = Rig::voting();
         let (genesis, all) = (rig.base.chain.held().header.header, rig.transactions(1, 0));
-        let copy = |ticket| Submission { ticket, client: CLIENT, connection: 0, transaction: all[0].clone() };
+        let copy = |ticket| Submission {
+            ticket,
+            client: CLIENT,
+            connection: 0,
+            vouch: Vouch::None,
+            transaction: all[0].clone(),
+        };
         rig.admit((0..copies).map(copy).collect());
         open(&mut rig, Slot(1), &genesis, &all);
         let saved = |output| if let Output::Saved { tickets, .. } = output { Some(tickets) } else { None };

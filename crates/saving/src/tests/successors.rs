@@ -65,14 +65,20 @@ fn submit(rig: &mut Rig, transactions: &[&Transaction]) {
         ticket: 0,
         client: CLIENT,
         connection: 0,
+        vouch: Vouch::None,
         transaction: (*transaction).clone(),
     };
     rig.admit(transactions.iter().map(submission).collect());
 }
 
 fn submit_as(rig: &mut Rig, client: u64, transaction: &Transaction) {
-    let submission =
-        Submission { ticket: 0, client: Client::Trusted(client), connection: 0, transaction: transaction.clone() };
+    let submission = Submission {
+        ticket: 0,
+        client: Client::Trusted(client),
+        connection: 0,
+        vouch: Vouch::None,
+        transaction: transaction.clone(),
+    };
     rig.admit(vec![submission]);
 }
 

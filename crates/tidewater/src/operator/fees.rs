@@ -31,7 +31,16 @@ pub async fn show(LedgerArgs { genesis, json }: LedgerArgs) -> Result<()> {
     }
     let Some(funds) = &page.funds else { return Ok(show!("As of block {height}, the chain has no fees.")?) };
     show!("As of block {height}, a MiB costs {}. Slots from {} on are not charged yet.", funds.price, funds.open_from)?;
-    show!("{:>4} {:<20} {:>16} {:>14} {:>14} {:>14} {:>16}", "id", "name", "bytes", "paid", "earned", "debt", "available")?;
+    show!(
+        "{:>4} {:<20} {:>16} {:>14} {:>14} {:>14} {:>16}",
+        "id",
+        "name",
+        "bytes",
+        "paid",
+        "earned",
+        "debt",
+        "available"
+    )?;
     for (purse, name, Tab { brought_bytes, paid, earned, debt, .. }) in rows {
         let (id, name, available) = (purse.gateway, name.escape_debug().to_string(), purse.available);
         show!("{id:>4} {name:<20} {brought_bytes:>16} {paid:>14} {earned:>14} {debt:>14} {available:>16}")?;

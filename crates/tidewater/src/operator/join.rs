@@ -94,6 +94,9 @@ pub async fn run(args: Args) -> Result<()> {
         _ => error,
     })?;
     let config = shell_word(&folder.config_file());
+    if terms.fees().is_some() {
+        say!("Until `tidewater transfer` gives its key money for fees, it has only its free allowance.");
+    }
     say!("Back up {}. Start the gateway now, on this machine alone, and check it:", shell_word(&folder.key_file));
     say!("  tidewater run --config {config}\n  tidewater doctor --config {config}");
     Ok(())

@@ -263,6 +263,7 @@ impl State {
                     ticket,
                     client: self.session(ticket).client(),
                     connection: 0,
+                    vouch: tidewater_protocol::Vouch::None,
                     transaction,
                 }),
                 Err(refusal) => self.refuse(ticket, refusal),

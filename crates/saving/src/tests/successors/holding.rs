@@ -64,6 +64,7 @@ fn submit_on(rig: &mut Rig, sent: &[(u64, &Transaction)]) {
         ticket: 0,
         client: Client::Address(0),
         connection,
+        vouch: Vouch::None,
         transaction: transaction.clone(),
     };
     rig.admit(sent.iter().map(submission).collect());
