@@ -169,6 +169,7 @@ impl EquivocationDetector {
             | Message::Generation(_)
             | Message::Noted { .. }
             | Message::Missed(_)
+            | Message::Total(_)
             | Message::Starting(_) => {}
         }
         self.judge(ctx, found);

@@ -113,6 +113,7 @@ fn node_on(cluster: &Cluster, n: u32, disk: Arc<dyn Disk>, settler: impl FnOnce(
                 | Update::Damaged { .. }
                 | Update::Salvaged(_) => {}
                 Update::Offence(offence) => notes.lock().offences.push(offence),
+                Update::Funds(_) => {}
                 Update::Diverged(position) => panic!("the ledger has another fragment at {position:?}"),
             }
         }

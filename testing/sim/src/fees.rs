@@ -134,7 +134,7 @@ impl World<'_> {
         if billed < log_bytes && state.gateways().count() >= genesis.gateways.len() {
             wrongs.push(format!("only {billed} of {log_bytes} bytes were billed"));
         }
-        for tab in tabs.iter().filter(|tab| self.is_honest(tab.gateway)) {
+        for tab in Vec::from_iter(tabs.iter().filter(|tab| self.is_honest(tab.gateway))) {
             let excess = tab.brought_bytes.saturating_sub(own.get(&tab.gateway).copied().unwrap_or(0));
             if excess > led.get(&tab.gateway).copied().unwrap_or(0) {
                 wrongs.push(format!(

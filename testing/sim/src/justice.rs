@@ -112,6 +112,7 @@ impl World<'_> {
             (Lie::FloodClosings, _) => "flood of closings",
             (Lie::Oversize, _) => "oversized piece",
             (Lie::FalseAppeals, _) => "false appeal",
+            (Lie::Freeload, _) => "freeloading",
         });
         self.note_obstacle(host, &deed);
         if let (Lie::EquivocateSaved, Some(Signed::Header(saved))) = (deed.lie, deed.signed.first()) {

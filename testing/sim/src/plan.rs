@@ -196,6 +196,8 @@ pub struct Plan {
     pub epoch_slots: u64,
     pub lookahead_slots: u64,
     pub claim_blocks: u64,
+    /// Whether the gateways can pay fees.
+    pub has_balances: bool,
     /// Bursts of transactions a second. Each fault brings more.
     pub bursts_per_s: u64,
     /// The share of new transactions that name a predecessor, where the rules let them. At 100 each connection is one chain.
@@ -234,6 +236,7 @@ impl Plan {
             epoch_slots: 32,
             lookahead_slots: 150,
             claim_blocks: 5,
+            has_balances: true,
             bursts_per_s: 5,
             successors_percent: 0,
             patience_ms: 3_000,

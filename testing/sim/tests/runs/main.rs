@@ -9,6 +9,7 @@ mod clocks;
 mod crashes;
 mod dealing;
 mod far_ledger;
+mod fees;
 mod hostile;
 mod hubs;
 mod liars;
