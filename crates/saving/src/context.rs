@@ -11,7 +11,7 @@ use tidewater_fees::{Budget, Collector, Meter};
 use tidewater_messages::{Delivery, Event, Message, Output};
 use tidewater_rules::{Duty, GatewayId, Hash, PublicKey, Slot};
 use tidewater_safety::{Core, Signer, Unsynced};
-use tidewater_time::{Moment, Span};
+use tidewater_time::Moment;
 
 use crate::{Client, Distance, Loss, Uplink};
 
@@ -38,8 +38,8 @@ pub struct Context {
     pub budget: Budget<Client>,
     pub meter: Option<Meter>,
     pub collector: Collector,
-    /// The gateways that its links have found to be near, and the least round trip to each.
-    pub(crate) neighbours: BTreeMap<GatewayId, Span>,
+    /// The gateways that its links have found to be near.
+    pub(crate) neighbours: BTreeSet<GatewayId>,
     /// What it shares with each gateway, for the tags of pooled batches.
     secrets: BTreeMap<GatewayId, Option<Hash>>,
     random: u64,
@@ -80,11 +80,6 @@ impl Context {
         let mixed = (self.random ^ (self.random >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         mixed ^ (mixed >> 31)
-    }
-
-    /// `None` if the gateway is neither near nor this one.
-    pub(crate) fn trip_to_neighbour(&self, gateway: GatewayId) -> Option<Span> {
-        if Some(gateway) == self.me { Some(Span::ZERO) } else { self.neighbours.get(&gateway).copied() }
     }
 
     pub(crate) fn secret_with(&mut self, gateway: GatewayId) -> Option<Hash> {
