@@ -10,6 +10,7 @@ mod damage;
 mod expiry;
 mod failover;
 mod feed;
+mod fees;
 mod hearsay;
 mod hiding;
 mod hoarding;

@@ -52,7 +52,8 @@ async fn a_running_chain_gains_fees_and_each_gateway_pays_for_its_own_bytes() {
     assert!(rows[1..].iter().all(|row| row["earned"].as_u64() > Some(0)), "{shown}");
     assert!(succeeds(dir, &fees).contains("a MiB costs 10000"));
     let metric = format!("tidewater_fee_brought_bytes{{gateway=\"gateway-0\",gateway_id=\"0\"}} {bytes}\n");
-    eventually("the metric shows it", async || get(funded, "/metrics").await.filter(|page| page.contains(&metric))).await;
+    eventually("the metric shows it", async || get(funded, "/metrics").await.filter(|page| page.contains(&metric)))
+        .await;
 
     let mut feed = all.feed(FeedOptions::default());
     loop {
