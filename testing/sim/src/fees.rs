@@ -123,8 +123,9 @@ impl World<'_> {
             for (&(_, gateway), &(index, signed, named)) in self.till.signed.range((slot, 0)..(slot + 1, 0)) {
                 let brought = entries().filter(|(id, _)| self.till.brought.contains(&(index, **id)));
                 let brought: u64 = brought.map(|(_, entry)| entry.bytes().len() as u64).sum();
-                *own.entry(gateway).or_default() += brought;
-                if signed > brought && fragments.iter().any(|fragment| fragment.id().hash == named) {
+                let counts = fragments.iter().any(|fragment| fragment.id().hash == named);
+                *own.entry(gateway).or_default() += signed.min(brought);
+                if signed > brought && counts {
                     wrongs
                         .push(format!("node {index} signed for {signed} bytes of slot {slot}, and brought {brought}"));
                 }

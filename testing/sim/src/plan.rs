@@ -198,6 +198,8 @@ pub struct Plan {
     pub has_balances: bool,
     /// Bursts of transactions a second. Each fault brings more.
     pub bursts_per_s: u64,
+    /// The gateway that gets nine in ten of them.
+    pub busiest: Option<usize>,
     /// The share of new transactions that name a predecessor, where the rules let them. At 100 each connection is one chain.
     /// Below that, some name a transaction of another connection.
     pub successors_percent: u32,
@@ -236,6 +238,7 @@ impl Plan {
             claim_blocks: 5,
             has_balances: true,
             bursts_per_s: 5,
+            busiest: None,
             successors_percent: 0,
             patience_ms: 3_000,
             heal_ms: 10 * SLOT_MS,

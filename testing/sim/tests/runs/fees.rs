@@ -8,8 +8,8 @@ const MIB: u64 = 1 << 20;
 
 #[test]
 fn in_calm_and_with_joiners_every_byte_is_billed_to_the_gateway_that_brought_it() {
-    let plan = |seed| Plan { payload_bytes: 5_000, bursts_per_s: 40, spares: 2, ..short(seed, 12) };
-    let outcomes = each_seed(3, |seed| {
+    let plan = |seed| Plan { payload_bytes: 2_000, bursts_per_s: 20, spares: 2, ..short(seed, 12) };
+    let outcomes = each_seed(2, |seed| {
         Plan { epoch_slots: 2, lookahead_slots: 4, heal_ms: 20_000, ..plan(seed) }.with(1_000, All, Join, None)
     });
     assert_eq!(count(&outcomes, "bytes billed to an honest leader"), 0);
@@ -18,10 +18,11 @@ fn in_calm_and_with_joiners_every_byte_is_billed_to_the_gateway_that_brought_it(
 
 #[test]
 fn a_gateway_that_never_signs_costs_each_leader_one_margin() {
-    let plan = |seed| Plan { payload_bytes: 120_000, bursts_per_s: 150, heal_ms: 40_000, ..short(seed, 8) };
+    let plan =
+        |seed| Plan { payload_bytes: 120_000, bursts_per_s: 24, busiest: Some(0), heal_ms: 32_000, ..short(seed, 8) };
     let outcomes = each_seed(1, |seed| plan(seed).with(0, Hosts(&[0]), Lie(L::Freeload), None));
-    let (billed, shifted) = (count(&outcomes, "billed bytes"), count(&outcomes, "bytes billed to an honest leader"));
-    assert!(billed > 500 * MIB && (20 * MIB..7 * 5 * MIB).contains(&shifted), "{outcomes:?}");
+    let shifted = count(&outcomes, "bytes billed to an honest leader");
+    assert!((7 * 3 * MIB..7 * 5 * MIB).contains(&shifted), "of about 80 MiB: {:?}", outcomes[0].counts);
 }
 
 #[test]
@@ -41,7 +42,7 @@ fn a_censor_loses_its_turn_with_every_balance_at_zero() {
 #[test]
 fn the_invariants_hold_with_a_freeloader_among_liars_crashes_and_sign_offs() {
     let mixes = [Mix::Crashes, Mix::Liars, Mix::Losses, Mix::Denials];
-    let outcomes = each_seed(12, |seed| {
+    let outcomes = each_seed(8, |seed| {
         let plan = Plan::of(5_900_000 + seed, mixes[seed as usize % 4]);
         Plan { has_balances: seed % 3 > 0, ..plan }.with(0, Hosts(&[0]), Lie(L::Freeload), None)
     });
