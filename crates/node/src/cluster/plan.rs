@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::keys;
-use tidewater_rules::{GatewayId, Genesis, Hash, MONEY_RULES, Member, Replica, SecretKey};
+use tidewater_rules::{Fees, GatewayId, Genesis, Hash, MONEY_RULES, Member, Replica, SecretKey};
 
 use super::{Cluster, NodeEntry, Ports, command};
 use crate::{Config, Role, write_json};
@@ -151,10 +151,10 @@ impl Plan {
         Plan { genesis, nodes }
     }
 
-    /// Gives the chain the default fees, if its rules have any. One person has all its keys, so its gateways get money
+    /// Gives the chain the default fees, if its rules and its stake allow any. One person has all its keys, so its gateways get money
     /// enough, and pay for everyone. Call it once the genesis has been edited.
     pub fn charge_fees(&mut self) {
-        if self.genesis.version >= MONEY_RULES {
+        if self.genesis.version >= MONEY_RULES && Fees::for_stake(self.genesis.stake).most_price > 0 {
             self.genesis.charge_fees(FEE_STAKES * self.genesis.stake);
             for node in self.nodes.iter_mut().filter(|node| node.placement.role == Role::Gateway) {
                 node.config.gateway.sponsored_bytes_per_s = SPONSORED_BYTES_PER_S;
