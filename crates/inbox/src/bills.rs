@@ -100,6 +100,11 @@ impl Bills {
         self.0.front().is_some_and(|oldest| oldest.slot < gateway.end_slot)
     }
 
+    /// Within so many blocks, the bills of all settled slots have closed.
+    pub fn blocks_to_close(&self) -> u64 {
+        if self.0.is_empty() { 0 } else { BILL_BLOCKS }
+    }
+
     /// From the time that the `newest` terms have fees, so that gateways know them before their first slot.
     pub fn funds(
         &self,

@@ -180,13 +180,21 @@ impl Registry {
         self.gateways.entry(member.id).or_insert(Gateway::new(member, stake))
     }
 
-    /// Starts the last wait of each gateway whose duties all lie before the settled checkpoint in slot `settled`.
-    pub fn start_unlocking(&mut self, genesis: &Genesis, history: &TermsHistory, settled: Slot, height: u64) {
+    /// Starts the last wait of each gateway whose duties all lie before the settled checkpoint in slot `settled`. It
+    /// lasts `least_blocks` at least.
+    pub fn start_unlocking(
+        &mut self,
+        genesis: &Genesis,
+        history: &TermsHistory,
+        settled: Slot,
+        height: u64,
+        least_blocks: u64,
+    ) {
         let retires_keys = history.at(genesis, Slot::MAX).rules >= RETIRING_RULES;
         for gateway in self.gateways.values_mut() {
             if gateway.standing != Standing::Active && gateway.end_slot <= settled {
                 let last_duty = history.at(genesis, gateway.end_slot.saturating_sub(1));
-                let full_wait = height + LOCKED_WINDOWS * last_duty.claim_blocks;
+                let full_wait = height + least_blocks.max(LOCKED_WINDOWS * last_duty.claim_blocks);
                 let unlock_height = gateway.unlock_height.get_or_insert(full_wait);
                 // Under earlier rules, a charge may have lengthened a replaced key's wait.
                 if retires_keys && self.stakers.contains_key(&gateway.member.id) {

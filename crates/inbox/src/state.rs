@@ -301,7 +301,7 @@ impl State {
         let State { schedule, registry, adoption, .. } = self;
         let epochs = epochs::extend(schedule, registry, adoption, &progress, reached, entropy, sealer);
         let (genesis, history) = (self.schedule.genesis(), &self.adoption.history);
-        self.registry.start_unlocking(genesis, history, tip.slot, height);
+        self.registry.start_unlocking(genesis, history, tip.slot, height, self.bills.blocks_to_close());
         let sealing = Sealing { genesis, history, height, settled: tip.slot };
         self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
         self.penalties.refund_signers(&mut self.registry);

@@ -200,9 +200,10 @@ fn a_leader_that_floods_with_no_balance_has_to_leave_and_pays_from_its_stake() {
     let (debt, gateway) = (world.tab(liar).debt, world.entry(liar).unwrap().clone());
     assert!(debt > STAKE / 16 && (gateway.standing, gateway.stake) == (Standing::Leaving, STAKE));
     world.order(liar, Action::Rejoin).unwrap();
-    world.run_until(|world| world.entry(liar).unwrap().unlock_height.is_some_and(|at| at <= world.state.height()));
+    world.run_until(|world| world.entry(liar).unwrap().unlock_height.is_some());
+    world.run_blocks(BILL_BLOCKS - 1);
     assert_eq!(world.order(liar, Action::Withdraw), Err(Rejection::Locked), "its last bills are still open");
-    world.run_blocks(6);
+    world.run_until(|world| world.entry(liar).unwrap().unlock_height <= Some(world.state.height()));
     world.order(liar, Action::Withdraw).unwrap();
     assert_eq!((world.state.balance(&public(liar)), world.state.totals().burnt), (STAKE - debt, debt));
 }

@@ -115,12 +115,14 @@ impl Changes {
         let settings = [self.free_bytes_per_s, self.target_bytes_per_s, self.least_price, self.most_price];
         let has_settings = settings.iter().any(Option::is_some);
         ensure!(self.fees != Some(false) || !has_settings, "--fees off goes with no other option of the fees");
-        let old = coming.unwrap_or(Fees::for_stake(stake));
+        let (usual, old) = (Fees::for_stake(stake), coming.unwrap_or(Fees::for_stake(stake)));
+        // A lower stake takes the prices down with it.
+        let most_price = self.most_price.unwrap_or(old.most_price.min(usual.most_price));
         Ok(self.fees.unwrap_or(coming.is_some() || has_settings).then_some(Fees {
             free_bytes_per_s: self.free_bytes_per_s.unwrap_or(old.free_bytes_per_s),
             target_bytes_per_s: self.target_bytes_per_s.unwrap_or(old.target_bytes_per_s),
-            least_price: self.least_price.unwrap_or(old.least_price),
-            most_price: self.most_price.unwrap_or(old.most_price),
+            least_price: self.least_price.unwrap_or(old.least_price.min(most_price)),
+            most_price,
         }))
     }
 
