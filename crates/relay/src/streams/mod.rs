@@ -80,6 +80,11 @@ impl Streams {
         self.cache.taken.position()
     }
 
+    pub fn is_behind(&self, now: u64) -> bool {
+        if knob!("K_BEHIND", 0) == 2 { return self.borrower.is_behind(); }
+        !self.borrower.is_live(now) && self.cache.newest.header.slot > self.cache.taken.slot + 1
+    }
+
     pub fn deadline(&self) -> u64 {
         self.due
     }
