@@ -6,7 +6,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
@@ -90,6 +90,8 @@ struct Node {
     is_away: bool,
     level_at: Option<u64>,
     received: usize,
+    /// The sender of each chunk that has begun to leave, and is unread.
+    arriving: Arc<Mutex<Vec<PublicKey>>>,
 }
 
 struct World {
@@ -124,6 +126,11 @@ impl World {
         self.events[place] = Some((node, event));
     }
 
+    fn watch_arrivals(&mut self, n: usize) {
+        let arriving = self.nodes[n].arriving.clone();
+        self.nodes[n].relay.set_arrival_check(move |peer| arriving.lock().unwrap().contains(peer));
+    }
+
     fn store(&mut self, n: usize, end: usize) {
         let (now, node) = (self.clock(), &mut self.nodes[n]);
         for at in node.held..end {
@@ -142,6 +149,9 @@ impl World {
     fn read(&mut self, n: usize, from: usize, bytes: Bytes) {
         let now = self.clock();
         self.nodes[n].received += bytes.len();
+        if bytes.len() > 2_000 {
+            self.nodes[n].arriving.lock().unwrap().extract_if(.., |peer| *peer == self.keys[from]).next();
+        }
         self.nodes[n].relay.receive(now, self.keys[from], bytes, || {
             Some(([10, 1, (from >> 8) as u8, from as u8], 9).into())
         });
@@ -200,6 +210,9 @@ impl World {
             node.frozen = (start, start + draw(15_000.0));
         }
         node.is_busy = true;
+        if sends && bytes.len() > 2_000 {
+            self.nodes[peer].arriving.lock().unwrap().push(self.keys[n]);
+        }
         self.at(end, n, Event::Done(Some((sends, peer, bytes))));
     }
 
@@ -270,8 +283,9 @@ fn main() {
         "steady" => (0, 4 * S),
         "return" => (9 * S, 10 * S),
         "late" => (S, 8 * S),
-        "isolate" => (3 * S, 4 * S),
-        _ => (8 * S, 8 * S),
+        "isolate" => (3 * S, 5 * S),
+        "surge" => (3 * S, 6 * S),
+        _ => (8 * S, 6 * S),
     };
     let is_dead = play == "return" || play == "late";
     let (back_at, end_at) = (FAULT_AT + away, FAULT_AT + away + after);
@@ -284,7 +298,7 @@ fn main() {
     let (chain, mut parent) = (schedule.chain(), Certificate::genesis(schedule.chain()).header.header);
     let entry = Transaction::sign(chain, &key(0), 0, Slot(9), &[0; FRAGMENT_BYTES]).unwrap();
     let (mut log, mut saved_at, mut encoded) = (Vec::new(), Vec::new(), HashMap::new());
-    for number in 0..((end_at - LOAD_AT) * 200 / S) as usize {
+    for number in 0..((end_at - LOAD_AT + if play == "surge" { 6 * S } else { 0 }) * 200 / S) as usize {
         let opening = (number % SLOT_FRAGMENTS == 0).then(|| (parent.slot + 1, Opening::new(Vec::new(), Basis::Closing(parent))));
         let closing = number % SLOT_FRAGMENTS == SLOT_FRAGMENTS - 1;
         let fragment = Fragment::sign(chain, &key(0), &parent, opening, [&entry].into_iter().collect(), closing);
@@ -292,7 +306,8 @@ fn main() {
         assert!(encoded.insert(bytes[..96].to_vec(), (number, bytes.len())).is_none());
         parent = fragment.header().header;
         log.push(Arc::new(fragment));
-        saved_at.push(LOAD_AT + number as u64 * S / 200);
+        let at = LOAD_AT + number as u64 * S / 200;
+        saved_at.push(if play == "surge" { at - at.saturating_sub(FAULT_AT).min(9 * S) * 2 / 3 } else { at });
     }
     let (agenda, events, nodes) = Default::default();
     let (rng, numbers) = (SeedableRng::seed_from_u64(seed), keys.iter().copied().zip(0..).collect());
@@ -315,8 +330,9 @@ fn main() {
         let is_hit = n >= GATEWAYS && play != "steady" && (!is_dead || world.rng.random_bool(0.3));
         let tick_at = world.rng.random_range(0..S);
         world.nodes.push(Node {
-            relay, class, speed, stolen, frozen, tick_at, is_busy, sends_next, incoming, outgoing, met, has, held, is_hit, is_away, level_at, received,
+            relay, class, speed, stolen, frozen, tick_at, is_busy, sends_next, incoming, outgoing, met, has, held, is_hit, is_away, level_at, received, arriving: Arc::default(),
         });
+        world.watch_arrivals(n);
         world.at(tick_at, n, Event::Tick);
     }
     for end in (1..=world.log.len()).filter(|end| end % 5 == 0) {
@@ -328,14 +344,38 @@ fn main() {
     let (mut lags, mut held_back) = (BTreeMap::<(bool, bool), Vec<u64>>::new(), Vec::new());
     for at in (0..end_at).step_by(50 * MS as usize) {
         world.run_until(at, is_dead);
+        if at >= back_at && at % (S / 2) == 0 && std::env::var("TIMELINE").is_ok() {
+            let all = Vec::from_iter(world.nodes[GATEWAYS..].iter().map(|node| (node, node.relay.stats())));
+            let each = |of: &dyn Fn(&Node, &tidewater_relay::Stats) -> usize| {
+                all.iter().map(|(node, stats)| of(node, stats)).sum::<usize>() as f64 / followers as f64
+            };
+            println!(
+                "{:.1} held {} in {:.1} borrowed {:.1} changes {:.1} orphans {:.2} depth {:.1} queued {:.1} busy {:.2} slow tops {:.0} under slow {:.2}",
+                (at - back_at) as f64 / 1e6,
+                quantiles(all.iter().map(|it| (it.0.held * FRAGMENT_BYTES) as u64 / 1_000).collect()),
+                each(&|node, _| node.received) / 1e6,
+                each(&|_, stats| stats.bytes_borrowed as usize) / 1e6,
+                each(&|_, stats| stats.parent_changes as usize),
+                each(&|_, stats| stats.parents_missing),
+                each(&|_, stats| stats.depth),
+                each(&|node, _| node.outgoing.long.iter().flat_map(|it| &it.1).map(|it| it.1.len()).sum()) / 1e6,
+                each(&|node, _| usize::from(node.is_busy)),
+                each(&|node, stats| usize::from(node.class >= 3 && stats.home_depth == 1)) * followers as f64,
+                each(&|node, stats| if node.class >= 3 { stats.children } else { 0 }),
+            );
+        }
         for n in GATEWAYS..world.nodes.len() {
             let node = &mut world.nodes[n];
-            node.is_away = node.is_hit && (if play == "late" { 0 } else { FAULT_AT }..back_at).contains(&at);
+            node.is_away = node.is_hit && play != "surge" && (if play == "late" { 0 } else { FAULT_AT }..back_at).contains(&at);
+            if node.is_hit && at == back_at && play != "surge" {
+                node.arriving.lock().unwrap().clear();
+            }
             if node.is_hit && at == back_at && is_dead {
                 let (class, held) = (node.class, std::mem::take(&mut node.held));
                 node.has[held..].fill(false);
                 (node.incoming, node.outgoing, node.met) = Default::default();
                 world.nodes[n].relay = start(&mut world, n, class);
+                world.watch_arrivals(n);
                 world.store(n, held);
                 world.turn(n);
                 world.work(n);
@@ -356,7 +396,7 @@ fn main() {
     let all = &world.nodes[GATEWAYS..];
     let hit = || all.iter().zip(&held_back).filter(|(node, _)| node.is_hit && node.class <= 1);
     let rate = |(node, back): (&Node, &usize)| {
-        let (end, time) = node.level_at.map_or((node.held, after), |at| (((back_at + at - 200 * MS - LOAD_AT) * 200 / S) as usize, at));
+        let (end, time) = node.level_at.map_or((node.held, after), |at| (world.saved_at.partition_point(|saved| *saved < back_at + at - 200 * MS), at));
         (end.saturating_sub(*back) * FRAGMENT_BYTES) as u64 * MS / time
     };
     let mut rates = Vec::from_iter(hit().map(rate));

@@ -95,7 +95,7 @@ impl Relay {
             let fanout = self
                 .parents
                 .path_through(self.io.me, stripe)
-                .map_or(0, |_| if is_pressed { MAX_FANOUT } else if knob!("K_BEHIND", 0) >= 1 && self.streams.is_behind(self.io.now) { 0 } else { self.places.fanout(self.io.now) });
+                .map_or(0, |_| if is_pressed { if knob!("K_PRESS", 0) == 1 { (MAX_FANOUT * self.places.fanout(self.io.now) / FANOUT).max(1) } else { MAX_FANOUT } } else if knob!("K_BEHIND", 0) >= 1 && self.streams.is_behind(self.io.now) { 0 } else { self.places.fanout(self.io.now) });
             return Offer { fanout, path, ..Offer::default() };
         }
         // Those that look for a parent are sent to the child that would stay.

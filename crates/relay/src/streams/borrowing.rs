@@ -233,7 +233,7 @@ impl Borrower {
             return gap.since + WAIT / 4;
         }
         let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
-        if self.is_live(now) || need.is_on_loan {
+        if self.is_live(now) || (need.is_on_loan && knob!("K_ONLOAN", 1) == 1) {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);

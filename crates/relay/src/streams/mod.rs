@@ -197,6 +197,7 @@ impl Relay {
 
     pub(crate) fn on_stream_message(&mut self, from: PublicKey, bytes: &Bytes) -> Result<(), Junk> {
         let (message, tail) = Message::decode(bytes).ok_or(Junk)?;
+        self.streams.sender.is_strained = knob!("K_LEND", 0) == 1 && self.places.fanout(self.io.now) <= self.children.len().min(6);
         let is_welcome = match message {
             Message::Cursor { cursor, part } => self.renew_lease(from, cursor.stripe, part),
             Message::Borrow { .. } | Message::Lent { .. } => true,
