@@ -64,7 +64,7 @@ struct Parent {
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
         now >= self.doubted_at + 2 * PROBE
-            || (self.lateness >= knob!("K_LATE", 290) as u32 && (now >= self.since + knob!("K_TENURE", 1000) * MS || !self.has_delivered))
+            || (self.lateness >= TOO_LATE && (now >= self.since + TENURE || !self.has_delivered))
     }
 
     fn hear(&mut self, now: u64) {
@@ -171,10 +171,6 @@ impl Parents {
         }
     }
 
-    pub fn was_late(&self, stripe: Stripe) -> bool {
-        self.feeds[usize::from(stripe)].parent.as_ref().is_none_or(|parent| parent.lateness > 30 || !parent.has_delivered)
-    }
-
     pub fn lacks_one(&self) -> bool {
         self.feeds.iter().any(|feed| feed.parent.is_none())
     }
@@ -213,7 +209,7 @@ impl Parents {
         // This node may have been the one that stood still.
         feed.search.take_if(|search| was_first && search.aim == Aim::Complain);
         if let Some(parent) = feed.parent.as_mut().filter(|parent| parent.since < now) {
-            parent.lateness = parent.lateness * knob!("K_KEEP", 80) as u32 / 100 + if was_first { 0 } else { STRIKE };
+            parent.lateness = parent.lateness * 4 / 5 + if was_first { 0 } else { STRIKE };
             parent.has_delivered |= was_first;
         }
     }
@@ -290,7 +286,7 @@ impl Parents {
             .as_ref()
             .is_some_and(|search| search.asked.contains(&from) && (higher || search.aim != Aim::Climb));
         if !(sound && wanted) {
-            return io.tell(from, Message::Leave { stripe, was_late: false });
+            return io.tell(from, Message::Leave { stripe });
         }
         let now = io.now;
         let new = Parent {
@@ -308,7 +304,7 @@ impl Parents {
             if old.is_failing(io.read_until()) {
                 self.shunned.insert(old.key, now + SHUN);
             }
-            io.tell(old.key, Message::Leave { stripe, was_late: old.is_failing(io.read_until()) });
+            io.tell(old.key, Message::Leave { stripe });
         }
         // After a complaint the new parent has something to send at once.
         feed.is_reported = feed.search.take().is_some_and(|search| search.complains);
@@ -341,7 +337,7 @@ impl Parents {
         self.shunned.insert(*key, io.now + SHUN);
         for (feed, stripe) in self.feeds.iter_mut().zip(0..).filter(|(feed, _)| feed.involves(key)) {
             feed.parent.take_if(|parent| parent.key == *key);
-            io.tell(*key, Message::Leave { stripe, was_late: false });
+            io.tell(*key, Message::Leave { stripe });
         }
     }
 

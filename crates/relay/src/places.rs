@@ -39,16 +39,9 @@ pub(crate) struct Places {
     growth: VecDeque<(u64, Position, usize)>,
     /// The log's rate. It rises at once and halves in about 7 s, so that places do not come and go.
     bytes_per_s: usize,
-    /// When a follower that children have left for being late offers all its places again.
-    recovered_at: u64,
 }
 
 impl Places {
-    /// How many children a follower takes, unless it is pressed.
-    pub fn fanout(&self, now: u64) -> usize {
-        FANOUT.saturating_sub(self.recovered_at.saturating_sub(now).div_ceil(knob!("K_REGAIN", 0).max(1) * MS) as usize)
-    }
-
     /// Notes that a gateway's saved log has grown by `bytes`, to `end`.
     pub fn log_grew(&mut self, now: u64, end: Position, bytes: usize) {
         self.growth.push_back((now, end, bytes));
@@ -95,7 +88,7 @@ impl Relay {
             let fanout = self
                 .parents
                 .path_through(self.io.me, stripe)
-                .map_or(0, |_| if is_pressed { if knob!("K_PRESS", 0) == 1 { (MAX_FANOUT * self.places.fanout(self.io.now) / FANOUT).max(1) } else { MAX_FANOUT } } else if knob!("K_BEHIND", 0) >= 1 && self.streams.is_behind(self.io.now) { 0 } else { self.places.fanout(self.io.now) });
+                .map_or(0, |_| if is_pressed { MAX_FANOUT } else { FANOUT });
             return Offer { fanout, path, ..Offer::default() };
         }
         // Those that look for a parent are sent to the child that would stay.
@@ -139,14 +132,6 @@ impl Relay {
         }
         self.children.admit(&mut self.io, new, &offer);
         ousted.into_iter().for_each(|holder| self.refuse(holder, stripe));
-    }
-
-    pub(crate) fn on_leave(&mut self, key: PublicKey, stripe: Stripe, was_late: bool) {
-        if was_late && self.children.has(&key, stripe) && !(knob!("K_EXCUSE", 0) == 1 && self.parents.was_late(stripe)) {
-            let closed = FANOUT.saturating_sub(self.children.len() - 1) as u64;
-            self.places.recovered_at = self.places.recovered_at.max(self.io.now + closed * knob!("K_REGAIN", 0) * MS);
-        }
-        self.children.leave(&key, stripe);
     }
 
     fn refuse(&mut self, key: PublicKey, stripe: Stripe) {

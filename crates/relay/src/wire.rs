@@ -136,10 +136,9 @@ pub(crate) enum Message {
         stripe: Stripe,
         leads: Vec<Contact>,
     },
-    /// Ends a lease. If the parent `was_late`, it offers fewer places for a while.
+    /// Ends a lease.
     Leave {
         stripe: Stripe,
-        was_late: bool,
     },
     Bulletin(Arc<Bulletin>),
     /// Send me your bulletin, if it is higher.
@@ -183,7 +182,7 @@ impl Message {
             Message::Subscribe { stripe, .. }
             | Message::Renew { stripe, .. }
             | Message::Join { stripe, .. }
-            | Message::Leave { stripe, .. }
+            | Message::Leave { stripe }
             | Message::OldLeave { stripe, .. } => known(stripe),
             Message::Accept { stripe, path } | Message::OldAccept { stripe, path } => {
                 known(stripe) && path.len() <= MAX_PATH

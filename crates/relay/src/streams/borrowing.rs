@@ -118,14 +118,10 @@ impl Borrower {
         now < self.live_until && self.needs.iter().filter(|need| need.is_fresh).count() > ALL / 2
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.needs.iter().filter(|need| need.grew_at > 0 && !need.is_fresh).count() > ALL / 2
-    }
-
     /// Whether a loan counts against the parent. One that is behind too is doing its best for as long as it delivers.
     pub fn is_to_blame(&self, now: u64, stripe: Stripe) -> bool {
         let need = &self.needs[usize::from(stripe)];
-        knob!("K_BLAME", 0) == 1 || self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
+        self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
     }
 
     pub fn has_asked(&self, key: &PublicKey) -> bool {
@@ -162,7 +158,7 @@ impl Borrower {
         if is_from_parent {
             (self.needs[at].is_on_loan, self.needs[at].fed_at) = (false, now);
         } else if !is_news {
-            self.slack = ((self.slack(now) + knob!("K_NEEDLESS", 20) * MS).min(MAX_SLACK), now);
+            self.slack = ((self.slack(now) + NEEDLESS).min(MAX_SLACK), now);
         }
         for place in [at, ALL] {
             let need = &mut self.needs[place];
@@ -201,7 +197,7 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap, family.parents.get(place).is_some_and(|it| it.is_some_and(|(_, part)| part == crate::wire::Part::Feeder))).max(self.needs[place].ask_at) + io.read_delay;
+            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
@@ -216,8 +212,8 @@ impl Borrower {
         (due, in_vain)
     }
 
-    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap, is_feeder: bool) -> u64 {
-        let (need, wait) = (&self.needs[place], if is_feeder { knob!("K_HOME", 100) } else { knob!("K_WAIT", 100) } * MS + self.slack(now));
+    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
+        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
@@ -233,13 +229,13 @@ impl Borrower {
             return gap.since + WAIT / 4;
         }
         let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
-        if self.is_live(now) || (need.is_on_loan && knob!("K_ONLOAN", 1) == 1) {
+        if self.is_live(now) || need.is_on_loan {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        let quiet_at = others.map(|(_, other)| other.grew_at + knob!("K_QUIET", 40) * MS).fold(overdue_at, u64::max);
+        let quiet_at = others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max);
         // A parent that delivers is given longer, but one that is much slower than the others must not set the pace.
-        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + PATIENCE.0).min(gap.since + knob!("K_PATIENCE", 1000) * MS))
+        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + PATIENCE.0).min(gap.since + PATIENCE.1))
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {

@@ -307,25 +307,6 @@ impl Cache {
         }
     }
 
-    fn of_stripe(&self, range: Range) -> impl Iterator<Item = (Position, usize)> {
-        let entries = self.shelf.0.range(range.from..range.before.max(range.from));
-        entries.filter(move |(at, _)| range.stripes.carry(**at)).map(|(at, entry)| (*at, weight(&entry.fragment)))
-    }
-
-    pub fn weight_of(&self, range: Range) -> usize {
-        self.of_stripe(range).map(|(_, weight)| weight).sum()
-    }
-
-    /// How far a stripe is here without a gap, up to `lead` bytes beyond what is taken.
-    pub fn reach(&self, stripes: Stripes, gap: Option<Gap>, mut lead: usize) -> Position {
-        let range = Range { stripes, from: next(self.taken.position()), before: gap.map_or(END, |gap| gap.range.from) };
-        let within = self.of_stripe(range).map_while(|(at, weight)| {
-            lead = lead.checked_sub(weight)?;
-            Some(at)
-        });
-        within.last().unwrap_or(self.taken.position())
-    }
-
     /// By stripe. Where a slot ends is known only from the next, so a gap between slots may name stripes that lack nothing.
     pub fn gaps(&self) -> [Option<Gap>; STRIPES as usize] {
         let (mut gaps, mut since) = ([None::<Gap>; STRIPES as usize], u64::MAX);

@@ -29,7 +29,6 @@ struct Told {
     generation: u32,
     window: usize,
     at: u64,
-    taken: tidewater_rules::Position,
 }
 
 #[derive(Default)]
@@ -49,28 +48,23 @@ impl Cursors {
     pub fn tell(&mut self, io: &mut Io, cache: &mut Cache, family: &Family, is_live: bool) -> u64 {
         let is_stalled = (RENEW..LONGEST_OUTAGE).contains(&(io.now - cache.moved_at));
         let (renew, mut due) = (if is_stalled { RENEW_STALLED } else { RENEW }, u64::MAX);
-        let gaps = cache.gaps();
         for (stripe, told) in (0..STRIPES).zip(&mut self.told) {
-            let parent = family.parents[usize::from(stripe)];
+            let (parent, advance) = (family.parents[usize::from(stripe)], &mut cache.advance[usize::from(stripe)]);
             let is_new = std::mem::replace(&mut told.parent, parent.map(|(key, _)| key)) != told.parent;
             let Some((parent, part)) = parent else { continue };
             if is_new {
                 told.generation = io.rng.random();
             }
-            let window = if self.is_paused { 0 } else { WINDOW_BYTES << usize::from(stripe == home_stripe(&io.me) && knob!("K_LEAD", 0) == 0) };
-            let lead = if part != crate::wire::Part::Leaf { knob!("K_LEAD", 0) } else { knob!("K_LEAF", 0) } << 20;
-            let stripes = super::Stripes::only(stripe);
-            let taken = cache.reach(stripes, gaps[usize::from(stripe)], lead as usize);
-            let advance = if is_new { 0 } else { cache.weight_of(super::wire::Range { stripes, from: super::cache::next(told.taken), before: super::cache::next(taken) }) };
-            let is_awaited = is_new || window != told.window || advance >= WINDOW_BYTES / 4;
+            let window = if self.is_paused { 0 } else { WINDOW_BYTES << usize::from(stripe == home_stripe(&io.me)) };
+            let is_awaited = is_new || window != told.window || *advance >= WINDOW_BYTES / 4;
             // One that is nearly due goes with this turn, which saves a wake-up.
             if is_awaited || io.now >= told.at + renew * 3 / 4 {
-                let generation = told.generation;
+                let (generation, taken) = (told.generation, cache.taken.position());
                 let cursor = Cursor { stripe, generation, taken, window: window as u32 };
                 // While the stream is live, the next cursor comes long before the window is full.
                 let delivery = if is_new || (is_awaited && !is_live) { Delivery::Urgent } else { Delivery::Gossip };
                 io.send(vec![parent], delivery, Message::Cursor { cursor, part }.encode());
-                (told.at, told.window, told.taken) = (io.now, window, taken);
+                (told.at, told.window, *advance) = (io.now, window, 0);
             }
             due = due.min(told.at + renew);
         }

@@ -80,11 +80,6 @@ impl Streams {
         self.cache.taken.position()
     }
 
-    pub fn is_behind(&self, now: u64) -> bool {
-        if knob!("K_BEHIND", 0) == 2 { return self.borrower.is_behind(); }
-        !self.borrower.is_live(now) && self.cache.newest.header.slot > self.cache.taken.slot + 1
-    }
-
     pub fn deadline(&self) -> u64 {
         self.due
     }
@@ -197,7 +192,6 @@ impl Relay {
 
     pub(crate) fn on_stream_message(&mut self, from: PublicKey, bytes: &Bytes) -> Result<(), Junk> {
         let (message, tail) = Message::decode(bytes).ok_or(Junk)?;
-        self.streams.sender.is_strained = knob!("K_LEND", 0) == 1 && self.places.fanout(self.io.now) <= self.children.len().min(6);
         let is_welcome = match message {
             Message::Cursor { cursor, part } => self.renew_lease(from, cursor.stripe, part),
             Message::Borrow { .. } | Message::Lent { .. } => true,

@@ -164,7 +164,6 @@ fn read_of(range: Range, bytes: usize) -> Read {
 pub(super) struct Sender {
     /// A gateway passes on only its log, and lends less.
     pub is_gateway: bool,
-    pub is_strained: bool,
     /// The reads that the node has yet to be told of.
     pub unread: Vec<Read>,
     streams: Vec<Stream>,
@@ -271,7 +270,7 @@ impl Sender {
     pub fn lend(&mut self, io: &mut Io, cache: &Cache, mut loan: Loan) {
         loan.bytes = loan.bytes.min(MAX_LOAN_BYTES);
         let is_on_disk = loan.range.from <= cache.floor;
-        if self.lending.debt(Moment::from_micros(io.now)) > BURST || (self.is_strained && !self.is_gateway)
+        if self.lending.debt(Moment::from_micros(io.now)) > BURST
             || (is_on_disk && self.from_disk.len() == MAX_LOANS_FROM_DISK)
         {
             // Requests cost their senders next to nothing, so a refusal is not worth repairing.
