@@ -152,9 +152,9 @@ impl World {
         if bytes.len() > 2_000 {
             self.nodes[n].arriving.lock().unwrap().extract_if(.., |peer| *peer == self.keys[from]).next();
         }
-        self.nodes[n].relay.receive(now, self.keys[from], bytes, || {
-            Some(([10, 1, (from >> 8) as u8, from as u8], 9).into())
-        });
+        self.nodes[n]
+            .relay
+            .receive(now, self.keys[from], bytes, || Some(([10, 1, (from >> 8) as u8, from as u8], 9).into()));
         for chunk in self.nodes[n].relay.take_chunks() {
             let (mut segment, mut at) = (Segment::default(), 4);
             for _ in 0..u32::from_le_bytes(chunk.bytes[..4].try_into().unwrap()) {
@@ -299,7 +299,8 @@ fn main() {
     let entry = Transaction::sign(chain, &key(0), 0, Slot(9), &[0; FRAGMENT_BYTES]).unwrap();
     let (mut log, mut saved_at, mut encoded) = (Vec::new(), Vec::new(), HashMap::new());
     for number in 0..((end_at - LOAD_AT + if play == "surge" { 6 * S } else { 0 }) * 200 / S) as usize {
-        let opening = (number % SLOT_FRAGMENTS == 0).then(|| (parent.slot + 1, Opening::new(Vec::new(), Basis::Closing(parent))));
+        let opening =
+            (number % SLOT_FRAGMENTS == 0).then(|| (parent.slot + 1, Opening::new(Vec::new(), Basis::Closing(parent))));
         let closing = number % SLOT_FRAGMENTS == SLOT_FRAGMENTS - 1;
         let fragment = Fragment::sign(chain, &key(0), &parent, opening, [&entry].into_iter().collect(), closing);
         let bytes = borsh::to_vec(&fragment).unwrap();
@@ -312,9 +313,29 @@ fn main() {
     let (agenda, events, nodes) = Default::default();
     let (rng, numbers) = (SeedableRng::seed_from_u64(seed), keys.iter().copied().zip(0..).collect());
     let leg = if is_rented { MS } else { 6 * MS };
-    let mut world = World { now: 0, rng, agenda, events, free: Vec::new(), count: 0, nodes, numbers, keys, log, saved_at, encoded, leg };
+    let mut world = World {
+        now: 0,
+        rng,
+        agenda,
+        events,
+        free: Vec::new(),
+        count: 0,
+        nodes,
+        numbers,
+        keys,
+        log,
+        saved_at,
+        encoded,
+        leg,
+    };
     // The speed, the share of time that is stolen, and how late the node believes that it reads, by the share of followers.
-    let classes = [(0.37, 1.0, 0.03, 10), (0.71, 0.9, 0.1, 15), (0.87, 0.65, 0.2, 30), (0.95, 0.5, 0.32, 60), (1.0, 0.35, 0.45, 100)];
+    let classes = [
+        (0.37, 1.0, 0.03, 10),
+        (0.71, 0.9, 0.1, 15),
+        (0.87, 0.65, 0.2, 30),
+        (0.95, 0.5, 0.32, 60),
+        (1.0, 0.35, 0.45, 100),
+    ];
     let start = |world: &mut World, n: usize, class: usize| {
         let mut relay = Relay::new(Config::new(key(n), world.rng.random()), schedule.clone(), world.clock());
         relay.set_callable(true);
@@ -323,14 +344,34 @@ fn main() {
     };
     for n in 0..GATEWAYS + followers {
         let draw: f64 = world.rng.random();
-        let class = if is_rented && n >= GATEWAYS { classes.iter().position(|class| draw < class.0).unwrap() } else { 0 };
-        let (speed, stolen) = if is_rented && n >= GATEWAYS { (classes[class].1, classes[class].2) } else { (4.0, 0.0) };
+        let class =
+            if is_rented && n >= GATEWAYS { classes.iter().position(|class| draw < class.0).unwrap() } else { 0 };
+        let (speed, stolen) =
+            if is_rented && n >= GATEWAYS { (classes[class].1, classes[class].2) } else { (4.0, 0.0) };
         let (relay, has) = (start(&mut world, n, class), vec![false; world.log.len()]);
-        let (frozen, is_busy, sends_next, incoming, outgoing, met, held, is_away, level_at, received) = Default::default();
+        let (frozen, is_busy, sends_next, incoming, outgoing, met, held, is_away, level_at, received) =
+            Default::default();
         let is_hit = n >= GATEWAYS && play != "steady" && (!is_dead || world.rng.random_bool(0.3));
         let tick_at = world.rng.random_range(0..S);
         world.nodes.push(Node {
-            relay, class, speed, stolen, frozen, tick_at, is_busy, sends_next, incoming, outgoing, met, has, held, is_hit, is_away, level_at, received, arriving: Arc::default(),
+            relay,
+            class,
+            speed,
+            stolen,
+            frozen,
+            tick_at,
+            is_busy,
+            sends_next,
+            incoming,
+            outgoing,
+            met,
+            has,
+            held,
+            is_hit,
+            is_away,
+            level_at,
+            received,
+            arriving: Arc::default(),
         });
         world.watch_arrivals(n);
         world.at(tick_at, n, Event::Tick);
@@ -366,7 +407,8 @@ fn main() {
         }
         for n in GATEWAYS..world.nodes.len() {
             let node = &mut world.nodes[n];
-            node.is_away = node.is_hit && play != "surge" && (if play == "late" { 0 } else { FAULT_AT }..back_at).contains(&at);
+            node.is_away =
+                node.is_hit && play != "surge" && (if play == "late" { 0 } else { FAULT_AT }..back_at).contains(&at);
             if node.is_hit && at == back_at && play != "surge" {
                 node.arriving.lock().unwrap().clear();
             }
@@ -388,15 +430,22 @@ fn main() {
             if node.is_hit && at > back_at && lag <= 250 * MS && node.level_at.is_none() {
                 node.level_at = Some(at - back_at);
             }
-            if at >= LOAD_AT + 3 * S && node.class <= 2 && ((at < FAULT_AT && !node.is_away) || !node.is_hit || node.level_at.is_some()) {
-                lags.entry((at >= FAULT_AT && play != "steady" && play != "late", at >= back_at && play != "steady")).or_default().push(lag);
+            if at >= LOAD_AT + 3 * S
+                && node.class <= 2
+                && ((at < FAULT_AT && !node.is_away) || !node.is_hit || node.level_at.is_some())
+            {
+                lags.entry((at >= FAULT_AT && play != "steady" && play != "late", at >= back_at && play != "steady"))
+                    .or_default()
+                    .push(lag);
             }
         }
     }
     let all = &world.nodes[GATEWAYS..];
     let hit = || all.iter().zip(&held_back).filter(|(node, _)| node.is_hit && node.class <= 1);
     let rate = |(node, back): (&Node, &usize)| {
-        let (end, time) = node.level_at.map_or((node.held, after), |at| (world.saved_at.partition_point(|saved| *saved < back_at + at - 200 * MS), at));
+        let (end, time) = node.level_at.map_or((node.held, after), |at| {
+            (world.saved_at.partition_point(|saved| *saved < back_at + at - 200 * MS), at)
+        });
         (end.saturating_sub(*back) * FRAGMENT_BYTES) as u64 * MS / time
     };
     let mut rates = Vec::from_iter(hit().map(rate));
@@ -417,7 +466,8 @@ fn main() {
         stats.iter().map(|it| it.depth).sum::<usize>() as f64 / followers as f64,
         stats.iter().map(|it| it.parents_missing).sum::<usize>(),
         Vec::from_iter((0..5).map(|class| {
-            let of = Vec::from_iter(all.iter().zip(&stats).filter(|(node, _)| node.class == class).map(|it| it.1.children));
+            let of =
+                Vec::from_iter(all.iter().zip(&stats).filter(|(node, _)| node.class == class).map(|it| it.1.children));
             of.iter().sum::<usize>() as f64 / of.len().max(1) as f64
         })),
     );

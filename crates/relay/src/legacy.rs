@@ -54,7 +54,7 @@ impl Message {
             Message::Join { stripe, part: Part::Feeder, .. } => Message::Subscribe { stripe, part: OldPart::Feeder },
             Message::Accept { stripe, path } => Message::OldAccept { stripe, path },
             Message::Refuse { stripe, leads } => Message::OldRefuse { stripe, leads },
-            Message::Leave { stripe } => Message::OldLeave { stripe, was_late: false },
+            Message::Leave { stripe, .. } => Message::OldLeave { stripe, was_late: false },
             other => other,
         }
     }

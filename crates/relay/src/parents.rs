@@ -29,10 +29,10 @@ const SILENT_PAUSES: u64 = 4;
 /// A leaf complains this much later than those that relay, so that one of them has the spare place by then.
 const LEAF_DELAY: u64 = 25 * MS;
 /// A new parent that delivers is not replaced for lateness before this, so that an overloaded network does not churn.
-const TENURE: u64 = 1_000 * MS;
-/// Each chunk that a lender brings first adds `STRIKE` to a score that loses a fifth at every chunk. Four in a row reach `TOO_LATE`.
+const TENURE: u64 = 300 * MS;
+/// Each chunk that a lender brings first adds `STRIKE` to a score that loses a fifth at every chunk. Two in a row reach `TOO_LATE`.
 const STRIKE: u32 = 100;
-const TOO_LATE: u32 = 290;
+const TOO_LATE: u32 = 170;
 const SHUN: u64 = 10_000 * MS;
 /// How long a search waits for an answer before it also asks the next node.
 const PATIENCE: u64 = 120 * MS;
@@ -132,8 +132,8 @@ impl Feed {
 /// What a follower's own state means for its parents.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Own {
-    /// Nobody can call it, so it could not get children from a high place.
-    pub is_hidden: bool,
+    /// Nobody can call it, or all its children have found it slow. So it would waste a high place.
+    pub has_no_place: bool,
     pub has_children: bool,
 }
 
@@ -166,7 +166,7 @@ impl Parents {
         match self.own {
             _ if stripe != home_stripe(me) => Part::Leaf,
             Own { has_children: true, .. } => Part::Feeder,
-            Own { is_hidden: false, .. } => Part::Reserve,
+            Own { has_no_place: false, .. } => Part::Reserve,
             Own { .. } => Part::Leaf,
         }
     }
@@ -286,7 +286,7 @@ impl Parents {
             .as_ref()
             .is_some_and(|search| search.asked.contains(&from) && (higher || search.aim != Aim::Climb));
         if !(sound && wanted) {
-            return io.tell(from, Message::Leave { stripe });
+            return io.tell(from, Message::Leave { stripe, was_late: false });
         }
         let now = io.now;
         let new = Parent {
@@ -301,10 +301,11 @@ impl Parents {
             climb_every: *CLIMB.start(),
         };
         if let Some(old) = feed.parent.replace(new) {
-            if old.is_failing(io.read_until()) {
+            let was_late = old.is_failing(io.read_until());
+            if was_late {
                 self.shunned.insert(old.key, now + SHUN);
             }
-            io.tell(old.key, Message::Leave { stripe });
+            io.tell(old.key, Message::Leave { stripe, was_late });
         }
         // After a complaint the new parent has something to send at once.
         feed.is_reported = feed.search.take().is_some_and(|search| search.complains);
@@ -337,7 +338,7 @@ impl Parents {
         self.shunned.insert(*key, io.now + SHUN);
         for (feed, stripe) in self.feeds.iter_mut().zip(0..).filter(|(feed, _)| feed.involves(key)) {
             feed.parent.take_if(|parent| parent.key == *key);
-            io.tell(*key, Message::Leave { stripe });
+            io.tell(*key, Message::Leave { stripe, was_late: false });
         }
     }
 

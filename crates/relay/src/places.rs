@@ -27,6 +27,9 @@ const GRACE: u64 = 60 * MS;
 const FEW_COMPLAINTS: usize = 2;
 const MEMORY: u64 = 60_000 * MS;
 const MAX_REMEMBERED: usize = 256;
+/// A follower that a child has left for being late closes its free places, and opens one again in each such time. Otherwise
+/// most free places would be below the slowest followers.
+const REGAIN: u64 = 2_000 * MS;
 const SECOND: u64 = 1_000 * MS;
 
 #[derive(Default)]
@@ -39,9 +42,16 @@ pub(crate) struct Places {
     growth: VecDeque<(u64, Position, usize)>,
     /// The log's rate. It rises at once and halves in about 7 s, so that places do not come and go.
     bytes_per_s: usize,
+    /// When a follower offers all its places again.
+    recovered_at: u64,
 }
 
 impl Places {
+    /// How many children a follower takes, unless it is pressed.
+    pub fn fanout(&self, now: u64) -> usize {
+        FANOUT.saturating_sub(self.recovered_at.saturating_sub(now).div_ceil(REGAIN) as usize)
+    }
+
     /// Notes that a gateway's saved log has grown by `bytes`, to `end`.
     pub fn log_grew(&mut self, now: u64, end: Position, bytes: usize) {
         self.growth.push_back((now, end, bytes));
@@ -85,10 +95,9 @@ impl Relay {
     fn offer(&self, stripe: Stripe, is_pressed: bool) -> Offer {
         let path = self.path_to_tell(stripe);
         if !self.gateways.seated() {
-            let fanout = self
-                .parents
-                .path_through(self.io.me, stripe)
-                .map_or(0, |_| if is_pressed { MAX_FANOUT } else { FANOUT });
+            let usual = self.places.fanout(self.io.now);
+            let fanout = if is_pressed { (usual * MAX_FANOUT / FANOUT).max(1) } else { usual };
+            let fanout = self.parents.path_through(self.io.me, stripe).map_or(0, |_| fanout);
             return Offer { fanout, path, ..Offer::default() };
         }
         // Those that look for a parent are sent to the child that would stay.
@@ -132,6 +141,14 @@ impl Relay {
         }
         self.children.admit(&mut self.io, new, &offer);
         ousted.into_iter().for_each(|holder| self.refuse(holder, stripe));
+    }
+
+    pub(crate) fn on_leave(&mut self, key: PublicKey, stripe: Stripe, was_late: bool) {
+        if was_late && self.children.has(&key, stripe) {
+            let free = FANOUT.saturating_sub(self.children.len() - 1) as u64;
+            self.places.recovered_at = self.places.recovered_at.max(self.io.now + free * REGAIN);
+        }
+        self.children.leave(&key, stripe);
     }
 
     fn refuse(&mut self, key: PublicKey, stripe: Stripe) {

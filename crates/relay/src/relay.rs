@@ -246,7 +246,7 @@ impl Relay {
             }
             Message::Accept { stripe, path } => self.parents.accepted(io, &self.gateways, from, stripe, path),
             Message::Refuse { stripe, leads } => self.parents.refused(io, from, stripe, leads),
-            Message::Leave { stripe } => self.children.leave(&from, stripe),
+            Message::Leave { stripe, was_late } => self.on_leave(from, stripe, was_late),
             Message::Bulletin(bulletin) => return self.on_bulletin(from, bulletin),
             Message::WantBulletin { above } => self.on_want_bulletin(from, above),
             Message::Hello { introduce } => {
@@ -342,7 +342,8 @@ impl Relay {
             self.review_places();
         } else {
             self.gateways.zones.scout(io);
-            self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
+            let is_hidden = !self.is_callable && io.now >= self.probation_ends;
+            self.parents.own.has_no_place = is_hidden || self.places.fanout(io.now) == 0;
             self.parents.own.has_children = !self.children.is_empty();
             self.parents.review(io);
             self.ask_for_bulletin();

@@ -136,9 +136,10 @@ pub(crate) enum Message {
         stripe: Stripe,
         leads: Vec<Contact>,
     },
-    /// Ends a lease.
+    /// Ends a lease. A parent that `was_late` offers fewer places for a while.
     Leave {
         stripe: Stripe,
+        was_late: bool,
     },
     Bulletin(Arc<Bulletin>),
     /// Send me your bulletin, if it is higher.
@@ -182,7 +183,7 @@ impl Message {
             Message::Subscribe { stripe, .. }
             | Message::Renew { stripe, .. }
             | Message::Join { stripe, .. }
-            | Message::Leave { stripe }
+            | Message::Leave { stripe, .. }
             | Message::OldLeave { stripe, .. } => known(stripe),
             Message::Accept { stripe, path } | Message::OldAccept { stripe, path } => {
                 known(stripe) && path.len() <= MAX_PATH

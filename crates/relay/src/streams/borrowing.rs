@@ -12,7 +12,7 @@ use tidewater_rules::PublicKey;
 
 use super::{
     Family,
-    cache::{Cache, END, Gap, next},
+    cache::{Cache, END, Gap, Gaps, next},
     sending::MAX_LOAN_BYTES,
     wire::{Message, Range, Stripes},
 };
@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// A stripe is overdue once a later fragment has been here this long.
-const WAIT: u64 = 100 * MS;
+const WAIT: u64 = 70 * MS;
 /// Each loan that proves needless adds this to the wait, up to a limit. The sum halves every second.
 const NEEDLESS: u64 = 20 * MS;
 const MAX_SLACK: u64 = 400 * MS;
@@ -32,10 +32,6 @@ const HALF_LIFE: u64 = 1_000 * MS;
 const LIVE: u64 = 300 * MS;
 /// A follower that is behind has nothing to do once its other stripes have brought nothing for this long.
 const QUIET: u64 = 40 * MS;
-/// It then waits until the parent has sent nothing for the first of these, or the gap is as old as the second.
-const PATIENCE: (u64, u64) = (250 * MS, 1_000 * MS);
-/// And it holds a loan against the parent only after this much of its silence.
-const BLAMELESS: u64 = 500 * MS;
 /// After this long without progress every stripe is overdue: on a busy chain, and on an idle one.
 const SILENCES: [u64; 2] = [150 * MS, 600 * MS];
 /// How long a lender has to answer, and then for each chunk.
@@ -70,7 +66,6 @@ struct Need {
     streak: u32,
     /// When it last got a new fragment, and whether a lender has brought one since the parent sent anything.
     grew_at: u64,
-    fed_at: u64,
     is_on_loan: bool,
     /// Whether that fragment was not old.
     is_fresh: bool,
@@ -96,8 +91,6 @@ pub(super) struct Borrower {
     needs: [Need; STRIPES as usize + 1],
     lenders: VecDeque<PublicKey>,
     live_until: u64,
-    /// When chunks began to come after a silence.
-    resumed_at: u64,
     /// When a parent last changed. Its first chunk is then on its way.
     parents: [(Option<PublicKey>, u64); STRIPES as usize],
     /// What is added to the wait, and when that was set.
@@ -110,18 +103,12 @@ const ALL: usize = STRIPES as usize;
 
 impl Borrower {
     pub fn new() -> Borrower {
-        let (needs, lenders, live_until, resumed_at, parents, slack) = Default::default();
-        Borrower { needs, lenders, live_until, resumed_at, parents, slack, is_arriving: Box::new(|_| false) }
+        let (needs, lenders, live_until, parents, slack) = Default::default();
+        Borrower { needs, lenders, live_until, parents, slack, is_arriving: Box::new(|_| false) }
     }
 
     pub fn is_live(&self, now: u64) -> bool {
         now < self.live_until && self.needs.iter().filter(|need| need.is_fresh).count() > ALL / 2
-    }
-
-    /// Whether a loan counts against the parent. One that is behind too is doing its best for as long as it delivers.
-    pub fn is_to_blame(&self, now: u64, stripe: Stripe) -> bool {
-        let need = &self.needs[usize::from(stripe)];
-        self.is_live(now) || now >= need.fed_at.max(self.resumed_at) + BLAMELESS
     }
 
     pub fn has_asked(&self, key: &PublicKey) -> bool {
@@ -148,15 +135,12 @@ impl Borrower {
         if is_news && !is_old {
             self.live_until = now + LIVE;
         }
-        if is_news && self.needs.iter().all(|need| now >= need.grew_at + 2 * SILENCES[1]) {
-            self.resumed_at = now;
-        }
         new.iter().for_each(|stripe| {
             let need = &mut self.needs[usize::from(stripe)];
             (need.grew_at, need.is_fresh) = (now, !is_old);
         });
         if is_from_parent {
-            (self.needs[at].is_on_loan, self.needs[at].fed_at) = (false, now);
+            self.needs[at].is_on_loan = false;
         } else if !is_news {
             self.slack = ((self.slack(now) + NEEDLESS).min(MAX_SLACK), now);
         }
@@ -173,13 +157,12 @@ impl Borrower {
     }
 
     /// Asks for what is overdue. Returns when to call again, and the stripes that nobody has been able to lend.
-    pub fn borrow(&mut self, io: &mut Io, cache: &Cache, family: &Family) -> (u64, Stripes) {
+    pub fn borrow(&mut self, io: &mut Io, cache: &Cache, gaps: Gaps, family: &Family) -> (u64, Stripes) {
         for (known, parent) in self.parents.iter_mut().zip(family.parents) {
             if known.0 != parent.map(|(key, _)| key) {
                 *known = (parent.map(|(key, _)| key), io.now);
             }
         }
-        let gaps = cache.gaps();
         let silence = gaps.iter().all(Option::is_none).then(|| {
             // What is taken may be on a branch that has lost, so every other try begins at the log.
             let end = if self.needs[ALL].tries.is_multiple_of(2) { cache.taken } else { cache.end };
@@ -233,9 +216,7 @@ impl Borrower {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        let quiet_at = others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max);
-        // A parent that delivers is given longer, but one that is much slower than the others must not set the pace.
-        quiet_at.max((need.fed_at.max(self.resumed_at).max(adopted_at) + PATIENCE.0).min(gap.since + PATIENCE.1))
+        others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max)
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {

@@ -19,7 +19,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 const KEPT_FINAL_BYTES: usize = 8 << 20;
 /// A follower takes in this much beyond its log, since an adopted tail has no certificates. Then it waits for its protocol.
 const MAX_LEAD_BYTES: usize = 16 << 20;
-/// Above the log it keeps that lead, its windows and its loans. Beyond this the highest fragments go.
+/// Above the log it keeps that lead, and those of its stripes with their windows. Beyond this the highest fragments go.
 pub(super) const MAX_ABOVE_BYTES: usize = 40 << 20;
 
 pub(super) fn next(position: Position) -> Position {
@@ -101,6 +101,8 @@ pub(super) struct Gap {
     pub since: u64,
 }
 
+pub(super) type Gaps = [Option<Gap>; STRIPES as usize];
+
 pub(super) struct Cache {
     pub shelf: Shelf,
     /// Up to here the log is only on the disk.
@@ -110,8 +112,6 @@ pub(super) struct Cache {
     pub taken: Header,
     /// When either last moved.
     pub moved_at: u64,
-    /// The weight by which `taken` has advanced in each stripe, for the cursors to use up.
-    pub advance: [usize; STRIPES as usize],
     /// The log's last checkpoint, and the highest certificate that has come.
     pub checkpoint: Arc<Certificate>,
     pub newest: Arc<Certificate>,
@@ -140,7 +140,6 @@ impl Cache {
             taken: end,
             ripe: end,
             moved_at: now,
-            advance: Default::default(),
             newest: checkpoint.clone(),
             checkpoint,
             new_fragments: Vec::new(),
@@ -265,32 +264,20 @@ impl Cache {
         (self.end, self.moved_at) = (end, now);
         self.above = self.shelf.0.range(next(end.position())..).map(|(_, entry)| weight(&entry.fragment)).sum();
         // What was taken may have been on another branch, so it is worked out again.
-        let counted = std::mem::replace(&mut self.taken, end).position();
-        self.lead = 0;
-        for (at, entry) in self.shelf.0.range(next(counted)..).take_while(|(at, _)| **at <= end.position()) {
-            self.advance[usize::from(stripe_at(*at))] += weight(&entry.fragment);
-        }
-        self.walk_beyond(now, counted);
+        (self.taken, self.lead) = (end, 0);
+        self.walk(now);
         bytes
     }
 
+    /// Moves `taken` as far as the fragments are linked.
     fn walk(&mut self, now: u64) {
-        self.walk_beyond(now, self.taken.position());
-    }
-
-    /// Moves `taken` as far as the fragments are linked. Those up to `counted` have been taken before.
-    fn walk_beyond(&mut self, now: u64, counted: Position) {
         let mut hash = self.taken.hash();
-        for (at, entry) in self.shelf.0.range(next(self.taken.position())..) {
+        for (_, entry) in self.shelf.0.range(next(self.taken.position())..) {
             if self.lead >= MAX_LEAD_BYTES || entry.fragment.header().parent != hash {
                 break;
             }
             (self.taken, hash) = (entry.fragment.header().header, entry.fragment.id().hash);
-            self.lead += weight(&entry.fragment);
-            if *at > counted {
-                self.advance[usize::from(stripe_at(*at))] += weight(&entry.fragment);
-                self.moved_at = now;
-            }
+            (self.lead, self.moved_at) = (self.lead + weight(&entry.fragment), now);
         }
     }
 
@@ -307,8 +294,14 @@ impl Cache {
         }
     }
 
+    /// The position and the weight of each fragment that is here.
+    pub fn weights(&self, range: Range) -> impl Iterator<Item = (Position, usize)> {
+        let entries = self.shelf.0.range(range.from..range.before.max(range.from));
+        entries.filter(move |(at, _)| range.stripes.carry(**at)).map(|(at, entry)| (*at, weight(&entry.fragment)))
+    }
+
     /// By stripe. Where a slot ends is known only from the next, so a gap between slots may name stripes that lack nothing.
-    pub fn gaps(&self) -> [Option<Gap>; STRIPES as usize] {
+    pub fn gaps(&self) -> Gaps {
         let (mut gaps, mut since) = ([None::<Gap>; STRIPES as usize], u64::MAX);
         let Some((top, _)) = self.shelf.0.last_key_value() else { return gaps };
         // Going down, the lowest fragment of each stripe so far.

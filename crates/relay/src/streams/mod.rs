@@ -112,10 +112,11 @@ impl Streams {
         self.sender.is_gateway = family.is_none();
         self.due = self.sender.serve(io, &mut self.cache);
         let Some(family) = family else { return Stripes::default() };
-        self.due = self.due.min(self.cursors.tell(io, &mut self.cache, family, self.borrower.is_live(io.now)));
+        let gaps = self.cache.gaps();
+        self.due = self.due.min(self.cursors.tell(io, &self.cache, &gaps, family, self.borrower.is_live(io.now)));
         let (due, in_vain) = match self.cache.is_full() || self.cursors.is_paused {
             true => (io.now + LOOK_AGAIN, Stripes::default()),
-            false => self.borrower.borrow(io, &self.cache, family),
+            false => self.borrower.borrow(io, &self.cache, gaps, family),
         };
         self.due = self.due.min(due);
         in_vain
@@ -151,10 +152,7 @@ impl Relay {
             self.io.stats.bytes_borrowed += chunk.bytes.len() as u64;
         }
         for stripe in self.streams.take(self.io.now, chunk, segment).iter() {
-            let was_first = self.parents.of(stripe) == Some(chunk.from);
-            if was_first || self.streams.borrower.is_to_blame(self.io.now, stripe) {
-                self.parents.score(self.io.now, stripe, was_first);
-            }
+            self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
         }
     }
 

@@ -243,7 +243,7 @@ fn a_child_that_stops_reading_holds_up_nobody_and_catches_up_from_the_disk() {
     let lags = fleet.run(3_000);
     assert!(lags[..7].iter().all(|lag| *lag <= 3), "{lags:?}");
     let sent = sent.load(std::sync::atomic::Ordering::Relaxed);
-    assert!((5 * WINDOW_BYTES..9 * WINDOW_BYTES).contains(&sent), "{sent}");
+    assert!((4 * WINDOW_BYTES..6 * WINDOW_BYTES).contains(&sent), "{sent}");
 
     fleet.nodes[7].is_down = false;
     fleet.run(500);

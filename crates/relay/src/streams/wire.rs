@@ -63,7 +63,7 @@ pub(super) struct Cursor {
     pub stripe: Stripe,
     /// A new number makes the parent forget what it has sent.
     pub generation: u32,
-    /// The child has the whole log up to here.
+    /// The child has the stripe up to here.
     pub taken: Position,
     /// How many bytes above that the parent may have sent.
     pub window: u32,

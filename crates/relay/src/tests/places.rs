@@ -171,5 +171,5 @@ fn a_silence_makes_a_follower_below_the_top_complain_but_it_declines_the_place_i
     let [(gateway, ..)] = bench.wait(60).subscriptions()[..] else { panic!("one complaint") };
     bench.relay.parents.score(bench.now.at.micros(), home, true);
     let sent = bench.tell(gateway, Message::Accept { stripe: home, path: Vec::new() }).sent;
-    assert_eq!(sent, [(gateway, Message::Leave { stripe: home })]);
+    assert_eq!(sent, [(gateway, Message::Leave { stripe: home, was_late: false })]);
 }

@@ -132,9 +132,9 @@ fn a_follower_leaves_a_parent_that_sends_junk_or_closes_a_loop() {
     let (me, home) = (key(100).public(), home_stripe(&key(100).public()));
     let (above, other) = (parents[usize::from(home)], (home + 1) % STRIPES);
     let seen = bench.tell(above, Message::Accept { stripe: home, path: vec![me, above] });
-    assert_eq!(seen.sent, [(above, Message::Leave { stripe: home })]);
+    assert_eq!(seen.sent, [(above, Message::Leave { stripe: home, was_late: false })]);
     let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x03\x0c")]);
-    assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other })]);
+    assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other, was_late: false })]);
     let asked = bench.wait(100).sent.into_iter().filter(|(_, message)| matches!(message, Message::Join { .. }));
     assert_eq!(asked.filter(|(to, _)| !parents.contains(to)).count(), 2);
 }
