@@ -69,6 +69,7 @@ struct Need {
     is_on_loan: bool,
     /// Whether that fragment was not old.
     is_fresh: bool,
+    holds_up_since: Option<u64>,
 }
 
 impl Need {
@@ -157,7 +158,7 @@ impl Borrower {
     }
 
     /// Asks for what is overdue. Returns when to call again, and the stripes that nobody has been able to lend.
-    pub fn borrow(&mut self, io: &mut Io, cache: &Cache, gaps: Gaps, family: &Family) -> (u64, Stripes) {
+    pub fn borrow(&mut self, io: &mut Io, cache: &Cache, gaps: Gaps, full: Stripes, family: &Family) -> (u64, Stripes) {
         for (known, parent) in self.parents.iter_mut().zip(family.parents) {
             if known.0 != parent.map(|(key, _)| key) {
                 *known = (parent.map(|(key, _)| key), io.now);
@@ -171,6 +172,13 @@ impl Borrower {
                 since: cache.moved_at,
             }
         });
+        let is_waiting = |at: usize| at == ALL || full.contains(at as Stripe) || (self.needs[at].is_fresh && gaps[at].is_none());
+        let waiting = (0..ALL).filter(|at| is_waiting(*at)).count() as u64;
+        let holds_up: [bool; ALL + 1] = std::array::from_fn(|at| waiting >= knob!("K_N", 2) && !is_waiting(at));
+        for (need, holds_up) in self.needs.iter_mut().zip(holds_up) {
+            need.holds_up_since = holds_up.then(|| need.holds_up_since.unwrap_or(io.now));
+        }
+        let holds_up = self.needs.each_ref().map(|need| need.holds_up_since.is_some_and(|since| io.now >= since + knob!("K_HOLD", 0) * MS));
         let (mut due, mut in_vain) = (u64::MAX, Stripes::default());
         for (place, gap) in gaps.into_iter().chain([silence]).enumerate() {
             if gap.is_none_or(|gap| gap.since > self.needs[place].asked_at) {
@@ -180,12 +188,12 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay;
+            let ask_at = self.overdue_at(io.now, cache, place, gap, holds_up[place]).max(self.needs[place].ask_at) + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
             }
-            if io.now < gap.since.max(self.needs[place].asked_at) + TRICKLE && self.is_line_busy(io.now, place) {
+            if io.now < gap.since.max(self.needs[place].asked_at) + knob!("K_TRICKLE", 4000) * MS && self.is_line_busy(io.now, place, holds_up[place]) {
                 self.needs[place].ask_at = io.now + WAIT;
             } else {
                 self.ask(io, cache, family, place, gap.range);
@@ -195,7 +203,7 @@ impl Borrower {
         (due, in_vain)
     }
 
-    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
+    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap, holds_up: bool) -> u64 {
         let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
@@ -212,15 +220,21 @@ impl Borrower {
             return gap.since + WAIT / 4;
         }
         let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
-        if self.is_live(now) || need.is_on_loan {
+        if self.is_live(now) || need.is_on_loan || holds_up {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max)
+        if knob!("K_SECOND", 0) > 0 {
+            let mut times = Vec::from_iter(others.map(|(_, other)| other.grew_at + knob!("K_QUIET", 40) * MS));
+            times.sort_unstable();
+            return overdue_at.max(times[3 - knob!("K_SECOND", 0) as usize]);
+        }
+        others.map(|(_, other)| other.grew_at + knob!("K_QUIET", 40) * MS).fold(overdue_at, u64::max)
     }
 
-    fn is_line_busy(&self, now: u64, place: usize) -> bool {
+    fn is_line_busy(&self, now: u64, place: usize, holds_up: bool) -> bool {
         let others = self.parents.iter().enumerate().filter(|(at, _)| *at != place).filter_map(|(_, parent)| parent.0);
+        let others = others.filter(|_| !holds_up);
         !self.is_live(now) && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Cursors {
     told: [Told; STRIPES as usize],
     /// The node reads the ledger on a slow line, and wants no chunk.
     pub is_paused: bool,
+    /// The stripes that have used up their lead and most of their window, and so wait for another.
+    pub full: Stripes,
 }
 
 impl Cursors {
@@ -48,6 +50,7 @@ impl Cursors {
     pub fn tell(&mut self, io: &mut Io, cache: &Cache, gaps: &Gaps, family: &Family, is_live: bool) -> u64 {
         let is_stalled = (RENEW..LONGEST_OUTAGE).contains(&(io.now - cache.moved_at));
         let (renew, mut due) = (if is_stalled { RENEW_STALLED } else { RENEW }, u64::MAX);
+        self.full = Stripes::default();
         for (stripe, told) in (0..STRIPES).zip(&mut self.told) {
             let (parent, gap) = (family.parents[usize::from(stripe)], gaps[usize::from(stripe)]);
             let is_new = std::mem::replace(&mut told.parent, parent.map(|(key, _)| key)) != told.parent;
@@ -58,13 +61,14 @@ impl Cursors {
             let window = if self.is_paused { 0 } else { WINDOW_BYTES };
             let between =
                 |from, before| cache.weights(Range { stripes: Stripes::only(stripe), from: next(from), before });
-            let (mut taken, mut lead) = (cache.taken.position(), 0);
+            let (mut taken, mut held) = (cache.taken.position(), 0);
+            let lead = ([knob!("K_LEAF", 1), knob!("K_LEAD", 12)][usize::from(part != Part::Leaf)] << 20) as usize;
             for (at, weight) in between(taken, gap.map_or(END, |gap| gap.range.from)) {
-                lead += weight;
-                if lead > LEAD_BYTES[usize::from(part != Part::Leaf)] {
-                    break;
-                }
-                taken = at;
+                held += weight;
+                taken = if held <= lead { at } else { taken };
+            }
+            if held >= (if knob!("K_OWN", 1) == 1 { lead } else { 1 << 20 }) + WINDOW_BYTES * knob!("K_FILL", 50) as usize / 100 {
+                self.full = self.full.with(stripe);
             }
             let advance = || between(told.taken, next(taken)).map(|(_, weight)| weight).sum::<usize>();
             let is_awaited = is_new || window != told.window || advance() >= WINDOW_BYTES / 4;

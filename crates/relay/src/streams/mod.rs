@@ -80,6 +80,11 @@ impl Streams {
         self.cache.taken.position()
     }
 
+    pub fn trace(&self) -> String {
+        let at = |p: Position| format!("{}.{}", p.slot.0, p.sequence);
+        format!("end {} taken {} gaps {:?}", at(self.cache.end.position()), at(self.taken()), self.cache.gaps().map(|g| g.map_or("-".into(), |g| at(g.range.from))).join(" "))
+    }
+
     pub fn deadline(&self) -> u64 {
         self.due
     }
@@ -116,7 +121,7 @@ impl Streams {
         self.due = self.due.min(self.cursors.tell(io, &self.cache, &gaps, family, self.borrower.is_live(io.now)));
         let (due, in_vain) = match self.cache.is_full() || self.cursors.is_paused {
             true => (io.now + LOOK_AGAIN, Stripes::default()),
-            false => self.borrower.borrow(io, &self.cache, gaps, family),
+            false => self.borrower.borrow(io, &self.cache, gaps, self.cursors.full, family),
         };
         self.due = self.due.min(due);
         in_vain
