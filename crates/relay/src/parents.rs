@@ -398,7 +398,7 @@ impl Parents {
             if let Some(key) = self.next_to_ask(io, stripe, &mut search, gateways, sample) {
                 search.asked.push(key);
                 // Followers have a few more places for those that find none.
-                let is_homeless = (self.of(stripe).is_none() || (knob!("K_PRESS", 1) == 1 && search.aim == Aim::Replace)) && search.tries >= EAGER_TRIES;
+                let is_homeless = search.aim == Aim::Replace && search.tries >= EAGER_TRIES;
                 let presses = search.complains || (is_homeless && !gateways.contains(&key));
                 let stalled_at = presses.then_some(taken);
                 io.tell(key, Message::Join { stripe, part: self.part(&io.me, stripe), stalled_at });

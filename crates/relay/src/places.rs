@@ -146,7 +146,7 @@ impl Relay {
     pub(crate) fn on_leave(&mut self, key: PublicKey, stripe: Stripe, was_late: bool) {
         if was_late && self.children.has(&key, stripe) {
             let free = FANOUT.saturating_sub(self.children.len() - 1) as u64;
-            self.places.recovered_at = self.places.recovered_at.max(self.io.now + free * REGAIN * knob!("K_CLOSE", 1));
+            self.places.recovered_at = self.places.recovered_at.max(self.io.now + free * REGAIN);
         }
         self.children.leave(&key, stripe);
     }

@@ -347,12 +347,6 @@ impl Relay {
             self.parents.own.has_children = !self.children.is_empty();
             self.parents.review(io);
             self.ask_for_bulletin();
-            if knob!("K_TRACE", 0) == 1 {
-                let short = |key: PublicKey| format!("{}{:02x}{:02x}", if self.gateways.contains(&key) { "G" } else { "" }, key.0[0], key.0[1]);
-                eprintln!("T {} h{} {} par {:?} kids {} cap {} in {} bor {} lent {} rd {} {}", short(self.io.me), home_stripe(&self.io.me), self.io.now / MS,
-                    Vec::from_iter((0..5).map(|s| self.parents.of(s).map_or("-".into(), short))).join(" "), self.children.len(), self.places.fanout(self.io.now),
-                    self.io.stats.bytes_received / 100_000, self.io.stats.bytes_borrowed / 100_000, self.io.stats.bytes_lent / 100_000, self.io.read_delay / MS, self.streams.trace());
-            }
         }
         self.in_old_words(Relay::review_old_trees);
     }

@@ -32,6 +32,8 @@ const HALF_LIFE: u64 = 1_000 * MS;
 const LIVE: u64 = 300 * MS;
 /// A follower that is behind has nothing to do once its other stripes have brought nothing for this long.
 const QUIET: u64 = 40 * MS;
+/// Nor has it once a stripe has held others up for this long. If its own line or processor were the limit, they would queue too.
+const HOLD_UP: u64 = 300 * MS;
 /// After this long without progress every stripe is overdue: on a busy chain, and on an idle one.
 const SILENCES: [u64; 2] = [150 * MS, 600 * MS];
 /// How long a lender has to answer, and then for each chunk.
@@ -69,10 +71,15 @@ struct Need {
     is_on_loan: bool,
     /// Whether that fragment was not old.
     is_fresh: bool,
+    /// Since when two other stripes have been level or full, and this one has not.
     holds_up_since: Option<u64>,
 }
 
 impl Need {
+    fn is_slow(&self, now: u64) -> bool {
+        self.holds_up_since.is_some_and(|since| now >= since + HOLD_UP)
+    }
+
     fn pause(&self) -> u64 {
         // A silence is most often the chain's own, which all followers meet at once.
         let doublings =
@@ -172,13 +179,12 @@ impl Borrower {
                 since: cache.moved_at,
             }
         });
-        let is_waiting = |at: usize| at == ALL || full.contains(at as Stripe) || (self.needs[at].is_fresh && gaps[at].is_none());
-        let waiting = (0..ALL).filter(|at| is_waiting(*at)).count() as u64;
-        let holds_up: [bool; ALL + 1] = std::array::from_fn(|at| waiting >= knob!("K_N", 2) && !is_waiting(at));
-        for (need, holds_up) in self.needs.iter_mut().zip(holds_up) {
+        let waits = |at: usize| full.contains(at as Stripe) || (self.needs[at].is_fresh && gaps[at].is_none());
+        let waiting: [bool; ALL] = std::array::from_fn(waits);
+        for (need, waits) in self.needs.iter_mut().zip(waiting) {
+            let holds_up = !waits && waiting.iter().filter(|waits| **waits).count() >= 2;
             need.holds_up_since = holds_up.then(|| need.holds_up_since.unwrap_or(io.now));
         }
-        let holds_up = self.needs.each_ref().map(|need| need.holds_up_since.is_some_and(|since| io.now >= since + knob!("K_HOLD", 0) * MS));
         let (mut due, mut in_vain) = (u64::MAX, Stripes::default());
         for (place, gap) in gaps.into_iter().chain([silence]).enumerate() {
             if gap.is_none_or(|gap| gap.since > self.needs[place].asked_at) {
@@ -188,12 +194,12 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap, holds_up[place]).max(self.needs[place].ask_at) + io.read_delay;
+            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
             }
-            if io.now < gap.since.max(self.needs[place].asked_at) + knob!("K_TRICKLE", 4000) * MS && self.is_line_busy(io.now, place, holds_up[place]) {
+            if io.now < gap.since.max(self.needs[place].asked_at) + TRICKLE && self.is_line_busy(io.now, place) {
                 self.needs[place].ask_at = io.now + WAIT;
             } else {
                 self.ask(io, cache, family, place, gap.range);
@@ -203,7 +209,7 @@ impl Borrower {
         (due, in_vain)
     }
 
-    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap, holds_up: bool) -> u64 {
+    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
         let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
@@ -220,21 +226,16 @@ impl Borrower {
             return gap.since + WAIT / 4;
         }
         let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
-        if self.is_live(now) || need.is_on_loan || holds_up {
+        if self.is_live(now) || need.is_on_loan || need.is_slow(now) {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        if knob!("K_SECOND", 0) > 0 {
-            let mut times = Vec::from_iter(others.map(|(_, other)| other.grew_at + knob!("K_QUIET", 40) * MS));
-            times.sort_unstable();
-            return overdue_at.max(times[3 - knob!("K_SECOND", 0) as usize]);
-        }
-        others.map(|(_, other)| other.grew_at + knob!("K_QUIET", 40) * MS).fold(overdue_at, u64::max)
+        others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max)
     }
 
-    fn is_line_busy(&self, now: u64, place: usize, holds_up: bool) -> bool {
+    fn is_line_busy(&self, now: u64, place: usize) -> bool {
         let others = self.parents.iter().enumerate().filter(|(at, _)| *at != place).filter_map(|(_, parent)| parent.0);
-        let others = others.filter(|_| !holds_up);
+        let others = others.filter(|_| !self.needs[place].is_slow(now));
         !self.is_live(now) && others.chain(self.needs[place].lender).any(|key| (self.is_arriving)(&key))
     }
 

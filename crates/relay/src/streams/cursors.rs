@@ -61,13 +61,12 @@ impl Cursors {
             let window = if self.is_paused { 0 } else { WINDOW_BYTES };
             let between =
                 |from, before| cache.weights(Range { stripes: Stripes::only(stripe), from: next(from), before });
-            let (mut taken, mut held) = (cache.taken.position(), 0);
-            let lead = ([knob!("K_LEAF", 1), knob!("K_LEAD", 12)][usize::from(part != Part::Leaf)] << 20) as usize;
+            let (mut taken, mut held, lead) = (cache.taken.position(), 0, LEAD_BYTES[usize::from(part != Part::Leaf)]);
             for (at, weight) in between(taken, gap.map_or(END, |gap| gap.range.from)) {
                 held += weight;
                 taken = if held <= lead { at } else { taken };
             }
-            if held >= (if knob!("K_OWN", 1) == 1 { lead } else { 1 << 20 }) + WINDOW_BYTES * knob!("K_FILL", 50) as usize / 100 {
+            if held >= lead + WINDOW_BYTES * 7 / 10 {
                 self.full = self.full.with(stripe);
             }
             let advance = || between(told.taken, next(taken)).map(|(_, weight)| weight).sum::<usize>();

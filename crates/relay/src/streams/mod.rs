@@ -80,11 +80,6 @@ impl Streams {
         self.cache.taken.position()
     }
 
-    pub fn trace(&self) -> String {
-        let at = |p: Position| format!("{}.{}", p.slot.0, p.sequence);
-        format!("end {} taken {} gaps {:?}", at(self.cache.end.position()), at(self.taken()), self.cache.gaps().map(|g| g.map_or("-".into(), |g| at(g.range.from))).join(" "))
-    }
-
     pub fn deadline(&self) -> u64 {
         self.due
     }

@@ -220,3 +220,20 @@ fn a_parent_keeps_its_place_after_a_message_of_an_unknown_kind() {
     let last = Message::WantBulletin { above: 0 }.encode(&[]);
     assert!(!Message::is_of_unknown_kind(&last) && Message::is_of_unknown_kind(&[last[0], last[1], last[2] + 1]));
 }
+
+#[test]
+fn a_follower_that_children_leave_for_being_late_closes_its_free_places_and_opens_them_one_by_one() {
+    let ((mut bench, parents), stripe) = (Bench::follower(), home_stripe(&key(100).public()));
+    let seekers = Vec::from_iter(followers(stripe, false).take(9));
+    let children_after = |bench: &mut Bench, seekers: &[PublicKey]| {
+        seekers.iter().for_each(|seeker| drop(bench.tell(*seeker, join(stripe, Part::Leaf))));
+        bench.relay.stats().children
+    };
+    bench.tell(seekers[8], Message::Leave { stripe, was_late: true });
+    assert_eq!(children_after(&mut bench, &seekers[..4]), 4, "a stranger's word counts for nothing");
+    bench.tell(seekers[0], Message::Leave { stripe, was_late: true });
+    assert_eq!(children_after(&mut bench, &seekers), 3);
+    bench.tell(parents[usize::from(stripe)], Message::Accept { stripe, path: Vec::new() });
+    bench.wait(2_000);
+    assert_eq!(children_after(&mut bench, &seekers), 4);
+}
