@@ -296,7 +296,7 @@ fn followers_that_are_all_behind_get_each_chunk_about_once() {
 fn a_follower_passes_its_stripe_on_far_beyond_one_that_it_cannot_get() {
     let mut fleet = Fleet { unsaved: log(606, 40_000).into(), ..Fleet::new(6) };
     fleet.nodes[1].family.as_mut().unwrap().parents[1] = Some((key(GATEWAY), Part::Feeder));
-    fleet.filter = Box::new(|from, to, bytes| (to != 1 || from == GATEWAY).then_some(bytes));
+    fleet.filter = Box::new(|from, to, bytes| (to != 1 || from == GATEWAY || !is_chunk(&bytes)).then_some(bytes));
     fleet.nodes[1].family.as_mut().unwrap().gateways.clear();
     let lags = fleet.run(3_100);
     assert!(lags[1] > 500 && lags[6] <= 3, "{lags:?}");
