@@ -295,9 +295,11 @@ fn followers_that_are_all_behind_get_each_chunk_about_once() {
 #[test]
 fn a_follower_passes_its_stripe_on_far_beyond_one_that_it_cannot_get() {
     let mut fleet = Fleet { unsaved: log(606, 40_000).into(), ..Fleet::new(6) };
-    fleet.nodes[1].family.as_mut().unwrap().parents[1] = Some((key(GATEWAY), Part::Feeder));
-    fleet.filter = Box::new(|from, to, bytes| (to != 1 || from == GATEWAY || !is_chunk(&bytes)).then_some(bytes));
-    fleet.nodes[1].family.as_mut().unwrap().gateways.clear();
+    fleet.nodes[1].family.as_mut().unwrap().parents = [None, Some((key(GATEWAY), Part::Feeder)), None, None, None];
+    fleet.filter = Box::new(|_, _, bytes| match Message::decode(&bytes) {
+        Some((Message::Borrow { .. }, _)) => None,
+        _ => Some(bytes),
+    });
     let lags = fleet.run(3_100);
     assert!(lags[1] > 500 && lags[6] <= 3, "{lags:?}");
 }
