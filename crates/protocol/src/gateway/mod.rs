@@ -8,6 +8,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 
+use tidewater_fees::Meter;
 use tidewater_rules::{
     Basis, FragmentId, GatewayId, Header, MAX_LIARS, Opening, PublicKey, Refusal, Slot, Transaction, Votes,
 };
@@ -92,6 +93,7 @@ impl Gateway {
     ) -> Self {
         let peer_answers = PeerAnswers::new(ctx);
         let rejoin = Rejoin::new(ctx, peer_answers.nonce);
+        ctx.saving.meter = Some(Meter::new(config.key.clone()));
         let mut gateway = Gateway {
             saving: Saving::new(&mut ctx.saving, config.max_backlog_bytes, witnessed),
             standing: Standing::Rejoining { rejoin, votes, signed_off_below: Slot(0) },
@@ -206,6 +208,8 @@ impl Gateway {
             }
             (Input::WantSigned(wanted), _) => self.saving.want_signed(wanted),
             (Input::Block(block), _) => base.ctx.block = Some(block),
+            (Input::Funds(funds), _) => base.ctx.saving.hear_funds(funds),
+            (Input::Sponsored(bytes_per_s), _) => base.ctx.saving.budget.sponsored_bytes_per_s = bytes_per_s,
             (Input::Backlog(bytes), _) => self.saving.backlog_bytes = bytes,
             (Input::Net(net), _) => base.ctx.saving.follow_network(net, self.peers.audience.len()),
             (Input::RoundTrips(trips), _) => base.ctx.saving.follow_round_trips(trips),
@@ -232,9 +236,10 @@ impl Gateway {
     fn view(&self, base: &Base) -> View {
         let is_in_touch = self.hears_quorum && !self.pacemaker.isolation.is_cut_off;
         let is_in_step = is_in_touch && self.is_scheduled(&base.ctx) && self.catch_up.is_none();
+        let is_retired = base.ctx.schedule.is_retired(base.chain.running());
         View {
             clock_ms: self.clock_ms(&base.ctx),
-            is_serving: self.voter().is_some() && self.draining_since.is_none(),
+            is_serving: self.voter().is_some() && self.draining_since.is_none() && !is_retired,
             is_current: is_in_step && base.repair.lag(&base.ctx) < BEHIND,
             may_lack_own_answers: self.may_lack_own_answers(base),
             declines: self.self_check.reason().is_some(),
@@ -366,7 +371,7 @@ impl Gateway {
         let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
         if self.saving.begin_slot(&base.ctx.saving, slot)
             && let Standing::Voting(voter) = &mut self.standing
-            && let Some(proposer) = voter.open(&base.ctx, slot, parent, with_block(&base.ctx, slot, &parent, opening))
+            && let Some(proposer) = voter.open(&base.ctx, slot, parent, with_block(&base.ctx, &parent, opening))
         {
             let (opened, since) = (
                 Opened { proposer, is_takeover, relayed_until: base.repair.relayed_until },

@@ -22,18 +22,12 @@ struct Conditions {
     closed: Option<Refusal>,
     service: Service,
     now_slot: Slot,
-    rules: u32,
 }
 
 enum Verdict {
     Take,
     Found(u64),
     Refuse(Refusal),
-}
-
-/// No later slot has lower ones.
-fn running_rules(scope: &Scope) -> u32 {
-    scope.ctx.schedule.rules(scope.chain.running()).unwrap_or(0)
 }
 
 impl Saving {
@@ -47,8 +41,9 @@ impl Saving {
                 self.outbox.join_or_push(scope.ctx, submission);
                 continue;
             }
-            match self.judge(scope, &conditions, client, transaction, &nothing) {
-                Verdict::Take => self.take(scope, submission),
+            let hurries = self.hurries(scope, &submission);
+            match self.judge(scope, &conditions, client, transaction, (!hurries).then_some(&nothing)) {
+                Verdict::Take => self.take(scope, submission, hurries),
                 Verdict::Found(index) => self.answer_found(scope, submission, index),
                 Verdict::Refuse(refusal) => scope.ctx.outputs().push(Output::Refused { ticket, refusal }),
             }
@@ -103,7 +98,6 @@ impl Saving {
         for transaction in entries.transactions() {
             let fields = transaction.fields();
             let is_owed = fields.is_valid_in(scope.chain.running())
-                && fields.is_known_to(running_rules(scope))
                 && matches!(self.judge_by_log(scope.chain, &transaction), Verdict::Take)
                 && fields.after().is_none_or(|after| self.outbox.leads_up_to(after, scope.chain, &self.seen));
             if is_owed && !self.outbox.adopt(scope.ctx, from, transaction) {
@@ -119,7 +113,7 @@ impl Saving {
             if self.outbox.holds(&transaction.id()) {
                 continue;
             }
-            match self.judge(scope, &conditions, client, transaction, &ahead) {
+            match self.judge(scope, &conditions, client, transaction, Some(&ahead)) {
                 Verdict::Take => ahead.add(transaction),
                 Verdict::Refuse(refusal) if refusal.retry_after_ms().is_some() => refused.push((place, refusal)),
                 Verdict::Found(_) | Verdict::Refuse(_) => {}
@@ -152,7 +146,6 @@ impl Saving {
         let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
         Conditions {
             closed: self.closed(scope.ctx, scope.chain, scope.view),
-            rules: running_rules(scope),
             service: Service {
                 windows: Windows::new(send_window.uncongested_bytes(), send_window.base_trip()),
                 trip: send_window.base_trip(),
@@ -175,14 +168,14 @@ impl Saving {
         }
     }
 
-    /// For a transaction that is not in flight, if `ahead` joins its client's queue before it.
+    /// For a transaction that is not in flight, if `ahead` joins its client's queue before it. One that hurries has no queue.
     fn judge(
         &mut self,
         scope: &Scope,
         conditions: &Conditions,
         client: Client,
         transaction: &Transaction,
-        ahead: &Usage,
+        ahead: Option<&Usage>,
     ) -> Verdict {
         let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
         let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
@@ -196,15 +189,20 @@ impl Saving {
         let refusal = match (self.judge_by_log(scope.chain, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
-            _ if !transaction.fields().is_known_to(conditions.rules) => Refusal::UnknownVersion,
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
             _ if expiry > scope.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
-            _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
-            _ if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, service) => Refusal::Overloaded,
-            _ if is_repeat && !clients.has_spare_send_window(client, ahead, send_window.prompt_bytes()) => {
-                Refusal::Overloaded
-            }
-            _ => return Verdict::Take,
+            _ => match ahead {
+                Some(ahead) if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
+                Some(ahead) if !clients.has_room_for(scope.ctx.now, client, transaction, ahead, service) => {
+                    Refusal::Overloaded
+                }
+                Some(ahead)
+                    if is_repeat && !clients.has_spare_send_window(client, ahead, send_window.prompt_bytes()) =>
+                {
+                    Refusal::Overloaded
+                }
+                _ => return Verdict::Take,
+            },
         };
         if refusal == Refusal::Overloaded {
             self.outbox.clients.note_overflow(client);
