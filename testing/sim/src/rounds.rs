@@ -19,6 +19,7 @@ impl World<'_> {
     pub fn burst(&mut self) {
         let index =
             self.rng.usize(..self.plan.gateways + self.plan.spares).min(self.rng.usize(..self.plan.gateways + 4));
+        let index = self.plan.busiest.filter(|_| self.rng.u32(..10) > 0).unwrap_or(index);
         if self.hosts[index].process.is_none() {
             return;
         }
@@ -83,6 +84,7 @@ impl World<'_> {
             ticket,
             client: Client::Trusted(0),
             connection: 0,
+            vouch: tidewater_protocol::Vouch::None,
             transaction,
         };
         self.happen(Happening::Input(index, Input::Submit(tickets.into_iter().map(submit).collect()).into()));
@@ -139,6 +141,7 @@ impl World<'_> {
             self.tell_of_slashings(index);
             self.tell_of_ledger(index);
             self.keep_folder(index);
+            self.deal_in_money(index);
         }
     }
 

@@ -243,7 +243,7 @@ fn a_child_that_stops_reading_holds_up_nobody_and_catches_up_from_the_disk() {
     let lags = fleet.run(3_000);
     assert!(lags[..7].iter().all(|lag| *lag <= 3), "{lags:?}");
     let sent = sent.load(std::sync::atomic::Ordering::Relaxed);
-    assert!((5 * WINDOW_BYTES..9 * WINDOW_BYTES).contains(&sent), "{sent}");
+    assert!((4 * WINDOW_BYTES..6 * WINDOW_BYTES).contains(&sent), "{sent}");
 
     fleet.nodes[7].is_down = false;
     fleet.run(500);
@@ -290,6 +290,18 @@ fn followers_that_are_all_behind_get_each_chunk_about_once() {
     assert!(fleet.is_level() && fleet.most_received() < 1.05, "{}", fleet.most_received());
     let sent = fleet.nodes[GATEWAY].io.stats.bytes_sent;
     assert!(fleet.nodes[GATEWAY].reads > 0 && sent < 707 * 42_000, "{sent}");
+}
+
+#[test]
+fn a_follower_passes_its_stripe_on_far_beyond_one_that_it_cannot_get() {
+    let mut fleet = Fleet { unsaved: log(606, 40_000).into(), ..Fleet::new(6) };
+    fleet.nodes[1].family.as_mut().unwrap().parents = [None, Some((key(GATEWAY), Part::Feeder)), None, None, None];
+    fleet.filter = Box::new(|_, _, bytes| match Message::decode(&bytes) {
+        Some((Message::Borrow { .. }, _)) => None,
+        _ => Some(bytes),
+    });
+    let lags = fleet.run(3_100);
+    assert!(lags[1] > 500 && lags[6] <= 3, "{lags:?}");
 }
 
 #[test]

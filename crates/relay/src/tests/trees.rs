@@ -132,9 +132,9 @@ fn a_follower_leaves_a_parent_that_sends_junk_or_closes_a_loop() {
     let (me, home) = (key(100).public(), home_stripe(&key(100).public()));
     let (above, other) = (parents[usize::from(home)], (home + 1) % STRIPES);
     let seen = bench.tell(above, Message::Accept { stripe: home, path: vec![me, above] });
-    assert_eq!(seen.sent, [(above, Message::Leave { stripe: home })]);
+    assert_eq!(seen.sent, [(above, Message::Leave { stripe: home, was_late: false })]);
     let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x03\x0c")]);
-    assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other })]);
+    assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other, was_late: false })]);
     let asked = bench.wait(100).sent.into_iter().filter(|(_, message)| matches!(message, Message::Join { .. }));
     assert_eq!(asked.filter(|(to, _)| !parents.contains(to)).count(), 2);
 }
@@ -219,4 +219,21 @@ fn a_parent_keeps_its_place_after_a_message_of_an_unknown_kind() {
     // The last kind is known, and the next is not.
     let last = Message::WantBulletin { above: 0 }.encode(&[]);
     assert!(!Message::is_of_unknown_kind(&last) && Message::is_of_unknown_kind(&[last[0], last[1], last[2] + 1]));
+}
+
+#[test]
+fn a_follower_that_children_leave_for_being_late_closes_its_free_places_and_opens_them_one_by_one() {
+    let ((mut bench, parents), stripe) = (Bench::follower(), home_stripe(&key(100).public()));
+    let seekers = Vec::from_iter(followers(stripe, false).take(9));
+    let children_after = |bench: &mut Bench, seekers: &[PublicKey]| {
+        seekers.iter().for_each(|seeker| drop(bench.tell(*seeker, join(stripe, Part::Leaf))));
+        bench.relay.stats().children
+    };
+    bench.tell(seekers[8], Message::Leave { stripe, was_late: true });
+    assert_eq!(children_after(&mut bench, &seekers[..4]), 4, "a stranger's word counts for nothing");
+    bench.tell(seekers[0], Message::Leave { stripe, was_late: true });
+    assert_eq!(children_after(&mut bench, &seekers), 3);
+    bench.tell(parents[usize::from(stripe)], Message::Accept { stripe, path: Vec::new() });
+    bench.wait(2_000);
+    assert_eq!(children_after(&mut bench, &seekers), 4);
 }

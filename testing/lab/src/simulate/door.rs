@@ -263,6 +263,7 @@ impl State {
                     ticket,
                     client: self.session(ticket).client(),
                     connection: 0,
+                    vouch: tidewater_protocol::Vouch::None,
                     transaction,
                 }),
                 Err(refusal) => self.refuse(ticket, refusal),
@@ -408,6 +409,7 @@ impl Audience for Inside {
             Output::Errand(tidewater_rules::Errand::Keep(notes)) if !notes.generations.is_empty() => {
                 self.0.storage.lock().unwrap().disk.folder.keep(0, notes)
             }
+            Output::Total(total) => cause(Effect::Outward(Outward::Total(total))),
             Output::Errand(tidewater_rules::Errand::List(votes)) => cause(Effect::Outward(Outward::List(votes))),
             _ => self.1.push(answer),
         }
