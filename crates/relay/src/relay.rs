@@ -73,7 +73,6 @@ pub struct Relay {
     pub(crate) for_repairs: Budget,
     pub(crate) inbox: Inbox,
     pub(crate) outbox: Outbox,
-    is_amid_parcel: bool,
     is_callable: bool,
     probation_ends: u64,
     banned: Shunned,
@@ -97,7 +96,6 @@ impl Relay {
             for_repairs: Budget::default(),
             inbox: Inbox::new(),
             outbox: Outbox::new(config.datagram_bytes, config.seed as u16),
-            is_amid_parcel: false,
             is_callable: false,
             probation_ends: now.at.micros() + PROBATION,
             banned: Shunned::default(),
@@ -278,7 +276,6 @@ impl Relay {
                 (Record::TopUp(request), _) => self.outbox.top_up(&mut self.io, from, request),
                 (Record::Symbol { label, block, index }, symbol) => {
                     let message = self.inbox.add(self.io.now, from, label, block, index, symbol);
-                    self.is_amid_parcel = datagrams.is_empty() && self.inbox.lacks(&from, label);
                     let Some(bytes) = message else { continue };
                     let bytes = (self.io.intern)(bytes);
                     let Some((Message::Shards { manifest, indices, errand }, shards)) = Message::decode(&bytes) else {
@@ -388,11 +385,6 @@ impl Relay {
     pub fn assembling_since(&self) -> Option<Moment> {
         let oldest = self.bundles.passing.iter().find(|passing| passing.ask_at.is_some())?;
         Some(Moment::from_micros(oldest.first_seen))
-    }
-
-    /// Whether the last symbol since the last call has left its parcel unfinished, so that more are about to come.
-    pub fn take_is_amid_parcel(&mut self) -> bool {
-        std::mem::take(&mut self.is_amid_parcel)
     }
 
     /// The nodes that feed this one.

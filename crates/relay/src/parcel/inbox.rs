@@ -130,10 +130,6 @@ impl Inbox {
         })
     }
 
-    pub fn lacks(&self, from: &PublicKey, label: Label) -> bool {
-        self.find(from, label).is_some_and(|place| !self.arrivals[place].blocks.is_empty())
-    }
-
     /// How many parcels of a bundle have begun to arrive, and are still expected to be completed.
     pub fn under_way(&self, topic: Topic) -> usize {
         self.arrivals.iter().filter(|arrival| arrival.label.topic == topic && arrival.top_up_at.is_some()).count()
