@@ -161,20 +161,21 @@ impl Cache {
         last.filter(|(_, entry)| entry.fragment.header().count > 0).count() == 2
     }
 
-    /// Takes in a verified chunk, and gives the stripes in which it has brought something.
-    pub fn add(&mut self, now: u64, chunk: &Segment, is_old: bool) -> Stripes {
+    /// Takes in a verified chunk, and gives the stripes in which it has brought something, with the weight of that.
+    pub fn add(&mut self, now: u64, chunk: &Segment, is_old: bool) -> (Stripes, usize) {
         chunk.certificates.iter().for_each(|certificate| self.note(certificate));
-        let (mut stripes, known) = (Stripes::default(), self.new_fragments.len());
+        let (mut stripes, mut gained, known) = (Stripes::default(), 0, self.new_fragments.len());
         for fragment in &chunk.fragments {
             let at = fragment.id().position;
             // A leader can sign any number of fragments for a slot that never runs.
             if at > self.end.position() && at.slot <= self.newest.header.slot && !self.shelf.0.contains_key(&at) {
                 self.shelf.put(fragment.clone(), now, is_old, false);
-                self.above += weight(fragment);
+                gained += weight(fragment);
                 self.new_fragments.push(at);
                 stripes = stripes.with(stripe_at(at));
             }
         }
+        self.above += gained;
         chunk.certificates.iter().for_each(|certificate| self.attach(certificate, known));
         self.walk(now);
         while self.above > MAX_ABOVE_BYTES
@@ -182,7 +183,7 @@ impl Cache {
         {
             self.above -= weight(&highest.fragment);
         }
-        stripes
+        (stripes, gained)
     }
 
     fn note(&mut self, certificate: &Arc<Certificate>) {

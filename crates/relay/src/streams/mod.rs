@@ -12,17 +12,18 @@ mod sending;
 mod tests;
 mod wire;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_protocol::Now;
+use tidewater_protocol::{Moment, Now, Span};
 use tidewater_rules::{Certificate, Position, PublicKey, Record, Segment};
+use tidewater_time::RateLimiter;
 
 pub(crate) use self::wire::is_for_streams;
 pub use self::wire::{Stripes, is_chunk, is_cursor};
 use self::{
     borrowing::Borrower,
-    cache::Cache,
+    cache::{Cache, weight},
     cursors::Cursors,
     sending::{Loan, Sender},
     wire::{Message, stripe_at},
@@ -31,6 +32,12 @@ use crate::{MS, Relay, bundle::STRIPES, io::Io, relay::Junk, wire::Part};
 
 /// How often a follower looks whether its protocol has made room.
 const LOOK_AGAIN: u64 = 20 * MS;
+/// Checking a peer's chunks may cost so many times what they bring, and beyond that this rate, overdrawn by this much.
+const USUAL_COST: usize = 3;
+const WASTE_BYTES_PER_S: u64 = 2_000_000;
+const WASTE_BURST: Span = Span::from_ms(4_000);
+/// A signature costs about as much as this many bytes.
+const SIGNATURE_BYTES: usize = 1 << 10;
 
 /// The first final fragments of `stripes` at or above `from`, with their certificates, until there are so many `bytes` or
 /// `fragments`.
@@ -66,13 +73,23 @@ pub(crate) struct Streams {
     cursors: Cursors,
     borrower: Borrower,
     unchecked: Vec<Chunk>,
+    /// The parents and lenders that have lately sent what was of no use.
+    waste: BTreeMap<PublicKey, RateLimiter>,
     due: u64,
 }
 
 impl Streams {
     pub fn new(checkpoint: Arc<Certificate>, now: u64) -> Streams {
         let (cache, sender, cursors) = (Cache::new(checkpoint, now), Sender::default(), Cursors::default());
-        Streams { cache, sender, cursors, borrower: Borrower::new(), unchecked: Vec::new(), due: now }
+        Streams {
+            cache,
+            sender,
+            cursors,
+            borrower: Borrower::new(),
+            unchecked: Vec::new(),
+            waste: BTreeMap::new(),
+            due: now,
+        }
     }
 
     /// The end of what this node has without a gap.
@@ -97,14 +114,20 @@ impl Streams {
         }
     }
 
-    /// Gives the stripes in which the chunk has brought something.
-    fn take(&mut self, now: u64, chunk: &Chunk, segment: &Segment) -> Stripes {
+    /// Gives the stripes in which the chunk has brought something, or `None` if its sender only keeps this node busy.
+    fn take(&mut self, now: u64, chunk: &Chunk, segment: &Segment) -> Option<Stripes> {
         self.due = now;
-        let new = self.cache.add(now, segment, chunk.is_old);
+        let (new, gained) = self.cache.add(now, segment, chunk.is_old);
         if let Some(first) = segment.fragments.first() {
             self.borrower.received(now, chunk.from, stripe_at(first.id().position), new, chunk.is_old);
         }
-        new
+        let signatures = segment.certificates.iter().map(|certificate| certificate.signatures.len()).sum::<usize>();
+        let cost = segment.fragments.iter().map(|it| weight(it)).sum::<usize>() + (1 + signatures) * SIGNATURE_BYTES;
+        let now = Moment::from_micros(now);
+        self.waste.retain(|_, waste| waste.paid_at() > now);
+        let waste = self.waste.entry(chunk.from).or_default();
+        waste.charge(now, cost.saturating_sub(USUAL_COST * gained) as u64, WASTE_BYTES_PER_S);
+        (waste.debt(now) <= WASTE_BURST).then_some(new)
     }
 
     /// A gateway has no `family`. Gives the stripes that nobody has been able to lend.
@@ -151,7 +174,8 @@ impl Relay {
         if self.parents.keys().all(|parent| parent != chunk.from) {
             self.io.stats.bytes_borrowed += chunk.bytes.len() as u64;
         }
-        for stripe in self.streams.take(self.io.now, chunk, segment).iter() {
+        let Some(new) = self.streams.take(self.io.now, chunk, segment) else { return self.ban(chunk.from) };
+        for stripe in new.iter() {
             self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
         }
     }

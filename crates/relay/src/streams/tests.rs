@@ -124,7 +124,7 @@ impl Node {
             let is_linked = segment.fragments.is_sorted_by(|parent, child| child.header().follows(parent.header()));
             assert!(is_linked, "the sender would be banned");
             self.received += segment.size();
-            self.streams.take(self.io.now, &chunk, &segment);
+            self.streams.take(self.io.now, &chunk, &segment).expect("the sender would be banned");
             self.give_protocol(segment);
         }
     }
@@ -411,6 +411,22 @@ fn a_greedy_child_or_borrower_gets_a_ration() {
     let served = [served_mb(true, borrow), served_mb(false, borrow), served_mb(false, begin_again)];
     // The rates, and one burst.
     assert!(served.iter().zip([6, 24, 16]).all(|(mb, rate)| (rate..=rate + 4).contains(mb)), "{served:?}");
+}
+
+#[test]
+fn a_peer_that_sends_valid_chunks_again_and_again_is_banned() {
+    let log = log(200, 100_000);
+    let accepted = |nth: &dyn Fn(usize) -> Segment| {
+        let mut streams = Streams::new(genesis(), 0);
+        let chunk = Chunk { from: key(2), bytes: Bytes::new(), is_old: false };
+        (0..200).take_while(|n| streams.take(*n as u64 * MS, &chunk, &nth(*n)).is_some()).count()
+    };
+    let signatures = vec![(0, tidewater_rules::Signature([0; 64])); 1_000];
+    let certificates = vec![Arc::new(Certificate { signatures, ..(*certify(VoteKind::Receipt, &log[0])).clone() })];
+    assert_eq!(accepted(&|n| saved(&log[n..=n])), 200);
+    assert!(accepted(&|_| saved(&log[..1])) < 90);
+    assert!(accepted(&|n| saved(&log[..=n])) < 20, "a new fragment in each does not pay for the old ones");
+    assert!(accepted(&|_| Segment { fragments: Vec::new(), certificates: certificates.clone() }) < 10);
 }
 
 #[test]
