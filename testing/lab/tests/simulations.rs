@@ -379,6 +379,17 @@ fn bursts_of_large_transactions_on_slow_lines_depose_no_leader() {
     assert_eq!(report["takeovers"], 0, "sound leaders are deposed");
 }
 
+#[test]
+fn followers_that_start_long_before_the_gateways_are_level_soon_after_those_return() {
+    let faults = "fault=[
+        { at_s = 0, offset_ms = 1900, target = 'all', action = 'power-loss', for_s = 1 },
+        { at_s = 0, offset_ms = 1900, target = 'gateways', count = 8, action = 'kill', for_s = 7 },
+    ]";
+    let report = report(&["cluster={ gateways = 8, followers = 4 }", "rate=[[0, 500]]", "duration_s=13", faults]);
+    let returned = &report["followers"]["returned"];
+    assert!(returned["level_at_s"].as_f64().is_some_and(|second| second < 12.0), "{returned}");
+}
+
 /// Expected to fail: see journal/followers-streams.md. All miss 2 s of the peak's bytes, and the gateways alone have them.
 #[test]
 #[should_panic(expected = "followers catch up at")]

@@ -32,6 +32,8 @@ pub fn check_followers(sum: &Findings, scenario: &Scenario) -> Violations {
             let bytes_per_s = sum.saving.growth(&time) as f64 * entry_bytes * 1e6 / (time.end - time.start) as f64;
             let falls = last.missing(&sum.saving) > first.missing(&sum.saving).max(middle.missing(&sum.saving))
                 && between().chain([last]).all(|sample| sample.age_us(&sum.saving) >= FAR_BEHIND_US)
+                // While the chain stands still, what it saved last may be only at witnesses that are down.
+                && sum.saving.growth(&(time.start..time.end - FAR_BEHIND_US)) > 0
                 && !history.is_hit(node, time.clone())
                 && has_cores(effort, &time, scenario)
                 && has_lines(bytes_per_s, &time, &sum.history, scenario);
@@ -80,6 +82,17 @@ mod tests {
     #[test]
     fn a_follower_with_room_must_gain_on_the_log() {
         assert_eq!([0, 900, 1_100, 5_000].map(|pace| falls(pace, &[], |_| {})), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_follower_has_two_seconds_after_a_stalled_chain_resumes() {
+        let falls_if_stuck_until = |stuck_ms| {
+            let (mut findings, scenario) = one_follower(&[], |ms| if ms < stuck_ms { ms.min(2_990) } else { ms });
+            let grows = (1..=3_000).chain(12_000..=20_000);
+            findings.saving = crate::measure::Growth::new(grows.map(|ms| (ms * 1_000, ms)).collect(), 0);
+            !check_followers(&findings, &scenario).kinds().is_empty()
+        };
+        assert_eq!([12_500, 13_900, 14_200].map(falls_if_stuck_until), [false, false, true]);
     }
 
     #[test]

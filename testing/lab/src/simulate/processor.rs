@@ -57,6 +57,8 @@ pub struct Processor {
     speeds: (u64, u64),
     /// Each handle's place in `threads`, once its thread has started.
     places: Vec<Option<usize>>,
+    /// Alarms that were set before their thread had started.
+    early_alarms: Vec<(Handle, Nanos, u64)>,
     now: Nanos,
     started_at: Nanos,
     frozen: bool,
@@ -76,6 +78,7 @@ impl Processor {
             running: Vec::new(),
             speeds: (FULL, FULL),
             places: Vec::new(),
+            early_alarms: Vec::new(),
             now,
             started_at: now,
             frozen: false,
@@ -257,6 +260,9 @@ impl Processor {
                     if kind == Kind::OnAlarm {
                         self.threads[started].alarm = Some(NEVER);
                         self.set_state(started, State::Asleep, NEVER);
+                        for (handle, at, call) in std::mem::take(&mut self.early_alarms) {
+                            self.set_alarm(handle, at, call);
+                        }
                     }
                 }
                 Effect::Delegate(job) => {
@@ -274,7 +280,10 @@ impl Processor {
     }
 
     fn set_alarm(&mut self, handle: Handle, at: Nanos, call: u64) {
-        let Some(place) = self.places[handle.0].filter(|place| call >= self.threads[*place].alarm_call) else { return };
+        let Some(place) = self.places[handle.0] else { return self.early_alarms.push((handle, at, call)) };
+        if call < self.threads[place].alarm_call {
+            return;
+        }
         (self.threads[place].alarm, self.threads[place].alarm_call) = (Some(at), call);
         if self.threads[place].state == State::Asleep {
             self.resumes_at[place] = at.max(self.now).saturating_add(nanos(self.hardware.costs.delays.alarm_late_us));
