@@ -11,8 +11,9 @@ use tidewater_safety::Watch;
 use crate::{Delivery, Message, Moment, Output, Span, context::Context};
 use tidewater_time::Every;
 
-/// The relay shows everyone the saved branch anyway. So a gateway hurries only while the log stands still or a proof is fresh.
-const COMPARE_EVERY: [Span; 2] = [Span::from_ms(400), Span::from_ms(100)];
+/// The relay shows everyone the saved branch anyway. So a follower hurries only while the log stands still, and a gateway
+/// then or while a proof is fresh.
+const COMPARE_EVERY: [Span; 3] = [Span::from_ms(400), Span::from_ms(200), Span::from_ms(100)];
 /// A log that has not grown for this long has stalled. That leaves a follower several comparisons within a slot.
 pub(crate) const STALL: Span = Span::from_ms(700);
 /// For this long a proof also goes with each comparison, to reach nodes that the flood missed.
@@ -226,9 +227,10 @@ impl EquivocationDetector {
         }
         self.answer_callers(ctx);
         // One that has only just been flooded needs no repeat yet.
-        let is_to_repeat = |since, size| is_fresh(ctx, since, size) && ctx.since(since) >= COMPARE_EVERY[1];
+        let is_to_repeat = |since, size| is_fresh(ctx, since, size) && ctx.since(since) >= COMPARE_EVERY[2];
         let hurries = is_stalled || self.convicted.values().any(|(_, since, size)| is_to_repeat(*since, *size));
-        if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some() && hurries)]) {
+        let haste = if ctx.me.is_some() { 2 * usize::from(hurries) } else { usize::from(is_stalled) };
+        if !self.compare.due(ctx.now, COMPARE_EVERY[haste]) {
             return;
         }
         // A takeover can skip many slots at once, while the last one's headers are still under way.

@@ -80,6 +80,15 @@ fn a_chain_that_is_far_ahead_goes_on_settling_after_restarts() {
     });
 }
 
+/// One slot runs all the while, so its leader and witnesses, who decline a follower's fetches, stay the same.
+#[test]
+fn a_follower_that_starts_while_the_chain_is_far_ahead_keeps_up() {
+    each_seed(4, |seed| {
+        let plan = Plan { followers: 1, heal_ms: 20_000, ..start_ahead(seed, 16, 120, 2_000) };
+        plan.with(9_000, Followers(1), Wipe, Some(5_000)).with(19_000, Followers(1), ExpectReady(true), None)
+    });
+}
+
 /// The schedule ends with slot 181, and the ledger adds to it after a minute.
 #[test]
 fn wrong_clocks_do_not_take_the_chain_to_the_end_of_its_schedule() {
