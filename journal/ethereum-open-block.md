@@ -97,7 +97,18 @@ The engine now loads those paths after each fragment (860b77ce). The nodes keep 
 | 200,000 accounts | 93 to 154 | 36 to 49 |
 
 Each cell has twelve blocks of three runs. RocksDB was not optimised, which flatters the second row.
-I had expected most of the first row to go. A profile of a whole devnet showed about 15 ms of processor time in a close that took 60: the rest is the wait for a core.
+I had expected most of the first row to go. A profile of a whole devnet showed about 15 ms of processor time in a close that took 60: I take the rest to be the wait for a core.
+
+| At 1,000 a second, on a devnet with admission | Median, ms | p99, ms | The four cores were busy |
+| --- | --- | --- | --- |
+| Before, not in turn with the others | 40, 32 | 213, 123 | 86, 89% |
+| After | 40, 63, 36, 39 | 176, 291, 137, 198 | 89, 88, 86, 89% |
+
+**So the p99 of 100 ms is still missed,** and with so small a state the change does not show in it. The nodes took 1.8 of those cores, the adapter 0.7, the engine 0.5 and the load 0.5. The longest waits come at each close.
+Two runs of `transfers -- 96000 24000` gave 5,450 and 7,030 a second through the adapter, which is 52 and 70% of the engine alone. The cores were 94% busy in the first.
+
+Once, on a machine with a load of about 170, the engine of `reads.test.ts` was ended by a signal just after it had been paused. The kernel logged no fault, and the engine's log was lost.
+One more run, and 62 pauses under load, did not show it again. Its cause is not known.
 
 ## Why ethers is still told by its fields
 
