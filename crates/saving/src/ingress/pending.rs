@@ -10,6 +10,7 @@
 mod censorship;
 mod forward;
 mod orphans;
+mod unvouched;
 
 use std::{
     collections::{BTreeMap, VecDeque, hash_map::Entry},
@@ -64,6 +65,8 @@ struct Item {
     state: State,
     /// It waits, but goes to no leader: see [`orphans`].
     is_parked: bool,
+    /// It waits only for a checkpoint, since the log has it in this fragment: see [`unvouched`].
+    logged_in: Option<FragmentId>,
     client: Client,
     submitted_at: Moment,
     forwarded_at: Moment,
@@ -80,7 +83,7 @@ impl Item {
     }
 
     fn is_in_flight(&self) -> bool {
-        matches!(self.state, State::Waiting { .. }) && !self.is_parked
+        matches!(self.state, State::Waiting { .. }) && !self.is_parked && self.logged_in.is_none()
     }
 }
 
@@ -144,6 +147,8 @@ pub(crate) struct Outbox {
     streams: BTreeMap<Slot, Stream>,
     appeals: Appeals,
     orphans: Orphans,
+    /// How far the log has been searched for [`unvouched`] items.
+    searched: Position,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: Moment,
@@ -174,6 +179,7 @@ impl Outbox {
             streams: BTreeMap::new(),
             appeals: Appeals::default(),
             orphans: Orphans::default(),
+            searched: Position::default(),
             progress_at: Moment::START,
             save_time: 16 * MS,
             flushed_at: Moment::START,
@@ -310,6 +316,7 @@ impl Outbox {
             transaction,
             state,
             is_parked: false,
+            logged_in: None,
             client,
             submitted_at: ctx.now,
             forwarded_at: Moment::START,
@@ -333,7 +340,15 @@ impl Outbox {
         self.first_waiting = self.first_waiting.min(offset);
         self.clients.sent(client, &transaction);
         let state = State::Waiting { ticket, repeats: Vec::new() };
-        Item { transaction, state, is_parked: false, client, submitted_at: ctx.now, forwarded_at: Moment::START }
+        Item {
+            transaction,
+            state,
+            is_parked: false,
+            logged_in: None,
+            client,
+            submitted_at: ctx.now,
+            forwarded_at: Moment::START,
+        }
     }
 
     fn rely_on(&mut self, fragment: FragmentId) {
@@ -348,6 +363,8 @@ impl Outbox {
             let item = &mut self.queue[(offset - self.front) as usize];
             if std::mem::take(&mut item.is_parked) {
                 self.orphans.parked.remove(&offset);
+                self.clients.unparked(item.client, &item.transaction);
+            } else if item.logged_in.take().is_some() {
                 self.clients.unparked(item.client, &item.transaction);
             } else {
                 self.clients.resolved(item.client, &item.transaction);
@@ -439,11 +456,12 @@ impl Outbox {
         }
     }
 
-    /// Makes what was saved in a fragment that lost wait again, in its old place. `seen` must include the log.
+    /// Makes what was saved in a fragment that lost wait again, in its old place, and follows the log beyond its saved part. `seen` must include the log.
     pub fn recover(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
         if self.saved_in.values().any(|id| has_lost(id, chain, seen)) {
             self.recover_each(ctx, chain, seen);
         }
+        self.find_unvouched(chain);
     }
 
     /// The same, also if the items of one slot lie on several branches.
@@ -454,6 +472,11 @@ impl Outbox {
         self.placed.retain(|_, (fragment, ..)| !has_lost(fragment));
         self.start_streams_again();
         for offset in self.front..self.end() {
+            match self.item(offset).logged_in {
+                Some(fragment) if has_lost(&fragment) => self.return_to_flight(ctx, offset),
+                Some(fragment) => self.rely_on(fragment),
+                None => {}
+            }
             let State::Saved(fragment) = self.item(offset).state else { continue };
             let transaction = self.item(offset).transaction.clone();
             let index = seen.index_of(&transaction.id(), transaction.fields().expiry());
@@ -521,6 +544,7 @@ mod tests {
             transaction: transaction.clone(),
             state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },
             is_parked: false,
+            logged_in: None,
             client: Client::Trusted(0),
             submitted_at: Moment::START,
             forwarded_at: Moment::START,

@@ -2,7 +2,7 @@
 
 mod holding;
 
-use tidewater_rules::{Epoch, Invalid, Predecessor};
+use tidewater_rules::{Epoch, Invalid, Position, Predecessor};
 
 use super::*;
 use crate::leader::proposal_window::ProposalWindow;
@@ -271,4 +271,42 @@ fn a_waiting_successor_is_not_refused_if_it_becomes_saved_and_final_at_once_afte
     let answers_both = |output: &Output| matches!(output, Output::Saved { tickets, .. } if tickets.len() == 2);
     let is_saved = rig.base.ctx.outputs().iter().any(answers_both);
     assert_eq!((refusals(&mut rig), is_saved), (Vec::new(), true));
+}
+
+/// Transactions that fill the send window, and that slot 2 adopts with no receipts. One more waits behind them.
+fn with_an_adopted_tail() -> (Rig, Vec<Transaction>, Transaction) {
+    let mut rig = running();
+    let mut tail = Vec::new();
+    for transaction in rig.transactions(40, 30_000) {
+        submit(&mut rig, &[&transaction]);
+        if !rig.saving.outbox.holds(&transaction.id()) {
+            let (fragment, _) = rig.saved(&rig.base.chain.held().header, &tail);
+            rig.base.chain.insert(&mut rig.base.ctx, fragment.clone(), false);
+            grow_from(&mut rig, fragment.header().header, 2, &[]);
+            return (rig, tail, transaction);
+        }
+        tail.push(transaction);
+    }
+    panic!("the window has not filled");
+}
+
+#[test]
+fn an_adopted_tail_leaves_the_window_at_once_and_is_answered_at_its_checkpoint() {
+    let (mut rig, tail, later) = with_an_adopted_tail();
+    assert!(forwarded(&mut rig) == [later] && rig.base.chain.saved_len() == 0);
+    finalize(&mut rig);
+    let answered = |output: &Output| if let Output::Saved { tickets, .. } = output { tickets.len() } else { 0 };
+    assert_eq!(rig.base.ctx.outputs().iter().map(answered).sum::<usize>(), tail.len());
+    assert_eq!(rig.saving.outbox.clients.in_flight_bytes(), tail[0].bytes().len());
+}
+
+#[test]
+fn an_adopted_tail_that_loses_after_all_is_forwarded_again_in_its_place() {
+    let (mut rig, mut tail, later) = with_an_adopted_tail();
+    let first = rig.base.chain.log_after(Position::default()).next().unwrap().header().header;
+    grow_from(&mut rig, first, 3, &[]);
+    tail.push(later);
+    assert!(forwarded(&mut rig) == tail);
+    let bytes = tail.iter().map(|transaction| transaction.bytes().len()).sum::<usize>();
+    assert_eq!(rig.saving.outbox.clients.in_flight_bytes(), bytes);
 }

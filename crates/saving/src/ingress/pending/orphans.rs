@@ -58,7 +58,8 @@ impl Outbox {
 
     /// The same for the queue below `offset`. If the answer rests on a saved fragment, the streams rely on that from now on.
     fn comes_before(&mut self, offset: u64, after: Predecessor, chain: &Chain, seen: &Seen) -> bool {
-        let is_queued = self.own_item(after).is_some_and(|(at, item)| at < offset && item.needs_leader(self.running));
+        let is_on_its_way = |item: &Item| item.needs_leader(self.running) || item.logged_in.is_some();
+        let is_queued = self.own_item(after).is_some_and(|(at, item)| at < offset && is_on_its_way(item));
         if is_queued || self.placed.get(&after.id).is_some_and(|(.., expiry)| *expiry == after.expiry) {
             return true;
         }
