@@ -18,8 +18,8 @@ use tidewater_time::{Moment, Span};
 
 /// A witness whose receipts trail the others' by this long is not made an aggregator.
 const TRAILING: Span = Span::from_ms(40);
-/// One that has sent none for this long, since another answered a fragment that it has not, is taken for lost.
-const LOST: Span = Span::from_ms(250);
+/// A leader signs a fragment at least this often. A longer wait for any receipt says nothing about any one witness.
+const LONGEST_STEP: Span = Span::from_ms(30);
 /// On a LAN, so many may each collect for their own users. That spares the leader's loop, and the answer a leg.
 const FEW_WITNESSES: usize = 7;
 const MAX_PENDING: usize = 256;
@@ -30,8 +30,8 @@ pub(crate) struct Routes {
     receipts_needed: usize,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, Moment)>,
-    /// For each, how many of the slot's fragments it has answered, and since when it has been silent though behind another.
-    answers: BTreeMap<GatewayId, (u32, Option<Moment>)>,
+    /// For each, how many of the slot's fragments it has answered, and for how long others have answered while it was behind and silent.
+    answers: BTreeMap<GatewayId, (u32, Option<Span>)>,
     /// Those that have said that they cannot keep up. They collect only for their own users.
     pub weak: Vec<GatewayId>,
 }
@@ -43,16 +43,21 @@ impl Routes {
         Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses, answers, weak: Vec::new() }
     }
 
+    fn last_heard_at(&self) -> Moment {
+        self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START)
+    }
+
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
+        let step = ctx.since(self.last_heard_at()).min(LONGEST_STEP);
         let signer = self.witnesses.iter_mut().find(|(id, _)| *id == vote.signer && vote.kind == VoteKind::Receipt);
         let Some((_, heard_at)) = signer else { return };
         *heard_at = ctx.now;
         let count = vote.fragment.position.sequence.saturating_add(1);
-        for (id, (answered, owed_since)) in &mut self.answers {
+        for (id, (answered, owed_for)) in &mut self.answers {
             if *id == vote.signer {
-                (*answered, *owed_since) = (count.max(*answered), None);
-            } else if *answered < count {
-                owed_since.get_or_insert(ctx.now);
+                (*answered, *owed_for) = (count.max(*answered), None);
+            } else {
+                *owed_for = owed_for.map(|span| span + step).or((*answered < count).then_some(Span::ZERO));
             }
         }
     }
@@ -64,16 +69,13 @@ impl Routes {
         }
     }
 
-    /// Whether receipts still come, but from too few witnesses to save anything. Sound ones may be a `spread` further apart.
+    /// Whether receipts still come, but from too few witnesses to save anything. Sound ones may be a `spread` apart.
     pub fn are_too_few(&self, spread: Span) -> bool {
-        let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
-        let is_sound =
-            |(_, owed_since): &&(u32, Option<Moment>)| owed_since.is_none_or(|at| at + LOST + spread > latest);
-        self.answers.values().filter(is_sound).count() < self.receipts_needed
+        self.answers.values().filter(|(_, owed_for)| *owed_for < Some(spread)).count() < self.receipts_needed
     }
 
     pub fn aggregator(&self, ctx: &Context, gateway: GatewayId) -> GatewayId {
-        let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
+        let latest = self.last_heard_at();
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
         let own = working().find(|id| *id == gateway);
         if ctx.distance.is_short() || gateway == self.leader {

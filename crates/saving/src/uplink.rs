@@ -16,6 +16,8 @@ const BURST: Span = Span::from_ms(10);
 /// Where no limit is known, those of short messages may run ahead by what the log brings in this time. Else a short stall would leave the
 /// leader to inline and code, just when it is behind.
 const BURST_OF_LOG: Span = Span::from_ms(400);
+/// More than a few of the relay's bundles.
+const MAX_UNRELAYED_BYTES: usize = 1_500 << 10;
 /// Below 100 Mbit/s, ten copies leave too far apart for the compact fragment that waits for them.
 const NARROW_BYTES_PER_S: u64 = 12_500_000;
 /// The leader inlines all of a gateway's share of a fragment if one batch of it was not copied. So copying pauses for
@@ -110,9 +112,15 @@ impl Uplink {
         if self.is_in_doubt { CALMER * usual } else { usual }
     }
 
+    /// Whether the relay waits for room on the line. Copies would pass it, though the next leader needs the log.
+    fn holds_relay_up(&self) -> bool {
+        self.unrelayed_bytes > MAX_UNRELAYED_BYTES
+    }
+
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + self.burst(bytes);
+        let is_affordable =
+            !self.is_in_doubt && !self.holds_relay_up() && self.paid_after(now, bytes) <= now + self.burst(bytes);
         if is_affordable {
             self.spend(now, bytes);
         }

@@ -10,11 +10,13 @@
 //!   get equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
 //! - A queue that takes much of a slot to cross leaves too few rounds to tell it from distance. So whatever the cause of the
 //!   delay, the window is at most what is saved in a set time.
+//! - A queue drains steadily. Saving that stops and then comes in a lump waits for disks or hosts, and sending less does not
+//!   shorten that. So the holder keeps its usual pace through such pauses.
 
 use tidewater_rules::Slot;
 
 use crate::uplink::Uplink;
-use tidewater_time::{Moment, Span};
+use tidewater_time::{Moment, MovingAverage, Span};
 
 /// What is assumed of a trip before any has been measured.
 const FIRST_TRIP: Span = Span::from_ms(25);
@@ -22,6 +24,12 @@ const FIRST_TRIP: Span = Span::from_ms(25);
 const SILENCE_MARGIN: Span = Span::from_ms(25);
 /// A window that is not used keeps room for this much more of its holder's traffic, so that a longer trip holds none back.
 const SPARE: Span = Span::from_ms(200);
+/// The usual pace is a mean over about this long, and a pause is remembered as long.
+const MEMORY: Span = Span::from_ms(2_000);
+/// What comes just after a sync has begun waits for two, and the third clears a backlog.
+const PAUSES_IN_FLIGHT: u64 = 3;
+/// A longer pause ends in a takeover, after which all that is in flight is sent again.
+const LONGEST_PAUSE: Span = Span::from_ms(500);
 /// A queue that users hardly notice.
 const SLIGHT_QUEUE: Span = Span::from_ms(15);
 /// The narrowest window that the holder's own line sets.
@@ -83,6 +91,11 @@ pub(crate) struct SendWindow {
     is_opening: bool,
     /// What it was before the line's limit narrowed it, for as long as that limit is below it.
     uncut_bytes: Option<usize>,
+    /// What is usually saved in [`MEMORY`], and when the last of it was.
+    usual_bytes: usize,
+    saved_at: Moment,
+    /// The longest time lately in which nothing that was in flight was saved, and when it ended.
+    pause: (Span, Moment),
 }
 
 fn scale(bytes: usize, numerator: Span, denominator: Span) -> usize {
@@ -103,7 +116,20 @@ impl SendWindow {
             draining_rounds: 0,
             is_opening: false,
             uncut_bytes: None,
+            usual_bytes: 0,
+            saved_at: Moment::START,
+            pause: (Span::ZERO, Moment::START),
         }
+    }
+
+    /// For a holder that takes over a flow, which is `logged`.
+    pub fn with_pace(self, now: Moment, logged: &MovingAverage) -> SendWindow {
+        SendWindow { usual_bytes: logged.within(now, MEMORY), ..self }
+    }
+
+    /// How long nothing has been saved, if the oldest in flight has `waited` so long.
+    pub fn silence(&self, now: Moment, waited: Span) -> Span {
+        now.since(self.saved_at).min(waited)
     }
 
     /// Closes the window to `bytes`. It opens quickly again, until it meets a queue or has its usual size.
@@ -142,7 +168,9 @@ impl SendWindow {
     pub fn bytes_after(&self, silence: Span, uplink: &Uplink) -> usize {
         let usual = self.trip() + SILENCE_MARGIN;
         let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
-        bytes.min(self.line_bytes(uplink))
+        let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0).min(LONGEST_PAUSE);
+        let paced_bytes = scale(self.usual_bytes, pauses, MEMORY).min(self.terms.max_bytes);
+        bytes.max(if uplink.is_in_doubt { 0 } else { paced_bytes }).min(self.line_bytes(uplink))
     }
 
     /// Something that was sent at `sent_at` has been saved in `slot`. `in_flight` bytes were unsaved until now.
@@ -152,6 +180,12 @@ impl SendWindow {
             return;
         }
         self.follow_limit(uplink);
+        // The wait for a takeover says nothing of the next slot's disks.
+        let pause = if slot == self.slot { self.silence(now, trip) } else { Span::ZERO };
+        if pause >= self.pause.0 || now.since(self.pause.1) > MEMORY {
+            self.pause = (pause, now);
+        }
+        self.saved_at = now;
         if slot > self.slot {
             self.drain_queue();
             self.slot = slot;
@@ -165,6 +199,9 @@ impl SendWindow {
         let ends_round = sent_at >= self.round.began_at;
         if ends_round {
             self.last_round = self.round;
+            let lasted = now.since(self.round.began_at).min(MEMORY);
+            self.usual_bytes -= scale(self.usual_bytes, lasted, MEMORY);
+            self.usual_bytes += scale(self.round.most_in_flight, lasted.min(2 * self.trip()), self.trip());
             let is_first = std::mem::take(&mut self.is_base_stale);
             self.base_trip = if is_first { self.trip() } else { self.base_trip.min(self.trip()) };
             match self.draining_rounds.checked_sub(1) {

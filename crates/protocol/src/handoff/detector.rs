@@ -18,6 +18,9 @@ const LEAST_SILENCE: Span = Span::from_ms(70);
 const MOST_SILENCE: Span = Span::from_ms(320);
 /// A leader may be silent for this much longer than any has lately been and then spoken again. That allows for loss.
 const SILENCE_MARGIN: Span = Span::from_ms(35);
+/// A leader that speaks again after too long a silence stays suspect for this long. One whose line drops most of what it sends
+/// falls silent to each gateway at another time, so a quorum would never agree.
+const SUSPICION: Span = Span::from_ms(250);
 /// A silence is remembered for between one and two of these.
 const MEMORY: Span = Span::from_ms(3_000);
 /// A newly saved fragment shows that its leader was alive about this long before.
@@ -111,6 +114,7 @@ pub(crate) struct Detector {
     passed: Slot,
     /// Since when the running slot's time has been over, with a successor to hand over to.
     overdue_since: Option<Moment>,
+    suspected_until: Moment,
     polled_at: Moment,
     woke_at: Moment,
     inclusion: Inclusion,
@@ -132,9 +136,13 @@ impl Detector {
             if self.attempt.take().is_none() {
                 (self.backoff, self.has_attempted) = (self.backoff / 2, false);
                 self.is_struggling &= self.backoff > 1;
+            } else if !self.is_struggling {
+                // The earlier attempts met dead leaders, and say nothing about how long a live one needs.
+                self.backoff = 0;
             }
             (self.running, self.running_since) = (chain.running(), ctx.now);
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
+            self.suspected_until = Moment::START;
         }
         self.inclusion.observe(ctx, chain.best().header.ledger_height);
         self.crossing = ctx.saving.uplink.crossing() + 3 * ctx.saving.distance.excess();
@@ -149,6 +157,9 @@ impl Detector {
             // Seals bring news of old fragments, so after one only the leader's own voice shows that it was alive.
             let is_fresh = self.attempt.is_none() || alive_at == self.leader_heard_at;
             let length = alive_at - self.alive_at;
+            if is_fresh && ctx.now >= self.silent_at() && self.backoff == 0 && ctx.since(self.polled_at) < DOZE {
+                self.suspected_until = ctx.now + SUSPICION;
+            }
             // A longer one was a fault, which no patience should cover.
             if is_fresh && length <= MOST_SILENCE {
                 self.silences.note(ctx.now, length);
@@ -229,6 +240,8 @@ impl Detector {
         let serving_limit = if self.is_struggling { limit + GRACE } else { limit };
         if health.passed_over {
             Some("a transaction is being left out")
+        } else if ctx.now < self.suspected_until {
+            Some("its leader was silent")
         } else if self.inclusion.is_overdue(ctx) {
             Some("the ledger's messages are being left out")
         } else if health.starved_for.min(self.age(ctx)) > serving_limit {

@@ -43,7 +43,9 @@ pub(crate) struct ProposalWindow {
 
 impl ProposalWindow {
     pub fn for_new_slot(ctx: &Context, logged: &MovingAverage) -> ProposalWindow {
-        ProposalWindow::new(logged.within(ctx.now, FIRST_TIME + FIRST_ROUND_TRIPS * ctx.distance.round_trip))
+        let first =
+            ProposalWindow::new(logged.within(ctx.now, FIRST_TIME + FIRST_ROUND_TRIPS * ctx.distance.round_trip));
+        ProposalWindow { send_window: first.send_window.with_pace(ctx.now, logged), ..first }
     }
 
     pub fn new(first_bytes: usize) -> ProposalWindow {
@@ -89,7 +91,7 @@ impl ProposalWindow {
 
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
-        let window = self.send_window.bytes_after(longest_wait, &ctx.uplink);
+        let window = self.send_window.bytes_after(self.send_window.silence(ctx.now, longest_wait), &ctx.uplink);
         // The parcels of a heartbeat or two leave soon enough. Any more show that the log grows faster than the line relays it.
         let backlog = ctx.uplink.unrelayed_bytes.saturating_sub(window / 2);
         let window = window.saturating_sub(backlog).max(window.min(STEP_BYTES));

@@ -29,8 +29,11 @@ const STOP_AFTER: Span = Span::from_ms(600_000);
 const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
 /// A repeat goes whole to each witness, so on a line in doubt it would crowd out the coded broadcast.
 const WARY_RESEND_WAIT: Span = Span::from_ms(500);
+/// How far apart sound witnesses nearby may answer an opening.
+const OPENING_SPREAD: Span = Span::from_ms(250);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
+/// Behind slow disks it is a sixteenth of what is unsaved, so that the count of fragments sets no limit.
 const FULL_BYTES: usize = 64 * 1024;
 /// With this much unsaved, the leader's line may have a queue, and every gateway gets every heartbeat. Aggregators' answers bypass
 /// that queue, so a gateway that heard only those would meet it all at once when saving stalls, and take it for silence.
@@ -140,11 +143,13 @@ impl Leader {
         self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum()
     }
 
-    /// Whether it has lost too many witnesses to save anything. Their word comes `lag` late, and one may have to fetch twice.
-    /// Starved ones answer any time apart.
+    /// Whether it has lost too many witnesses to save anything. Sound ones may be twice as far apart as saving has lately taken.
+    /// Their word comes `lag` late, and for an opening one may have to fetch twice. Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        !ctx.uplink.is_in_doubt && self.routes.are_too_few(4 * lag + ctx.uplink.slack_for(largest_bytes))
+        let is_opening = self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0);
+        let spread = if is_opening { OPENING_SPREAD + 4 * lag } else { 2 * self.save_time.max(lag) + HEARTBEAT };
+        !ctx.uplink.is_in_doubt && self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
@@ -218,7 +223,7 @@ impl Leader {
         }
         let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
-        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
+        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES.max(unsaved_bytes / 16));
         let period = if full { Span::ZERO } else { cut_period(ctx, self.unsaved.len()) };
         let due_at = if busy { self.cut_at + period } else { self.next_heartbeat(ctx, chain) };
         if !(closing || self.proposer.is_opening() || ctx.now >= due_at) {
