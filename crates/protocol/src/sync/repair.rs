@@ -85,12 +85,14 @@ struct Want {
     /// Since when the next request has been held back for the relay.
     held_since: Option<Moment>,
     tries: u32,
+    /// It has put its request off for another want's.
+    has_yielded: bool,
     renewed_at: Moment,
 }
 
 impl Want {
     fn new(next_at: Moment) -> Want {
-        Want { sources: Vec::new(), next_at, held_since: None, tries: 0, renewed_at: Moment::START }
+        Want { sources: Vec::new(), next_at, held_since: None, tries: 0, has_yielded: false, renewed_at: Moment::START }
     }
 
     /// A request waits for the bundles that were on their way when it fell due, since they may hold what it asks for.
@@ -110,6 +112,8 @@ pub(crate) struct Repair {
     guide: Option<PublicKey>,
     /// Where the last request began.
     asked_after: Position,
+    /// Until when the answer to the last request for a tip is expected.
+    page_due_at: Moment,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
@@ -222,6 +226,13 @@ impl Repair {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
+            // The page that is on its way mostly serves this want too. It yields only once, since that page may be a liar's.
+            want.has_yielded = !want.has_yielded && ctx.now < self.page_due_at && self.asked_after == held;
+            if want.has_yielded {
+                want.next_at = self.page_due_at;
+                continue;
+            }
+            self.page_due_at = if tip.is_some() { ctx.now + RETRY } else { self.page_due_at };
             want.next_at = ctx.now + RETRY.doubled((want.tries / 2 + u32::from(tip.is_none())).min(3)) + slack / 2;
             want.tries += 1;
             // Other followers have had their chance to lend, so they may well have the same gap.
@@ -261,6 +272,13 @@ impl Repair {
             }
             return;
         };
+        // The top of a branch, whose lower part is still to come, shows no fork.
+        let Position { slot, sequence } = answer.fragments[0].id().position;
+        let parent = sequence.checked_sub(1).map(|sequence| Position { slot, sequence });
+        let is_top = parent.is_some_and(|parent| parent > chain.held().position().max(self.asked_after));
+        if is_top && ctx.me.is_some() && chain.connected(&last.id().hash).is_none() {
+            return self.prompt(ctx, news, false, news);
+        }
         // It was cut short, or came from a disk and ends where the peer's memory begins.
         let full = if ctx.me.is_none() { SMALL_PAGE_BYTES * 3 / 4 } else { SEGMENT_BYTES };
         let is_part = answer.size() >= full || answer.certificates.iter().any(|c| c.is_checkpoint());
@@ -287,7 +305,14 @@ impl Repair {
         // The trees of 0.5.0 leave many short gaps, each of which takes a request.
         let lacks_more = self.resume.is_some() || chain.best().position() > chain.held().position();
         let is_prompted = if ctx.me.is_some() { news || self.seeking_fork || is_part } else { leads_on && lacks_more };
-        for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
+        self.prompt(ctx, is_prompted, is_latest, news);
+    }
+
+    fn prompt(&mut self, ctx: &Context, is_prompted: bool, is_latest: bool, news: bool) {
+        if is_prompted {
+            self.page_due_at = Moment::START;
+        }
+        for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0 || want.has_yielded) {
             if is_prompted && (tip.is_some() || is_latest) {
                 (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { Span::ZERO } else { GAP_WAIT }), 1);
             }

@@ -53,6 +53,12 @@ fn cut_period(ctx: &Context, unsaved: usize) -> Span {
     ctx.distance.cut_period().doubled((8 * unsaved / MAX_UNSAVED_FRAGMENTS) as u32).min(HEARTBEAT)
 }
 
+/// A leader with more than this waiting or unsaved is falling behind: what the log takes in a tenth of a second and three round trips.
+fn backlog_bytes(ctx: &Context) -> usize {
+    let span = 100 * MS + 3 * ctx.distance.round_trip;
+    ((ctx.uplink.log_bytes_per_s * span / (1_000 * MS)) as usize).max(BUSY_BYTES)
+}
+
 struct Unsaved {
     fragment: Arc<Fragment>,
     origins: Vec<Origin>,
@@ -144,12 +150,15 @@ impl Leader {
     }
 
     /// Whether it has lost too many witnesses to save anything. Sound ones may be twice as far apart as saving has lately taken.
-    /// Their word comes `lag` late, and for an opening one may have to fetch twice. Starved ones answer any time apart.
+    /// Their first word comes `lag` late, and one may have to fetch twice for it. Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        let is_opening = self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0);
-        let spread = if is_opening { OPENING_SPREAD + 4 * lag } else { 2 * self.save_time.max(lag) + HEARTBEAT };
+        let spread = if self.awaits_opening() { OPENING_SPREAD + 4 * lag } else { 2 * self.save_time + HEARTBEAT };
         !ctx.uplink.is_in_doubt && self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
+    }
+
+    fn awaits_opening(&self) -> bool {
+        self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0)
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
@@ -205,7 +214,12 @@ impl Leader {
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
+        if !self.awaits_opening() && unsaved_bytes + intake.ready_bytes() > backlog_bytes(ctx) {
+            ctx.uplink.backlogged_at = Some(ctx.now);
+        }
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
+        // All that it signs without enough witnesses, a takeover must fetch and adopt.
+        let window_full = window_full || (!self.awaits_opening() && self.lacks_witnesses(ctx, Span::ZERO));
         if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {
             return;
         }
