@@ -11,7 +11,7 @@ mod tests;
 use std::{
     collections::HashMap,
     mem,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicI64},
     time::Duration,
 };
 
@@ -25,14 +25,15 @@ use tokio::{
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-pub use self::{
-    admission::Candidate,
-    backlog::{Held, PENDING_BLOCKS, Ticket},
-};
 use self::{
+    admission::Recent,
     backlog::{Backlog, keeping_nonce},
     queue::Verdict,
     states::{State, States},
+};
+pub use self::{
+    admission::{Admitted, Candidate},
+    backlog::{Held, PENDING_BLOCKS, Ticket},
 };
 use crate::{
     block::Block,
@@ -56,8 +57,10 @@ pub struct Pool {
     states: States,
     room: Room,
     backlog: Mutex<Backlog>,
+    admitted: Mutex<Recent>,
     /// The time of the last fragment that the backlog has.
     log_time_ms: watch::Sender<u64>,
+    log_age_ms: AtomicI64,
     /// An account lives as long as a call, or an entry that is not final, holds it.
     accounts: Mutex<HashMap<Address, Weak<Account>>>,
     /// For the entries that wait in the log.
@@ -102,14 +105,31 @@ impl Account {
 
 impl Pool {
     pub fn new(client: Client, key: SecretKey, chain_id: u64, engine: Engine, head: Heads) -> Pool {
-        let (room, backlog, log_time_ms, accounts) = Default::default();
+        let (room, backlog, admitted, log_time_ms, log_age_ms, accounts) = Default::default();
         let (states, ahead_room) = (States::new(engine), Arc::new(Semaphore::new(WAITING_BYTES)));
-        Pool { client, key, chain_id, head, states, room, backlog, log_time_ms, accounts, ahead_room }
+        Pool {
+            client,
+            key,
+            chain_id,
+            head,
+            states,
+            room,
+            backlog,
+            admitted,
+            log_time_ms,
+            log_age_ms,
+            accounts,
+            ahead_room,
+        }
     }
 
     /// Looks at a transaction, if it is pending.
     pub fn look<T>(&self, hash: &B256, look: impl FnOnce(&Held) -> T) -> Option<T> {
         self.backlog.lock().get(hash).map(look)
+    }
+
+    pub fn pending_count(&self) -> usize {
+        self.backlog.lock().count()
     }
 
     pub fn has(&self, hash: &B256) -> bool {
