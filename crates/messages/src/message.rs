@@ -115,7 +115,7 @@ pub enum Message {
     Echo {
         sent_us: u64,
     },
-    /// Gateway to leader: the log reaches it late.
+    /// From a gateway of 0.5.0 that the log reaches late. It is ignored.
     Behind {
         slot: Slot,
     },

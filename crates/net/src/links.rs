@@ -127,7 +127,12 @@ impl Links {
         self.mesh.usual_round_trip
     }
 
-    /// The same for the last two seconds. It soon shows links that have become longer, and also any queue that lasts.
+    /// Whether over three quarters of the peers have stopped acknowledging what this node sends.
+    pub fn is_unheard(&self) -> bool {
+        self.mesh.is_unheard
+    }
+
+    /// The distance for the last two seconds. It soon shows links that have become longer, and also any queue that lasts.
     pub fn present_round_trip(&self) -> Option<u64> {
         self.mesh.present_round_trip
     }

@@ -107,6 +107,7 @@ fn estimate_network(shared: &Shared) -> NetEstimate {
         shortest_tick: Span::from_micros(links.shortest_tick()),
         loss: Loss { datagrams, run },
         unrelayed_bytes: 0,
+        is_unheard: links.is_unheard(),
     }
 }
 

@@ -20,6 +20,8 @@ pub struct NetEstimate {
     pub loss: Loss,
     /// How many bytes of the relay's for gateways wait for room on the uplink.
     pub unrelayed_bytes: usize,
+    /// Nearly no peer acknowledges what this node sends.
+    pub is_unheard: bool,
 }
 
 /// What a typical link between gateways loses.
@@ -57,6 +59,7 @@ impl Context {
         let Context { uplink, distance, loss, .. } = self;
         (uplink.bytes_per_s, uplink.limit_bytes_per_s) = (net.bytes_per_s, net.limit_bytes_per_s);
         (uplink.unrelayed_bytes, distance.shortest_tick, *loss) = (net.unrelayed_bytes, net.shortest_tick, net.loss);
+        uplink.is_unheard = net.is_unheard;
         distance.round_trip = net.round_trip.unwrap_or(distance.round_trip);
         distance.present_round_trip = net.present_round_trip.unwrap_or(distance.present_round_trip);
         (distance.loss, distance.gateways) = (net.loss, gateways);

@@ -46,6 +46,7 @@ pub struct Uplink {
     pub bytes_per_s: Option<u64>,
     pub limit_bytes_per_s: Option<u64>,
     pub unrelayed_bytes: usize,
+    pub is_unheard: bool,
     /// The rate of the log, which every line has carried.
     pub log_bytes_per_s: u64,
     /// Takeover has followed takeover. The line may be too slow though it has not shown that, or the processors may be.

@@ -440,6 +440,22 @@ mod tests {
         }
     }
 
+    /// 4 MB a second, and then syncs of 200 ms, each of which saves what came before it began.
+    #[test]
+    fn slow_disks_hold_back_nothing_of_the_usual_load() {
+        const BYTES_PER_MS: u64 = 4_000;
+        let (mut send_window, uplink) = (SendWindow::new(TERMS), Uplink::default());
+        let (mut saved_until, mut saved_at) = (0, 0);
+        for ms in 25..10_000 {
+            let in_flight = ((ms - saved_until) * BYTES_PER_MS) as usize;
+            assert!(in_flight <= send_window.bytes_after((ms - saved_at) * MS, &uplink), "at {ms} ms");
+            if ms <= 6_000 || ms % 200 == 0 {
+                (saved_until, saved_at) = (ms - if ms <= 6_000 { 25 } else { 200 }, ms);
+                send_window.saved(Moment::from_ms(ms), Slot(1), Moment::from_ms(saved_until), in_flight, &uplink);
+            }
+        }
+    }
+
     #[test]
     fn the_prompt_part_of_a_window_leaves_out_its_queue() {
         let mut path = Path::new(1);

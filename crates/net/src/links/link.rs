@@ -123,6 +123,13 @@ impl Link {
         self.is_held_up || self.way == Way::Down || since.is_some_and(|since| now > since + patience)
     }
 
+    /// Whether the peer has acknowledged nothing for far longer than loss or a queue explains.
+    pub fn is_unanswered(&self, now: Micros) -> bool {
+        let since = self.current().and_then(|stream| stream.sender.window.since());
+        let patience = 2 * self.path.calm_timeout(Class::Urgent) + SUSPECT_AFTER;
+        self.way == Way::Down || since.is_some_and(|since| now > since + patience)
+    }
+
     /// Returns when to flush again.
     pub fn flush(&mut self, now: Micros, endpoint: &Endpoint, scratch: &mut Scratch, out: &mut Output) -> Micros {
         if now < self.free_at {

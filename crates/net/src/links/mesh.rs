@@ -40,6 +40,7 @@ pub struct Mesh {
     pub usual_round_trip: Option<Micros>,
     pub present_round_trip: Option<Micros>,
     pub shortest_tick: Micros,
+    pub is_unheard: bool,
     limited_until: Micros,
     survey_at: Micros,
     resets: Bucket,
@@ -60,6 +61,7 @@ impl Mesh {
             usual_round_trip,
             present_round_trip: None,
             shortest_tick: 0,
+            is_unheard: false,
             limited_until: 0,
             survey_at: 0,
             resets,
@@ -157,6 +159,7 @@ impl Mesh {
         };
         self.usual_round_trip = typical(Link::least_round_trip);
         self.present_round_trip = typical(Link::present_round_trip);
+        self.is_unheard = 4 * self.links.iter().filter(|link| link.is_unanswered(now)).count() > 3 * self.links.len();
 
         // A few throttled peers slow down no others.
         let mut messages = [0, 0];

@@ -2,6 +2,8 @@
 //!
 //! Both see the log stop. But a failed leader makes every gateway speak up, so only one that is cut off hears no quorum. A wrong verdict
 //! costs its users one resend, and ends as soon as the log grows or a quorum is heard.
+//!
+//! One that cannot send sees the log grow without it, and its links get no acknowledgements.
 
 use tidewater_rules::Epoch;
 
@@ -39,7 +41,8 @@ impl Isolation {
             heard.count() < set.quorum() && has_waited()
         };
         let stall = self.stall.as_ref().filter(|_| is_dead).zip(ctx.schedule.epoch(chain.running()).ok());
-        let is_cut_off = stall.is_some_and(|(stall, set)| misses_quorum(stall, set));
+        let is_mute = ctx.saving.uplink.is_unheard && !is_dead && !ctx.saving.uplink.is_in_doubt;
+        let is_cut_off = is_mute || stall.is_some_and(|(stall, set)| misses_quorum(stall, set));
         if !std::mem::replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
             ctx.event(Event::CutOff);
         }

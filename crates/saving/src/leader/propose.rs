@@ -149,11 +149,11 @@ impl Leader {
         self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum()
     }
 
-    /// Whether it has lost too many witnesses to save anything. Sound ones may be twice as far apart as saving has lately taken.
+    /// Whether it has lost too many witnesses to save anything. Sound ones may be as far apart as saving has lately taken.
     /// Their first word comes `lag` late, and one may have to fetch twice for it. Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        let spread = if self.awaits_opening() { OPENING_SPREAD + 4 * lag } else { 2 * self.save_time + HEARTBEAT };
+        let spread = if self.awaits_opening() { OPENING_SPREAD + 4 * lag } else { self.save_time + HEARTBEAT / 2 };
         !ctx.uplink.is_in_doubt && self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
     }
 
@@ -212,7 +212,7 @@ impl Leader {
             proposal_window.start_small();
         }
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
-        let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
+        let room = proposal_window.bytes(ctx, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
         if !self.awaits_opening() && unsaved_bytes + intake.ready_bytes() > backlog_bytes(ctx) {
             ctx.uplink.backlogged_at = Some(ctx.now);

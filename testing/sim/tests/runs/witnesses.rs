@@ -13,6 +13,12 @@ fn saving_goes_on_without_the_spare_witnesses() {
 }
 
 #[test]
+fn four_dead_witnesses_cost_no_more_than_a_dead_leader() {
+    let outcomes = each_seed(4, |seed| short(seed, 24).with(2_500, Witnesses(4), PowerLoss, None));
+    assert!(longest_gap(&outcomes) <= 200, "{} ms", longest_gap(&outcomes));
+}
+
+#[test]
 fn a_leader_that_has_lost_four_of_ten_witnesses_does_not_put_off_its_takeover() {
     let outcomes = each_seed(4, |seed| short(seed, 24).with(2_500, Witnesses(4), PowerLoss, None));
     assert_eq!(count(&outcomes, "takeover on the fewest seals"), 4);

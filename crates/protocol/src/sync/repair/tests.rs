@@ -118,6 +118,27 @@ fn a_follower_that_cannot_close_a_gap_keeps_a_bounded_amount_above_it() {
     assert_eq!(starved.chain.held_id(), holder.chain.held_id());
 }
 
+/// As a takeover's leader sends it to its witnesses.
+#[test]
+fn the_top_of_a_tail_makes_a_gateway_fetch_only_what_it_lacks_and_that_once() {
+    let (holder, mut asker) = (Follower::off_duty(8), Follower::off_duty(3));
+    let log = Vec::from_iter(holder.chain.log_after(Position::default()));
+    let top = Segment { fragments: vec![log[7].clone()], ..Segment::default() };
+    asker.take(key(1).public(), &top);
+    for (tip, holder) in [(5, 1), (6, 2)] {
+        asker.repair.want(&asker.ctx, log[tip].id().hash, [holder + asker.ctx.me.unwrap()], Span::ZERO);
+    }
+    let ask = |asker: &mut Follower| {
+        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| Vec::new());
+        let after = |(_, message)| if let Message::Fetch { after, .. } = message { Some(after) } else { None };
+        Vec::from_iter(asker.sent().into_iter().filter_map(after))
+    };
+    assert_eq!(ask(&mut asker), [log[2].id().position]);
+    // The first holder may be a liar, so the second is asked too in the end.
+    asker.ctx.now += RETRY;
+    assert_eq!(ask(&mut asker).len(), 2);
+}
+
 #[test]
 fn a_follower_that_was_astray_asks_from_its_end_once_its_log_has_grown() {
     let (holder, mut asker, from) = (Follower::holding(6), Follower::new(101), key(100).public());
