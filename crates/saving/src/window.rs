@@ -29,7 +29,7 @@ const MEMORY: Span = Span::from_ms(2_000);
 /// What comes just after a sync has begun waits for two, and the third clears a backlog.
 const PAUSES_IN_FLIGHT: u64 = 3;
 /// A longer pause ends in a takeover, after which all that is in flight is sent again.
-const LONGEST_PAUSE: Span = Span::from_ms(500);
+const LONGEST_PAUSE: Span = Span::from_ms(700);
 /// A queue that users hardly notice.
 const SLIGHT_QUEUE: Span = Span::from_ms(15);
 /// The narrowest window that the holder's own line sets.
@@ -168,9 +168,10 @@ impl SendWindow {
     pub fn bytes_after(&self, silence: Span, uplink: &Uplink) -> usize {
         let usual = self.trip() + SILENCE_MARGIN;
         let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
-        let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0).min(LONGEST_PAUSE);
+        let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0);
         let paced_bytes = scale(self.usual_bytes, pauses, MEMORY).min(self.terms.max_bytes);
-        bytes.max(if uplink.is_in_doubt { 0 } else { paced_bytes }).min(self.line_bytes(uplink))
+        let keeps_pace = silence <= LONGEST_PAUSE && !uplink.is_in_doubt;
+        bytes.max(if keeps_pace { paced_bytes } else { 0 }).min(self.line_bytes(uplink))
     }
 
     /// Something that was sent at `sent_at` has been saved in `slot`. `in_flight` bytes were unsaved until now.
@@ -181,7 +182,7 @@ impl SendWindow {
         }
         self.follow_limit(uplink);
         // The wait for a takeover says nothing of the next slot's disks.
-        let pause = if slot == self.slot { self.silence(now, trip) } else { Span::ZERO };
+        let pause = if slot == self.slot { self.silence(now, trip).min(LONGEST_PAUSE) } else { Span::ZERO };
         if pause >= self.pause.0 || now.since(self.pause.1) > MEMORY {
             self.pause = (pause, now);
         }
