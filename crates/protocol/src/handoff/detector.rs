@@ -270,6 +270,11 @@ impl Detector {
         }
     }
 
+    /// The takeover by `slot` cannot succeed, so it needs no more time.
+    pub fn end_attempt(&mut self, slot: Slot) {
+        self.passed = slot;
+    }
+
     /// The slot whose takeover it has last sealed for.
     pub fn attempted(&self) -> Option<Slot> {
         self.attempt.map(|attempt| attempt.slot)

@@ -1,6 +1,6 @@
 //! When a leader needs the ledger for want of a wide quorum, and how long the others allow it for that.
 
-use tidewater_rules::{FragmentId, MAX_LIARS, Narrow, Opening, Slot};
+use tidewater_rules::{Epoch, FragmentId, MAX_LIARS, Narrow, Opening, Slot};
 use tidewater_saving::Listing;
 
 use super::peers::PeerTable;
@@ -22,6 +22,7 @@ const LISTING_CALLS: u32 = 5;
 pub(crate) struct LedgerWait {
     slot: Slot,
     answers: u32,
+    has_waited: bool,
     listing: Listing,
 }
 
@@ -34,7 +35,7 @@ impl LedgerWait {
     /// Whether the takeover by `slot`, which must get past the slots from `unresolved` on, may still be waiting for the ledger.
     pub fn poll(&mut self, ctx: &mut Context, peers: &PeerTable, unresolved: Slot, slot: Slot) -> bool {
         if std::mem::replace(&mut self.slot, slot) != slot {
-            self.answers = 0;
+            (self.answers, self.has_waited) = (0, false);
         }
         // This gateway may be the only one that cannot reach the ledger.
         let has_honest_peer_moved_on = peers.alive(ctx.now).filter(|(_, said)| said.give_up > slot).count() > MAX_LIARS;
@@ -45,7 +46,18 @@ impl LedgerWait {
         if is_waiting && !ctx.leads(slot) {
             self.listing.read(&mut ctx.saving);
         }
+        self.has_waited |= is_waiting;
         is_waiting
+    }
+
+    /// Whether that takeover has had no word from the ledger, and the gateways that have since come back sit its slot out.
+    /// They make a wide quorum only for a later one.
+    pub fn is_in_vain(&self, ctx: &Context, peers: &PeerTable, slot: Slot) -> bool {
+        let lacks_votes = |epoch: &Epoch| {
+            let voters = peers.ranked(ctx, epoch, |said| said.arms_from).into_iter().filter(|first| *first <= slot);
+            voters.count() < epoch.wide_quorum(ctx.schedule.genesis())
+        };
+        self.has_waited && self.answers == 0 && ctx.schedule.epoch(slot).is_ok_and(lacks_votes)
     }
 }
 

@@ -162,10 +162,11 @@ impl Pacemaker {
     /// A takeover that waits for the ledger has not failed, and the next one would only wait too. A leader that dies meanwhile is
     /// passed over like any that misses the liveness round.
     fn allow_for_ledger(&mut self, Base { ctx, chain, .. }: &mut Base, peers: &PeerTable, voter: &Voter) {
-        if let Some(slot) = self.detector.attempted_in_earnest()
-            && self.ledger_wait.poll(ctx, peers, stall::first_unresolved(chain, voter), slot)
-        {
+        let Some(slot) = self.detector.attempted_in_earnest() else { return };
+        if self.ledger_wait.poll(ctx, peers, stall::first_unresolved(chain, voter), slot) {
             self.detector.hold_attempt(ctx);
+        } else if self.ledger_wait.is_in_vain(ctx, peers, slot) {
+            self.detector.end_attempt(slot);
         }
     }
 
