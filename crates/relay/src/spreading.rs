@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use tidewater_protocol::Delivery;
 use tidewater_rules::{GatewayId, PublicKey, Slot};
 
@@ -48,7 +49,13 @@ pub(crate) struct Reserve {
 
 impl Relay {
     /// Cuts a bundle, sends it on its way, and gives its place among those passing.
-    pub(crate) fn launch(&mut self, slot: Slot, bytes: &[u8], holders: &[GatewayId], targets: Vec<GatewayId>) -> usize {
+    pub(crate) fn launch(
+        &mut self,
+        slot: Slot,
+        bytes: &Bytes,
+        holders: &[GatewayId],
+        targets: Vec<GatewayId>,
+    ) -> usize {
         let spreaders = self.choose_spreaders(&targets);
         let mut usual = data_shards_for(bytes.len(), spreaders.len());
         if usual == 1 && targets.len() > FEW_TARGETS {
