@@ -17,7 +17,7 @@ fn main() {
     let url = std::env::var("ADMISSION_URL").expect("ADMISSION_URL names a running application");
     let (began, (judged, verdicts)) = (Instant::now(), mpsc::channel());
     let deliver = move |all: Judged| _ = judged.send((began.elapsed(), all));
-    let admission = Admission::start(&Settings { url, ..Settings::default() }, deliver).unwrap().unwrap();
+    let admission = Admission::start(&Settings { url, ..Settings::default() }, || None, deliver).unwrap().unwrap();
     sleep(Duration::from_secs(1));
     assert_eq!(admission.trouble(), None);
     let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
@@ -28,7 +28,16 @@ fn main() {
             sleep((sent * GAP).saturating_sub(start.elapsed()));
             let (ticket, client) = (began.elapsed().as_nanos() as u64, Client::Trusted(0));
             admission
-                .offer(vec![Submission { ticket, client, connection: 0, transaction: transaction.clone() }; together])
+                .offer(vec![
+                    Submission {
+                        ticket,
+                        client,
+                        connection: 0,
+                        vouch: tidewater_protocol::Vouch::None,
+                        transaction: transaction.clone()
+                    };
+                    together
+                ])
                 .unwrap();
         }
         let waits = verdicts.iter().flat_map(|(at, all)| {

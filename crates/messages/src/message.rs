@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_fees::SignedTotal;
 use tidewater_rules::{
     ArmVote, Certificate, Entries, Fragment, FragmentId, GatewayId, Generation, Hash, Header, Offence, Position,
     Segment, Signature, SignedEpoch, SignedHeader, SignedSeal, Slot, Vote,
@@ -115,7 +116,7 @@ pub enum Message {
     Echo {
         sent_us: u64,
     },
-    /// Gateway to leader: the log reaches it late.
+    /// From a gateway of 0.5.0 that the log reaches late. It is ignored.
     Behind {
         slot: Slot,
     },
@@ -188,6 +189,8 @@ pub enum Message {
         batches: Vec<PooledBatch>,
         copied: bool,
     },
+    /// Gateway to a slot's leader, during the slot and after it.
+    Total(SignedTotal),
 }
 
 impl Message {
