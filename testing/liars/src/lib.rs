@@ -68,7 +68,8 @@ pub enum Lie {
     Overtake,
     /// As witness, sends the leader a successor without its predecessor. As leader, signs fragments that have one early.
     Misorder,
-    /// Beside [`Lie::Lie`]: its seals claim no sign-off. Three such claims make a takeover wait for the ledger.
+    /// Beside [`Lie::Lie`]: its seals claim no sign-off, and it passes on no answer with receipts. Three claims of a sign-off, or
+    /// news of the receipts, would make a takeover wait.
     ClaimNoSignOff,
     /// As leader, names no newer block of the ledger than it had when it began to lie.
     OldHeights,

@@ -87,6 +87,7 @@ impl Witness {
                 floor: floor(),
             },
             Message::Log(_) if !stage.leads(stage.running) => return None,
+            Message::Placed { .. } if stage.is_on(Lie::ClaimNoSignOff) && !stage.leads(stage.running) => return None,
             other => other,
         };
         Some(Output::Send { to, delivery, message })
