@@ -79,6 +79,8 @@ pub enum Machines {
     Quiet,
     /// Four virtual cores that also carry the machine's network.
     Tunnelled,
+    /// The same on busy hosts, whose other guests take time and caches.
+    Rented,
 }
 
 impl Size {

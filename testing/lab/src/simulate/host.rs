@@ -4,7 +4,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use rand::{Rng, RngExt, rngs::Xoshiro256PlusPlus};
+use rand::{Rng, RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use rand_distr::Exp1;
 use tidewater_node::{Core, Role};
 use tidewater_rules::{ArmVote, Offence};
 use tidewater_sim::Agenda;
@@ -28,6 +29,8 @@ use crate::{
 
 /// Processes start up to this much later than they are asked to, so that their timers are not in step.
 const START_SPREAD: Nanos = 20 * MS;
+/// The mean time for which other guests take a machine.
+const THEFT: Nanos = 4 * MS;
 
 pub enum Event {
     /// They have reached this host's line, from another host.
@@ -39,6 +42,8 @@ pub enum Event {
     Start,
     /// The end of a spell of the stutter that began at this time.
     SpellEnds(Nanos),
+    /// Other guests, who have this share of the time, take the machine or give it back.
+    Theft(f64),
     /// The lab asks how much the node holds.
     Poll,
 }
@@ -91,6 +96,7 @@ pub struct Host {
     stutter: Stutter,
     stuttering_since: Option<Nanos>,
     in_frozen_spell: bool,
+    is_stolen: bool,
     skew_ms: i64,
     /// Of the processes that are gone, and of the line.
     counts: Counts,
@@ -101,7 +107,7 @@ pub struct Host {
 impl Host {
     pub fn new(number: usize, installation: Installation) -> Host {
         let (surroundings, name) = (&installation.atlas.surroundings, &installation.config.name);
-        Host {
+        let mut host = Host {
             number,
             lines: Lines::new(
                 installation.hardware,
@@ -122,12 +128,17 @@ impl Host {
             stutter: Stutter::new(surroundings.seed, name),
             stuttering_since: None,
             in_frozen_spell: false,
+            is_stolen: false,
             skew_ms: surroundings.skew_ms(name),
             counts: Counts::default(),
             outward: Vec::new(),
             rng: seeded(surroundings.seed, "simulated host", number as u64),
             installation,
+        };
+        if let Some(share) = host.installation.hardware.costs.stolen.choose(&mut host.rng) {
+            host.schedule(0, Event::Theft(*share));
         }
+        host
     }
 
     pub fn role(&self) -> Role {
@@ -236,7 +247,8 @@ impl Host {
     }
 
     fn adjust_process(&mut self, now: Nanos) {
-        let (frozen, clock_error_ms) = (self.has(Action::Pause) || self.in_frozen_spell, self.clock_error_ms());
+        let frozen = self.has(Action::Pause) || self.in_frozen_spell || self.is_stolen;
+        let clock_error_ms = self.clock_error_ms();
         if let Some(process) = &mut self.process {
             process.processor.set_frozen(now, frozen);
             process.processor.clock_error_ms = clock_error_ms;
@@ -340,6 +352,13 @@ impl Host {
                 self.in_frozen_spell = spell.frozen;
                 self.adjust_process(now);
                 self.schedule(now + spell.length.as_nanos() as Nanos, event);
+            }
+            Event::Theft(share) => {
+                self.is_stolen ^= true;
+                self.adjust_process(now);
+                let mean = THEFT as f64 * if self.is_stolen { 1.0 } else { (1.0 - share) / share };
+                let length = mean * self.rng.sample::<f64, _>(Exp1);
+                self.schedule(now + length as Nanos, event);
             }
             Event::Start | Event::SpellEnds(_) => {}
             Event::Poll => self.polls.push((now, self.installation.storage.lock().unwrap().saved_entries())),

@@ -130,6 +130,9 @@ pub struct Costs {
     /// Each machine draws one of these, and its processor takes that many times as long. Without any, all are alike.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub slowness: Vec<f64>,
+    /// Each machine draws one of these too, and stands still for that share of the time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stolen: Vec<f64>,
     pub processor_ns: BTreeMap<Unit, f64>,
     pub delays: Delays,
     pub tunnel: Option<TunnelCosts>,
@@ -142,6 +145,12 @@ static LOADED: OnceLock<Costs> = OnceLock::new();
 static QUIET: LazyLock<Costs> = LazyLock::new(|| Costs::parse(include_str!("quiet.toml")).expect("a test reads it"));
 static TUNNELLED: LazyLock<Costs> =
     LazyLock::new(|| Costs::parse(include_str!("tunnelled.toml")).expect("a test reads it"));
+/// Fitted to the processor time and the hosts' counters of 64 machines: see journal/rented-machines.md.
+static RENTED: LazyLock<Costs> = LazyLock::new(|| Costs {
+    slowness: TUNNELLED.slowness.iter().map(|factor| 1.7 * factor).collect(),
+    stolen: vec![0.02, 0.03, 0.04, 0.05, 0.06, 0.07, 0.08, 0.1, 0.12, 0.15, 0.3, 0.4],
+    ..TUNNELLED.clone()
+});
 
 impl Costs {
     /// The built-in ones, unless others have been loaded.
@@ -149,6 +158,7 @@ impl Costs {
         LOADED.get().unwrap_or_else(|| match machines {
             Machines::Quiet => &QUIET,
             Machines::Tunnelled => &TUNNELLED,
+            Machines::Rented => &RENTED,
         })
     }
 
@@ -162,6 +172,7 @@ impl Costs {
             "processor_ns.step must be at least 10, or no time would pass"
         );
         ensure!(costs.slowness.iter().all(|factor| (0.2..=20.0).contains(factor)), "slowness must be from 0.2 to 20");
+        ensure!(costs.stolen.iter().all(|share| (0.001..=0.9).contains(share)), "stolen must be from 0.001 to 0.9");
         ensure!(costs.delays.wire_us >= 1.0, "delays.wire_us must be at least 1");
         ensure!(!costs.delays.sync_us.is_empty(), "delays.sync_us must not be empty");
         costs.picoseconds = Unit::ALL.iter().map(|unit| (costs.processor_ns[unit] * 1e3) as u64).collect();
