@@ -88,7 +88,9 @@ impl Route {
 
     /// The least time between its batches.
     pub fn batch_period(&self, ctx: &Context) -> Span {
-        if self.has_hubs { ctx.distance.pooled_batch_period() } else { ctx.distance.batch_period() }
+        let (short, long) = (ctx.distance.pooled_batch_period(), ctx.distance.batch_period());
+        let filling = Span::from_ms(1_000) * crate::trial("fill", 1_000_000) / u64::from(self.bytes_per_s(ctx.now)).max(1);
+        if self.has_hubs { short } else if ctx.distance.gateways <= FEW_GATEWAYS { long } else { filling.max(short).min(long) }
     }
 
     /// The way of its next batch, which has `bytes`.
