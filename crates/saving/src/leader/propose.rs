@@ -203,7 +203,7 @@ impl Leader {
         let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         if crate::trial("debug", 0) == 1 && ctx.now.micros() / 40_000 != self.debug_at {
             self.debug_at = ctx.now.micros() / 40_000;
-            eprintln!("DBG {} {:?} me {:?} ready {} room {} unsaved {}/{} wait {} unrelayed {} behind {} cut {}", self.clock_ms % 100_000, self.slot, ctx.me, intake.ready_bytes() / 1000, room / 1000, unsaved_bytes / 1000, self.unsaved.len(), longest_wait.ms(), ctx.uplink.unrelayed_bytes / 1000, proposal_window.behind_at.values().filter(|at| ctx.since(**at).ms() < 160).count(), ctx.distance.cut_period().ms());
+            eprintln!("DBG {} {:?} me {:?} ready {} room {} unsaved {}/{} wait {} unrelayed {} behind {} cut {}", ctx.unix_ms % 100_000, self.slot, ctx.me, intake.ready_bytes() / 1000, room / 1000, unsaved_bytes / 1000, self.unsaved.len(), longest_wait.ms(), ctx.uplink.unrelayed_bytes / 1000, proposal_window.behind_at.values().filter(|at| ctx.since(**at).ms() < 160).count(), ctx.distance.cut_period().ms());
         }
         self.is_wary &= saved.slot < self.slot;
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
