@@ -38,7 +38,7 @@ const REPORT_EVERY: Span = Span::from_ms(40);
 pub(crate) struct ProposalWindow {
     send_window: SendWindow,
     /// When each gateway off duty last said that it is behind.
-    pub behind_at: BTreeMap<GatewayId, Moment>,
+    behind_at: BTreeMap<GatewayId, Moment>,
 }
 
 impl ProposalWindow {

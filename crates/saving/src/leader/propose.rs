@@ -68,7 +68,6 @@ pub(crate) struct Leader {
     /// Takeovers have been failing. Each adds its fragments to the tail that the next must fetch, and they crowd out its opening
     /// on a slow line. So this one signs only an empty opening until that is saved.
     is_wary: bool,
-    debug_at: u64,
     /// The armed slot that it hands over to, and since when it knows of one.
     successor: Option<(Slot, Moment)>,
     unsaved: VecDeque<Unsaved>,
@@ -122,7 +121,6 @@ impl Leader {
             declines: false,
             is_wary: is_takeover && (parent.slot > chain.running() || ctx.uplink.is_in_doubt),
             successor: None,
-            debug_at: 0,
             unsaved: VecDeque::new(),
             save_time,
             cut_at: ctx.now,
@@ -201,10 +199,6 @@ impl Leader {
         }
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
-        if crate::trial("debug", 0) == 1 && ctx.now.micros() / 40_000 != self.debug_at {
-            self.debug_at = ctx.now.micros() / 40_000;
-            eprintln!("DBG {} {:?} me {:?} ready {} room {} unsaved {}/{} wait {} unrelayed {} behind {} cut {}", ctx.unix_ms % 100_000, self.slot, ctx.me, intake.ready_bytes() / 1000, room / 1000, unsaved_bytes / 1000, self.unsaved.len(), longest_wait.ms(), ctx.uplink.unrelayed_bytes / 1000, proposal_window.behind_at.values().filter(|at| ctx.since(**at).ms() < 160).count(), ctx.distance.cut_period().ms());
-        }
         self.is_wary &= saved.slot < self.slot;
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
         if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {

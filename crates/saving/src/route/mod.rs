@@ -88,9 +88,7 @@ impl Route {
 
     /// The least time between its batches.
     pub fn batch_period(&self, ctx: &Context) -> Span {
-        let (short, long) = (ctx.distance.pooled_batch_period(), ctx.distance.batch_period());
-        let filling = Span::from_ms(1_000) * crate::trial("fill", 1_000_000) / u64::from(self.bytes_per_s(ctx.now)).max(1);
-        if self.has_hubs { short } else if ctx.distance.gateways <= FEW_GATEWAYS { long } else { filling.max(short).min(long) }
+        if self.has_hubs { ctx.distance.pooled_batch_period() } else { ctx.distance.batch_period() }
     }
 
     /// The way of its next batch, which has `bytes`.
