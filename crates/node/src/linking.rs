@@ -51,7 +51,7 @@ impl Source for LinkReader {
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
             (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
             // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.
-            self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * self.rest as usize / 1_000 * trial("inline", 100) as usize / 100);
+            self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * self.rest as usize / 1_000);
         }
     }
 
@@ -61,20 +61,11 @@ impl Source for LinkReader {
         if due < u64::MAX {
             watch.at_most(Duration::from_micros(due.saturating_sub(now)));
         }
-        self.rest = (links.usual_round_trip().unwrap_or(0) / trial("rest", RESTS_PER_TRIP)).clamp(RESTS.0, 2 * RESTS.1);
+        self.rest = (links.usual_round_trip().unwrap_or(0) / RESTS_PER_TRIP).clamp(RESTS.0, RESTS.1);
         if 3 * self.spacing < 2 * self.rest && now < self.found_at + self.rest {
             watch.at_most(Duration::from_micros(self.found_at + self.rest - now));
         } else {
             links.watch(watch);
         }
     }
-}
-
-/// Throwaway: a number from the variable `TW_X`, as in `TW_X=cut=4,none=1`.
-pub(crate) fn trial(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("TW_X").unwrap_or_default();
-        all.split(',').filter_map(|one| one.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect()
-    });
-    ALL.iter().find(|(known, _)| known == name).map_or(default, |(_, value)| *value)
 }

@@ -108,7 +108,7 @@ pub(crate) struct Aggregator {
 impl Aggregator {
     pub fn propose(&mut self, ctx: &Context, duty: &Duty, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
         // A line below 100 Mbit/s has no room for second answers.
-        let places = if crate::trial("second", 1) == 0 || ctx.uplink.time_for(12_500) > Span::from_ms(1) { 1 } else { 2 };
+        let places = if ctx.uplink.time_for(12_500) > Span::from_ms(1) { 1 } else { 2 };
         let is_mine = |origin: &Origin| aggregators_of(ctx, duty, origin).take(places).any(|id| Some(id) == ctx.me);
         origins.retain(|origin| is_mine(origin) && Some(origin.gateway) != ctx.me);
         // Runs that overlap would let a leader have each id sent hundreds of times.

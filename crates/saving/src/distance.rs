@@ -64,27 +64,27 @@ impl Distance {
 
     /// The same for a gateway that has hubs.
     pub(crate) fn pooled_batch_period(self) -> Span {
-        self.period(crate::trial("batch", 3) + 2 * u64::from(self.loss.is_heavy_in_runs()), BATCH_PERIODS) + self.easing()
+        self.period(3 + 2 * u64::from(self.loss.is_heavy_in_runs()), BATCH_PERIODS) + self.easing()
     }
 
     /// The longest time between a hub's pools. Its next receipt is overdue by then.
     pub(crate) fn pool_period(self) -> Span {
-        self.cut_period() * crate::trial("pool", 5) / 4
+        self.cut_period() * 5 / 4
     }
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
-        self.period(crate::trial("cut", 3), CUT_PERIODS) + self.easing() / 4
+        self.period(3, CUT_PERIODS) + self.easing() / 4
     }
 
     fn easing(self) -> Span {
         let excess = self.wait.saturating_sub(LEAST_SOUND_WAIT.max(self.round_trip * 7 / 2));
-        if self.gateways > MANY_GATEWAYS && crate::trial("ease", 1) == 1 { MAX_EASING.min(excess / 3) } else { Span::ZERO }
+        if self.gateways > MANY_GATEWAYS { MAX_EASING.min(excess / 3) } else { Span::ZERO }
     }
 
     /// How long a second hub waits for the first one's pool. Under overload, early repeats would add to it.
     pub(crate) fn hub_patience(self) -> Span {
-        self.pool_period() + HUB_MARGIN * crate::trial("margin", 2) / 2 + self.easing()
+        self.pool_period() + HUB_MARGIN + self.easing()
     }
 
     /// Whether a detour by a gateway that is this round `trip` away adds little to a wait.

@@ -138,12 +138,8 @@ impl Uplink {
         if is_large || self.limit_bytes_per_s.is_some() { BURST } else { BURST.max(proven) }
     }
 
-    pub(crate) fn copy_bytes_per_s(&self) -> u64 {
-        self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, share_of_copies)
-    }
-
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
-        let rate = self.copy_bytes_per_s();
+        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, share_of_copies);
         self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
     }
 }

@@ -42,7 +42,7 @@ impl Hub {
     /// Sends a pool if it is time.
     pub fn poll(&mut self, ctx: &mut Context, slot: Slot, duty: &Duty) {
         let is_vote = |output: &Output| matches!(output, Output::Send { message: Message::Vote(_), .. });
-        if self.held.is_empty() || !(ctx.now >= self.deadline() || (crate::trial("ride", 1) == 1 && ctx.outputs().iter().any(is_vote))) {
+        if self.held.is_empty() || !(ctx.now >= self.deadline() || ctx.outputs().iter().any(is_vote)) {
             return;
         }
         let batches = Vec::from_iter(self.held.extract_if(.., |(from, _)| *from <= ctx.now).map(|(_, batch)| batch));

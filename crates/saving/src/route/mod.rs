@@ -82,7 +82,7 @@ impl Route {
     }
 
     fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
-        let is_light = u64::from(self.bytes_per_s(ctx.now)) < crate::trial("heavy", HEAVY_BYTES_PER_S / 1000) * 1000;
+        let is_light = u64::from(self.bytes_per_s(ctx.now)) < HEAVY_BYTES_PER_S;
         self.pooling.hubs(ctx, slot).filter(|hubs| is_light || hubs.second.is_none())
     }
 
@@ -157,9 +157,6 @@ fn allowance(ctx: &Context, presences: &[(GatewayId, &Presence)], gateways: usiz
     // Few gateways' copies are few. Loss in runs calls for more parity than the leader's line has room for.
     if (gateways <= FEW_GATEWAYS && !is_short) || ctx.loss.is_heavy_in_runs() {
         return 0;
-    }
-    if is_short && crate::trial("lan", 1) == 1 && ctx.loss.payload_of(ctx.uplink.copy_bytes_per_s()) > ctx.uplink.log_bytes_per_s * duty.witnesses.len() as u64 {
-        return ctx.uplink.copy_bytes_per_s() / duty.witnesses.len() as u64;
     }
     let share = line_of(presences, duty.leader) / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
     // The relay takes half as much again as the log.

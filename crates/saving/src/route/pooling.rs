@@ -42,7 +42,7 @@ impl Pooling {
 
     /// Its hubs for `slot`, if two of the witnesses will do.
     pub fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
-        let has_pools = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES) && crate::trial("none", 0) == 0;
+        let has_pools = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES);
         let (me, duty) = ctx.me.zip(ctx.duty(slot)).filter(|_| has_pools && slot > self.avoided_through)?;
         if duty.witnesses.contains(&me) {
             return (!self.candidates.is_empty()).then_some(Hubs { first: me, second: None });
@@ -67,7 +67,7 @@ impl Hubs {
             return inline(ctx, slot, batch);
         };
         batch.tag = batch.tag_under(&secret, slot);
-        ctx.send([self.first], if crate::trial("light", 0) == 1 { Delivery::Redundant } else { Delivery::Urgent }, Message::ToHub { slot, batch: batch.clone(), is_spare: false });
-        ctx.send(self.second.filter(|_| crate::trial("spare", 1) == 1), Delivery::LatestOnly, Message::ToHub { slot, batch, is_spare: true });
+        ctx.send([self.first], Delivery::Urgent, Message::ToHub { slot, batch: batch.clone(), is_spare: false });
+        ctx.send(self.second, Delivery::LatestOnly, Message::ToHub { slot, batch, is_spare: true });
     }
 }
