@@ -15,8 +15,8 @@ use tidewater_runtime::{Micros, Next, Priority, Thread};
 use crate::shared::Shared;
 
 const MAX_WAITING_BYTES: usize = 16 << 20;
-/// A gigabit line sends what the budget lets ahead in twice this time.
-const LOOK_AGAIN_MICROS: Micros = 500;
+/// The line is still sending what the budget has let ahead after this time.
+const LOOK_AGAIN_MICROS: Micros = 900;
 /// By then a parcel's shards have been asked of someone else, or fetched.
 const PATIENCE_MICROS: Micros = 500_000;
 

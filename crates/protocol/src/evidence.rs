@@ -11,7 +11,7 @@ use tidewater_safety::Watch;
 use crate::{Delivery, Message, Moment, Output, Span, context::Context};
 use tidewater_time::Every;
 
-/// A follower does it less often: the relay shows it the saved branch anyway.
+/// The relay shows everyone the saved branch anyway. So a gateway hurries only while the log stands still or a proof is fresh.
 const COMPARE_EVERY: [Span; 2] = [Span::from_ms(400), Span::from_ms(100)];
 /// A log that has not grown for this long has stalled. That leaves a follower several comparisons within a slot.
 pub(crate) const STALL: Span = Span::from_ms(700);
@@ -168,6 +168,7 @@ impl EquivocationDetector {
             | Message::Generation(_)
             | Message::Noted { .. }
             | Message::Missed(_)
+            | Message::Total(_)
             | Message::Starting(_) => {}
         }
         self.judge(ctx, found);
@@ -224,7 +225,10 @@ impl EquivocationDetector {
             ctx.send_keys(to, Delivery::Urgent, Message::Offence(offence));
         }
         self.answer_callers(ctx);
-        if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some())]) {
+        // One that has only just been flooded needs no repeat yet.
+        let is_to_repeat = |since, size| is_fresh(ctx, since, size) && ctx.since(since) >= COMPARE_EVERY[1];
+        let hurries = is_stalled || self.convicted.values().any(|(_, since, size)| is_to_repeat(*since, *size));
+        if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some() && hurries)]) {
             return;
         }
         // A takeover can skip many slots at once, while the last one's headers are still under way.
