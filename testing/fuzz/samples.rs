@@ -21,13 +21,33 @@ static LOSSY_TAPES: LazyLock<[Tape; 3]> = LazyLock::new(|| {
     })
 });
 
+/// The first view in a large set that has both a hub's batches and others' pools.
+static HUB_TAPE: LazyLock<Tape> = LazyLock::new(|| {
+    let plan = Plan { version: LATEST_RULES, zones: 2, bursts_per_s: 300, heal_ms: 900, ..Plan::calm(1, 20) };
+    let is_of_a_hub = |tape: &Tape| {
+        let has = |is_wanted: fn(&Message) -> bool| decoded(tape).any(|message| is_wanted(&message));
+        has(|message| matches!(message, Message::ToHub { .. }))
+            && has(|message| matches!(message, Message::Pool { .. }))
+    };
+    (0..20).map(|host| Tape::record(&plan, host)).find(is_of_a_hub).expect("some witness is a hub")
+});
+
 /// One of all the tapes.
 pub fn tape(number: u8) -> &'static Tape {
-    LOSSY_TAPES.get(usize::from(number % 4)).unwrap_or(&TAPE)
+    match number % 5 {
+        3 => &TAPE,
+        4 => &HUB_TAPE,
+        lossy => &LOSSY_TAPES[usize::from(lossy)],
+    }
+}
+
+fn decoded(tape: &Tape) -> impl Iterator<Item = Message> {
+    tape.messages.iter().map(|(_, _, bytes)| borsh::from_slice(bytes).unwrap())
 }
 
 pub fn messages() -> impl Iterator<Item = Message> {
-    TAPE.messages.iter().map(|(_, _, bytes)| borsh::from_slice(bytes).unwrap())
+    let is_pooled = |message: &Message| matches!(message, Message::ToHub { .. } | Message::Pool { .. });
+    decoded(&TAPE).chain(decoded(&HUB_TAPE).filter(is_pooled).take(100))
 }
 
 /// The saved fragments and certificates among them.

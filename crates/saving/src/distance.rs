@@ -62,19 +62,20 @@ impl Distance {
         self.period(twelfths, BATCH_PERIODS) + self.easing()
     }
 
-    /// The same for a gateway that has hubs.
-    pub(crate) fn pooled_batch_period(self) -> Span {
-        self.period(3 + 2 * u64::from(self.loss.is_heavy_in_runs()), BATCH_PERIODS) + self.easing()
+    /// The same where batches are pooled, or are few for their bytes.
+    pub(crate) fn short_batch_period(self) -> Span {
+        let twelfths = if self.gateways <= FEW_GATEWAYS { 4 } else { 3 + 2 * u64::from(self.loss.is_heavy_in_runs()) };
+        self.period(twelfths, BATCH_PERIODS) + self.easing()
     }
 
-    /// The longest time between a hub's pools. Its next receipt is overdue by then.
+    /// The longest time between a hub's pools. Its next receipt is overdue by then, though syncs vary.
     pub(crate) fn pool_period(self) -> Span {
-        self.cut_period() * 5 / 4
+        self.cut_period() * 7 / 4
     }
 
-    /// The least time between a leader's fragments.
+    /// The least time between a leader's fragments. Each costs everyone on duty ten sends, and more with many gateways to answer.
     pub fn cut_period(self) -> Span {
-        self.period(3, CUT_PERIODS) + self.easing() / 4
+        self.period(3 + u64::from(self.gateways > MANY_GATEWAYS), CUT_PERIODS) + self.easing() / 4
     }
 
     fn easing(self) -> Span {
@@ -113,7 +114,7 @@ mod tests {
             let distance = Distance { wait: Span::from_ms(wait_ms), gateways: 64, ..Distance::default() };
             (distance.batch_period().ms(), distance.cut_period().ms())
         };
-        assert_eq!([0, 42, 78, 500].map(periods_ms), [(6, 3), (6, 3), (18, 6), (34, 10)]);
+        assert_eq!([0, 42, 78, 500].map(periods_ms), [(6, 4), (6, 4), (18, 7), (34, 11)]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //! | Gateway | Way | Messages to those on duty |
 //! | --- | --- | --- |
 //! | Quiet | The leader inlines its batches, whole or [coded] | One for each batch |
-//! | Light, in a large set, with two witnesses nearby | One of those is its [hub], and copies pools of batches | Two for each batch |
+//! | Light, in a large set, with a witness nearby | That is its [hub], and copies pools of batches | Two for each batch |
 //! | Any other | It copies them itself | Eleven for each batch |
 //!
 //! No wait enters into that choice, and where two gateways disagree it only costs messages.
@@ -24,6 +24,8 @@ use crate::{Context, Peers, distance::FEW_GATEWAYS};
 
 /// From this rate on, a gateway's batches fill datagrams by themselves. A hub would save little, and have much to send.
 const HEAVY_BYTES_PER_S: u64 = 300_000;
+/// Such a gateway sends more often, as long as each batch has this much.
+const FILLED_BYTES: u64 = 2_400;
 /// A larger batch has a large transaction, which would hold up the rest of a pool.
 const MAX_POOLED_BYTES: usize = 40 << 10;
 
@@ -32,7 +34,7 @@ const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
 /// What is inlined and the relay may take this share of a leader's line together. With more, each stall of the leader takes long to
 /// clear. Nearby gateways get the second share, since they send batches far more often.
 const LINE_PERCENTS: (u64, u64) = (25, 55);
-/// A gateway's rate shows a surge late. Meanwhile it gets no more inlined than twice its allowance, and this much of that at once.
+/// A gateway's rate shows a surge late. Meanwhile it gets no more inlined or pooled than twice the limit, and this much of that at once.
 const BURST: Span = Span::from_ms(30);
 
 /// Eleven copies of this take a quarter of a gigabit.
@@ -56,6 +58,7 @@ pub(crate) struct Route {
     /// since it begins with a backlog.
     allowance: (Slot, u64),
     inlined: RateLimiter,
+    pooled: RateLimiter,
     /// It is light and has hubs for the running slot, so its batches cost those on duty little.
     pub has_hubs: bool,
 }
@@ -82,13 +85,15 @@ impl Route {
     }
 
     fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
-        let is_light = u64::from(self.bytes_per_s(ctx.now)) < HEAVY_BYTES_PER_S;
+        let is_light = u64::from(self.bytes_per_s(ctx.now)) < HEAVY_BYTES_PER_S && self.pooled.debt(ctx.now) < BURST;
         self.pooling.hubs(ctx, slot).filter(|hubs| is_light || hubs.second.is_none())
     }
 
     /// The least time between its batches.
     pub fn batch_period(&self, ctx: &Context) -> Span {
-        if self.has_hubs { ctx.distance.pooled_batch_period() } else { ctx.distance.batch_period() }
+        let filled_in = Span::from_ms(1_000) * FILLED_BYTES / u64::from(self.bytes_per_s(ctx.now)).max(1);
+        let short = ctx.distance.short_batch_period();
+        if self.has_hubs { short } else { filled_in.max(short).min(ctx.distance.batch_period()) }
     }
 
     /// The way of its next batch, which has `bytes`.
@@ -98,7 +103,9 @@ impl Route {
             self.inlined.charge(ctx.now, bytes as u64, 2 * allowance);
             return Way::Inlined;
         }
-        self.hubs(ctx, slot).filter(|_| bytes <= MAX_POOLED_BYTES).map_or(Way::Copied, Way::Pooled)
+        let Some(hubs) = self.hubs(ctx, slot).filter(|_| bytes <= MAX_POOLED_BYTES) else { return Way::Copied };
+        self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), 2 * HEAVY_BYTES_PER_S);
+        Way::Pooled(hubs)
     }
 
     /// Sends a new batch that the witnesses will need.
@@ -151,14 +158,20 @@ fn line_of(presences: &[(GatewayId, &Presence)], gateway: GatewayId) -> u64 {
     own.unwrap_or(known.get(MAX_LIARS).map_or(u64::MAX, |(rate, _)| *rate).min(ASSUMED_BYTES_PER_S))
 }
 
-/// One gateway's even share of what the leader can inline.
+/// The rate up to which the leader inlines one gateway's batches. It is mostly an even share of what its line can spare.
 fn allowance(ctx: &Context, presences: &[(GatewayId, &Presence)], gateways: usize, duty: &Duty) -> u64 {
     let is_short = ctx.distance.is_short();
     // Few gateways' copies are few. Loss in runs calls for more parity than the leader's line has room for.
     if (gateways <= FEW_GATEWAYS && !is_short) || ctx.loss.is_heavy_in_runs() {
         return 0;
     }
-    let share = line_of(presences, duty.leader) / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
+    let line = line_of(presences, duty.leader);
+    let whole = ctx.loss.payload_of(line / 100 * LINE_PERCENTS.1) / duty.witnesses.len() as u64;
+    if is_short && gateways <= FEW_GATEWAYS && line >= ASSUMED_BYTES_PER_S && ctx.uplink.log_bytes_per_s < whole {
+        // With hardly anyone to relay to, it has room for the whole log, and a busy gateway's copies would cost more.
+        return whole;
+    }
+    let share = line / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
     // The relay takes half as much again as the log.
     let budget = ctx.loss.payload_of(share).saturating_sub(ctx.uplink.log_bytes_per_s * 3 / 2);
     budget / (duty.witnesses.len() * gateways.max(1)) as u64

@@ -25,35 +25,39 @@ pub(crate) struct Hubs {
 
 #[derive(Default)]
 pub(crate) struct Pooling {
-    /// The neighbours that can pool, and how late their timers fire.
+    /// The gateways that can pool, and how late their timers fire.
     candidates: BTreeMap<GatewayId, u32>,
     /// It uses no hub for the slots up to this one.
     avoided_through: Slot,
 }
 
 impl Pooling {
-    /// Finds the neighbours that are up and strong. A hub sends about as much as the log has, and gets twice that room.
+    /// Finds the gateways that are up and strong. A hub sends about as much as the log has, and gets twice that room.
     pub fn plan(&mut self, ctx: &Context, presences: &[(GatewayId, &Presence)]) {
         let has_room = |line| line == 0 || share_of_copies(line) > 2 * ctx.uplink.log_bytes_per_s;
-        let near = presences.iter().filter(|(id, _)| ctx.neighbours.contains(id) && !ctx.uplink.is_narrow());
-        let strong = near.filter(|(_, said)| !said.declines && has_room(said.line_bytes_per_s));
+        let may_pool = !(ctx.uplink.is_narrow() || ctx.neighbours.is_empty());
+        let strong = presences.iter().filter(|(_, said)| may_pool && !said.declines && has_room(said.line_bytes_per_s));
         self.candidates = strong.map(|(id, said)| (*id, said.lateness_us.into())).collect();
     }
 
-    /// Its hubs for `slot`, if two of the witnesses will do.
+    /// Its hubs for `slot`, if a witness nearby will do.
     pub fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
         let has_pools = ctx.schedule.rules(slot).is_ok_and(|rules| rules >= POOL_RULES);
         let (me, duty) = ctx.me.zip(ctx.duty(slot)).filter(|_| has_pools && slot > self.avoided_through)?;
         if duty.witnesses.contains(&me) {
             return (!self.candidates.is_empty()).then_some(Hubs { first: me, second: None });
         }
-        let mut near = Vec::from_iter(duty.witnesses.iter().filter_map(|id| self.candidates.get_key_value(id)));
+        let able = duty.witnesses.iter().filter_map(|id| self.candidates.get_key_value(id));
+        let (mut near, far): (Vec<_>, Vec<_>) = able.partition(|(id, _)| ctx.neighbours.contains(id));
         let most_late_us = near.iter().map(|(_, late_us)| **late_us).min()? * 3 / 2 + STUTTER_US;
         // Their places among the neighbours spread gateways evenly.
-        let place = ctx.neighbours.range(..me).count() % near.len();
-        near.rotate_left(place);
+        let place = ctx.neighbours.range(..me).count();
+        let first = place % near.len();
+        near.rotate_left(first);
         near.sort_by_key(|(_, late_us)| **late_us > most_late_us);
-        Some(Hubs { first: *near[0].0, second: Some(*near.get(1)?.0) })
+        // A far second hub gets the spare later, and the first one's pool later by as much.
+        let (second, _) = near.get(1).or(far.get(place % far.len().max(1)))?;
+        Some(Hubs { first: *near[0].0, second: Some(**second) })
     }
 
     pub fn avoid_through(&mut self, slot: Slot) {
@@ -67,7 +71,7 @@ impl Hubs {
             return inline(ctx, slot, batch);
         };
         batch.tag = batch.tag_under(&secret, slot);
-        ctx.send([self.first], Delivery::Urgent, Message::ToHub { slot, batch: batch.clone(), is_spare: false });
+        ctx.send([self.first], Delivery::Redundant, Message::ToHub { slot, batch: batch.clone(), is_spare: false });
         ctx.send(self.second, Delivery::LatestOnly, Message::ToHub { slot, batch, is_spare: true });
     }
 }

@@ -112,12 +112,28 @@ fn a_heavy_gateway_copies_its_own_batches_unless_it_is_a_hub_anyway() {
 }
 
 #[test]
-fn a_gateway_with_one_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
+fn a_surge_is_copied_before_the_rate_shows_it() {
     let mut rig = member();
-    rig.base.ctx.saving.follow_round_trips(
-        (0..GATEWAYS).map(|id| (id, if id == duty().witnesses[0] { MS } else { 12 * MS })).collect(),
-    );
-    rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
+    let mut pooled_of_100 = |bytes| {
+        let mut send = || {
+            rig.base.ctx.now += 5 * MS;
+            rig.saving.outbox.route.choose(&rig.base.ctx.saving, SLOT, bytes) != Way::Copied
+        };
+        (0..100).filter(|_| send()).count()
+    };
+    assert_eq!([1_000, 20_000].map(&mut pooled_of_100), [100, 16]);
+}
+
+#[test]
+fn a_gateway_with_no_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
+    let mut rig = member();
+    let mut hubs_beside = |near| {
+        rig.base.ctx.saving.follow_round_trips(vec![(near, MS)]);
+        rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
+        hubs_of(&mut rig).map(|hubs| (hubs.first, hubs.second.is_some_and(|id| id != near && duty().involves(id))))
+    };
+    assert_eq!(hubs_beside(duty().witnesses[0]), Some((duty().witnesses[0], true)));
+    assert_eq!(hubs_beside(members().last().unwrap()), None);
     let sent = forward(&mut rig, Span::ZERO, 0..1);
     assert!(sent.iter().all(|(_, sent)| matches!(sent, Message::Forward { copied: true, .. })));
     assert_eq!((sent[0].0.len(), &sent[1].0[..]), (10, &[rig.leader][..]));
@@ -205,7 +221,7 @@ fn a_pool_leaves_at_once_after_a_pause_and_else_with_the_next_receipt_or_when_th
     assert_eq!(pooled(&mut rig, Span::ZERO), [2]);
 
     hand(&mut rig, 3, false);
-    assert_eq!([3 * MS, MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![3]]);
+    assert_eq!([5 * MS, MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![3]]);
 }
 
 #[test]
@@ -214,7 +230,7 @@ fn a_second_hub_soon_passes_on_what_the_first_has_not_and_nothing_else() {
     let mut rig = gateway(me, |_, said| said);
     let [passed, held] = [1, 2].map(|origin| hand(&mut rig, origin, true));
     rig.hear(first, pool(vec![passed, PooledBatch { tag: [0; _], ..held }]));
-    assert_eq!([5 * MS, MS, 50 * MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![2], vec![]]);
+    assert_eq!([7 * MS, MS, 50 * MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![2], vec![]]);
 }
 
 #[test]

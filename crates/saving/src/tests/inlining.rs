@@ -44,6 +44,16 @@ fn the_leader_inlines_quiet_gateways_as_far_as_its_line_allows() {
 }
 
 #[test]
+fn the_leader_of_a_small_set_on_a_lan_inlines_the_whole_log_if_that_fits() {
+    let mut rig = Rig::among(8);
+    rig.base.ctx.saving.distance.round_trip = MS;
+    let way = |rig: &mut Rig| planned(rig, 3_000_000).choose(&rig.base.ctx.saving, Slot(1), 200);
+    assert_eq!(way(&mut rig), Way::Inlined);
+    rig.base.ctx.saving.loss = Loss { datagrams: 0.2, run: 1.25 };
+    assert_eq!(way(&mut rig), Way::Copied);
+}
+
+#[test]
 fn between_cities_the_leader_inlines_less() {
     let mut rig = among_equals(|_, said| said);
     rig.base.ctx.saving.distance.round_trip = 12 * MS;
