@@ -46,8 +46,7 @@ fn decoded(tape: &Tape) -> impl Iterator<Item = Message> {
 }
 
 pub fn messages() -> impl Iterator<Item = Message> {
-    let is_pooled = |message: &Message| matches!(message, Message::ToHub { .. } | Message::Pool { .. });
-    decoded(&TAPE).chain(decoded(&HUB_TAPE).filter(is_pooled).take(100))
+    decoded(&TAPE)
 }
 
 /// The saved fragments and certificates among them.

@@ -6,7 +6,7 @@
 //! | Gateway | Way | Messages to those on duty |
 //! | --- | --- | --- |
 //! | Quiet | The leader inlines its batches, whole or [coded] | One for each batch |
-//! | Light, in a large set, with a witness nearby | That is its [hub], and copies pools of batches | Two for each batch |
+//! | Light, with many neighbours and a witness among them | That is its [hub], and copies pools of batches | Two for each batch |
 //! | Any other | It copies them itself | Eleven for each batch |
 //!
 //! No wait enters into that choice, and where two gateways disagree it only costs messages.

@@ -13,6 +13,8 @@ use crate::{Context, uplink::share_of_copies};
 
 /// Nodes of release 0.5.0 cannot read pools, and take no part under these rules.
 const POOL_RULES: u32 = 7;
+/// A hub for fewer gateways saves too few messages for the leg that it adds.
+const LEAST_NEIGHBOURS: usize = 7;
 /// A witness whose timers are this much later than the steadiest one's, and half as late again, gets only spares.
 const STUTTER_US: u32 = 500;
 
@@ -35,7 +37,7 @@ impl Pooling {
     /// Finds the gateways that are up and strong. A hub sends about as much as the log has, and gets twice that room.
     pub fn plan(&mut self, ctx: &Context, presences: &[(GatewayId, &Presence)]) {
         let has_room = |line| line == 0 || share_of_copies(line) > 2 * ctx.uplink.log_bytes_per_s;
-        let may_pool = !(ctx.uplink.is_narrow() || ctx.neighbours.is_empty());
+        let may_pool = ctx.neighbours.len() >= LEAST_NEIGHBOURS && !ctx.uplink.is_narrow();
         let strong = presences.iter().filter(|(_, said)| may_pool && !said.declines && has_room(said.line_bytes_per_s));
         self.candidates = strong.map(|(id, said)| (*id, said.lateness_us.into())).collect();
     }

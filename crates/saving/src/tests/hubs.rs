@@ -128,7 +128,7 @@ fn a_surge_is_copied_before_the_rate_shows_it() {
 fn a_gateway_with_no_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
     let mut rig = member();
     let mut hubs_beside = |near| {
-        rig.base.ctx.saving.follow_round_trips(vec![(near, MS)]);
+        rig.base.ctx.saving.follow_round_trips(members().chain([near]).map(|id| (id, MS)).collect());
         rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
         hubs_of(&mut rig).map(|hubs| (hubs.first, hubs.second.is_some_and(|id| id != near && duty().involves(id))))
     };
