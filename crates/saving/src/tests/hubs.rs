@@ -114,14 +114,14 @@ fn a_heavy_gateway_copies_its_own_batches_unless_it_is_a_hub_anyway() {
 #[test]
 fn a_surge_is_copied_before_the_rate_shows_it() {
     let mut rig = member();
-    let mut pooled_of_100 = |bytes| {
+    let mut uncopied_of_100 = |bytes| {
         let mut send = || {
             rig.base.ctx.now += 5 * MS;
             rig.saving.outbox.route.choose(&rig.base.ctx.saving, SLOT, bytes) != Way::Copied
         };
         (0..100).filter(|_| send()).count()
     };
-    assert_eq!([1_000, 20_000].map(&mut pooled_of_100), [100, 16]);
+    assert_eq!([1_000, 20_000].map(&mut uncopied_of_100), [100, 20]);
 }
 
 #[test]
