@@ -93,7 +93,8 @@ BACKING = enum(
 PAGE = struct(fragments=array(struct(fragment=SIGNED_HEADER, transactions=BYTES)), backing=BACKING)
 REFUSAL = choice(
     "malformed unknown_version payload_too_large wrong_chain bad_signature expired expiry_too_far "
-    "overloaded backlog_full schedule_ended unavailable not_a_gateway predecessor_missing allowance_spent"
+    "overloaded backlog_full schedule_ended unavailable not_a_gateway predecessor_missing "
+    "allowance_spent"
 )
 ANSWER = enum(
     placed=struct(
@@ -131,8 +132,13 @@ ITEM = enum(
         payable=optional(RESULT), waiting=array(struct(result=RESULT, ripe_height=U64)),
     ),
     paid=struct(page=U64, bits=BYTES),
-    funds=struct(price=U64, open_from=U64, purses=array(struct(gateway=U32, staker=U32, available=U64))),
-    tab=struct(gateway=U32, brought_bytes=U64, paid=U64, earned=U64, debt=U64, credit=U64, free_from_ms=U64),
+    funds=struct(
+        price=U64, open_from=U64, purses=array(struct(gateway=U32, staker=U32, available=U64)),
+    ),
+    tab=struct(
+        gateway=U32, brought_bytes=U64, paid=U64, earned=U64, debt=U64, credit=U64,
+        free_from_ms=U64,
+    ),
 )  # fmt: skip
 BENCH = U16
 REPORT = struct(ancestors=array(HEADER), tip=SIGNED_HEADER)

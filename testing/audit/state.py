@@ -4,7 +4,8 @@ from . import formats as f
 from .borsh import U64, Json, require, row, variant
 from .chain import Chain
 
-KINDS = ("totals", "gateway", "slashing", "charge", "account", "claim", "bridge", "paid", "funds", "tab")
+KINDS: tuple[str, ...] = ("totals", "gateway", "slashing", "charge", "account", "claim")
+KINDS += ("bridge", "paid", "funds", "tab")
 MAX_CLAIMS, FULL_POOL_RULES = 250_000, 5
 PENALTIES = {"first": {"slashing": 0}, "last": {"charge": 2**53 - 1}}
 LAST_KEY = {"claim": ["ff" * 32, 2**53 - 1]}
