@@ -9,7 +9,7 @@ use tidewater_inbox::{BILL_BLOCKS, Command, Page, Query, Request, SignedTotal, S
 use tidewater_protocol::{Input, Machine, Message};
 use tidewater_rules::{GatewayId, Genesis, Hash, MONEY_RULES, Slot};
 
-use crate::world::World;
+use crate::{Plan, world::World};
 
 /// So low that the little traffic of a run is paid for.
 const FREE_BYTES_PER_S: u64 = 256;
@@ -27,8 +27,8 @@ pub struct Till {
 }
 
 /// Gateways with no balances get the usual allowance, which covers a small run's traffic.
-pub fn charge_fees(genesis: &mut Genesis, has_balances: bool) {
-    if genesis.version >= MONEY_RULES {
+pub fn charge_fees(genesis: &mut Genesis, &Plan { has_fees, has_balances, .. }: &Plan) {
+    if has_fees && genesis.version >= MONEY_RULES {
         genesis.charge_fees(if has_balances { genesis.stake } else { 0 });
         let fees = genesis.money.as_mut().and_then(|money| money.fees.as_mut()).expect("it has just got them");
         fees.least_price = fees.most_price;

@@ -194,7 +194,9 @@ pub struct Plan {
     pub epoch_slots: u64,
     pub lookahead_slots: u64,
     pub claim_blocks: u64,
-    /// Whether the gateways can pay fees.
+    /// Whether the chain has fees, if its rules do, and whether the gateways can pay them. Fees are part of the chain's id, so
+    /// they change the duties.
+    pub has_fees: bool,
     pub has_balances: bool,
     /// Bursts of transactions a second. Each fault brings more.
     pub bursts_per_s: u64,
@@ -236,6 +238,7 @@ impl Plan {
             epoch_slots: 32,
             lookahead_slots: 150,
             claim_blocks: 5,
+            has_fees: true,
             has_balances: true,
             bursts_per_s: 5,
             busiest: None,
