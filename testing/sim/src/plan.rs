@@ -250,6 +250,11 @@ impl Plan {
         }
     }
 
+    /// Keeps the duties that the seed gave before chains had fees. journal/fees.md lists the tests that need those.
+    pub fn without_fees(self) -> Plan {
+        Plan { has_fees: false, ..self }
+    }
+
     pub fn with(mut self, at_ms: u64, target: Target, action: Action, for_ms: Option<u64>) -> Plan {
         self.add(at_ms, target, action, for_ms);
         self

@@ -38,7 +38,9 @@ fn the_dead_are_benched_in_a_slot_that_follows_a_failed_handoff() {
 #[test]
 fn the_dead_are_benched_by_gateways_that_have_just_started_or_woken() {
     for action in [PowerLoss, Pause] {
-        bears_four_more_deaths(11_000, 2_000, |seed| zone_down(seed).with(9_200, All, action, Some(700)));
+        bears_four_more_deaths(11_000, 2_000, |seed| {
+            zone_down(seed).without_fees().with(9_200, All, action, Some(700))
+        });
     }
 }
 

@@ -237,7 +237,7 @@ fn a_sign_off_restarts_the_chain_after_random_losses() {
 fn no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten() {
     for (wiped, away) in [(&[0, 1, 2, 3, 4, 5, 6, 7][..], &[][..]), (&[0, 1, 2, 3, 4, 5], &[6, 7])] {
         for too_low_first in [false, true] {
-            let plan = Plan { heal_ms: 26_000, ..Plan::calm(0, 8) }
+            let plan = Plan { heal_ms: 26_000, ..Plan::calm(0, 8).without_fees() }
                 .with(2_500, Hosts(away), PowerLoss, Some(11_000))
                 .with(13_000, Hosts(wiped), Wipe, Some(500))
                 .with(23_000, All, SignOffHighest, None);

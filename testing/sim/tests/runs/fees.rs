@@ -48,3 +48,14 @@ fn the_invariants_hold_with_a_freeloader_among_liars_crashes_and_sign_offs() {
     });
     assert!(count(&outcomes, "fees earned") > 0, "{outcomes:?}");
 }
+
+/// Its stake is locked until its last bills have closed.
+#[test]
+fn a_gateway_that_registers_again_signs_under_its_new_id() {
+    let outcomes = each_seed(1, |seed| {
+        Plan { epoch_slots: 2, lookahead_slots: 4, claim_blocks: 1, heal_ms: 72_000, ..Plan::calm(seed, 9) }
+            .with(1_000, Hosts(&[8]), Leave, None)
+            .with(51_000, Hosts(&[8]), RegisterAgain, None)
+    });
+    assert_eq!((count(&outcomes, "new id"), count(&outcomes, "bytes billed to an honest leader")), (1, 0));
+}

@@ -123,7 +123,8 @@ fn a_lying_leader_cannot_put_a_successor_early() {
 
 #[test]
 fn successors_that_expire_or_come_first_cost_no_leader_its_turn() {
-    let outcomes = each_seed(8, |seed| Plan { successors_percent: 70, bursts_per_s: 100, ..ordered(seed) });
+    let outcomes =
+        each_seed(8, |seed| Plan { successors_percent: 70, bursts_per_s: 100, ..ordered(seed).without_fees() });
     assert!(count(&outcomes, "runs with nuisances alone") == 8 && count(&outcomes, "successors settled") >= 1_000);
 }
 

@@ -152,7 +152,7 @@ fn gateways_that_restart_without_the_ledger_do_not_run_in_slots_that_are_signed_
 #[test]
 fn one_sign_off_is_enough_though_a_gateway_with_its_disk_is_about_to_leave() {
     let outcomes = each_seed(4, |seed| {
-        let plan = Plan { epoch_slots: 2, lookahead_slots: 2, bursts_per_s: 1, ..Plan::calm(seed, 11) };
+        let plan = Plan { epoch_slots: 2, lookahead_slots: 2, bursts_per_s: 1, ..Plan::calm(seed, 11).without_fees() };
         let at_ms = 2_500 + 2_000 * seed;
         Plan { heal_ms: at_ms + 10_000, ..plan }
             .with(100, Hosts(&[0]), Leave, None)

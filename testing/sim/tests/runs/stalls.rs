@@ -59,7 +59,8 @@ fn the_chain_saves_on_links_with_a_delay_of_one_second() {
 #[should_panic(expected = "saving has paused")]
 fn saving_never_pauses_for_ten_seconds_on_links_with_a_delay_of_one_second() {
     let plan = |seed| Plan { delay_us: 1_000_000, zones: 8, heal_ms: 40_000, bursts_per_s: 1, ..Plan::calm(seed, 8) };
-    let play = |seed| tidewater_sim::run(&Plan { version: tidewater_rules::LATEST_RULES, ..plan(seed) }, false);
+    let play =
+        |seed| tidewater_sim::run(&Plan { version: tidewater_rules::LATEST_RULES, ..plan(seed).without_fees() }, false);
     let pause_ms = crate::longest_gap(&[0, 1, 2, 3].map(play));
     assert!(pause_ms < 10_000, "saving has paused for {pause_ms} ms");
 }
