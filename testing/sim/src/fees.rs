@@ -132,7 +132,9 @@ impl World<'_> {
             }
         }
         let billed: u64 = tabs.iter().map(|tab| tab.brought_bytes).sum();
-        if billed < log_bytes && state.gateways().count() >= genesis.gateways.len() {
+        // A tab goes when its stake is withdrawn.
+        let has_tab = |id: &GatewayId| tabs.iter().any(|tab| tab.gateway == *id);
+        if billed < log_bytes && led.keys().chain(own.keys()).all(has_tab) {
             wrongs.push(format!("only {billed} of {log_bytes} bytes were billed"));
         }
         for tab in Vec::from_iter(tabs.iter().filter(|tab| self.is_honest(tab.gateway))) {
