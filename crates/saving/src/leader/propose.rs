@@ -29,8 +29,11 @@ const STOP_AFTER: Span = Span::from_ms(600_000);
 const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
 /// A repeat goes whole to each witness, so on a line in doubt it would crowd out the coded broadcast.
 const WARY_RESEND_WAIT: Span = Span::from_ms(500);
+/// How far apart sound witnesses nearby may answer an opening.
+const OPENING_SPREAD: Span = Span::from_ms(250);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
+/// Behind slow disks it is a sixteenth of what is unsaved, so that the count of fragments sets no limit.
 const FULL_BYTES: usize = 64 * 1024;
 /// With this much unsaved, the leader's line may have a queue, and every gateway gets every heartbeat. Aggregators' answers bypass
 /// that queue, so a gateway that heard only those would meet it all at once when saving stalls, and take it for silence.
@@ -48,6 +51,12 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// The time between fragments. It doubles for each eighth of the window that is unsaved, so that slow disks do not fill that.
 fn cut_period(ctx: &Context, unsaved: usize) -> Span {
     ctx.distance.cut_period().doubled((8 * unsaved / MAX_UNSAVED_FRAGMENTS) as u32).min(HEARTBEAT)
+}
+
+/// A leader with more than this waiting or unsaved is falling behind: what the log takes in a tenth of a second and three round trips.
+fn backlog_bytes(ctx: &Context) -> usize {
+    let span = 100 * MS + 3 * ctx.distance.round_trip;
+    ((ctx.uplink.log_bytes_per_s * span / (1_000 * MS)) as usize).max(BUSY_BYTES)
 }
 
 struct Unsaved {
@@ -140,11 +149,16 @@ impl Leader {
         self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum()
     }
 
-    /// Whether it has lost too many witnesses to save anything. Their word comes `lag` late, and one may have to fetch twice.
-    /// Starved ones answer any time apart.
+    /// Whether it has lost too many witnesses to save anything. Sound ones may be as far apart as saving has lately taken.
+    /// Their first word comes `lag` late, and one may have to fetch twice for it. Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        !ctx.uplink.is_in_doubt && self.routes.are_too_few(4 * lag + ctx.uplink.slack_for(largest_bytes))
+        let spread = if self.awaits_opening() { OPENING_SPREAD + 4 * lag } else { self.save_time + HEARTBEAT / 2 };
+        !ctx.uplink.is_in_doubt && self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
+    }
+
+    fn awaits_opening(&self) -> bool {
+        self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0)
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
@@ -198,9 +212,14 @@ impl Leader {
             proposal_window.start_small();
         }
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
-        let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
+        let room = proposal_window.bytes(ctx, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
+        if !self.awaits_opening() && unsaved_bytes + intake.ready_bytes() > backlog_bytes(ctx) {
+            ctx.uplink.backlogged_at = Some(ctx.now);
+        }
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
+        // All that it signs without enough witnesses, a takeover must fetch and adopt.
+        let window_full = window_full || (!self.awaits_opening() && self.lacks_witnesses(ctx, Span::ZERO));
         if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {
             return;
         }
@@ -218,7 +237,7 @@ impl Leader {
         }
         let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
-        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
+        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES.max(unsaved_bytes / 16));
         let period = if full { Span::ZERO } else { cut_period(ctx, self.unsaved.len()) };
         let due_at = if busy { self.cut_at + period } else { self.next_heartbeat(ctx, chain) };
         if !(closing || self.proposer.is_opening() || ctx.now >= due_at) {
