@@ -116,7 +116,7 @@ pub enum Message {
     Echo {
         sent_us: u64,
     },
-    /// From a gateway of 0.5.0 that the log reaches late. It is ignored.
+    /// Gateway to leader: the log reaches it late.
     Behind {
         slot: Slot,
     },

@@ -51,6 +51,7 @@ pub use self::{
 };
 use self::{
     ingress::{order::Successors, overdue, pending::Outbox, refused::Refused},
+    leader::proposal_window::RelayLag,
     slots::Slots,
     witness::receipt::ReceiptSender,
 };
@@ -72,6 +73,7 @@ pub struct Saving {
     turn: overdue::Turn,
     /// The bytes that the log has taken, under any leader.
     logged: MovingAverage,
+    relay_lag: RelayLag,
     /// When it last saw the whole log stand still.
     stalled_at: Moment,
 }
@@ -91,6 +93,7 @@ impl Saving {
             refused: Refused::default(),
             turn: overdue::Turn::default(),
             logged: MovingAverage::default(),
+            relay_lag: RelayLag::default(),
             stalled_at: Moment::START,
         }
     }

@@ -30,8 +30,9 @@ impl Saving {
         scope.ctx.pass_totals_on(!scope.view.is_serving);
     }
 
-    /// Complains if its transactions are late. Says whether the running leader has passed one over.
+    /// Complains if the log or its transactions are late. Says whether the running leader has passed one over.
     pub fn watch_leader(&mut self, Scope { ctx, chain, peers, .. }: &mut Scope) -> bool {
+        self.relay_lag.report(ctx, chain, self.outbox.send_window.base_trip());
         let growing_for = ctx.since(self.stalled_at);
         self.outbox.watch_leader(ctx, chain, peers.audience(), growing_for)
     }

@@ -83,6 +83,7 @@ impl Saving {
                 }
             }
             Message::Taken { header, taken } if from_leader => self.outbox.taken(ctx, &header, taken),
+            Message::Behind { .. } if ctx.leads(slot) => state.proposal_window.hear_behind(ctx, &state.duty, from),
             Message::Appeal { entries, .. } if slot == chain.running() => self.hear_appeal(scope, from, &entries),
             Message::Placed { .. } if state.duty.involves(from) => {
                 self.outbox.placed(ctx, &message, from_leader);

@@ -91,7 +91,7 @@ pub(crate) struct SendWindow {
     is_opening: bool,
     /// What it was before the line's limit narrowed it, for as long as that limit is below it.
     uncut_bytes: Option<usize>,
-    /// What is usually saved in [`MEMORY`], and when the last of it was.
+    /// What is usually saved in [`MEMORY`] with no queue, and when the last of it was.
     usual_bytes: usize,
     saved_at: Moment,
     /// The longest time lately in which nothing that was in flight was saved, and when it ended.
@@ -202,9 +202,11 @@ impl SendWindow {
             self.last_round = self.round;
             let lasted = now.since(self.round.began_at).min(MEMORY);
             self.usual_bytes -= scale(self.usual_bytes, lasted, MEMORY);
-            self.usual_bytes += scale(self.round.most_in_flight, lasted.min(2 * self.trip()), self.trip());
             let is_first = std::mem::take(&mut self.is_base_stale);
             self.base_trip = if is_first { self.trip() } else { self.base_trip.min(self.trip()) };
+            if self.trip() <= self.base_trip + SLIGHT_QUEUE && self.trip() <= self.terms.tolerance / 2 {
+                self.usual_bytes += scale(self.round.most_in_flight, lasted.min(2 * self.trip()), self.trip());
+            }
             match self.draining_rounds.checked_sub(1) {
                 Some(left) => self.draining_rounds = left,
                 None => self.adjust(),

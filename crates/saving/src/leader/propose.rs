@@ -153,7 +153,10 @@ impl Leader {
     /// Their first word comes `lag` late, and one may have to fetch twice for it. Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        let spread = if self.awaits_opening() { OPENING_SPREAD + 4 * lag } else { self.save_time + HEARTBEAT / 2 };
+        // Saving that takes longer than the distance explains shows busy machines, whose answers come in fits.
+        let strain = self.save_time.saturating_sub(2 * ctx.distance.round_trip.max(4 * MS));
+        let running_spread = self.save_time + HEARTBEAT / 2 + (8 * strain).min(OPENING_SPREAD);
+        let spread = if self.awaits_opening() { OPENING_SPREAD + 4 * lag } else { running_spread };
         !ctx.uplink.is_in_doubt && self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
     }
 
@@ -212,7 +215,7 @@ impl Leader {
             proposal_window.start_small();
         }
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
-        let room = proposal_window.bytes(ctx, longest_wait).saturating_sub(unsaved_bytes);
+        let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
         if !self.awaits_opening() && unsaved_bytes + intake.ready_bytes() > backlog_bytes(ctx) {
             ctx.uplink.backlogged_at = Some(ctx.now);

@@ -11,11 +11,11 @@ fn window_after_a_slot(trip: Span) -> usize {
     let (ctx, mut proposal_window) = (&mut rig.base.ctx, ProposalWindow::new(0));
     let end = ctx.now + 2_000 * MS;
     while ctx.now < end {
-        let (bytes, signed_at) = (proposal_window.bytes(&ctx.saving, Span::ZERO), ctx.now);
+        let (bytes, signed_at) = (proposal_window.bytes(&ctx.saving, Slot(1), Span::ZERO), ctx.now);
         ctx.now += trip.max(MS * (bytes / BYTES_PER_MS) as u64);
         proposal_window.saved(&ctx.saving, Slot(1), signed_at, bytes);
     }
-    proposal_window.bytes(&ctx.saving, Span::ZERO)
+    proposal_window.bytes(&ctx.saving, Slot(1), Span::ZERO)
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn a_far_leaders_first_window_holds_a_handoffs_backlog_and_a_trip_of_the_log() {
     logged.add(ctx.now, 4_800_000);
     let [near, far] = [12, 200].map(|round_trip_ms| {
         ctx.saving.distance.round_trip = round_trip_ms * MS;
-        ProposalWindow::for_new_slot(&ctx.saving, &logged).bytes(&ctx.saving, Span::ZERO)
+        ProposalWindow::for_new_slot(&ctx.saving, &logged).bytes(&ctx.saving, Slot(1), Span::ZERO)
     });
     assert!(near == 1 << 20 && far >= 2_400_000, "{near} and {far}");
 }
@@ -44,7 +44,7 @@ fn a_leaders_window_fits_a_slow_line_from_the_start_of_each_slot() {
     let (ctx, mut proposal_window) = (&mut rig.base.ctx, ProposalWindow::new(0));
     ctx.saving.uplink.limit_bytes_per_s = Some(1_000 * BYTES_PER_MS as u64);
     for _round in 0..20 {
-        let (bytes, signed_at) = (proposal_window.bytes(&ctx.saving, Span::ZERO), ctx.now);
+        let (bytes, signed_at) = (proposal_window.bytes(&ctx.saving, Slot(1), Span::ZERO), ctx.now);
         // Dealing and the relay leave the log a fifth of the line at least.
         let wait = MS * (5 * bytes / BYTES_PER_MS) as u64;
         assert!(bytes >= 20_000 && wait <= 500 * MS, "{bytes}");
@@ -72,6 +72,20 @@ fn slow_trips_that_no_queue_causes_do_not_hold_a_gateway_below_its_load() {
 }
 
 #[test]
+fn a_leader_slows_down_only_while_most_gateways_off_duty_are_behind() {
+    let mut rig = Rig::among(64);
+    let (ctx, mut proposal_window) = (&mut rig.base.ctx, ProposalWindow::new(0));
+    let duty = ctx.duty(Slot(1)).unwrap();
+    let off_duty: Vec<GatewayId> = (0..64).filter(|id| !duty.involves(*id)).collect();
+    duty.witnesses.iter().chain(&off_duty[..35]).for_each(|id| proposal_window.hear_behind(&ctx.saving, &duty, *id));
+    assert_eq!(proposal_window.bytes(&ctx.saving, Slot(1), Span::ZERO), 1 << 20);
+    proposal_window.hear_behind(&ctx.saving, &duty, off_duty[35]);
+    assert_eq!(proposal_window.bytes(&ctx.saving, Slot(1), Span::ZERO), 128 << 10);
+    ctx.now += 200 * MS;
+    assert_eq!(proposal_window.bytes(&ctx.saving, Slot(1), Span::ZERO), 1 << 20);
+}
+
+#[test]
 fn gateways_share_a_small_window_evenly_whatever_the_size_of_their_batches() {
     let rig = Rig::voting();
     let batches = [rig.transactions(1, 2_000), rig.transactions(10, 2_000)];
@@ -91,7 +105,7 @@ fn what_a_leader_has_yet_to_relay_narrows_its_window_and_never_closes_it() {
     let mut rig = Rig::voting();
     let windows_kib = [0, 512, 1_024, 16_000].map(|unrelayed_kib: usize| {
         rig.base.ctx.saving.uplink.unrelayed_bytes = unrelayed_kib << 10;
-        ProposalWindow::new(0).bytes(&rig.base.ctx.saving, Span::ZERO) >> 10
+        ProposalWindow::new(0).bytes(&rig.base.ctx.saving, Slot(1), Span::ZERO) >> 10
     });
     assert_eq!(windows_kib, [1_024, 1_024, 512, 32]);
 }
