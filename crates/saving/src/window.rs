@@ -166,8 +166,13 @@ impl SendWindow {
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
     pub fn bytes_after(&self, silence: Span, uplink: &Uplink) -> usize {
+        self.bytes_while(silence, silence, uplink)
+    }
+
+    /// The same, if the oldest in flight has `waited` longer than that.
+    pub fn bytes_while(&self, waited: Span, silence: Span, uplink: &Uplink) -> usize {
         let usual = self.trip() + SILENCE_MARGIN;
-        let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
+        let bytes = scale(self.bytes, usual, waited.max(usual)).max(self.step_bytes());
         let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0);
         let paced_bytes = scale(self.usual_bytes, pauses, MEMORY).min(self.terms.max_bytes);
         let keeps_pace = silence <= LONGEST_PAUSE && !uplink.is_in_doubt;

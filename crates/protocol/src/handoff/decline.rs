@@ -25,7 +25,7 @@ pub(crate) struct SelfCheck {
     pub probe: Probe,
     /// The probe has found the line thin since the transport met its limit.
     is_limit_confirmed: bool,
-    /// It has fallen behind as a leader since then, on a line that is not ample.
+    /// It has fallen behind as a leader since then, on a line that is far from ample, though one measurement is rough.
     has_fallen_behind: bool,
     /// A sum that fades, as of `woken_at`.
     stalled: Span,
@@ -68,7 +68,7 @@ impl SelfCheck {
         // The log's rate says too little of a leader that holds it down itself.
         let is_backlogged = ctx.saving.uplink.backlogged_at.is_some_and(|at| ctx.since(at) < JUST_NOW);
         self.has_fallen_behind =
-            (self.has_fallen_behind || is_backlogged) && limit.is_some_and(|limit| limit < AMPLE_BYTES_PER_S);
+            (self.has_fallen_behind || is_backlogged) && limit.is_some_and(|limit| limit < AMPLE_BYTES_PER_S * 2 / 3);
         let is_too_slow = is_thin || self.has_fallen_behind || self.probe.finds_line_thin();
         let reason =
             if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };

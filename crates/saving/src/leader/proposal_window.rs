@@ -21,7 +21,6 @@ use tidewater_time::{Every, Moment, MovingAverage, Span};
 const TOLERANCE: Span = Span::from_ms(200);
 /// The coded broadcast and the relay take nearly three times as long. It is also all that a takeover has to fetch.
 const LINE_TIME: Span = Span::from_ms(30);
-const CALM_WAIT: Span = Span::from_ms(25);
 const STEP_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 6 << 20;
 /// The window while the relay catches up. The intake gives it to the lightest gateways first.
@@ -47,8 +46,8 @@ impl ProposalWindow {
         let first =
             ProposalWindow::new(logged.within(ctx.now, FIRST_TIME + FIRST_ROUND_TRIPS * ctx.distance.round_trip));
         // A load that has made waits long is not one to keep up.
-        let is_calm = ctx.distance.wait <= CALM_WAIT + 3 * ctx.distance.round_trip;
-        if is_calm { ProposalWindow { send_window: first.send_window.with_pace(ctx.now, logged), ..first } } else { first }
+        let send_window = if ctx.is_calm() { first.send_window.with_pace(ctx.now, logged) } else { first.send_window };
+        ProposalWindow { send_window, ..first }
     }
 
     pub fn new(first_bytes: usize) -> ProposalWindow {
@@ -94,7 +93,8 @@ impl ProposalWindow {
 
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
-        let window = self.send_window.bytes_after(self.send_window.silence(ctx.now, longest_wait), &ctx.uplink);
+        let window =
+            self.send_window.bytes_while(longest_wait, self.send_window.silence(ctx.now, longest_wait), &ctx.uplink);
         // The parcels of a heartbeat or two leave soon enough. Any more show that the log grows faster than the line relays it.
         let backlog = ctx.uplink.unrelayed_bytes.saturating_sub(window / 2);
         let window = window.saturating_sub(backlog).max(window.min(STEP_BYTES));

@@ -29,8 +29,10 @@ const STOP_AFTER: Span = Span::from_ms(600_000);
 const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
 /// A repeat goes whole to each witness, so on a line in doubt it would crowd out the coded broadcast.
 const WARY_RESEND_WAIT: Span = Span::from_ms(500);
-/// How far apart sound witnesses nearby may answer an opening.
-const OPENING_SPREAD: Span = Span::from_ms(250);
+/// How far apart sound witnesses nearby may answer an opening, or under strain.
+const WIDE_SPREAD: Span = Span::from_ms(250);
+/// A line with so many times the log's rate has room for a leader's copies.
+const ROOMY_LINE: u64 = 12;
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 /// Behind slow disks it is a sixteenth of what is unsaved, so that the count of fragments sets no limit.
@@ -153,11 +155,19 @@ impl Leader {
     /// Their first word comes `lag` late, and one may have to fetch twice for it. Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        // Saving that takes longer than the distance explains shows busy machines, whose answers come in fits.
-        let strain = self.save_time.saturating_sub(2 * ctx.distance.round_trip.max(4 * MS));
-        let running_spread = self.save_time + HEARTBEAT / 2 + (8 * strain).min(OPENING_SPREAD);
-        let spread = if self.awaits_opening() { OPENING_SPREAD + 4 * lag } else { running_spread };
+        let spread = if self.awaits_opening() || self.is_strained(ctx) {
+            WIDE_SPREAD + 4 * lag
+        } else {
+            self.save_time + HEARTBEAT / 2
+        };
         !ctx.uplink.is_in_doubt && self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
+    }
+
+    /// Behind busy machines or a full line, answers come in fits.
+    fn is_strained(&self, ctx: &Context) -> bool {
+        let has_met_limit =
+            ctx.uplink.limit_bytes_per_s.is_some_and(|rate| rate < ROOMY_LINE * ctx.uplink.log_bytes_per_s);
+        has_met_limit || !ctx.is_calm() || self.save_time > 2 * ctx.distance.round_trip + HEARTBEAT / 2
     }
 
     fn awaits_opening(&self) -> bool {
@@ -221,8 +231,9 @@ impl Leader {
             ctx.uplink.backlogged_at = Some(ctx.now);
         }
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
+        let is_quick = !self.awaits_opening() && !self.is_strained(ctx);
         // All that it signs without enough witnesses, a takeover must fetch and adopt.
-        let window_full = window_full || (!self.awaits_opening() && self.lacks_witnesses(ctx, Span::ZERO));
+        let window_full = window_full || (is_quick && self.lacks_witnesses(ctx, Span::ZERO));
         if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {
             return;
         }
