@@ -16,6 +16,7 @@ const LEAST_SOUND_WAIT: Span = Span::from_ms(8);
 const MAX_EASING: Span = Span::from_ms(28);
 /// A busy hub's pool takes this long to reach another, however near that is.
 const HUB_MARGIN: Span = Span::from_ms(2);
+const CALM_MARGIN: Span = Span::from_ms(25);
 /// Within this round trip, a further leg costs less than the messages that would save it.
 const NEARBY: Span = Span::from_ms(3);
 /// The fixed timers allow for round trips up to this.
@@ -86,6 +87,12 @@ impl Distance {
     /// How long a second hub waits for the first one's pool. Under overload, early repeats would add to it.
     pub(crate) fn hub_patience(self) -> Span {
         self.pool_period() + HUB_MARGIN + self.easing()
+    }
+
+    /// Whether its users' waits are about what the distance explains. Only then does a sudden delay point to one machine, and not
+    /// to the load.
+    pub fn is_calm(self) -> bool {
+        self.wait <= CALM_MARGIN + 3 * self.round_trip
     }
 
     /// Whether a detour by a gateway that is this round `trip` away adds little to a wait.

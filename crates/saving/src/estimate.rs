@@ -5,8 +5,6 @@ use tidewater_time::Span;
 
 use crate::Context;
 
-const CALM_MARGIN: Span = Span::from_ms(25);
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetEstimate {
     /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
@@ -50,12 +48,6 @@ impl Loss {
 }
 
 impl Context {
-    /// Whether its users' waits are about what the distance explains. Only then does a sudden delay point to one machine, and not
-    /// to the load.
-    pub fn is_calm(&self) -> bool {
-        self.distance.wait <= CALM_MARGIN + 3 * self.distance.round_trip
-    }
-
     /// Takes the least round trip to each gateway that it has a link with.
     pub fn follow_round_trips(&mut self, trips: Vec<(GatewayId, Span)>) {
         self.neighbours =

@@ -157,8 +157,9 @@ impl Detector {
             // Seals bring news of old fragments, so after one only the leader's own voice shows that it was alive.
             let is_fresh = self.attempt.is_none() || alive_at == self.leader_heard_at;
             let length = alive_at - self.alive_at;
-            let was_steady =
-                self.backoff == 0 && ctx.saving.is_calm() && self.silences.limit() < LEAST_SILENCE + SILENCE_MARGIN;
+            let was_steady = self.backoff == 0
+                && ctx.saving.distance.is_calm()
+                && self.silences.limit() < LEAST_SILENCE + SILENCE_MARGIN;
             if is_fresh && ctx.now >= self.silent_at() && was_steady && ctx.since(self.polled_at) < DOZE {
                 self.suspected_until = ctx.now + SUSPICION;
             }

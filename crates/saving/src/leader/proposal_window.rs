@@ -46,7 +46,8 @@ impl ProposalWindow {
         let first =
             ProposalWindow::new(logged.within(ctx.now, FIRST_TIME + FIRST_ROUND_TRIPS * ctx.distance.round_trip));
         // A load that has made waits long is not one to keep up.
-        let send_window = if ctx.is_calm() { first.send_window.with_pace(ctx.now, logged) } else { first.send_window };
+        let send_window =
+            if ctx.distance.is_calm() { first.send_window.with_pace(ctx.now, logged) } else { first.send_window };
         ProposalWindow { send_window, ..first }
     }
 

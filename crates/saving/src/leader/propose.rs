@@ -167,7 +167,7 @@ impl Leader {
     fn is_strained(&self, ctx: &Context) -> bool {
         let has_met_limit =
             ctx.uplink.limit_bytes_per_s.is_some_and(|rate| rate < ROOMY_LINE * ctx.uplink.log_bytes_per_s);
-        has_met_limit || !ctx.is_calm() || self.save_time > 2 * ctx.distance.round_trip + HEARTBEAT / 2
+        has_met_limit || !ctx.distance.is_calm() || self.save_time > 2 * ctx.distance.round_trip + HEARTBEAT / 2
     }
 
     fn awaits_opening(&self) -> bool {
