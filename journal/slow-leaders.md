@@ -26,7 +26,7 @@ There are 24 gateways in four cities, 15,000 transactions a second and 5% loss. 
 The throttled one still saves, and its signs of life mostly get through. Gateways gave up on it 34 times in 450 ms, but each took that back at the next sign, so no quorum formed. Its pacer needed 650 ms to come down far enough for it to
 decline, and the closing took 370 more. It also compares its line with the rate of the log, which it holds down itself. In one run it therefore declined only after its turn.
 
-Two things are worth trying: keep the log's rate from before the turn, and let a suspicion last for 250 ms. The second must be tried against floods, in which sound leaders fall silent too.
+A suspicion now lasts for 250 ms, and a leader with a backlog behind a limit declines. [That halves the cost](mixed-troubles.md#the-changes).
 
 ## Turns
 

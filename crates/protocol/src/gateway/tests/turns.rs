@@ -77,6 +77,18 @@ fn a_gateway_is_cut_off_only_if_the_log_stops_and_no_quorum_speaks() {
 }
 
 #[test]
+fn a_gateway_that_hears_the_chain_is_cut_off_while_no_peer_acknowledges_it() {
+    let mut rig = Rig::starting();
+    rig.live(START_MS..2_200, |_, said| said, |_| true);
+    for (is_unheard, ms) in [(true, 2_200..2_400), (false, 2_400..2_600)] {
+        rig.base.ctx.saving.uplink.is_unheard = is_unheard;
+        let events = rig.live(ms, |_, said| said, |_| true);
+        assert_eq!(events.iter().filter(|event| matches!(event, Event::CutOff)).count(), usize::from(is_unheard));
+        assert_eq!(rig.gateway.closed(&rig.base), is_unheard.then_some(Refusal::Unavailable));
+    }
+}
+
+#[test]
 fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
     let all_near: Vec<u64> = (2..=9).collect();
     for (declined, wish) in
