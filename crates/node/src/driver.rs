@@ -1,6 +1,7 @@
 //! Drives the protocol: gives it inputs, and carries out what it asks for.
 
 mod fetching;
+mod load;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -17,7 +18,7 @@ use tidewater_rules::{
 };
 use tidewater_runtime::{Priority, Work};
 
-use self::fetching::Fetching;
+use self::{fetching::Fetching, load::Load};
 use crate::{
     coding::Coder,
     environment::WrapMachine,
@@ -91,6 +92,7 @@ pub struct Driver {
     publisher: Arc<WorkerQueue<Job>>,
     coder: Coder,
     fetching: Fetching,
+    load: Load,
     backlog_at: u64,
     survey_at: u64,
     net: NetEstimate,
@@ -137,6 +139,7 @@ impl Driver {
         Ok(Driver {
             coder,
             fetching: Fetching::new(),
+            load: Load::default(),
             shared,
             machine,
             builder,
@@ -234,6 +237,9 @@ impl Driver {
         if let Output::Errand(Errand::Keep(notes)) = &output {
             (self.notes, self.notes_given) = (notes.clone(), self.notes_given + 1);
             self.awaited_notes.get_or_insert_with(|| (self.notes_given, notes.generations.clone()));
+        }
+        if let Output::Store(Record::Fragment(fragment)) = &output {
+            self.load.add(fragment.entries().len());
         }
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
@@ -341,6 +347,8 @@ impl Turns for Driver {
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
             self.machine.handle(started, Input::Stalled(Span::from_micros(self.shared.protocol.take_stalled())));
             self.net = estimate_network(&self.shared);
+            let for_load = self.load.shortest_tick(started.at, self.shared.schedule().chain().checks_per_ms());
+            self.net.shortest_tick = self.net.shortest_tick.max(for_load);
         }
         if self.shared.gateway {
             let unrelayed_bytes = self.shared.unrelayed_bytes.load(Relaxed);

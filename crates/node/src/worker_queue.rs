@@ -9,9 +9,6 @@ use tidewater_runtime::{Next, Priority, Runtime, Thread};
 
 use crate::queue::{Bounds, Queue, RoundRobin};
 
-/// A wake-up costs about as much as checking ten signatures, so a further thread joins only for this much work for each
-/// thread that is busy already.
-const WAKE_BYTES: usize = 2 << 10;
 /// A paced lane that has been idle may do this part of a second's work at once.
 const BURSTS_PER_S: u64 = 50;
 
@@ -116,8 +113,10 @@ impl<T: Send + 'static> WorkerQueue<T> {
     }
 
     /// Lets go of the lock before it wakes a thread, which may take this one's core at once.
+    ///
+    /// A signature in a small batch costs twice as much. So a further thread joins only once half a batch waits for each busy one.
     fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * self.spec.batch_bytes / 2 {
             return;
         }
         if let Some(place) = state.idle.pop() {

@@ -15,7 +15,7 @@ pub struct NetEstimate {
     pub round_trip: Option<Span>,
     /// The same for just the last moments, with any queue that has lasted through them.
     pub present_round_trip: Option<Span>,
-    /// The uplink bears no more than one send to each peer in this time.
+    /// The uplink, or the processors under a fast log, bear no more than one send to each peer in this time.
     pub shortest_tick: Span,
     pub loss: Loss,
     /// How many bytes of the relay's for gateways wait for room on the uplink.
