@@ -215,6 +215,7 @@ fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root
         *member = member.with_provider(Some(&format!("provider-{n}")));
     }
     genesis.balances.extend(funded_seed(scenario).map(|seed| (SecretKey::from_seed(seed).public(), genesis.stake)));
+    plan.charge_fees();
     for node in &mut plan.nodes {
         node.config.network.datagram_bytes = scenario.network.datagram_bytes;
         node.config.log.marks_file = (node.placement.role == Role::Gateway).then(|| MARKS_FILE.into());
