@@ -111,6 +111,17 @@ Rejected: forwarders naming the appellant to the leader. That needs signed appea
 A ceiling on a slot's bytes, enforced by witnesses. It would be one more term and one more reason to refuse a fragment, on the path that users wait for. A leader's own flood is its debt already,
 and the limit on what is not final holds it to about 200 MB a second.
 
+## Cost
+
+`simulate scenarios/peak.toml --seed 59 --set duration_s=6 --set genesis.block_ms=2000`, once each. Fees are off in 28aa467b.
+
+| | Processor seconds for a million | Datagrams a second on duty | p50, ms | p99, ms |
+| --- | --: | --: | --: | --: |
+| Fees | 395 | 28,496 | 31.9 | 38.8 |
+| None | 392 | 28,424 | 32.3 | 38.9 |
+
+That models the totals' messages and signatures, and not the fees' own code or the ledger. In a profile of 12 real gateways at 7,500 a second, that code had 0.15% of all samples. `peak` has not been compared on real processes.
+
 ## Checks
 
 Every simulated run on version 7 has fees, and ends by closing its bills in a copy of the ledger (`sim/src/fees.rs`). Money must be conserved, pay at most half of the fees, and every byte billed.

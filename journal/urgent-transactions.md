@@ -10,6 +10,8 @@ Two stages come before the verdict, and had to let it through:
 - The queue for the admission service was by address too. A connection with nothing waiting now goes first in its address's turn. A successor does not, or it could pass its predecessor.
 - An overloaded gateway refuses before it checks signatures. With a service, an arrival of up to 2 KiB skips that.
 
+In `cancel-waits-behind-its-own-addresses-orders`, on loopback and four cores, 189 cancels of two runs took 47 ms at most, and 13 ms as a rule. With a service that marks none, the first two took 796 and 1,076 ms, and the next ones were refused.
+
 | Option | Verdict |
 | --- | --- |
 | A pseudo-client with a queue of its own | An appeal shows one transaction of each client, so it would show two of one connection, and a liar could swap them. |
