@@ -41,7 +41,7 @@ With all of that (`48b38e27`), 20 of the 48 floods paused for over 300 ms, where
 | Build | Floods that pause |
 | --- | --- |
 | The reports are back, and only a pace that made no queue is kept (`ab491a1b`) | 5 of 12 that had, and one takeover |
-| The leader's window closes by its oldest fragment again, and quick blame needs calm waits (`81f2e50e`) | FLOODS |
+| The leader's window closes by its oldest fragment again, and quick blame needs calm waits (`81f2e50e`) | 3 of 48, and no takeover |
 
 The parts were not measured apart, so it is not shown that the reports are needed.
 

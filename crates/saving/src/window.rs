@@ -455,7 +455,7 @@ mod tests {
     #[test]
     fn slow_disks_hold_back_nothing_of_the_usual_load() {
         const BYTES_PER_MS: u64 = 4_000;
-        let (mut send_window, uplink) = (SendWindow::new(TERMS), Uplink::default());
+        let (mut send_window, uplink) = (SendWindow::new(Terms { tolerance: 200 * MS, ..TERMS }), Uplink::default());
         let (mut saved_until, mut saved_at) = (0, 0);
         for ms in 25..10_000 {
             let in_flight = ((ms - saved_until) * BYTES_PER_MS) as usize;
