@@ -210,13 +210,14 @@ impl Sample {
             let key = io.dial(contact);
             self.greet(io, key, !gateways.seated());
         }
-        let short = self.count(Origin::Gateway) < self.places(Origin::Gateway);
+        let lacking = self.places(Origin::Gateway).saturating_sub(self.count(Origin::Gateway));
+        let short = lacking > 0;
         let hurry = (drawn.is_some() && (self.meetings < YOUNG_MEETINGS || self.count(Origin::Chosen) < CHOSEN))
             || (short && !gateways.seated());
         // Meeting a gateway now and then also joins up groups of followers that have lost sight of each other.
         if !gateways.seated() && (short || drawn.is_none() || self.meetings % 8 == 7) {
             let strangers = gateways.entries().iter().filter(|key| !self.contains(key));
-            for key in strangers.sample(&mut io.rng, if self.members.is_empty() { 3 } else { 1 }) {
+            for key in strangers.sample(&mut io.rng, lacking.clamp(1, 3)) {
                 self.greet(io, *key, true);
             }
         }
