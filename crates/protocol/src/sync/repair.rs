@@ -46,6 +46,7 @@ const NEXT_PEER: Span = Span::from_ms(10);
 const STUCK: Span = Span::from_ms(1_500);
 /// The same for a gap under the rules of 0.5.0. Its nodes neither stream nor lend, so only a fetch can close that.
 const STUCK_AMONG_OLD: Span = Span::from_ms(200);
+const LAST_OLD_RULES: u32 = 6;
 /// The most that a node adds to its waits when answers come late or are not needed.
 const MAX_BACKOFF: Span = Span::from_ms(250);
 const BACKOFF_HALF_LIFE: Span = Span::from_ms(1_000);
@@ -71,14 +72,14 @@ fn is_old(ctx: &Context, chain: &Chain) -> bool {
     ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held().position().slot + 1
 }
 
-fn knob(name: &str) -> bool {
-    std::env::var(name).is_ok()
-}
-
 /// How long a follower leaves its log to the relay.
 fn patience(ctx: &Context, chain: &Chain) -> Span {
     let has_gap = chain.best().position() > chain.held().position();
-    if !knob("K_OFF") && has_gap && ctx.schedule.rules(chain.running()).is_ok_and(|rules| rules <= 6) { STUCK_AMONG_OLD } else { STUCK }
+    if has_gap && ctx.schedule.rules(chain.running()).is_ok_and(|rules| rules <= LAST_OLD_RULES) {
+        STUCK_AMONG_OLD
+    } else {
+        STUCK
+    }
 }
 
 fn is_on_duty(ctx: &Context, slot: Slot, gateway: GatewayId) -> bool {
@@ -255,7 +256,8 @@ impl Repair {
             let Some(source) = self.guide.take().or_else(|| ctx.pick(sources)) else { continue };
             let delivery = if tip.is_none() && !self.asked.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
             if tip.is_none() {
-                want.next_at += backoff + if ctx.me.is_some() { Span::ZERO } else { ctx.since(self.held.1).min(patience(ctx, chain)) };
+                want.next_at += backoff
+                    + if ctx.me.is_some() { Span::ZERO } else { ctx.since(self.held.1).min(patience(ctx, chain)) };
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
@@ -275,7 +277,9 @@ impl Repair {
     pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
         let Some(last) = answer.fragments.last() else {
             // The peer has declined, so nothing is on its way.
-            if (ctx.me.is_some() || (knob("K_NEXT") && patience(ctx, chain) < STUCK)) && self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
+            if (ctx.me.is_some() || patience(ctx, chain) < STUCK)
+                && self.asked.pop_back_if(|(asked, _)| *asked == from).is_some()
+            {
                 self.ask_at = ctx.now + NEXT_PEER;
                 let lacks = chain.best().position() > chain.held().position() || is_old(ctx, chain);
                 if let Some(want) = self.wants.get_mut(&None).filter(|_| lacks) {

@@ -202,6 +202,13 @@ fn a_follower_fetches_only_once_the_relay_is_of_no_use_and_then_seldom() {
     );
 }
 
+#[test]
+fn under_the_rules_of_0_5_0_a_follower_soon_fetches_across_a_gap_and_soon_asks_another() {
+    let (mut follower, _) = with_gap();
+    follower.ctx.schedule = Schedule::new(Genesis { version: 6, ..follower.ctx.schedule.genesis().clone() });
+    assert_eq!(first_requests(&mut follower, |follower, from| follower.take(from, &Segment::default())), [200, 210]);
+}
+
 /// A follower with a gap, whose sample is 11 followers and a gateway.
 fn with_gap() -> (Follower, Vec<PublicKey>) {
     let mut follower = Follower::holding(1);
