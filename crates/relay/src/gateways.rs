@@ -41,6 +41,8 @@ pub(crate) struct Gateways {
     pub weak: Vec<GatewayId>,
     /// How many shards this node has given out as leader. Spreaders take turns by it.
     pub turn: usize,
+    /// From then on it may send another bundle whole to many.
+    pub whole_at: u64,
     /// Until then it holds no spare shard back.
     pub wary_until: u64,
     /// The rate of its line, if it knows of a limit. It takes the others' to be alike.

@@ -30,6 +30,10 @@ const LEAN_MARGIN: Margin = Margin(1.2);
 const PATHS_MARGIN: Margin = Margin(1.5);
 /// So many shards are spread however small the bundle, since many gateways may have died unnoticed.
 const LEAST_PATHS: usize = 6;
+/// A whole bundle costs the leader a send for each gateway. Among more than these it sends one only this often, and halves
+/// the others.
+const FEW_TARGETS: usize = 12;
+const WHOLE_EVERY: u64 = 90 * MS;
 /// A slower line would take more than a beat to spread a large shard among 64 gateways.
 const WIDE_LINE_BYTES_PER_S: u64 = 110_000_000;
 /// A gateway that has seen a shard come late holds none in reserve for this long.
@@ -53,7 +57,13 @@ impl Relay {
         targets: Vec<GatewayId>,
     ) -> usize {
         let spreaders = self.choose_spreaders(&targets);
-        let usual = data_shards_for(bytes.len(), spreaders.len());
+        let mut usual = data_shards_for(bytes.len(), spreaders.len());
+        if usual == 1 && targets.len() > FEW_TARGETS {
+            match self.io.now < self.gateways.whole_at {
+                true => usual = 2,
+                false => self.gateways.whole_at = self.io.now + WHOLE_EVERY,
+            }
+        }
         let is_wide = self.gateways.line_bytes_per_s.is_none_or(|rate| rate >= WIDE_LINE_BYTES_PER_S);
         let data_shards =
             if is_wide && self.inbox.loss.is_slight() { fewest_data_shards(bytes.len(), usual) } else { usual };

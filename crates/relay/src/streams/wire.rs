@@ -14,12 +14,11 @@ const VERSION: u8 = 4;
 const CURSOR: u8 = 0;
 const CHUNK: u8 = 3;
 /// So many fragments in a row belong to one stripe. Longer runs save messages, and lengthen the tail of the lag.
-pub(super) static CHUNK_FRAGMENTS: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("CHUNK").map_or(4, |value| value.parse().unwrap()));
+pub(super) const CHUNK_FRAGMENTS: u32 = 4;
 
 pub(super) fn stripe_at(position: Position) -> Stripe {
     let stripes = u64::from(STRIPES);
-    ((position.slot.0 % stripes + u64::from(position.sequence / *CHUNK_FRAGMENTS)) % stripes) as Stripe
+    ((position.slot.0 % stripes + u64::from(position.sequence / CHUNK_FRAGMENTS)) % stripes) as Stripe
 }
 
 /// A set of stripes, with a bit for each.

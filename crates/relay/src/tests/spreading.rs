@@ -168,3 +168,13 @@ fn on_lossy_links_only_a_small_bundles_spare_shard_goes_to_all_at_once() {
     let errand = Message::shards(&mut small, vec![2], Errand::Spread { to: vec![plain] });
     assert_eq!(bench.give(key(leader(SLOT)).public(), &errand).shards(), [(key(plain).public(), 2)]);
 }
+
+#[test]
+fn a_leader_among_many_leaves_all_but_a_few_of_its_tiny_bundles_to_spreaders() {
+    let (mut leader, holders) = leader_among(64);
+    let sends = [0, 1, 2, 3, 4, 5].map(|seed| {
+        leader.wait(20);
+        publish(&mut leader, payload(seed, 1_000), &holders).sent.len()
+    });
+    assert_eq!(sends, [53, 6, 6, 6, 6, 53]);
+}
