@@ -45,10 +45,6 @@ const FULL_READING: usize = 32;
 const BACKGROUND: usize = 0;
 const URGENT: usize = 1;
 
-fn trial(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |value| value.parse().unwrap())
-}
-
 pub struct Job {
     pub message: Arc<Outgoing>,
     pub to: Vec<PublicKey>,
@@ -355,10 +351,6 @@ impl Driver {
         });
         let is_piecemeal = std::mem::take(&mut out.is_amid_send) && datagrams < FULL_READING;
         *rests_until = if is_piecemeal { self.now() + GATHER } else { 0 };
-        static REST: OnceLock<u64> = OnceLock::new();
-        if datagrams >= 40 && *REST.get_or_init(|| trial("REST_US")) > 0 {
-            *rests_until = self.now() + *REST.wait();
-        }
         if let Err(error) = result {
             tracing::warn!(%error, "cannot receive");
             thread::sleep(Duration::from_millis(10));

@@ -20,10 +20,6 @@ const REPEATED_BYTES: usize = 256 << 10;
 /// An adopted tail is relayed by this much at a time, beyond what is new. That is three times the peak's stream in all.
 const CATCH_UP_BYTES: usize = 448 << 10;
 
-fn trial(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |value| value.parse().unwrap())
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Haste {
     /// Only a thin stream's entries may leave.
@@ -106,7 +102,7 @@ impl Publisher {
             _ if is_prompt => (THIN_ROUND_TRIPS * ctx.distance.round_trip).clamp(THIN_EVERY, PUBLISH_EVERY),
             Haste::BetweenHeartbeats => return,
             Haste::None if is_thin => PUBLISH_EVERY,
-            Haste::None => Span::from_ms(trial("BUNDLE_MS")),
+            Haste::None => Span::ZERO,
         };
         if !self.every.due(ctx.now, period) {
             self.due_at = if is_prompt { self.every.next(period) } else { Moment::NEVER };
