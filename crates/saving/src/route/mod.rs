@@ -165,7 +165,8 @@ fn allowance(ctx: &Context, presences: &[(GatewayId, &Presence)], gateways: usiz
     if (gateways <= FEW_GATEWAYS && !is_short) || ctx.loss.is_heavy_in_runs() {
         return 0;
     }
-    let line = line_of(presences, duty.leader);
+    // On a LAN, a faster line gains nothing, since its loop is the limit.
+    let line = line_of(presences, duty.leader).min(if is_short { ASSUMED_BYTES_PER_S } else { u64::MAX });
     let whole = ctx.loss.payload_of(line / 100 * LINE_PERCENTS.1) / duty.witnesses.len() as u64;
     if is_short && gateways <= FEW_GATEWAYS && line >= ASSUMED_BYTES_PER_S && ctx.uplink.log_bytes_per_s < whole {
         // With hardly anyone to relay to, it has room for the whole log, and a busy gateway's copies would cost more.
