@@ -74,6 +74,6 @@ impl Hubs {
         };
         batch.tag = batch.tag_under(&secret, slot);
         ctx.send([self.first], Delivery::Redundant, Message::ToHub { slot, batch: batch.clone(), is_spare: false });
-        ctx.send(self.second, Delivery::LatestOnly, Message::ToHub { slot, batch, is_spare: true });
+        ctx.send(self.second.filter(|_| crate::trial("spare", 1) == 1), Delivery::LatestOnly, Message::ToHub { slot, batch, is_spare: true });
     }
 }
