@@ -1,5 +1,7 @@
 # Hubs
 
+These hubs were off duty. [Witnesses do their job now](witnesses-as-hubs.md).
+
 ## The problem
 
 Each of 64 gateways sent each batch to the leader and ten witnesses. Under 20% loss a batch of a few transactions takes three datagrams, so a node on duty handled 70,000 to 90,000 a second whatever the load.
