@@ -65,4 +65,4 @@ This is `scripts/benchmark --short peak-loss` on 32 threads without IFMA, with d
 
 ## What stands in the way
 
-A witness's sends are now within a fifth of its receipts and answers. Fewer need longer cuts or one aggregator, and each costs 2 ms at p99. The rest of the cost on duty goes by bytes and signatures, and in `simulate` no function of the node takes over 3%.
+A witness's sends are now within a fifth of its receipts and answers. Fewer need longer cuts or one aggregator, and each costs 2 ms at p99. The rest of the cost on duty goes by bytes and signatures, and in `simulate` no function but copying takes over 3%.
