@@ -177,11 +177,11 @@ pub enum Message {
         end: Position,
         age_ms: u32,
     },
-    /// Gateway to its hub, in place of a [`Message::Forward`]. One that `is_spare` has gone to another hub too.
+    /// Gateway to its hub, in place of a [`Message::Forward`]. A spare names the first hub, which has it too.
     ToHub {
         slot: Slot,
         batch: PooledBatch,
-        is_spare: bool,
+        spare_for: Option<GatewayId>,
     },
     /// Hub to leader. With `copied`, the slot's witnesses get this message too.
     Pool {

@@ -45,8 +45,8 @@ impl Saving {
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
                 state.copies.add(from, from, start..to, entries);
             }
-            Message::ToHub { batch, is_spare, .. } if is_open && ctx.witnesses(slot) && batch.origin == from => {
-                state.hub.add(ctx, batch, is_spare);
+            Message::ToHub { batch, spare_for, .. } if is_open && ctx.witnesses(slot) && batch.origin == from => {
+                state.hub.add(ctx, batch, spare_for);
             }
             Message::Pool { batches, copied, .. } if is_open && ctx.leads(slot) => {
                 for batch in batches {
@@ -113,6 +113,7 @@ impl Saving {
                 if let Some(leader) = &mut state.leader {
                     leader.routes.hear(ctx, &vote);
                 }
+                state.hub.hear_receipt(ctx, from);
                 certificate = state.tally(vote.kind).vote(&vote);
             }
             Message::Certified { certificate: shown, vote: true } if from_leader => {

@@ -73,7 +73,11 @@ impl Hubs {
             return inline(ctx, slot, batch);
         };
         batch.tag = batch.tag_under(&secret, slot);
-        ctx.send([self.first], Delivery::Redundant, Message::ToHub { slot, batch: batch.clone(), is_spare: false });
-        ctx.send(self.second.filter(|_| crate::trial("spare", 1) == 1), Delivery::LatestOnly, Message::ToHub { slot, batch, is_spare: true });
+        ctx.send([self.first], Delivery::Urgent, Message::ToHub { slot, batch: batch.clone(), spare_for: None });
+        ctx.send(
+            self.second.filter(|_| crate::trial("spare", 1) == 1),
+            Delivery::LatestOnly,
+            Message::ToHub { slot, batch, spare_for: Some(self.first) },
+        );
     }
 }

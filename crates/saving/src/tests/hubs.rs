@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_messages::{Delivery, PooledBatch, check};
-use tidewater_rules::{Duty, Vote};
+use tidewater_rules::{Duty, Hash, Position, Vote};
 
 use super::{
     copies::{SOURCE, compacted, copy, entries, filled},
@@ -157,7 +157,7 @@ fn hubs_that_drop_a_batch_are_left_once_the_leader_shows_the_gap() {
     let sent = forward(&mut rig, Span::ZERO, 0..1);
     assert!(matches!(
         &sent[..],
-        [(_, Message::ToHub { is_spare: false, .. }), (_, Message::ToHub { is_spare: true, .. })]
+        [(_, Message::ToHub { spare_for: None, .. }), (_, Message::ToHub { spare_for: Some(_), .. })]
     ));
     assert_eq!([sent[0].0[0], sent[1].0[0]], [hubs.first, hubs.second.unwrap()]);
     assert!(forward(&mut rig, 20 * MS, 0..0).is_empty());
@@ -200,27 +200,30 @@ fn pooled(rig: &mut Rig, wait: Span) -> Vec<GatewayId> {
     to_leader.flat_map(batches).map(|batch| batch.origin).collect()
 }
 
-fn hand(rig: &mut Rig, origin: GatewayId, is_spare: bool) -> PooledBatch {
+fn receipt(signer: GatewayId) -> Message {
+    let fragment = FragmentId { position: Position { slot: SLOT, sequence: 0 }, hash: Hash::ZERO };
+    Message::Vote(Vote { kind: VoteKind::Receipt, fragment, signer, signature: Signature([0; 64]) })
+}
+
+fn hand(rig: &mut Rig, origin: GatewayId, spare_for: Option<GatewayId>) -> PooledBatch {
     let batch = tagged(rig, origin, 0, 0, &rig.transactions(1, 10)[0]);
-    rig.hear(origin, Message::ToHub { slot: SLOT, batch: batch.clone(), is_spare });
+    rig.hear(origin, Message::ToHub { slot: SLOT, batch: batch.clone(), spare_for });
     batch
 }
 
 #[test]
 fn a_pool_leaves_at_once_after_a_pause_and_else_with_the_next_receipt_or_when_that_is_overdue() {
     let mut rig = gateway(duty().witnesses[0], |_, said| said);
-    let batch = hand(&mut rig, 1, false);
-    rig.hear(2, Message::ToHub { slot: SLOT, batch, is_spare: false });
+    let batch = hand(&mut rig, 1, None);
+    rig.hear(2, Message::ToHub { slot: SLOT, batch, spare_for: None });
     assert_eq!(pooled(&mut rig, Span::ZERO), [1]);
 
-    hand(&mut rig, 2, false);
+    hand(&mut rig, 2, None);
     assert!(pooled(&mut rig, MS).is_empty());
-    let (fragment, signature) = (rig.base.chain.held_id(), Signature([0; 64]));
-    let receipt = Vote { kind: VoteKind::Receipt, fragment, signer: rig.me, signature };
-    rig.base.ctx.saving.send([rig.leader], Delivery::Redundant, Message::Vote(receipt));
+    rig.base.ctx.saving.send([rig.leader], Delivery::Redundant, receipt(rig.me));
     assert_eq!(pooled(&mut rig, Span::ZERO), [2]);
 
-    hand(&mut rig, 3, false);
+    hand(&mut rig, 3, None);
     assert_eq!([5 * MS, MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![3]]);
 }
 
@@ -228,9 +231,23 @@ fn a_pool_leaves_at_once_after_a_pause_and_else_with_the_next_receipt_or_when_th
 fn a_second_hub_soon_passes_on_what_the_first_has_not_and_nothing_else() {
     let (me, first) = (duty().witnesses[0], duty().witnesses[1]);
     let mut rig = gateway(me, |_, said| said);
-    let [passed, held] = [1, 2].map(|origin| hand(&mut rig, origin, true));
+    let [passed, held] = [1, 2].map(|origin| hand(&mut rig, origin, Some(first)));
     rig.hear(first, pool(vec![passed, PooledBatch { tag: [0; _], ..held }]));
     assert_eq!([7 * MS, MS, 50 * MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![2], vec![]]);
+}
+
+#[test]
+fn only_the_first_hub_s_receipts_put_a_spare_off_and_not_for_long() {
+    let [me, first, other] = [0, 1, 2].map(|place| duty().witnesses[place]);
+    let waits_ms = |signer| {
+        let mut rig = gateway(me, |_, said| said);
+        hand(&mut rig, 1, Some(first));
+        (1..100).find(|_| {
+            rig.hear(signer, receipt(signer));
+            !pooled(&mut rig, MS).is_empty()
+        })
+    };
+    assert_eq!([other, first].map(waits_ms), [Some(8), Some(29)]);
 }
 
 #[test]
