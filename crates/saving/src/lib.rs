@@ -179,12 +179,3 @@ impl Saving {
         }
     }
 }
-
-/// Throwaway: a number from the variable `TW_X`, as in `TW_X=cut=4,none=1`.
-pub(crate) fn trial(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("TW_X").unwrap_or_default();
-        all.split(',').filter_map(|one| one.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect()
-    });
-    ALL.iter().find(|(known, _)| known == name).map_or(default, |(_, value)| *value)
-}

@@ -85,7 +85,7 @@ impl Route {
     }
 
     fn hubs(&self, ctx: &Context, slot: Slot) -> Option<Hubs> {
-        let is_light = u64::from(self.bytes_per_s(ctx.now)) < crate::trial("heavy", 300) * 1000 && self.pooled.debt(ctx.now) < BURST;
+        let is_light = u64::from(self.bytes_per_s(ctx.now)) < HEAVY_BYTES_PER_S && self.pooled.debt(ctx.now) < BURST;
         self.pooling.hubs(ctx, slot).filter(|hubs| is_light || hubs.second.is_none())
     }
 
@@ -99,15 +99,12 @@ impl Route {
     /// The way of its next batch, which has `bytes`.
     pub fn choose(&mut self, ctx: &Context, slot: Slot, bytes: usize) -> Way {
         let (rate, (planned, allowance)) = (u64::from(self.bytes_per_s(ctx.now)), self.allowance);
-        if crate::trial("coded", 0) == 1 {
-            return Way::Inlined;
-        }
         if slot == planned && rate < allowance && self.inlined.debt(ctx.now) < BURST {
             self.inlined.charge(ctx.now, bytes as u64, 2 * allowance);
             return Way::Inlined;
         }
         let Some(hubs) = self.hubs(ctx, slot).filter(|_| bytes <= MAX_POOLED_BYTES) else { return Way::Copied };
-        self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), 2 * crate::trial("heavy", HEAVY_BYTES_PER_S / 1000) * 1000);
+        self.pooled.charge(ctx.now, hubs.second.map_or(0, |_| bytes as u64), 2 * HEAVY_BYTES_PER_S);
         Way::Pooled(hubs)
     }
 
@@ -139,7 +136,7 @@ fn send_to_duty(
     bytes: usize,
     message: impl FnOnce(bool) -> Message,
 ) -> Option<Message> {
-    let copied = crate::trial("always", 0) == 1 || ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len());
+    let copied = ctx.uplink.affords_batch_copies(ctx.now, bytes * duty.witnesses.len());
     let message = message(copied);
     if copied {
         // A witness needs every gateway's copy. Under loss in runs, some light one would always be missing. A hub's next pool

@@ -75,7 +75,7 @@ impl Hubs {
         batch.tag = batch.tag_under(&secret, slot);
         ctx.send([self.first], Delivery::Urgent, Message::ToHub { slot, batch: batch.clone(), spare_for: None });
         ctx.send(
-            self.second.filter(|_| crate::trial("spare", 1) == 1),
+            self.second,
             Delivery::LatestOnly,
             Message::ToHub { slot, batch, spare_for: Some(self.first) },
         );
