@@ -208,7 +208,6 @@ impl Driver {
         network.send_all(outputs.into_iter().filter_map(|output| match output {
             Output::Send { mut to, delivery, message } if delivery != Delivery::Coded => {
                 let is_repeat = delivery == Delivery::Repeat;
-                if crate::census::ROLE.get() > 0 { crate::census::message(&message, to.len()); }
                 if matches!(message, Message::Fetch { .. }) {
                     let now = self.shared.clocks.now().at;
                     to.retain(|_| !self.outlets.audience.ledger_needs_the_line());

@@ -61,4 +61,3 @@ pub use outlets::{Audience, Journal, StoredLog};
 pub use process::run;
 pub use replay::replay;
 pub use wiring::{Core, DecodeBundle, Parts, Unconnected};
-pub mod census;

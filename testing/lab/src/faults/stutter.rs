@@ -30,11 +30,7 @@ impl Stutter {
 
     pub fn next_spell(&mut self) -> Spell {
         self.frozen = !self.frozen;
-        let mut length_us = self.rng.random_range(if self.frozen { FROZEN_US } else { RUNNING_US });
-        if std::env::var("TW_STEAL").is_ok() {
-            // A tenth of the time, in spells of 4 ms on average.
-            length_us = (-(1.0 - self.rng.random::<f64>()).ln() * if self.frozen { 4_000.0 } else { 36_000.0 }) as u64 + 100;
-        }
+        let length_us = self.rng.random_range(if self.frozen { FROZEN_US } else { RUNNING_US });
         Spell { frozen: self.frozen, length: Duration::from_micros(length_us) }
     }
 }

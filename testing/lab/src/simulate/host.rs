@@ -419,11 +419,3 @@ impl Drop for Host {
         self.process.take().into_iter().for_each(Process::end);
     }
 }
-
-impl Host {
-    pub fn set_role(&mut self, role: usize) {
-        if let Some(process) = &mut self.process {
-            process.processor.role = role;
-        }
-    }
-}

@@ -61,7 +61,6 @@ pub struct Processor {
     started_at: Nanos,
     frozen: bool,
     pub clock_error_ms: i64,
-    pub role: usize,
     /// The time that the node has had of all cores together.
     pub busy: Nanos,
     /// The time for which its threads have run or waited for a core.
@@ -81,7 +80,6 @@ impl Processor {
             started_at: now,
             frozen: false,
             clock_error_ms: 0,
-            role: 0,
             busy: 0,
             runnable: 0,
         }
@@ -105,17 +103,14 @@ impl Processor {
     /// Lets the threads go on whose work or sleep is over. `has_datagrams` says whether the socket has any.
     pub fn act(&mut self, now: Nanos, has_datagrams: impl Fn() -> bool, outward: &mut Vec<Outward>) {
         self.pass_time(now);
-        tidewater_node::census::ROLE.set(self.role);
         if let Some(place) = self.running.iter().copied().find(|place| self.threads[*place].work_left == 0) {
             self.proceed(place, &has_datagrams, outward);
         } else if let Some(place) = self.resumes_at.iter().position(|at| *at <= now) {
             let thread = &mut self.threads[place];
             thread.alarm = thread.alarm.map(|at| if at <= now { NEVER } else { at });
-            tidewater_node::census::add(if thread.outside { 61 } else { Unit::Sleep as usize }, 1);
             thread.work_left = self.hardware.time_for(Unit::Sleep, 1) * FULL;
             self.set_state(place, State::Running, NEVER);
         }
-        tidewater_node::census::ROLE.set(0);
     }
 
     /// Has a thread of a pool do a job.
@@ -163,7 +158,6 @@ impl Processor {
             let thread = &mut self.threads[place];
             thread.work_left = thread.work_left.saturating_sub(work);
             thread.waited_for_core += elapsed - work / FULL;
-            if self.role > 0 { tidewater_node::census::COUNTS[self.role][if thread.outside { 62 } else if thread.alarm.is_some() { 58 } else { 59 }].fetch_add(work / FULL, std::sync::atomic::Ordering::Relaxed); }
             self.busy += if thread.outside { 0 } else { work / FULL };
         }
     }

@@ -97,8 +97,6 @@ impl Socket {
         while taken < BATCHES_PER_CALL
             && let Some((arrived_at, mut batch)) = self.take(buffer)
         {
-            let at = if batch.bytes[0] == PROMPT_KIND { 68 } else { 76 };
-            for (n, count) in [1, batch.datagrams(), batch.bytes.len()].into_iter().enumerate() { tidewater_node::census::add(at + n, count); }
             charge(Unit::ReceiveCall, usize::from(taken == 0));
             charge(Unit::ReceivedBatch, self.pieces(&batch));
             charge(Unit::ReceivedByte, batch.bytes.len());
@@ -123,8 +121,6 @@ impl Socket {
 impl tidewater_net::Socket for Socket {
     fn send(&self, to: tidewater_net::Route, batch: &[u8], segment: usize) -> io::Result<()> {
         let batch = Batch { peer: to.remote, bytes: batch.to_vec(), segment: segment.max(1) };
-        let at = if batch.bytes[0] == PROMPT_KIND { 64 } else { 72 };
-        for (n, count) in [1, batch.datagrams(), batch.bytes.len(), usize::from(batch.segment < 80)].into_iter().enumerate() { tidewater_node::census::add(at + n, count); }
         charge(Unit::SealedDatagram, batch.datagrams());
         charge(Unit::SealedByte, batch.bytes.len());
         charge(Unit::SendCall, batch.calls());

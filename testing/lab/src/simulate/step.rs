@@ -161,7 +161,6 @@ impl Recording {
 }
 
 pub fn charge(unit: Unit, count: usize) {
-    tidewater_node::census::add(unit as usize, count);
     RECORDING.with_borrow_mut(|recording| {
         recording.work(recording.circumstances.hardware.time_for(unit, count));
         recording.counts[unit as usize] = recording.counts[unit as usize].wrapping_add(count as u32);
@@ -170,7 +169,6 @@ pub fn charge(unit: Unit, count: usize) {
 
 /// Keeps the thread busy with what takes an average machine `time`.
 pub fn work(time: Nanos) {
-    tidewater_node::census::add(60, time as usize);
     RECORDING.with_borrow_mut(|recording| recording.work(recording.circumstances.hardware.scale(time)));
 }
 

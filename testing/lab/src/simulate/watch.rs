@@ -28,7 +28,6 @@ enum Look {
     DutyBegins,
     DutyEnds,
     Efforts,
-    Roles,
     /// At the last settled entry of the reader with this number.
     Glance(usize),
 }
@@ -63,7 +62,6 @@ impl<'a> Watch<'a> {
                     .extend([(start_us + DUTY_MARGIN_US, Look::DutyBegins), (end_us - DUTY_MARGIN_US, Look::DutyEnds)]);
             }
         }
-        agenda.extend((measured.start..=measured.end).step_by(SLOT_MS as usize * 1000).map(|at| (at, Look::Roles)));
         let readers = (0..layout.readers().count()).cycle().map(Look::Glance);
         agenda.extend(measured.clone().step_by(GLANCE_US as usize).zip(readers));
         for node in layout.with_role(Role::Follower) {
@@ -88,7 +86,6 @@ impl<'a> Watch<'a> {
             self.simulation.sleep_until(at_us);
             match look {
                 Look::Start => self.first = self.read(),
-                Look::Roles => self.set_roles(at_us),
                 Look::End => self.last = self.read(),
                 Look::DutyBegins => self.duty_began = (at_us, self.datagrams_on_duty(at_us)),
                 Look::DutyEnds => self.end_duty(at_us),
@@ -97,22 +94,6 @@ impl<'a> Watch<'a> {
             }
         }
         self.simulation.sleep_until(run_us);
-    }
-
-    fn set_roles(&self, at_us: u64) {
-        let (schedule, measured) = (self.simulation.schedule(), self.simulation.layout.scenario.measured());
-        let duty = schedule.duty(self.slot_at(at_us + 1000)).unwrap();
-        for node in self.simulation.layout.with_role(Role::Gateway) {
-            let id = schedule.id_of(&node.key.public()).unwrap_or(9999);
-            let role = if at_us >= measured.end { 0 } else if id == duty.leader { 1 } else if duty.involves(id) { 2 } else { 3 };
-            self.simulation.world().hosts[self.simulation.host_of(node)].set_role(role);
-        }
-        if at_us >= measured.end {
-            for (role, counts) in tidewater_node::census::COUNTS.iter().enumerate().skip(1) {
-                let seconds = (measured.end - measured.start) as f64 / 1e6;
-                eprintln!("CENSUS {role} {:?}", counts.iter().map(|count| count.load(std::sync::atomic::Ordering::Relaxed) as f64 / seconds).collect::<Vec<_>>());
-            }
-        }
     }
 
     fn read(&self) -> Reading {
