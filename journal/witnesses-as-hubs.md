@@ -37,7 +37,7 @@ A second witness gets the batch as a spare. It sees the first one's pools anyway
 | Cut 3, batch 3, pool 5 | 41.5 / 60.0 | 4,540 | 79,600 | |
 | `cut=4` | 41.5 / 60.4 | 3,810 | 71,400 | Kept, above 48 gateways |
 | `pool=8` | 41.3 / 60.7 | 3,930 | 73,000 | Kept as 7. Syncs vary, so a short one misses its ride. |
-| `light=1`: less parity to the first hub | 41.3 / 59.8 | 4,570 | 79,300 | Kept |
+| `light=1`: less parity to the first hub | 41.3 / 59.8 | 4,570 | 79,300 | Undone when spares got more patience |
 | `second=0`: one aggregator | 42.2 / 62.7 | 3,920 | 72,800 | A lying one would also hold its users up until the relay comes. |
 | `spare=0` | 40.6 / 62.3 | 4,530 | 70,700 | A dead hub would cost about 100 ms. Spares have a tenth of the signatures checked twice. |
 | `rest=12`: the loop rests twice as long | 42.4 / 62.6 | 4,440 | 78,400 | |
@@ -49,7 +49,28 @@ Hubs off duty had 3,900 and 93,700 there, and the leader took in 6,900 sends whe
 
 `b0029d25` adds three things that were not timed apart. A heavy gateway sends as soon as it has two datagrams (`fill=2400` in `ab72709f`, which gained 1 to 3 ms at p99 on `rented`). A far witness may be the second hub, since a city with one witness went back to copies. A token bucket keeps a surge off the hubs.
 
+The first version pooled in any set above 16. With 18 gateways, lying hubs then carried batches across a partition, and a test of what three liars can lose reached its case in 6 seeds of 96, where it needs 12. So pooling takes seven neighbours, as it did.
+
 Larger batches of signatures were not built. They hold about 40, and [without IFMA](signatures-without-ifma.md) 256 cost only a fifth less for each. Waiting for them would delay the second hub's knowledge too.
+
+## Three times the peak
+
+Real machines [did not hold it](periods-on-64-machines.md). Nor did `simulate`, once the node's costs were 1.8 times those of `tunnelled` and a tenth of the time was stolen: 116 / 1,589 with hubs off duty, and 132 / 1,405 with witnesses.
+A trace (`ab72709f`, `debug=1`) showed the leader keeping up for a second. Then the gateways off duty said that the relay was late, and its window closed to 128 kB. Those reports have gone since.
+These runs are of `05b39666`, which lacks them, with seed 5601 and 1 s of warming.
+
+| | p50 / p99 | Signatures a second at the leader | |
+| --- | --- | --: | --- |
+| As it was | 83 / 190 | 142,000 | |
+| No spares, no pause of copies, and a longer wait for them | 63 / 175 | 122,000 | |
+| The same, and the busiest gateways pool too | 86 / 623 | 123,000 | Each witness sends 30 MB a second. |
+| The leader codes everything | 281 / 700 | 120,000 | **We expected this to win**, as it once did. Its relay and shards take 60,000 datagrams a second. |
+| **Receipts put a spare off** (`5d396e54`) | 70 / 179 | 131,000 | At the peak it changes nothing that shows. |
+
+A pool waits for the check of its signatures, and a spare does not. So a second hub that was itself behind took the first for late, and added to everyone's queue. The first one's receipts pass that queue.
+
+**It is still at the edge.** With another seed's duties and 2 s of warming, `97570b9a` had 1,589 / 2,826, and under `rented` it saved little for seconds while its cores were idle. We did not trace that.
+Even in the good runs the leader takes 2.6 of its four cores and a witness 2.3, before their hosts take any.
 
 ## On one machine
 
