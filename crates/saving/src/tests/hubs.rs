@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_messages::{Delivery, PooledBatch, check};
-use tidewater_rules::{Duty, Vote};
+use tidewater_rules::{Duty, Hash, Position, Vote};
 
 use super::{
     copies::{SOURCE, compacted, copy, entries, filled},
@@ -112,12 +112,28 @@ fn a_heavy_gateway_copies_its_own_batches_unless_it_is_a_hub_anyway() {
 }
 
 #[test]
-fn a_gateway_with_one_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
+fn a_surge_is_copied_before_the_rate_shows_it() {
     let mut rig = member();
-    rig.base.ctx.saving.follow_round_trips(
-        (0..GATEWAYS).map(|id| (id, if id == duty().witnesses[0] { MS } else { 12 * MS })).collect(),
-    );
-    rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
+    let mut uncopied_of_100 = |bytes| {
+        let mut send = || {
+            rig.base.ctx.now += 5 * MS;
+            rig.saving.outbox.route.choose(&rig.base.ctx.saving, SLOT, bytes) != Way::Copied
+        };
+        (0..100).filter(|_| send()).count()
+    };
+    assert_eq!([1_000, 20_000].map(&mut uncopied_of_100), [100, 20]);
+}
+
+#[test]
+fn a_gateway_with_no_witness_nearby_copies_its_own_batches_and_the_leader_gets_them_last() {
+    let mut rig = member();
+    let mut hubs_beside = |near| {
+        rig.base.ctx.saving.follow_round_trips(members().chain([near]).map(|id| (id, MS)).collect());
+        rig.saving.outbox.route.plan(&mut rig.base.ctx.saving, &rig.peers, SLOT);
+        hubs_of(&mut rig).map(|hubs| (hubs.first, hubs.second.is_some_and(|id| id != near && duty().involves(id))))
+    };
+    assert_eq!(hubs_beside(duty().witnesses[0]), Some((duty().witnesses[0], true)));
+    assert_eq!(hubs_beside(members().last().unwrap()), None);
     let sent = forward(&mut rig, Span::ZERO, 0..1);
     assert!(sent.iter().all(|(_, sent)| matches!(sent, Message::Forward { copied: true, .. })));
     assert_eq!((sent[0].0.len(), &sent[1].0[..]), (10, &[rig.leader][..]));
@@ -141,7 +157,7 @@ fn hubs_that_drop_a_batch_are_left_once_the_leader_shows_the_gap() {
     let sent = forward(&mut rig, Span::ZERO, 0..1);
     assert!(matches!(
         &sent[..],
-        [(_, Message::ToHub { is_spare: false, .. }), (_, Message::ToHub { is_spare: true, .. })]
+        [(_, Message::ToHub { spare_for: None, .. }), (_, Message::ToHub { spare_for: Some(_), .. })]
     ));
     assert_eq!([sent[0].0[0], sent[1].0[0]], [hubs.first, hubs.second.unwrap()]);
     assert!(forward(&mut rig, 20 * MS, 0..0).is_empty());
@@ -184,37 +200,54 @@ fn pooled(rig: &mut Rig, wait: Span) -> Vec<GatewayId> {
     to_leader.flat_map(batches).map(|batch| batch.origin).collect()
 }
 
-fn hand(rig: &mut Rig, origin: GatewayId, is_spare: bool) -> PooledBatch {
+fn receipt(signer: GatewayId) -> Message {
+    let fragment = FragmentId { position: Position { slot: SLOT, sequence: 0 }, hash: Hash::ZERO };
+    Message::Vote(Vote { kind: VoteKind::Receipt, fragment, signer, signature: Signature([0; 64]) })
+}
+
+fn hand(rig: &mut Rig, origin: GatewayId, spare_for: Option<GatewayId>) -> PooledBatch {
     let batch = tagged(rig, origin, 0, 0, &rig.transactions(1, 10)[0]);
-    rig.hear(origin, Message::ToHub { slot: SLOT, batch: batch.clone(), is_spare });
+    rig.hear(origin, Message::ToHub { slot: SLOT, batch: batch.clone(), spare_for });
     batch
 }
 
 #[test]
 fn a_pool_leaves_at_once_after_a_pause_and_else_with_the_next_receipt_or_when_that_is_overdue() {
     let mut rig = gateway(duty().witnesses[0], |_, said| said);
-    let batch = hand(&mut rig, 1, false);
-    rig.hear(2, Message::ToHub { slot: SLOT, batch, is_spare: false });
+    let batch = hand(&mut rig, 1, None);
+    rig.hear(2, Message::ToHub { slot: SLOT, batch, spare_for: None });
     assert_eq!(pooled(&mut rig, Span::ZERO), [1]);
 
-    hand(&mut rig, 2, false);
+    hand(&mut rig, 2, None);
     assert!(pooled(&mut rig, MS).is_empty());
-    let (fragment, signature) = (rig.base.chain.held_id(), Signature([0; 64]));
-    let receipt = Vote { kind: VoteKind::Receipt, fragment, signer: rig.me, signature };
-    rig.base.ctx.saving.send([rig.leader], Delivery::Redundant, Message::Vote(receipt));
+    rig.base.ctx.saving.send([rig.leader], Delivery::Redundant, receipt(rig.me));
     assert_eq!(pooled(&mut rig, Span::ZERO), [2]);
 
-    hand(&mut rig, 3, false);
-    assert_eq!([3 * MS, MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![3]]);
+    hand(&mut rig, 3, None);
+    assert_eq!([5 * MS, MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![3]]);
 }
 
 #[test]
 fn a_second_hub_soon_passes_on_what_the_first_has_not_and_nothing_else() {
     let (me, first) = (duty().witnesses[0], duty().witnesses[1]);
     let mut rig = gateway(me, |_, said| said);
-    let [passed, held] = [1, 2].map(|origin| hand(&mut rig, origin, true));
+    let [passed, held] = [1, 2].map(|origin| hand(&mut rig, origin, Some(first)));
     rig.hear(first, pool(vec![passed, PooledBatch { tag: [0; _], ..held }]));
-    assert_eq!([5 * MS, MS, 50 * MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![2], vec![]]);
+    assert_eq!([7 * MS, MS, 50 * MS].map(|wait| pooled(&mut rig, wait)), [vec![], vec![2], vec![]]);
+}
+
+#[test]
+fn only_the_first_hub_s_receipts_put_a_spare_off_and_not_for_long() {
+    let [me, first, other] = [0, 1, 2].map(|place| duty().witnesses[place]);
+    let waits_ms = |signer| {
+        let mut rig = gateway(me, |_, said| said);
+        hand(&mut rig, 1, Some(first));
+        (1..100).find(|_| {
+            rig.hear(signer, receipt(signer));
+            !pooled(&mut rig, MS).is_empty()
+        })
+    };
+    assert_eq!([other, first].map(waits_ms), [Some(8), Some(29)]);
 }
 
 #[test]
