@@ -5,7 +5,7 @@
 At the peak the 53 gateways off duty take 57% of all processor time: 0.24 core each, against a roofline of 0.055. About half of that is taking in the log. A follower took 0.17 core on rented machines.
 The guess was that the relay's many sends and wake-ups make most of it, and that fewer, larger ones would halve it.
 
-**That guess was wrong, and the targets are missed.** What is kept gains a few percent.
+**That guess was wrong, and the targets are missed.** What is kept removes a few percent of the samples, and shows no gain in a whole run.
 
 ## Where the time goes
 
@@ -52,6 +52,21 @@ Single simulated runs of `peak` with seed 5. Times are p50 / p99 in ms.
 | With every tiny bundle whole from the leader (`87785902`), which adds 10% to its datagrams | 0.031 | 24 / 113 |
 
 Longer chunks do not make a follower cheaper either (`87785902`, `CHUNK=`). With 4, 8 and 16 fragments in each, 30 followers on tunnelled machines at 20% loss took 0.105, 0.106 and 0.104 core. With 2 ms between zones, and so more fragments, they took 0.107, 0.104 and 0.105.
+
+## On 32 threads
+
+`peak` with its data in memory, for 6 s, on a quiet machine without IFMA. The four ran in turn with seeds 88001 to 88003, and none had a violation. The last three rows are `eb6846e4`.
+
+| | Wait p50 / p99, ms | Processor s for a million | Stolen, % |
+| --- | --- | --- | --- |
+| Before (`694e8968`) | 1,708 / 8,372 with 17 unsaved, 60 / 116, 53 / 101 | 728, 680, 696 | 2.6, 1.0, 0.7 |
+| What is kept | 71 / 164, 57 / 115, 49 / 101 | 664, 688, 696 | 5.6, 1.0, 0.3 |
+| Bundles every 50 ms (`BUNDLE_MS=40`) | 60 / 125, 45 / 96, 49 / 104 | 671, 684, 695 | 1.7, 0.1, 0.7 |
+| Every 75, and the receiver rests for 5 ms after a shard (`BUNDLE_MS=65 REST_US=5000`) | 63 / 151, 40 / 93, 41 / 93 | 656, 681, 688 | 5.3, 0.1, 0.1 |
+
+The machine is saturated, so what is saved is spent on more turns, and only the wait can show a gain. The first run's collapse was not traced, and is no evidence for these changes.
+The last row has the lowest waits, by 8 ms or more at the median, but it also met the least theft. So even a third of the bundles leaves the p99 near 100.
+Neither variant is kept: followers would lag by 30 ms more at least, and that rest would set off needless top-ups under loss.
 
 ## Argued, and not built
 
