@@ -8,7 +8,7 @@ KINDS: tuple[str, ...] = ("totals", "gateway", "slashing", "charge", "account", 
 KINDS += ("bridge", "paid", "funds", "tab")
 MAX_CLAIMS, FULL_POOL_RULES = 250_000, 5
 PENALTIES = {"first": {"slashing": 0}, "last": {"charge": 2**53 - 1}}
-LAST_KEY = {"claim": ["ff" * 32, 2**53 - 1]}
+LAST_KEY = {"tab": 2**32 - 1}
 MAX_ITEMS = 4096
 
 
