@@ -17,7 +17,7 @@ pub use progress::too_few_nodes;
 use rand::Rng;
 pub use stutter::Stutter;
 use target::Scene;
-use tidewater_inbox::Action as Order;
+use tidewater_inbox::{Action as Order, Vote};
 use tidewater_node::Role;
 use tidewater_rules::{LATEST_RULES, Terms};
 
@@ -203,7 +203,10 @@ impl Player<'_> {
                 address: node.address.to_string(),
                 api: node.rpc.url(),
             },
-            Action::Adopt => Order::Adopt(Terms { rules: LATEST_RULES, ..self.layout.genesis.terms() }),
+            Action::Adopt => {
+                let from = self.layout.genesis.terms();
+                Order::Vote(Vote { to: Terms { rules: LATEST_RULES, ..from.clone() }, from, calls_off: None })
+            }
             _ => Order::Leave,
         };
         let name = node.name.clone();
