@@ -184,7 +184,11 @@ impl AnswerQueue {
             let was_filling = recent.is_filling();
             if let Some(write) = recent.append(given.slot(), &stored) {
                 // The next batch has the same record, and reports a failure that lasts.
-                self.held.queue_write(stored.len(), || _ = write());
+                if tidewater_runtime::x!("inlinewrite").is_some() {
+                    _ = write();
+                } else {
+                    self.held.queue_write(stored.len(), || _ = write());
+                }
             }
             if recent.is_filling() && !was_filling {
                 self.hurry(state);

@@ -51,7 +51,7 @@ impl Source for LinkReader {
             let each = (now - std::mem::replace(&mut self.found_at, now)).min(4 * RESTS.1) / messages.len() as u64;
             (0..messages.len().min(32)).for_each(|_| self.spacing = (31 * self.spacing + each) / 32);
             // Receipts and answers wait while the loop checks, so it does that for no longer than it would rest.
-            self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * self.rest as usize / 1_000);
+            self.inbound.take(messages, &self.allowances, self.checked_bytes_per_ms * tidewater_runtime::x!("inline").unwrap_or(self.rest) as usize / 1_000);
         }
     }
 

@@ -39,6 +39,9 @@ mod vector {
 
     /// `None` if the processor lacks AVX-512 IFMA.
     pub fn ifma() -> Option<&'static dyn Scheme> {
+        if crate::x!("avx2").is_some() {
+            return None;
+        }
         static SCHEME: LazyLock<Option<Vector>> = LazyLock::new(|| {
             Some(Vector { verifier: tidewater_sigcheck::ifma()?, alone: Some(&Commonware), checks_per_ms: 300 })
         });
@@ -47,6 +50,9 @@ mod vector {
 
     /// `None` if the processor lacks AVX-512.
     pub fn avx512() -> Option<&'static dyn Scheme> {
+        if crate::x!("avx2").is_some() {
+            return None;
+        }
         static SCHEME: LazyLock<Option<Vector>> =
             LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::avx512()?, alone: None, checks_per_ms: 160 }));
         Some(SCHEME.as_ref()?)

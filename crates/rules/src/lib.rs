@@ -95,3 +95,16 @@ pub const MAX_LIARS: usize = 2;
 pub const MIN_GATEWAYS: usize = WitnessRule::SMALL.witnesses + 1;
 /// The largest gateway set.
 pub const MAX_GATEWAYS: usize = 256;
+
+/// A throwaway switch of a trial, from `TW_X`.
+#[macro_export]
+macro_rules! x {
+    ($name:literal) => {{
+        static VALUE: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| {
+            let all = std::env::var("TW_X").unwrap_or_default();
+            let found = all.split(',').map(|one| one.split_once('=').unwrap_or((one, "1"))).find(|one| one.0 == $name);
+            found.map(|one| one.1.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

@@ -160,3 +160,16 @@ impl Runtime {
         }
     }
 }
+
+/// A throwaway switch of a trial, from `TW_X`.
+#[macro_export]
+macro_rules! x {
+    ($name:literal) => {{
+        static VALUE: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| {
+            let all = std::env::var("TW_X").unwrap_or_default();
+            let found = all.split(',').map(|one| one.split_once('=').unwrap_or((one, "1"))).find(|one| one.0 == $name);
+            found.map(|one| one.1.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

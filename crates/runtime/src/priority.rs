@@ -26,7 +26,7 @@ impl Priority {
     pub fn apply(self) {
         let (turn_micros, nicer) = match self {
             Priority::Inherited => return,
-            Priority::Brief => (100, 0),
+            Priority::Brief => (crate::x!("slice").unwrap_or(100), 0),
             Priority::Lengthy => (1_500, 0),
             Priority::Background => (4_000, 10),
         };

@@ -88,6 +88,10 @@ impl Timer {
         let watch = self.watch.lock().expect("nothing panics under this lock").take();
         let mut watch = watch.unwrap_or_else(|| Watch::new(Waker::noop().clone()));
         watch.until_readable(self.descriptor.clone());
+        if let Some(spin) = crate::x!("spin").filter(|_| thread::current().name() == Some("loop")) {
+            let until = Instant::now() + Duration::from_micros(spin);
+            while Instant::now() < until && !watch.is_ready() {}
+        }
         if watch.sleep() {
             _ = rustix::io::read(&self.descriptor, &mut [0; 8]);
         }

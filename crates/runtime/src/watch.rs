@@ -42,6 +42,11 @@ impl Watch {
         self.longest.take()
     }
 
+    pub fn is_ready(&self) -> bool {
+        let polled = self.descriptors.iter().map(|watched| PollFd::from_borrowed_fd(watched.as_fd(), PollFlags::IN));
+        poll(&mut Vec::from_iter(polled), Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+    }
+
     /// Returns whether the descriptor that was added last can be read. The waker is the caller's to arrange.
     pub fn sleep(&self) -> bool {
         let polled = self.descriptors.iter().map(|watched| PollFd::from_borrowed_fd(watched.as_fd(), PollFlags::IN));

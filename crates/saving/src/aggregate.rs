@@ -77,7 +77,7 @@ impl Routes {
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
         let own = working().find(|id| *id == gateway);
         if ctx.distance.is_short() || gateway == self.leader {
-            return own.filter(|_| self.witnesses.len() <= FEW_WITNESSES).unwrap_or(self.leader);
+            return own.filter(|_| self.witnesses.len() <= FEW_WITNESSES && tidewater_rules::x!("viaLeader").is_none()).unwrap_or(self.leader);
         }
         let sound = || working().filter(|id| !self.weak.contains(id));
         let near = || sound().filter(|id| ctx.share_a_zone(*id, gateway));

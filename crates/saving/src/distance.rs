@@ -62,6 +62,9 @@ impl Distance {
             _ if self.has_hubs => 3 + 2 * in_runs,
             gateways => 4 + 2 * u64::from(gateways > MANY_GATEWAYS) + 2 * is_heavy + 4 * in_runs,
         };
+        if let Some(micros) = tidewater_rules::x!("batch") {
+            return Span::from_micros(micros);
+        }
         self.period(twelfths, BATCH_PERIODS) + self.easing()
     }
 
@@ -72,6 +75,9 @@ impl Distance {
 
     /// The least time between a leader's fragments.
     pub fn cut_period(self) -> Span {
+        if let Some(micros) = tidewater_rules::x!("cut") {
+            return Span::from_micros(micros);
+        }
         self.period(3, CUT_PERIODS) + self.easing() / 4
     }
 

@@ -17,7 +17,7 @@ use tidewater_rules::Duty;
 use crate::{load::seeded, measure::Histogram, scenario::Scenario};
 
 /// How long the probes run before the traffic. Probe time starts then, so it is this far ahead of run time.
-pub const LEAD_US: u64 = 10_000_000;
+pub const LEAD_US: u64 = 1_000_000;
 /// A probe that takes longer is endless.
 const PATIENCE_US: u64 = 1_000_000;
 /// The time between probes. Beside the traffic they are fewer, since their syncs share the nodes' disks. Neither
