@@ -93,7 +93,7 @@ fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promis
     let mut reviewed_at = Instant::now();
     let mut warned = false;
     loop {
-        let (mut stored, dropped) = answered.store(&mut promises, BATCH_PAUSE);
+        let (mut stored, dropped) = answered.store(&mut promises, tidewater_rules::x!("promisems").map_or(BATCH_PAUSE, Duration::from_millis));
         (0..dropped).for_each(|_| shared.metrics.overflowed("promises"));
         if reviewed_at.elapsed() >= REVIEW_EVERY {
             reviewed_at = Instant::now();

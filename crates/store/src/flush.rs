@@ -81,7 +81,7 @@ impl Flusher {
                     break;
                 }
                 if !stalled && write_at.is_none() && (streaming || state.unwritten_bytes >= WRITE_OUT_BYTES) {
-                    write_at = Some(Instant::now() + Duration::from_micros(rand::random_range(PAUSE_MICROS)));
+                    write_at = Some(Instant::now() + Duration::from_micros(rand::random_range(PAUSE_MICROS) * tidewater_rules::x!("seldom").unwrap_or(1)));
                 }
                 state.writer_pausing = write_at.is_some();
                 journal.wake_writer.wait_until(&mut state, write_at.unwrap_or(deadline).min(deadline));

@@ -113,10 +113,10 @@ impl Tail {
         if self.synced < self.offset {
             // A node off duty takes in much of the log between two votes, which would only overwrite the zeros.
             let is_in_a_row = self.written == self.synced;
-            let is_small = is_in_a_row && self.buffer.len() <= MAX_COPIED_BYTES;
+            let is_small = is_in_a_row && self.buffer.len() <= tidewater_rules::x!("copied").map_or(MAX_COPIED_BYTES, |kb| (kb as usize) << 10);
             let copy_at = (twice && is_small).then_some(self.synced + COPY_DISTANCE);
             self.write_with_copy(copy_at)?;
-            if twice && is_in_a_row {
+            if twice && is_in_a_row && tidewater_rules::x!("nozero").is_none() {
                 self.grow_ahead(self.offset + copy_at.map_or(0, |_| COPY_DISTANCE))?;
             }
             self.file().sync()?;
