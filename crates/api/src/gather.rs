@@ -112,7 +112,7 @@ impl Source for Rounds {
         let Some((_, stream)) = round.streams.first().filter(|_| !round.tickets.is_empty()) else { return };
         let server = stream.peer.server.clone();
         self.due = started + if more { Duration::ZERO } else { server.answers.gathering() };
-        if round.tickets.len() <= server.chain.checks_per_ms() / 2 && bytes <= INLINE_BYTES {
+        if round.tickets.len() <= tidewater_runtime::x!("gin").map_or(server.chain.checks_per_ms() / 2, |n| n as usize) && bytes <= INLINE_BYTES {
             let verdicts = Transaction::check_each(&server.chain, &round.transactions);
             return round.submit(&server, verdicts);
         }

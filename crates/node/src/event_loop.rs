@@ -240,7 +240,7 @@ impl<T: Turns> EventLoop<T> {
             if waiting.taken || waiting.is_empty() {
                 return;
             }
-            if (T::URGENT && event_loop.runtime.in_background()) || event_loop.applied_brake().is_some() {
+            if (T::URGENT && (event_loop.runtime.in_background() || tidewater_runtime::x!("own") == Some(2))) || event_loop.applied_brake().is_some() {
                 return event_loop.leave(&mut waiting, 0);
             }
             if let Some(due) = event_loop.turn(waiting) {

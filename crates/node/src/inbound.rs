@@ -108,7 +108,7 @@ impl Inbound {
         };
         // A follower has no urgent work to yield to, and the answers to its fetches come from strangers.
         let yielding = if shared.gateway { Background } else { Lengthy };
-        let [voting, checking] = [2, MAX_TRANSACTION_THREADS].map(|most| shared.runtime.cores().min(most));
+        let [voting, checking] = [2, tidewater_runtime::x!("lanes").map_or(MAX_TRANSACTION_THREADS, |n| n as usize)].map(|most| shared.runtime.cores().min(most));
         let (strangers, own) = (spec("strangers", yielding, 1, 16 * MIB, 4 * MIB, 16 << 10), shared.clone());
         Inbound {
             shared: shared.clone(),

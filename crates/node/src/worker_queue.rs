@@ -44,6 +44,7 @@ struct State<T> {
     threads: Vec<Arc<dyn Thread>>,
     /// The places in `threads` of those that wait for work, the last to finish on top.
     idle: Vec<usize>,
+    spinning: bool,
 }
 
 impl<T> State<T> {
@@ -84,7 +85,7 @@ impl<T: Send + 'static> WorkerQueue<T> {
     fn with(runtime: Runtime, spec: Spec, queue: Waiting<T>, work: Work<T>) -> Arc<WorkerQueue<T>> {
         Arc::new(WorkerQueue {
             spec,
-            state: Mutex::new(State { queue, threads: Vec::new(), idle: Vec::new() }),
+            state: Mutex::new(State { queue, threads: Vec::new(), idle: Vec::new(), spinning: false }),
             runtime,
             work,
         })
@@ -117,7 +118,7 @@ impl<T: Send + 'static> WorkerQueue<T> {
 
     /// Lets go of the lock before it wakes a thread, which may take this one's core at once.
     fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
+        if state.spinning || state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * tidewater_runtime::x!("wakekb").map_or(WAKE_BYTES, |kb| (kb as usize) << 10) {
             return;
         }
         if let Some(place) = state.idle.pop() {
@@ -150,6 +151,21 @@ impl<T: Send + 'static> WorkerQueue<T> {
                 batch
             }
         };
+        if batch.is_empty()
+            && let Some(spin) = tidewater_runtime::x!("lanespin").filter(|_| self.spec.name == "transactions" && state.busy() == 1)
+        {
+            state.spinning = true;
+            drop(state);
+            let until = self.runtime.micros() + spin;
+            while self.runtime.micros() < until && self.state.try_lock().is_none_or(|state| state.queue.bytes() == 0) {
+                (0..50).for_each(|_| std::hint::spin_loop());
+            }
+            state = self.state.lock();
+            state.spinning = false;
+            if state.queue.bytes() > 0 {
+                return Next::Now;
+            }
+        }
         if batch.is_empty() {
             state.idle.push(place);
             return Next::WhenWoken;

@@ -27,10 +27,10 @@ impl Priority {
         let (turn_micros, nicer) = match self {
             Priority::Inherited => return,
             Priority::Brief => (crate::x!("slice").unwrap_or(100), 0),
-            Priority::Lengthy => (1_500, 0),
+            Priority::Lengthy => (crate::x!("laneslice").unwrap_or(1_500), 0),
             Priority::Background => (4_000, 10),
         };
-        BACKGROUND.set(self == Priority::Background);
+        BACKGROUND.set(self == Priority::Background || self == Priority::Lengthy && crate::x!("own") == Some(1));
         let settings = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: 0,

@@ -71,6 +71,10 @@ pub trait DiskFile: Send + Sync {
     fn identity(&self) -> io::Result<Identity>;
     fn modified(&self) -> io::Result<SystemTime>;
 
+    fn write_twice(&self, offsets: [u64; 2], bytes: &[u8]) -> io::Result<()> {
+        offsets.into_iter().try_for_each(|offset| self.write_at(offset, bytes))
+    }
+
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if self.read_at(offset, buffer)? == buffer.len() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
@@ -250,6 +254,21 @@ impl DiskFile for OsFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset).map_err(naming(&self.path))
+    }
+
+    fn write_twice(&self, offsets: [u64; 2], bytes: &[u8]) -> io::Result<()> {
+        thread_local!(static CONTEXT: u64 = {
+            let mut context = 0u64;
+            assert_eq!(unsafe { libc::syscall(libc::SYS_io_setup, 2, &mut context) }, 0);
+            context
+        });
+        let fd = std::os::fd::AsRawFd::as_raw_fd(&self.file) as u64;
+        let blocks = offsets.map(|offset| [0, 0, 1 | fd << 32, bytes.as_ptr() as u64, bytes.len() as u64, offset, 0, 0]);
+        let (pointers, mut events, context) = (blocks.each_ref(), [[0u64; 4]; 2], CONTEXT.with(|context| *context));
+        assert_eq!(unsafe { libc::syscall(libc::SYS_io_submit, context, 2, &pointers) }, 2);
+        assert_eq!(unsafe { libc::syscall(libc::SYS_io_getevents, context, 2, 2, &mut events, 0) }, 2);
+        assert!(events.iter().all(|event| event[2] == bytes.len() as u64));
+        Ok(())
     }
 
     fn size(&self) -> io::Result<u64> {

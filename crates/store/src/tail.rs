@@ -98,9 +98,13 @@ impl Tail {
             self.copy_at = None;
         }
         let done = early.unwrap_or(0);
+        if let Some(copy_at) = new_copy_at.filter(|copy_at| done == 0 && u64::from(*copy_at) + self.buffer.len() as u64 <= self.size && tidewater_rules::x!("aio").is_some()) {
+            self.file().write_twice([at.into(), copy_at.into()], &self.buffer)?;
+        } else {
         self.file().write_at(u64::from(at) + done as u64, &self.buffer[done..])?;
         if let Some(at) = new_copy_at {
             self.file().write_at(at.into(), &self.buffer)?;
+        }
         }
         self.written = self.offset;
         self.buffer.copy_within(length - length % BLOCK_BYTES..length, 0);
@@ -130,6 +134,7 @@ impl Tail {
         let (end, mut zeros) = (u64::from(end).next_multiple_of(BLOCK_BYTES as u64), Blocks::default());
         if end > self.size {
             let length = ((self.offset - self.synced) as usize).min(MAX_ZERO_BYTES / SYNCS_AHEAD.end);
+            let length = length.max(tidewater_rules::x!("ahead").unwrap_or(0) as usize * 1024);
             zeros.resize((length * rand::random_range(SYNCS_AHEAD)).next_multiple_of(BLOCK_BYTES));
             self.file().write_at(end, &zeros)?;
             self.size = end + zeros.len() as u64;
