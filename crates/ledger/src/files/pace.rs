@@ -17,7 +17,11 @@ impl Pace {
     pub fn write(&self, file: &dyn DiskFile, offset: u64, blocks: &[u8]) -> io::Result<()> {
         blocks.chunks(CHUNK_BYTES).zip((offset..).step_by(CHUNK_BYTES)).try_for_each(|(chunk, offset)| {
             let _turn = self.0.lock();
-            file.write_at(offset, chunk)
+            let written = file.write_at(offset, chunk);
+            if let Some(micros) = tidewater_rules::x!("pace").filter(|_| chunk.len() > 65_536) {
+                std::thread::sleep(std::time::Duration::from_micros(micros));
+            }
+            written
         })
     }
 }
