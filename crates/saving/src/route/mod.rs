@@ -158,14 +158,10 @@ fn allowance(ctx: &Context, presences: &[(GatewayId, &Presence)], gateways: usiz
     if (gateways <= FEW_GATEWAYS && !is_short) || ctx.loss.is_heavy_in_runs() {
         return 0;
     }
-<<<<<<< HEAD
     if tidewater_rules::x!("carry").is_some() {
         return 1 << 30;
     }
-    let share = line_of(ctx, peers, Some(duty.leader)) / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
-=======
     let share = line_of(presences, duty.leader) / 100 * if is_short { LINE_PERCENTS.1 } else { LINE_PERCENTS.0 };
->>>>>>> lan
     // The relay takes half as much again as the log.
     let budget = ctx.loss.payload_of(share).saturating_sub(ctx.uplink.log_bytes_per_s * 3 / 2);
     budget / (duty.witnesses.len() * gateways.max(1)) as u64
