@@ -301,7 +301,7 @@ impl State {
         let State { schedule, registry, adoption, .. } = self;
         let epochs = epochs::extend(schedule, registry, adoption, &progress, reached, entropy, sealer);
         let (genesis, history) = (self.schedule.genesis(), &self.adoption.history);
-        self.registry.start_unlocking(genesis, history, tip.slot, height);
+        self.registry.start_unlocking(genesis, history, tip.slot, height, self.bills.blocks_to_close());
         let sealing = Sealing { genesis, history, height, settled: tip.slot };
         self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
         self.penalties.refund_signers(&mut self.registry);
@@ -363,7 +363,8 @@ impl State {
         items.extend(self.accounts.iter().copied().map(Item::Account));
         items.extend(self.claims().copied().map(Item::Claim));
         items.extend(self.withdrawals.items());
-        items.extend(self.bills.price().map(Item::Price));
+        let fees = self.schedule.newest_terms().fees();
+        items.extend(self.bills.funds(fees, self.inbox.tip.slot, &self.registry, &self.accounts).map(Item::Funds));
         items.extend(self.registry.tabs.values().copied().map(Item::Tab));
         items
     }
