@@ -117,7 +117,7 @@ impl<T: Send + 'static> WorkerQueue<T> {
     ///
     /// A signature in a small batch costs twice as much. So a further thread joins only once half a batch waits for each busy one.
     fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * self.spec.batch_bytes / 2 {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * tidewater_runtime::x!("wakekb").map_or(self.spec.batch_bytes / 2, |kb| (kb as usize) << 10) {
             return;
         }
         if let Some(place) = state.idle.pop() {
