@@ -72,6 +72,7 @@ Eight gateways, with data in memory. Each copied a batch every 0.5 ms, and a wit
 | The same with no line stated | **12 / 27** | 129 |
 
 So a further thread now joins for half a batch. And no period is shorter than the time that one core takes to check a millisecond of the log, up to 2 ms. That follows the processor and the load, and no wait enters into it, so it cannot feed on itself.
+The last row had a fixed 1.5 ms, for batches only. **The rule as built also lengthens the leader's cuts, and has not been timed.**
 
 ## The build
 
