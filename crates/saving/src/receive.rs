@@ -45,8 +45,8 @@ impl Saving {
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
                 state.copies.add(from, from, start..to, entries);
             }
-            Message::ToHub { batch, is_spare, .. } if is_open && ctx.witnesses(slot) && batch.origin == from => {
-                state.hub.add(ctx, batch, is_spare);
+            Message::ToHub { batch, spare_for, .. } if is_open && ctx.witnesses(slot) && batch.origin == from => {
+                state.hub.add(ctx, batch, spare_for);
             }
             Message::Pool { batches, copied, .. } if is_open && ctx.leads(slot) => {
                 for batch in batches {
@@ -83,6 +83,7 @@ impl Saving {
                 }
             }
             Message::Taken { header, taken } if from_leader => self.outbox.taken(ctx, &header, taken),
+            Message::Behind { .. } if ctx.leads(slot) => state.proposal_window.hear_behind(ctx, &state.duty, from),
             Message::Appeal { entries, .. } if slot == chain.running() => self.hear_appeal(scope, from, &entries),
             Message::Placed { .. } if state.duty.involves(from) => {
                 self.outbox.placed(ctx, &message, from_leader);
@@ -113,6 +114,7 @@ impl Saving {
                 if let Some(leader) = &mut state.leader {
                     leader.routes.hear(ctx, &vote);
                 }
+                state.hub.hear_receipt(ctx, from);
                 certificate = state.tally(vote.kind).vote(&vote);
             }
             Message::Certified { certificate: shown, vote: true } if from_leader => {

@@ -91,7 +91,7 @@ pub(crate) struct SendWindow {
     is_opening: bool,
     /// What it was before the line's limit narrowed it, for as long as that limit is below it.
     uncut_bytes: Option<usize>,
-    /// What is usually saved in [`MEMORY`], and when the last of it was.
+    /// What is usually saved in [`MEMORY`] with no queue, and when the last of it was.
     usual_bytes: usize,
     saved_at: Moment,
     /// The longest time lately in which nothing that was in flight was saved, and when it ended.
@@ -166,8 +166,13 @@ impl SendWindow {
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
     pub fn bytes_after(&self, silence: Span, uplink: &Uplink) -> usize {
+        self.bytes_while(silence, silence, uplink)
+    }
+
+    /// The same, if the oldest in flight has `waited` longer than that.
+    pub fn bytes_while(&self, waited: Span, silence: Span, uplink: &Uplink) -> usize {
         let usual = self.trip() + SILENCE_MARGIN;
-        let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
+        let bytes = scale(self.bytes, usual, waited.max(usual)).max(self.step_bytes());
         let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0);
         let paced_bytes = scale(self.usual_bytes, pauses, MEMORY).min(self.terms.max_bytes);
         let keeps_pace = silence <= LONGEST_PAUSE && !uplink.is_in_doubt;
@@ -201,10 +206,15 @@ impl SendWindow {
         if ends_round {
             self.last_round = self.round;
             let lasted = now.since(self.round.began_at).min(MEMORY);
-            self.usual_bytes -= scale(self.usual_bytes, lasted, MEMORY);
-            self.usual_bytes += scale(self.round.most_in_flight, lasted.min(2 * self.trip()), self.trip());
+            // A round that was spent in a pause says nothing of the pace.
+            if self.pause.0 < SILENCE_MARGIN.max(self.trip() / 2) || self.trip() <= self.terms.tolerance / 2 {
+                self.usual_bytes -= scale(self.usual_bytes, lasted, MEMORY);
+            }
             let is_first = std::mem::take(&mut self.is_base_stale);
             self.base_trip = if is_first { self.trip() } else { self.base_trip.min(self.trip()) };
+            if self.trip() <= self.base_trip + SLIGHT_QUEUE && self.trip() <= self.terms.tolerance / 2 {
+                self.usual_bytes += scale(self.round.most_in_flight, lasted.min(2 * self.trip()), self.trip());
+            }
             match self.draining_rounds.checked_sub(1) {
                 Some(left) => self.draining_rounds = left,
                 None => self.adjust(),
@@ -445,7 +455,7 @@ mod tests {
     #[test]
     fn slow_disks_hold_back_nothing_of_the_usual_load() {
         const BYTES_PER_MS: u64 = 4_000;
-        let (mut send_window, uplink) = (SendWindow::new(TERMS), Uplink::default());
+        let (mut send_window, uplink) = (SendWindow::new(Terms { tolerance: 200 * MS, ..TERMS }), Uplink::default());
         let (mut saved_until, mut saved_at) = (0, 0);
         for ms in 25..10_000 {
             let in_flight = ((ms - saved_until) * BYTES_PER_MS) as usize;
