@@ -67,7 +67,7 @@ fn verdict(json: Value) -> Result<Verdict, &'static str> {
         Value::Object(fields) if fields.len() == 1 && fields.get("urgent").is_some_and(Value::is_boolean) => {
             Ok(if fields["urgent"] == true { Verdict::Urgent } else { Verdict::Admitted })
         }
-        _ => Err(r#"a verdict is neither true nor a reason nor {"urgent": true}"#),
+        _ => Err(r#"a verdict is not true, a reason or {"urgent": true}"#),
     }
 }
 

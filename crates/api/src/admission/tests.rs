@@ -143,7 +143,7 @@ async fn an_application_that_fails_admits_nothing_until_it_answers_again() {
     tokio::join!(
         fails_and_recovers(None, "no answer in 1500 ms"),
         fails_and_recovers(ok(r#"{"verdicts":[true,true]}"#), "it gives 2 verdicts for 1 transactions"),
-        fails_and_recovers(ok(r#"{"verdicts":[null]}"#), "a verdict is neither true nor a reason"),
+        fails_and_recovers(ok(r#"{"verdicts":[null]}"#), r#"a verdict is not true, a reason or {"urgent": true}"#),
         fails_and_recovers(ok("{}"), "its answer is malformed at line 1 column 2"),
         fails_and_recovers(ok(r#""a secret""#), "its answer is malformed at line 1 column 10"),
         fails_and_recovers(
