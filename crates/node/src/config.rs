@@ -286,7 +286,10 @@ mod tests {
 
     #[test]
     fn the_printed_defaults_are_complete_and_true() {
-        let actual: toml::Table = Config::default().to_toml().unwrap().parse().unwrap();
+        let mut actual: toml::Table = Config::default().to_toml().unwrap().parse().unwrap();
+        // A written file leaves this one out while it has its default.
+        let sponsored = i64::try_from(GatewayConfig::default().sponsored_bytes_per_s).unwrap();
+        actual["gateway"].as_table_mut().unwrap().insert("sponsored_bytes_per_s".into(), sponsored.into());
         assert_eq!(DEFAULTS.parse::<toml::Table>().unwrap(), actual);
     }
 
