@@ -79,6 +79,8 @@ pub(crate) struct Leader {
     /// Takeovers have been failing. Each adds its fragments to the tail that the next must fetch, and they crowd out its opening
     /// on a slow line. So this one signs only an empty opening until that is saved.
     is_wary: bool,
+    /// Its users' waits were short before its turn. During it they are anyway, since their batches cross no line.
+    began_calm: bool,
     /// The armed slot that it hands over to, and since when it knows of one.
     successor: Option<(Slot, Moment)>,
     unsaved: VecDeque<Unsaved>,
@@ -131,6 +133,7 @@ impl Leader {
             clock_ms: 0,
             declines: false,
             is_wary: is_takeover && (parent.slot > chain.running() || ctx.uplink.is_in_doubt),
+            began_calm: ctx.distance.is_calm(),
             successor: None,
             unsaved: VecDeque::new(),
             save_time,
@@ -167,7 +170,10 @@ impl Leader {
     fn is_strained(&self, ctx: &Context) -> bool {
         let has_met_limit =
             ctx.uplink.limit_bytes_per_s.is_some_and(|rate| rate < ROOMY_LINE * ctx.uplink.log_bytes_per_s);
-        has_met_limit || !ctx.distance.is_calm() || self.save_time > 2 * ctx.distance.round_trip + HEARTBEAT / 2
+        has_met_limit
+            || !self.began_calm
+            || !ctx.distance.is_calm()
+            || self.save_time > 2 * ctx.distance.round_trip + HEARTBEAT / 2
     }
 
     fn awaits_opening(&self) -> bool {
