@@ -30,7 +30,7 @@ Each row has one trouble, 24 or 32 gateways and 5 or 15% loss in bursts. The run
 | The busiest gateway cannot send | It says that it is cut off, since its links get no acknowledgements | not run | 334, 300 |
 
 A killed leader costs 103 in such a run, so **a slow one is still worse than a dead one**. The throttled one is deposed after 100 ms. The rest is the tail that it has signed, whose users wait for a checkpoint.
-These runs are from before the votes for that checkpoint were made prompt (`698eeef5`), and the rows were not run again after the next section's limits.
+These runs are from before the votes for that checkpoint were made prompt (`698eeef5`), and before the next section's limits. At `309f5301`, two seeds each gave 70 and 99 for the surge, 310 and 756 for the disks, 334 and 294 on 20 Mbit/s, 501 and 310 on 80, and 133 and 125 for a killed leader.
 
 **Pauses.** Delay alone cannot tell a queue from a slow disk. But a queue drains steadily, and a disk saves in lumps. So a window keeps room for three of its recent pauses at its usual rate. We did not try a wider tolerance, which would put every user behind a longer queue in a real overload.
 
@@ -42,6 +42,7 @@ With all of that (`48b38e27`), 20 of the 48 floods paused for over 300 ms, where
 | --- | --- |
 | The reports are back, and only a pace that made no queue is kept (`ab491a1b`) | 5 of 12 that had, and one takeover |
 | The leader's window closes by its oldest fragment again, and quick blame needs calm waits (`81f2e50e`) | 3 of 48, and no takeover |
+| Merged with other work (`309f5301`) | 3 of 26, and **two takeovers**, where one of 48 may. This is not traced. |
 
 The parts were not measured apart, so it is not shown that the reports are needed.
 

@@ -27,7 +27,6 @@ const MAX_PENDING: usize = 256;
 /// The leader's choice of aggregators.
 pub(crate) struct Routes {
     leader: GatewayId,
-    receipts_needed: usize,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, Moment)>,
     /// For each, how many of the slot's fragments it has answered, and for how long others have answered while it was behind and silent.
@@ -40,7 +39,7 @@ impl Routes {
     pub fn new(ctx: &Context, duty: Duty) -> Routes {
         let witnesses = duty.witnesses.into_iter().map(|id| (id, ctx.now)).collect();
         let answers = duty.witnesses.into_iter().map(|id| (id, (0, None))).collect();
-        Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses, answers, weak: Vec::new() }
+        Routes { leader: duty.leader, witnesses, answers, weak: Vec::new() }
     }
 
     fn last_heard_at(&self) -> Moment {
@@ -69,9 +68,9 @@ impl Routes {
         }
     }
 
-    /// Whether receipts still come, but from too few witnesses to save anything. Sound ones may be a `spread` apart.
-    pub fn are_too_few(&self, spread: Span) -> bool {
-        self.answers.values().filter(|(_, owed_for)| *owed_for < Some(spread)).count() < self.receipts_needed
+    /// How many witnesses answer. Sound ones may be a `spread` apart.
+    pub fn answering(&self, spread: Span) -> usize {
+        self.answers.values().filter(|(_, owed_for)| *owed_for < Some(spread)).count()
     }
 
     pub fn aggregator(&self, ctx: &Context, gateway: GatewayId) -> GatewayId {

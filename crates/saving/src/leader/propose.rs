@@ -158,12 +158,13 @@ impl Leader {
     /// Their first word comes `lag` late, and one may have to fetch twice for it. Starved ones answer any time apart.
     pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
         let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
-        let spread = if self.awaits_opening() || self.is_strained(ctx) {
-            WIDE_SPREAD + 4 * lag
-        } else {
-            self.save_time + HEARTBEAT / 2
-        };
-        !ctx.uplink.is_in_doubt && self.routes.are_too_few(spread + ctx.uplink.slack_for(largest_bytes))
+        let answering = |spread: Span| self.routes.answering(spread + ctx.uplink.slack_for(largest_bytes));
+        let rule = self.duty.rule;
+        // Haste gains nothing if the takeover would wait for the late ones' seals.
+        let is_better_replaced = !self.awaits_opening()
+            && !self.is_strained(ctx)
+            && (rule.seals..rule.receipts).contains(&answering(self.save_time + HEARTBEAT / 2));
+        !ctx.uplink.is_in_doubt && (is_better_replaced || answering(WIDE_SPREAD + 4 * lag) < rule.receipts)
     }
 
     /// Behind busy machines or a full line, answers come in fits.
