@@ -35,8 +35,6 @@ const RECEIVE_SLOTS: usize = 32;
 /// A loop rests between its readings, so one takes all that a busy link brings meanwhile, even without offload.
 const PROMPT_READS: usize = 8;
 const SLOT_BYTES: usize = 1 << 16;
-/// A batch has one time of arrival, by which queues are measured. So only datagrams that came within this time are merged.
-const TOGETHER: Duration = Duration::from_micros(300);
 /// The spare port from which a node that listens on `0.0.0.0` calls IPv6 addresses.
 const IPV6_SPARE: u32 = 0;
 
@@ -156,35 +154,19 @@ impl UdpSocket {
         let mut slots: [_; RECEIVE_SLOTS] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let (mut metas, started) = ([RecvMeta::default(); RECEIVE_SLOTS], Instant::now());
         let count = port.receive(&mut slots, &mut metas)?;
-        let mut batches = metas[..count].iter().copied().enumerate().filter(|(_, meta)| meta.len > 0).peekable();
-        while let Some((slot, mut meta)) = batches.next() {
-            // Each batch costs more than its datagrams do, and many network cards merge none.
-            let (start, first) = (slot * SLOT_BYTES, meta);
-            while let Some((slot, next)) = batches.next_if(|(_, next)| continues(&first, meta.len, next)) {
-                memory.copy_within(slot * SLOT_BYTES..slot * SLOT_BYTES + next.len, start + meta.len);
-                (meta.len, meta.timestamp) = (meta.len + next.len, next.timestamp);
-            }
+        for (slot, meta) in slots.iter_mut().zip(&metas).take(count).filter(|(_, meta)| meta.len > 0) {
             let mut remote = meta.addr;
             remote.set_ip(remote.ip().to_canonical());
             let called = meta.dst_ip.filter(|_| self.listening_ip.is_unspecified()).map(|ip| ip.to_canonical());
             let local = spare.map(Local::Spare).or(called.map(Local::Ip)).unwrap_or(Local::Any);
             let waited = meta.timestamp.map_or(Duration::ZERO, age).min(emptied_at.elapsed()).as_micros() as Micros;
-            each(Arrival { route: Route { remote, local }, waited }, &mut memory[start..][..meta.len], meta.stride);
+            each(Arrival { route: Route { remote, local }, waited }, &mut slot[..meta.len], meta.stride);
         }
         if spare.is_none() && count < RECEIVE_SLOTS {
             *emptied_at = started;
         }
         Ok(count == RECEIVE_SLOTS)
     }
-}
-
-/// Whether `next` is a lone datagram that may join a batch of so many `bytes`, which begins with `first`.
-fn continues(first: &RecvMeta, bytes: usize, next: &RecvMeta) -> bool {
-    let apart = first.timestamp.zip(next.timestamp).map_or(Duration::ZERO, |(first, next)| next.abs_diff(first));
-    (next.addr, next.dst_ip) == (first.addr, first.dst_ip)
-        && next.len <= first.stride.min(next.stride).min(SLOT_BYTES - bytes)
-        && bytes.is_multiple_of(first.stride)
-        && apart <= TOGETHER
 }
 
 /// How long ago a Unix time was.

@@ -108,27 +108,3 @@ fn prompt_datagrams_have_a_queue_of_their_own_on_a_port_that_nobody_else_can_tak
     receiver.receive_prompt(&mut |_, batch, _| read.push((batch[0], batch.len()))).unwrap();
     assert_eq!(read, [(0x14, 3000), (crate::PROMPT_KIND, 3000)]);
 }
-
-#[test]
-fn datagrams_that_were_sent_one_by_one_are_merged_without_losing_their_bounds_or_senders() {
-    let ((receiver, address), senders) = (bind("127.0.0.1:0"), [(); 2].map(|()| bind("127.0.0.1:0")));
-    let shapes = [(0, 900), (0, 900), (0, 500), (0, 500), (0, 900), (1, 900), (1, 40_000), (1, 40_000), (1, 7)];
-    let sent = Vec::from_iter(shapes.iter().zip(100..).map(|((from, bytes), byte)| (*from, vec![byte; *bytes])));
-    // A pause between two sends keeps them apart.
-    let has_merged = (0..500).any(|_| {
-        sent.iter().for_each(|(from, bytes)| senders[*from].0.send(address.into(), bytes, bytes.len()).unwrap());
-        let (mut read, mut batches) = (Vec::new(), 0);
-        while read.len() < sent.len() {
-            let mut each = |arrival: Arrival, batch: &mut [u8], segment| {
-                let from = usize::from(arrival.route.remote == senders[1].1);
-                read.extend(batch.chunks(segment).map(|datagram| (from, datagram.to_vec())));
-                batches += 1;
-            };
-            receiver.receive(&mut each).unwrap();
-        }
-        read.sort_by_key(|(_, bytes)| bytes[0]);
-        assert!(read == sent);
-        batches < sent.len()
-    });
-    assert!(has_merged);
-}
