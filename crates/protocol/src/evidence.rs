@@ -228,7 +228,7 @@ impl EquivocationDetector {
         self.answer_callers(ctx);
         // One that has only just been flooded needs no repeat yet.
         let is_to_repeat = |since, size| is_fresh(ctx, since, size) && ctx.since(since) >= COMPARE_EVERY[2];
-        let hurries = is_stalled || self.convicted.values().any(|(_, since, size)| is_to_repeat(*since, *size));
+        let hurries = tidewater_time::off("compare") || is_stalled || self.convicted.values().any(|(_, since, size)| is_to_repeat(*since, *size));
         let haste = if ctx.me.is_some() { 2 * usize::from(hurries) } else { usize::from(is_stalled) };
         if !self.compare.due(ctx.now, COMPARE_EVERY[haste]) {
             return;

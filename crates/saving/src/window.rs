@@ -175,7 +175,7 @@ impl SendWindow {
         let bytes = scale(self.bytes, usual, waited.max(usual)).max(self.step_bytes());
         let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0);
         let paced_bytes = scale(self.usual_bytes, pauses, MEMORY).min(self.terms.max_bytes);
-        let keeps_pace = silence <= LONGEST_PAUSE && !uplink.is_in_doubt;
+        let keeps_pace = !tidewater_time::off("pace") && silence <= LONGEST_PAUSE && !uplink.is_in_doubt;
         bytes.max(if keeps_pace { paced_bytes } else { 0 }).min(self.line_bytes(uplink))
     }
 
@@ -207,7 +207,7 @@ impl SendWindow {
             self.last_round = self.round;
             let lasted = now.since(self.round.began_at).min(MEMORY);
             // A round that was spent in a pause says nothing of the pace.
-            if self.pause.0 < SILENCE_MARGIN.max(self.trip() / 2) || self.trip() <= self.terms.tolerance / 2 {
+            if tidewater_time::off("fade") || self.pause.0 < SILENCE_MARGIN.max(self.trip() / 2) || self.trip() <= self.terms.tolerance / 2 {
                 self.usual_bytes -= scale(self.usual_bytes, lasted, MEMORY);
             }
             let is_first = std::mem::take(&mut self.is_base_stale);
