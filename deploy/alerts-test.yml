@@ -255,6 +255,8 @@ tests:
       - { series: 'tidewater_fee_funds{instance="c"}', values: 100000-1x30 }
       - { series: 'tidewater_fee_debt{instance="a"}', values: 0x30 }
       - { series: 'tidewater_fee_debt{instance="b"}', values: 5x30 }
+      - { series: 'tidewater_api_errors_total{instance="a",cause="allowance_spent"}', values: 0x25 9x5 }
+      - { series: 'tidewater_api_errors_total{instance="b",cause="allowance_spent"}', values: 0+9x30 }
       - { series: 'tidewater_bridge_disputed{instance="a"}', values: 0x20 1x10 }
       - { series: 'tidewater_bridge_holds{instance="a"}', values: 1x30 }
       - { series: 'tidewater_bridge_result_age_seconds{instance="a"}', values: 3000+60x30 }
@@ -264,6 +266,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "a will have no money for fees within three days; transfer some to its key." }
+      - eval_time: 30m
+        alertname: TidewaterAllowanceSpent
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b, cause: allowance_spent }
+            exp_annotations: { summary: "b refuses users whose fees it cannot or will not pay; ask its doctor." }
       - eval_time: 30m
         alertname: TidewaterOwesFees
         exp_alerts:

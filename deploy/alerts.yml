@@ -111,6 +111,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} will have no money for fees within three days; transfer some to its key."
+      - alert: TidewaterAllowanceSpent
+        expr: rate(tidewater_api_errors_total{cause="allowance_spent"}[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses users whose fees it cannot or will not pay; ask its doctor."
       - alert: TidewaterOwesFees
         expr: tidewater_fee_debt > 0
         for: 1m

@@ -1,7 +1,8 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    Entries, Fees, Fragment, GatewayId, Genesis, Hash, Header, Member, Replica, Schedule, SecretKey, Slot, Transaction,
+    Entries, Fees, Fragment, GatewayId, Genesis, Hash, Header, Member, Replica, SLOT_MS, Schedule, SecretKey, Slot,
+    Transaction,
 };
 use tidewater_time::{Moment, Span};
 
@@ -183,4 +184,22 @@ fn appeals_that_get_saved_use_up_the_appellants_share_alone() {
     let heeds = |after_ms, appellant| budget.heeds_appeal(NOW + Span::from_ms(after_ms), appellant);
     assert_eq!([heeds(7_900, 1), heeds(8_100, 1), heeds(0, 2)], [false, true, true]);
     assert_eq!(Fees::for_stake(1 << 30).free_bytes_per_s, FREE_BYTES_PER_S);
+}
+
+/// Expected to fail. A forwarder's budget is for each appellant, but a leader's margin is for each forwarder. So two liars
+/// that appeal only in one leader's slots use up the margins of honest gateways there.
+#[test]
+#[should_panic(expected = "an honest forwarder is barred")]
+fn unsigned_appeals_get_no_honest_forwarder_barred() {
+    let (mut rig, mut forwarder, round) = (Rig::new(), Budget::<u8>::default(), Span::from_ms(8 * SLOT_MS));
+    forwarder.follow_slot(&rig.schedule, SLOT);
+    for turn in 1..=500 {
+        rig.lead_again(round * turn);
+        for liar in [2, 3] {
+            if forwarder.heeds_appeal(NOW + round * turn, liar) {
+                forwarder.appeal_saved(NOW + round * turn, liar, rig.serve(1, false));
+            }
+        }
+        assert!(!rig.is_barred(), "an honest forwarder is barred after {turn} turns");
+    }
 }

@@ -6,6 +6,7 @@ mod clients;
 mod coded;
 mod copies;
 mod dropping;
+mod fees;
 mod fixtures;
 mod hubs;
 mod inlining;
@@ -114,8 +115,11 @@ impl Rig {
     }
 
     fn among(gateways: GatewayId) -> Rig {
-        let schedule = schedule_of(gateways);
-        let duty = *schedule.duty(Slot(1)).unwrap();
+        Rig::on(schedule_of(gateways))
+    }
+
+    fn on(schedule: Schedule) -> Rig {
+        let (duty, gateways) = (*schedule.duty(Slot(1)).unwrap(), schedule.genesis().gateways.len() as GatewayId);
         let (me, chain) =
             (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), Moment::START));
         let (signer, authority) = Signer::new(Core::new(key(me), schedule, Moment::from_ms(1_000)));

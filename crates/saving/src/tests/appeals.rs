@@ -19,7 +19,7 @@ fn forwarding_for(clients: [u64; 3]) -> (Rig, Vec<Transaction>) {
     (rig, all)
 }
 
-fn save(rig: &mut Rig, entries: &[Transaction]) {
+pub(super) fn save(rig: &mut Rig, entries: &[Transaction]) {
     let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, entries);
     rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
     rig.base.chain.certify(&mut rig.base.ctx, receipts);

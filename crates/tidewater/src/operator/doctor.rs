@@ -4,6 +4,7 @@
 //! the genesis and the schedule.
 
 mod chain;
+mod fees;
 mod finding;
 mod ledger;
 mod machine;

@@ -5,10 +5,10 @@ use tidewater_client::{
     Error, Event, FeedOptions, Level, Promise, Rpc, keys,
     wire::{Hex, Submit},
 };
-use tidewater_node::Role;
+use tidewater_node::{Config, Role};
 use tidewater_rules::Refusal;
 
-use crate::harness::*;
+use crate::{doctor::Report, harness::*};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_running_chain_gains_fees_and_each_gateway_pays_for_its_own_bytes() {
@@ -51,6 +51,13 @@ async fn a_running_chain_gains_fees_and_each_gateway_pays_for_its_own_bytes() {
     assert!(brought == bytes && (500..=954).contains(&paid), "{shown}");
     assert!(rows[1..].iter().all(|row| row["earned"].as_u64() > Some(0)), "{shown}");
     assert!(succeeds(dir, &fees).contains("a MiB costs 10000"));
+    let diagnosis = |name| Report::of(&bench.node(name).config);
+    assert!(diagnosis("gateway-0").says("fees", "its balance buys"));
+    assert!(diagnosis("gateway-1").says("fees", "no money for fees, so all its users share 1000 bytes"));
+    let (mut config, thrifty) = (Config::load(&bench.node("gateway-0").config).unwrap(), dir.join("thrifty.toml"));
+    (config.gateway.sponsored_bytes_per_s, config.api.limits.trusted) = (0, Vec::new());
+    std::fs::write(&thrifty, config.to_toml().unwrap()).unwrap();
+    assert!(Report::of(&thrifty).says("fees", "it pays for nobody"));
     let metric = format!("tidewater_fee_brought_bytes{{gateway=\"gateway-0\",gateway_id=\"0\"}} {bytes}\n");
     eventually("the metric shows it", async || get(funded, "/metrics").await.filter(|page| page.contains(&metric)))
         .await;

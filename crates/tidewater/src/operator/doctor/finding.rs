@@ -24,6 +24,7 @@ pub enum Check {
     Spread,
     Registration,
     Owner,
+    Fees,
     Clock,
     Api,
     Ready,

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidewater_client::unix_ms;
-use tidewater_inbox::{AdoptionStatus, Gateway, IncarnationRequest, Outcome, Ownership, Query, Request, Standing};
+use tidewater_inbox::{
+    AdoptionStatus, Funds, Gateway, IncarnationRequest, Outcome, Ownership, Query, Request, Standing,
+};
 use tidewater_ledger_client::{
     CLOCK_TOLERANCE_MS, Client, ClockOffsets, Status,
     wire::{ArchiveStatus, HistoryStatus},
@@ -29,6 +31,7 @@ pub struct Ledger {
     pub schedule: Schedule,
     adoption: Option<AdoptionStatus>,
     ownership: Option<Ownership>,
+    funds: Option<Funds>,
     /// Which folder it takes for the gateway's own.
     pub incarnation: Option<Incarnation>,
     clock: ClockOffsets,
@@ -57,6 +60,7 @@ impl Ledger {
             registry: None,
             adoption: None,
             ownership: None,
+            funds: None,
             incarnation: None,
         };
         if ledger.replicas.iter().any(Option::is_some) {
@@ -72,6 +76,9 @@ impl Ledger {
             let question = Request::Incarnation(IncarnationRequest { key: *key, raise: None });
             if let Ok(Outcome::Incarnation(current)) = client.submit(&question).await {
                 ledger.incarnation = Some(current);
+            }
+            if ledger.schedule.newest_terms().fees().is_some() {
+                ledger.funds = client.query(Query::FEES).await.ok().flatten().and_then(|(_, page)| page.funds);
             }
         }
         ledger
@@ -95,6 +102,11 @@ impl Ledger {
             Some(ownership) => super::owner::judge(ownership, patient),
             None => Check::Owner.note("unknown, since the ledger has not answered"),
         }));
+        if let (Some(entry), Some(fees), Some(funds)) =
+            (self.entry(&patient.key), self.schedule.newest_terms().fees(), &self.funds)
+        {
+            findings.push(super::fees::judge(patient, entry.member.id, fees, funds));
+        }
         if let Some(place) = patient.genesis.ledger.iter().position(|replica| replica.key == patient.key) {
             let status = self.replicas[place].as_ref();
             let height = self.replicas.iter().flatten().map(|status| status.height).max().unwrap_or(0);
