@@ -221,7 +221,9 @@ async fn every_command_says_what_to_do_about_rules_that_no_longer_run() {
     let mut bench = Bench::planned(8, 0, |plan| plan.genesis.version = 5);
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     let (dir, config) = (bench.folder.path(), &bench.node("gateway-0").config);
-    let said = async || Some(Report::of(config)).filter(|report| report.says("chain", "adopt version 6"));
+    // Gateways can be up before the ledger is, and without it the doctor cannot know whether newer rules are ordered.
+    let knows = |report: &Report| report.says("chain", "adopt version 6") && !report.says("rules", "has not answered");
+    let said = async || Some(Report::of(config)).filter(knows);
     let report = eventually("the chain asks for newer rules", said).await;
     assert!(report.faults().contains(&"rules") && report.says("rules", "version 5 of the rules"));
     let checked = outcome(dir, &format!("config check {}", config.display()));
