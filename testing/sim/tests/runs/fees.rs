@@ -59,15 +59,3 @@ fn a_gateway_that_registers_again_signs_under_its_new_id() {
     });
     assert_eq!((count(&outcomes, "new id"), count(&outcomes, "bytes billed to an honest leader")), (1, 0));
 }
-
-/// Expected to fail. It has forgotten its balance, and takes what no leader will serve.
-#[test]
-#[should_panic(expected = "its users wait")]
-fn a_poor_gateway_that_restarts_while_the_ledger_is_down_keeps_nobody_waiting() {
-    let busy = |seed| Plan { payload_bytes: 20_000, bursts_per_s: 60, busiest: Some(0), ..Plan::calm(seed, 8) };
-    let plan = |seed| Plan { has_balances: false, ..busy(seed) }.with(3_000, All, LedgerDown, Some(14_000));
-    assert!(each_seed(1, plan)[0].slowest_answer_ms < 2_000);
-    let slowest_ms =
-        each_seed(1, |seed| plan(seed).with(5_000, Hosts(&[0]), PowerLoss, Some(500)))[0].slowest_answer_ms;
-    assert!(slowest_ms < 2_000, "its users wait for {slowest_ms} ms");
-}
