@@ -1,6 +1,6 @@
 # Many addresses can fill the ledger's disks
 
-**Found by** the design of [the clients' limits](../client-limits.md#choices), which a model did. It is open.
+**Found by** the design of [the clients' limits](../client-limits.md#choices), which a model did. [Fees](../fees.md) have since cut such a flood to the gateways' allowances, and the case passes. What follows is from before.
 
 Transactions are free, and the replicas keep every settled byte. A sender with many addresses sends just what as many users would, so no rule of a gateway or of the ledger can refuse the one and serve the others.
 

@@ -5,7 +5,7 @@
 A leader counts an appealed transaction against the gateway that forwarded it, which never signs for it. Each forwarder takes a share of an allowance from each appellant, and each leader forgives each forwarder
 one such share. That evens out only if appeals are spread over the leaders. Liars that appeal in one leader's slots alone add a share each there, while one is forgiven.
 
-So two liars fill an honest forwarder's 4 MiB with that leader, and can do so for all forwarders at once, for nothing. On paper that takes half an hour in a set of 8, and four hours in a set of 64, or 45 minutes with five liars.
+So two liars fill an honest forwarder's 4 MiB with that leader, and can do so for all forwarders at once, for nothing. That takes 110 turns in a set of 8, which is half an hour. On paper it takes four hours in a set of 64, or 45 minutes with five liars.
 The leader then serves those gateways only what it forgives, about 32 KiB a turn. Their users wait for the next leader. No promise breaks, and the manual's bound on money holds.
 
 | Way out, on paper | Costs |
