@@ -272,9 +272,17 @@ mod tests {
     #[test]
     fn a_node_that_still_runs_an_older_program_lacks_the_rules() {
         let genesis = tidewater_rules::Genesis::new("rig", 0, Vec::new(), Vec::new());
-        let (replicas, registry, adoption, ownership, incarnation, clock) = Default::default();
-        let ledger =
-            Ledger { schedule: Schedule::new(genesis), replicas, registry, adoption, ownership, incarnation, clock };
+        let (replicas, registry, adoption, ownership, funds, incarnation, clock) = Default::default();
+        let ledger = Ledger {
+            schedule: Schedule::new(genesis),
+            replicas,
+            registry,
+            adoption,
+            ownership,
+            funds,
+            incarnation,
+            clock,
+        };
         let is_wrong = |running| ledger.rules(running).verdict == Verdict::Wrong;
         assert_eq!([Some(LATEST_RULES - 1), Some(LATEST_RULES), None].map(is_wrong), [true, false, false]);
     }
