@@ -34,8 +34,8 @@ pub struct Claims {
     pub lost: BTreeSet<(Ticket, Slot)>,
     /// The transaction and slot of each promise that lost.
     payable: BTreeSet<(Hash, Slot)>,
-    /// Those among them that were kept after all, since the transaction was ordered again at the same index.
-    kept_late: BTreeSet<(Hash, Slot)>,
+    /// The same with their indexes, less those that were kept after all, since the transaction was ordered again at that index.
+    broken: BTreeSet<((Hash, Slot), u64)>,
     /// What claims for signed promises were paid. One that is then raised to a saved promise keeps that, and waits for the rest.
     paid_as_signed: BTreeMap<(Hash, Slot), u64>,
 }
@@ -124,12 +124,13 @@ impl World<'_> {
         for (ticket, promise) in std::mem::take(&mut self.claims.open) {
             let (slot, settled_id) = (promise.fragment.slot, self.ledger.settled_id(promise.index));
             if settled_id == Some(promise.id) {
-                self.claims.kept_late.extend(self.claims.payable.get(&(promise.id, slot)));
+                self.claims.broken.remove(&((promise.id, slot), promise.index));
                 continue;
             }
             if settled_id.is_some() || block.tip.position.slot > slot {
                 self.claims.lost.insert((ticket, slot));
                 self.claims.payable.insert((promise.id, slot));
+                self.claims.broken.insert(((promise.id, slot), promise.index));
                 if self.has_claim(&promise) || self.seek_payment(ticket, &promise) {
                     continue;
                 }
@@ -215,10 +216,8 @@ impl World<'_> {
         let saved = payments.iter().filter(|claim| claim.saved).count();
         let late = state.claims().filter(|claim| claim.paid.is_none()).count();
         let claimed: BTreeSet<_> = state.claims().map(|claim| (claim.id, claim.slot)).collect();
-        let Claims { payable, kept_late, open, .. } = &self.claims;
-        let is_open = |key: &(Hash, Slot)| open.iter().any(|(_, promise)| (promise.id, promise.fragment.slot) == *key);
-        let unclaimed = payable.difference(&claimed).filter(|key| !kept_late.contains(key) || is_open(key));
-        self.oracle.add("lost promise without a claim", unclaimed.count() as u64);
+        let broken = BTreeSet::from_iter(self.claims.broken.iter().map(|(promise, _)| *promise));
+        self.oracle.add("lost promise without a claim", broken.difference(&claimed).count() as u64);
         let proofs = state.slashings().filter_map(|slashing| state.proof(slashing.gateway));
         self.oracle
             .add("slashing for a hidden slot", proofs.filter(|proof| proof.kind() == "denied_arm").count() as u64);

@@ -44,6 +44,13 @@ fn the_dead_are_benched_by_gateways_that_have_just_started_or_woken() {
     }
 }
 
+/// Expected to fail. For their first 1.2 s, gateways choose among the next three slots only. In seed 2 all those have dead leaders.
+#[test]
+#[should_panic = "longest_gap_ms"]
+fn gateways_that_have_just_started_pass_over_three_dead_leaders_at_once() {
+    bears_four_more_deaths(11_000, 2_000, |seed| zone_down(seed).with(9_200, All, PowerLoss, Some(700)));
+}
+
 /// As in the others, the takeover has 2 s. It has no quorum until the restart is over.
 #[test]
 fn benches_outlast_a_restart() {

@@ -18,7 +18,7 @@ fn hubs_that_fail_or_lie_depose_no_leader_and_hardly_pause_saving() {
 #[test]
 fn hubs_that_confirm_batches_and_hold_them_back_are_soon_left() {
     for (lie, path) in [(L::TricklePools, "trickle"), (L::ShufflePools, "shuffle")] {
-        let plan = |seed| Plan { zones: 2, bursts_per_s: 1_500, heal_ms: 3_900, ..short(seed, 24).without_fees() };
+        let plan = |seed| Plan { zones: 2, bursts_per_s: 1_500, heal_ms: 3_900, ..short(seed, 24) };
         let outcomes = each_seed(3, |seed| plan(seed).with(2_400, Hubs(2), Lie(lie), Some(1_400)));
         assert!(count(&outcomes, path) >= 3 && count(&outcomes, "takeover") == 0, "{lie:?}: {outcomes:?}");
         let slowest_ms = Vec::from_iter(outcomes.iter().map(|outcome| outcome.slowest_answer_ms));

@@ -21,10 +21,10 @@ fn long_slot() -> Plan {
     six_of_sixteen_down(seeds_with(six_of_sixteen_down, suits).next().unwrap())
 }
 
-/// Not the follower, which can stand still for a second when the chain leaps to a far slot.
+/// With other draws the follower can stand still for a second when the chain leaps to a far slot.
 #[test]
-fn gateways_stay_ready_while_a_sound_leader_outlasts_its_slot() {
-    let expect = |plan: Plan, slot: u64| plan.with(2_000 * slot + 1_000, Gateways(16), ExpectReady(true), None);
+fn nodes_stay_ready_while_a_sound_leader_outlasts_its_slot() {
+    let expect = |plan: Plan, slot: u64| plan.with(2_000 * slot + 1_000, All, ExpectReady(true), None);
     each_seed(1, |_| (5..39).fold(long_slot(), expect));
 }
 

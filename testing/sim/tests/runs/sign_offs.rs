@@ -151,15 +151,17 @@ fn gateways_that_restart_without_the_ledger_do_not_run_in_slots_that_are_signed_
 /// lost well before that set's time, or as it is about to begin.
 #[test]
 fn one_sign_off_is_enough_though_a_gateway_with_its_disk_is_about_to_leave() {
-    let outcomes = each_seed(4, |seed| {
-        let plan = Plan { epoch_slots: 2, lookahead_slots: 2, bursts_per_s: 1, ..Plan::calm(seed, 11).without_fees() };
+    let plan = |seed| {
+        let plan = Plan { epoch_slots: 2, lookahead_slots: 2, bursts_per_s: 1, ..Plan::calm(seed, 11) };
         let at_ms = 2_500 + 2_000 * seed;
         Plan { heal_ms: at_ms + 10_000, ..plan }
             .with(100, Hosts(&[0]), Leave, None)
             .with(at_ms, Hosts(&[4, 5, 6, 7, 8, 9, 10]), Wipe, Some(500))
             .with(at_ms + 5_000, All, SignOffHighest, None)
-    });
-    assert_eq!(count(&outcomes, "sign-off"), 4);
+    };
+    assert_eq!(count(&each_seed(4, |seed| plan(seed).without_fees()), "sign-off"), 4);
+    // That counts openings, and with these duties two leaders open on one sign-off.
+    assert_eq!(count(&each_seed(4, plan), "sign-off by the ledger"), 4);
 }
 
 /// All but one of those that saved the last fragments are destroyed. That one has not heard the others' receipts, and reaches
@@ -187,14 +189,10 @@ fn a_sign_off_keeps_the_tail_of_a_holder_that_posts_it_and_dies() {
 #[test]
 fn a_lying_leader_cannot_drop_a_tail_that_a_sign_off_has_kept() {
     for (at_ms, fault, for_ms) in [(8_000, Wipe, None), (2_000, Copy, Some(100))] {
-        let outcomes = [0, 1].map(|seed| {
+        assert_keeps_tails(&each_seed(2, |seed| {
             let plan = Plan { heal_ms: 17_000, ..last_holder(seed) }.with(at_ms, Holders(1), fault, for_ms);
-            run(&plan.with(9_000, Bystanders(28), Lie(L::Fork), Some(8_000)), false)
-        });
-        // So many liars can drive the chain ahead of the clock, which is a known issue.
-        let mut violations = outcomes.iter().flat_map(|outcome| &outcome.violations);
-        assert!(violations.all(|found| found.contains("ahead of the clock")), "{outcomes:?}");
-        assert_keeps_tails(&outcomes);
+            plan.with(9_000, Bystanders(28), Lie(L::Fork), Some(8_000))
+        }));
     }
 }
 

@@ -32,6 +32,18 @@ fn what_is_saved_settles_when_its_signer_and_all_the_witnesses_that_a_takeover_c
     assert!(count(&outcomes, "takeover on the fewest seals") >= 6 && longest_gap(&outcomes) <= 250, "{outcomes:?}");
 }
 
+/// Sets of up to ten have seven witnesses, of which five must receipt or seal.
+#[test]
+fn a_small_set_bears_two_lost_witnesses_with_or_without_their_leader_and_waits_for_a_third() {
+    let outcomes = each_seed(4, |seed| short(seed, 10).with(2_500, Witnesses(2), PowerLoss, None));
+    assert!(longest_gap(&outcomes) < 50 && count(&outcomes, "takeover") == 0, "{outcomes:?}");
+    let outcomes = each_seed(6, |seed| short(seed, 10).with(3_000, LeaderAndWitnesses(2), Wipe, None));
+    assert!(count(&outcomes, "takeover on the fewest seals") >= 6 && longest_gap(&outcomes) <= 250, "{outcomes:?}");
+    // The other seven are a quorum.
+    let outcomes = each_seed(3, |seed| short(seed, 10).with(3_000, Witnesses(3), PowerLoss, Some(3_000)));
+    assert!(outcomes.iter().all(|outcome| (2_900..4_000).contains(&outcome.longest_gap_ms)), "{outcomes:?}");
+}
+
 #[test]
 fn with_one_witness_more_destroyed_the_chain_waits_for_a_sign_off() {
     let too_many = LeaderAndWitnesses(RULE.witnesses - RULE.seals + 1);
