@@ -128,7 +128,7 @@ Every simulated run on version 7 has fees, and ends by closing its bills in a co
 No honest gateway may have signed for more than it brought, or be billed beyond that and its own slots. In calm, honest leaders are billed for nothing of others'.
 A gateway that never signs brings about 80 MiB in two rounds of eight leaders, and shifts between 3 and 5 MiB to each.
 
-Fees are part of the chain's id, so they dealt new duties to every seeded test. Seven of 204 then failed. They keep their old duties, and so have no fees. What the new duties showed is open:
+Fees are part of the chain's id, so they dealt new duties to every seeded test. Seven of 204 then failed. They were put back on their old duties, with no fees. [A second reading](second-reading-of-retired-rules-and-handoffs.md) has traced what the new ones showed:
 
 | Test | With fees |
 | --- | --- |
