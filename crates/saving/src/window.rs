@@ -206,10 +206,7 @@ impl SendWindow {
         if ends_round {
             self.last_round = self.round;
             let lasted = now.since(self.round.began_at).min(MEMORY);
-            // A round that was spent in a pause says nothing of the pace.
-            if self.pause.0 < SILENCE_MARGIN.max(self.trip() / 2) || self.trip() <= self.terms.tolerance / 2 {
-                self.usual_bytes -= scale(self.usual_bytes, lasted, MEMORY);
-            }
+            self.usual_bytes -= scale(self.usual_bytes, lasted, MEMORY);
             let is_first = std::mem::take(&mut self.is_base_stale);
             self.base_trip = if is_first { self.trip() } else { self.base_trip.min(self.trip()) };
             if self.trip() <= self.base_trip + SLIGHT_QUEUE && self.trip() <= self.terms.tolerance / 2 {
