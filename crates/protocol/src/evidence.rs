@@ -11,8 +11,7 @@ use tidewater_safety::Watch;
 use crate::{Delivery, Message, Moment, Output, Span, context::Context};
 use tidewater_time::Every;
 
-/// The relay shows everyone the saved branch anyway. So a follower hurries only while the log stands still, and a gateway
-/// then or while a proof is fresh.
+/// For a follower, one whose log stands still, and a gateway. The relay shows a follower the saved branch anyway.
 const COMPARE_EVERY: [Span; 3] = [Span::from_ms(400), Span::from_ms(200), Span::from_ms(100)];
 /// A log that has not grown for this long has stalled. That leaves a follower several comparisons within a slot.
 pub(crate) const STALL: Span = Span::from_ms(700);
@@ -226,10 +225,7 @@ impl EquivocationDetector {
             ctx.send_keys(to, Delivery::Urgent, Message::Offence(offence));
         }
         self.answer_callers(ctx);
-        // One that has only just been flooded needs no repeat yet.
-        let is_to_repeat = |since, size| is_fresh(ctx, since, size) && ctx.since(since) >= COMPARE_EVERY[2];
-        let hurries = is_stalled || self.convicted.values().any(|(_, since, size)| is_to_repeat(*since, *size));
-        let haste = if ctx.me.is_some() { 2 * usize::from(hurries) } else { usize::from(is_stalled) };
+        let haste = if ctx.me.is_some() { 2 } else { usize::from(is_stalled) };
         if !self.compare.due(ctx.now, COMPARE_EVERY[haste]) {
             return;
         }
