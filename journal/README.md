@@ -39,6 +39,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [short-lookahead](short-lookahead.md) | Must a chain publish 34 slots ahead? | |
 | [two-sites-lost](two-sites-lost.md) | Why do users wait when two sites are lost? | |
 | [slow-leaders](slow-leaders.md) | Does a slow leader cost more than a dead one, and do turns rotate? | |
+| [mixed-troubles](mixed-troubles.md) | What makes the tail when several troubles come at once? | |
 
 ## Saving and overload
 
@@ -70,6 +71,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [answers-wait-for-receipts](answers-wait-for-receipts.md) | Can an answer leave before its record is written? | |
 | [the-loop-only-decides](the-loop-only-decides.md) | Do clients and signatures belong on other threads? | |
 | [lines-in-doubt](lines-in-doubt.md) | Must failed takeovers be taken for slow lines? | |
+| [urgent-transactions](urgent-transactions.md) | How does a cancel pass a gateway's queues? | |
+| [witnesses-as-hubs](witnesses-as-hubs.md) | What do those on duty send, and what did each lever gain? | |
 
 ## Transport and relay
 
@@ -95,6 +98,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [one-rate](one-rate.md) | Can one rule find the line's rate? | |
 | [least-parity](least-parity.md) | What is the least parity that a leg's p99 allows? | |
 | [followers-trees](followers-trees.md) | How do followers mend the top of a tree, and hear of the ledger? | |
+| [off-duty](off-duty.md) | What can a node off duty be spared? | |
 
 ## Disks and machines
 
@@ -110,6 +114,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [answer-before-the-sync](answer-before-the-sync.md) | May a gateway answer before its own record is synced? | |
 | [rolling-upgrades](rolling-upgrades.md) | How are nodes upgraded with no stop? | |
 | [join-and-doctor](join-and-doctor.md) | What does a new operator need to learn? | |
+| [the-tail-on-one-machine](the-tail-on-one-machine.md) | What do the slowest 1% wait for on one machine? | |
 
 ## The base ledger
 
@@ -142,6 +147,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [when-a-replica-may-go-on](when-a-replica-may-go-on.md) | When may a restarted replica go on without the others? | |
 | [withdrawals](withdrawals.md) | How can money leave, when nothing is executed? | |
 | [fees](fees.md) | Who pays for the log's bytes? | |
+| [retired-rules](retired-rules.md) | What stopped running, and how does an old chain go on? | |
 
 ## Clients
 
@@ -166,6 +172,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [whom-a-node-believes](whom-a-node-believes.md) | Whose address does a node believe, and whom does it trust? | |
 | [hedging](hedging.md) | When should a client send through a second gateway? | |
 | [ethereum-open-block](ethereum-open-block.md) | What may a receipt say before its block has closed? | |
+| [ethereum-withdrawals](ethereum-withdrawals.md) | How does only deposited ether leave? | |
+| [send-pipe](send-pipe.md) | How does a language with no client send? | |
 
 ## Checking
 
@@ -194,6 +202,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [test-of-withdrawals](test-of-withdrawals.md) | Do withdrawals stay right under faults, liars and bad input? | |
 | [followers-tested](followers-tested.md) | Do the streams and trees keep the promises? | |
 | [second-reading-of-the-saving-path](second-reading-of-the-saving-path.md) | Do hubs, hedges and the leaner transport keep the promises? | |
+| [second-reading-of-retired-rules-and-handoffs](second-reading-of-retired-rules-and-handoffs.md) | What did new duties show, and are the changed tests as strict? | |
+| [testing-fees](testing-fees.md) | Do fees bill rightly under faults? | |
+| [merging-the-timing-rules](merging-the-timing-rules.md) | Which of the new timing rules broke three tests? | |
 
 ## Measuring
 
@@ -226,6 +237,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [benchmark](benchmark.md) | How are builds and peers timed in turn? | |
 | [routes-on-64-machines](routes-on-64-machines.md) | Which route to the witnesses wins on separate machines? | |
 | [a-third-of-the-fleet](a-third-of-the-fleet.md) | Do followers' streams hold on real machines? | |
+| [periods-on-64-machines](periods-on-64-machines.md) | Do longer periods and hubs pay on rented machines? | |
+| [rented-machines](rented-machines.md) | How far is `simulate` from real runs? | |
+| [the-whole-fleet](the-whole-fleet.md) | Do 2,000 real followers keep up? | |
 
 ## Bugs
 
@@ -364,7 +378,7 @@ The last column names later entries that have changed or replaced the fix.
 | [Four slow spells that were never explained](bugs/e25-four-unexplained-slow-spells.md) | Not seen again | |
 | [Entries that a failed disk never took do not delay an election](bugs/e26-entries-only-in-memory.md) | Refuted | |
 | [A liar can raise the slot to sign off by 17](bugs/e26-slot-named-too-high.md) | Bound | |
-| [Many addresses can fill the ledger's disks](bugs/e27-free-transactions-fill-the-disks.md) | **Open** | [archives](archives.md) |
+| [Many addresses can fill the ledger's disks](bugs/e27-free-transactions-fill-the-disks.md) | Fixed | [archives](archives.md) |
 | [A replica took a reader's word for its key](bugs/e28-unpaced-readers-and-waiting-health-checks.md) | Fixed | |
 | [The calls of a client that had gone ran on](bugs/e29-departed-clients-and-held-buffers.md) | Fixed | |
 | [A lying witness draws the log twice, and lent pieces cost long searches](bugs/e30-a-witness-draws-the-log-twice.md) | Fixed | [one-loop](one-loop.md) |
@@ -747,7 +761,7 @@ The last column names later entries that have changed or replaced the fix.
 | [A borrower makes the disk read for free](bugs/a-borrower-makes-the-disk-read-for-free.md) | Fixed | |
 | [A cheaper rival of an early Ethereum nonce gets a hash too](bugs/a-cheaper-rival-of-an-early-nonce-gets-a-hash.md) | Fixed | |
 | [A hub that trickled held its zone up for a second](bugs/a-hub-that-trickles.md) | Fixed | |
-| [A lying hub can reorder a connection's transactions](bugs/a-lying-hub-can-reorder.md) | **Open** | |
+| [A lying hub can reorder a connection's transactions](bugs/a-lying-hub-can-reorder.md) | Fixed | |
 | [A stuck follower asks the wrong peers](bugs/a-stuck-follower-asks-the-wrong-peers.md) | Fixed | |
 | [A used Ethereum nonce gets a second hash from another adapter](bugs/a-used-nonce-gets-a-hash-from-another-adapter.md) | Fixed | |
 | [An attester ended well, and left all withdrawals held](bugs/attester-leaves-a-hold-behind.md) | Fixed | |
@@ -758,3 +772,14 @@ The last column names later entries that have changed or replaced the fix.
 | [Sends that waited to hedge kept a client busy](bugs/waiting-hedges-spin.md) | Fixed | |
 | [`tidewater withdraw` printed a secret key](bugs/withdraw-prints-a-key-file.md) | Fixed | |
 | [Ordinary input stopped an attester, or was misread](bugs/withdrawals-input-as-people-save-it.md) | Fixed | |
+| [A promise that is kept late counts as unclaimed](bugs/a-promise-that-is-kept-late-counts-as-unclaimed.md) | Fixed | |
+| [A replica was ready before it had its vote back](bugs/a-replica-is-ready-before-it-has-its-vote.md) | Fixed | |
+| [A takeover's witnesses fetched the log again](bugs/a-takeovers-witnesses-fetch-the-log-again.md) | Fixed | |
+| [An adopted tail fills the send window](bugs/an-adopted-tail-fills-the-send-window.md) | Fixed | |
+| [An unreadable pack was noted as empty](bugs/an-unreadable-pack-is-noted-as-empty.md) | Fixed | |
+| [Nothing said that a gateway was held to its allowance](bugs/nothing-says-that-a-gateway-is-held-to-its-allowance.md) | Fixed | |
+| [A gateway that restarts while the ledger is down forgets that it has no money](bugs/restarted-gateway-forgets-its-balance.md) | **Open** | |
+| [The audit blames a joiner for what it never took](bugs/the-audit-blames-a-joiner-for-what-it-never-took.md) | Fixed | |
+| [The audit never finished reading the state of a chain with fees](bugs/the-audit-never-reads-the-state-of-a-chain-with-fees.md) | Fixed | |
+| [The lab could not adopt new rules on a chain of version 6](bugs/the-lab-cannot-adopt-on-version-6.md) | Fixed | |
+| [Unsigned appeals get honest forwarders barred](bugs/unsigned-appeals-bar-honest-forwarders.md) | **Open** | |

@@ -34,7 +34,7 @@ Real processes agreed that the profile is flat. Among 20 gateways at 2,000 trans
 | A turn looks at all peers' wishes only near the schedule's end, and at a checkpoint only when its vote is due | `443469bf` | Those were 1.3% and 1.0% |
 | The transport rests while any long send arrives piecemeal, where the relay asked for that, and only for parcels | `6b7b6bcb` | None in `simulate`: a follower took 0.093 core before and 0.094 after. It is less plumbing. |
 | A spreader looks at its line every 900 µs, not 500 | `443469bf` | 0.247 to 0.246 simulated core, for 1 ms of lag |
-| Gateways compare headers every 400 ms while the log grows, not 100 | `443469bf` | 15 messages a second fewer, by arithmetic |
+| Gateways compare headers every 400 ms while the log grows, not 100 | `443469bf` | 15 messages a second fewer, by arithmetic. [**Reverted.**](merging-the-timing-rules.md) |
 | Datagrams that a card hands over one by one are merged into batches | `50b7d3ce` | With receive offload turned off, a follower's samples in sessions and clocks fell from 268 to 190, of 4,000. Its whole time, 75 and 78 thousandths of a core, shows nothing. One pair, at 3,600 datagrams a second. **Reverted.** The lab takes a batch for one that its sender's line has paced, so merged datagrams passed its incoming lines for free, which a test showed. |
 
 ## Tried, and not kept

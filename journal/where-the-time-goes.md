@@ -99,6 +99,51 @@ The overload after a takeover is gone: the second after each had a p99 of 94 to 
 **What stands in the way.** Those on duty are as busy as before, since the way in was only a third of the leader's datagrams. The rest are the relay's, compact fragments, votes and heartbeats. A loop that is taken up for 87% of the time turns each pause of its host into a queue.
 The way to the leader takes 15 ms here and 8 on quiet hosts, where a leg needs 5, so slow hubs seem to cost as well.
 
+## With witnesses as hubs, and fees
+
+`9423d5a3` ran the same scenario once, on machines whose median one lost 10.8% of its time. One of the 67 gave no results, and the rest had no violation. That build also had rules for slow leaders that were later narrowed.
+
+| 40,000 a second at 20% loss, with a killed leader and a liar | Hubs off duty | Now |
+| --- | --- | --- |
+| **The wait** | 42 / 173 | **44 / 130** |
+| The limit | 21 / 34 | 24 / 56 |
+| Times the limit | 2.0 / 5.1 | 1.8 / 2.3 |
+| *One transaction* | | |
+| Its gateway reads and checks it | 1.4 / 8 | 1.6 / 10 |
+| Its client gives up on a gateway | 0 / 1 | 0 / 2 |
+| To the leader | 15.0 / 100 | 11.5 / 19 |
+| A handoff, and the leader's cut | 3.6 / 20 | 4.5 / 35 |
+| To the witnesses | 9.6 / 33 | 11.1 / 42 |
+| Their sync | 3.1 / 5 | 4.8 / 18 |
+| The answer | 9.2 / 54 | **10.6 / 89** |
+| *One fragment is on the disks of* | | |
+| half of its witnesses | 10.5 / 27 | 11.3 / 27 |
+| seven | 13.5 / 44 | 14.6 / 40 |
+| nine | 23.6 / 126 | 25.4 / 152 |
+| all ten | 49 / 368 | 57 / 1,060 |
+| Fragments that all ten synced | 97% | 76% |
+| *Share of all cores: leader, witness, off duty* | | |
+| Computing | 24, 19, 9% | 23, 19, 8% |
+| In the kernel | 35, 28, 18% | 30, 27, 16% |
+| Taken by other guests | 6, 14, 13% | 10, 16, 15% |
+| Idle, waiting for the disk | 5, 6, 4% | 5, 5, 4% |
+| Idle, waiting for messages | 30, 34, 56% | 32, 33, 57% |
+| The loop runs, and waits for a core | 87, 76, 24% | 82, 73, 20% |
+| Datagrams a second at the busiest on duty | 84,000 | 64,000 |
+
+The target for such noisy hosts is 1.5 times their floor, or 84 ms, so it is still missed. **The last are last for a slower machine again:** two fifths of the slowest waits are in the answer, and the next most in the takeovers' slots.
+The quarter of the machines that lost over 22% of their time were the last witness for 27% of their fragments, and the best half for 2% at most.
+
+Two more runs on those machines, with a host or four missing and no other violation:
+
+| | The wait | The floor | |
+| --- | --- | --- | --- |
+| The same faults, and 100,000 a second for 3 s | 50 / 254 | 22 / 51 | Nobody was refused in the end. The surge's second had a p99 of 600. [With 2,000 followers](the-whole-fleet.md) it had over 7,000. |
+| 120,000 a second, no loss | 162 / 9,634 | 24 / 242 | 0.6% were refused. The machines dropped 530,000 packets, and the busiest on duty handled 90,000 a second. |
+
+**What stands in the way.** A quarter fewer datagrams on duty took a tenth off the kernel's share, and the loop is still taken up for four fifths of the time. The median is 20 ms above the floor, and no stage has more than 6 of those.
+Three times the peak meets these machines' limit on datagrams. [No cheaper way off duty](off-duty.md) was found either. Larger datagrams are the one big lever that is left, at 18% by arithmetic, and need the path's size to be known.
+
 ## On one machine
 
 `d8cff6e7` has the old pacer again, and has not run on separate machines. It ran in turn with `cfc83538` on 32 threads **without IFMA**, for 10 s with seeds 76001 to 76003. No run had a violation. Cells are p50 / p99 in ms.
