@@ -124,7 +124,7 @@ impl Borrower {
     }
 
     fn slack(&self, now: u64) -> u64 {
-        self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63)
+        self.slack.0 >> ((now - self.slack.1) / (knob!("K_HALF", 1000) * MS)).min(63)
     }
 
     pub fn promised(&mut self, now: u64, from: PublicKey, stripes: Stripes, chunks: u16) {
@@ -149,8 +149,9 @@ impl Borrower {
         });
         if is_from_parent {
             self.needs[at].is_on_loan = false;
-        } else if !is_news {
-            self.slack = ((self.slack(now) + NEEDLESS).min(MAX_SLACK), now);
+        }
+        if !is_news && (!is_from_parent || knob!("K_DUP", 0) == 1) {
+            self.slack = ((self.slack(now) + knob!("K_NEEDLESS", 20) * MS).min(knob!("K_SLACK", 400) * MS), now);
         }
         for place in [at, ALL] {
             let need = &mut self.needs[place];
@@ -194,7 +195,7 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at) + io.read_delay;
+            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at + self.slack(io.now) * knob!("K_PACE", 0)) + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
@@ -210,7 +211,7 @@ impl Borrower {
     }
 
     fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
-        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
+        let (need, wait) = (&self.needs[place], knob!("K_WAIT", 70) * MS + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
@@ -226,11 +227,11 @@ impl Borrower {
             return gap.since + WAIT / 4;
         }
         let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
-        if self.is_live(now) || need.is_on_loan || need.is_slow(now) {
+        if self.is_live(now) || (need.is_on_loan && knob!("K_ONLOAN", 1) == 1) || need.is_slow(now.saturating_sub(self.slack(now) * knob!("K_QSLACK", 0))) {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max)
+        others.map(|(_, other)| other.grew_at + QUIET + self.slack(now) * knob!("K_QSLACK", 0)).fold(overdue_at, u64::max)
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {
@@ -261,7 +262,7 @@ impl Borrower {
             self.lenders.truncate(REMEMBERED_LENDERS - 1);
             self.lenders.push_front(lender);
         }
-        let bytes = MAX_LOAN_BYTES.min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
+        let bytes = MAX_LOAN_BYTES.min((knob!("K_FIRST", 256) as usize * 1024) << need.streak.min(8)) as u32;
         let request = Message::Borrow { range, bytes, checkpoint: cache.checkpoint.position() };
         io.send(vec![lender], Delivery::Urgent, request.encode());
     }
