@@ -109,7 +109,7 @@ impl Children {
             _ => other.rank() < new.rank(),
         };
         let lowest = rivals.clone().rev().filter(gives_way).min_by_key(|other| other.rank());
-        lowest.filter(|_| offer.fanout > 0 && (offer.path.is_empty() || knob!("K_OUST", 1) == 1 || (knob!("K_OUST", 1) == 2 && new.rank() == Part::Feeder))).map(|other| other.contact.key)
+        lowest.filter(|_| offer.fanout > 0).map(|other| other.contact.key)
     }
 
     /// Answers one that asks for a place, or whether it still has its own.

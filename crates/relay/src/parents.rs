@@ -64,7 +64,7 @@ struct Parent {
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
         now >= self.doubted_at + 2 * PROBE
-            || (self.lateness >= knob!("K_LATE", 170) as u32 && (now >= self.since + knob!("K_TENURE", 300) * MS || !self.has_delivered))
+            || (self.lateness >= TOO_LATE && (now >= self.since + TENURE || !self.has_delivered))
     }
 
     fn hear(&mut self, now: u64) {
@@ -169,10 +169,6 @@ impl Parents {
             Own { has_no_place: false, .. } => Part::Reserve,
             Own { .. } => Part::Leaf,
         }
-    }
-
-    pub fn was_late(&self, stripe: Stripe) -> bool {
-        self.feeds[usize::from(stripe)].parent.as_ref().is_none_or(|parent| parent.lateness > 10 || !parent.has_delivered)
     }
 
     pub fn lacks_one(&self) -> bool {
@@ -364,7 +360,7 @@ impl Parents {
             match feed.parent.as_mut().filter(|parent| !parent.is_failing(io.read_until())) {
                 None => feed.search.get_or_insert_default().aim = Aim::Replace,
                 Some(parent)
-                    if io.now >= parent.climb_at && parent.path.len() >= high_enough && feed.search.is_none() && (knob!("K_CLIMB", 1) == 1 || (knob!("K_CLIMB", 1) == 2 && part == Part::Feeder)) =>
+                    if io.now >= parent.climb_at && parent.path.len() >= high_enough && feed.search.is_none() =>
                 {
                     parent.climb_every = (2 * parent.climb_every).min(*CLIMB.end());
                     parent.climb_at = io.in_about(parent.climb_every);

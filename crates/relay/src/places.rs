@@ -49,7 +49,7 @@ pub(crate) struct Places {
 impl Places {
     /// How many children a follower takes, unless it is pressed.
     pub fn fanout(&self, now: u64) -> usize {
-        FANOUT.saturating_sub(self.recovered_at.saturating_sub(now).div_ceil(knob!("K_REGAIN", 2000) * MS) as usize)
+        FANOUT.saturating_sub(self.recovered_at.saturating_sub(now).div_ceil(REGAIN) as usize)
     }
 
     /// Notes that a gateway's saved log has grown by `bytes`, to `end`.
@@ -96,7 +96,7 @@ impl Relay {
         let path = self.path_to_tell(stripe);
         if !self.gateways.seated() {
             let usual = self.places.fanout(self.io.now);
-            let fanout = if is_pressed { (usual * MAX_FANOUT / FANOUT).max(knob!("K_LEAST", 1) as usize) } else { usual };
+            let fanout = if is_pressed { (usual * MAX_FANOUT / FANOUT).max(1) } else { usual };
             let fanout = self.parents.path_through(self.io.me, stripe).map_or(0, |_| fanout);
             return Offer { fanout, path, ..Offer::default() };
         }
@@ -144,9 +144,9 @@ impl Relay {
     }
 
     pub(crate) fn on_leave(&mut self, key: PublicKey, stripe: Stripe, was_late: bool) {
-        if was_late && !(knob!("K_EXCUSE", 0) == 1 && self.parents.was_late(stripe)) && self.children.has(&key, stripe) {
+        if was_late && self.children.has(&key, stripe) {
             let free = FANOUT.saturating_sub(self.children.len() - 1) as u64;
-            self.places.recovered_at = self.places.recovered_at.max(self.io.now + free * knob!("K_REGAIN", 2000) * MS * knob!("K_CLOSE", 1));
+            self.places.recovered_at = self.places.recovered_at.max(self.io.now + free * REGAIN);
         }
         self.children.leave(&key, stripe);
     }

@@ -24,7 +24,8 @@ use crate::{
 
 /// A stripe is overdue once a later fragment has been here this long.
 const WAIT: u64 = 70 * MS;
-/// Each loan that proves needless adds this to the wait, up to a limit. The sum halves every second.
+/// Each chunk that comes twice adds this to every wait, up to a limit. The sum halves every second. So loans stay few when all
+/// parents are late, as on machines that are nearly full.
 const NEEDLESS: u64 = 20 * MS;
 const MAX_SLACK: u64 = 400 * MS;
 const HALF_LIFE: u64 = 1_000 * MS;
@@ -124,7 +125,7 @@ impl Borrower {
     }
 
     fn slack(&self, now: u64) -> u64 {
-        self.slack.0 >> ((now - self.slack.1) / (knob!("K_HALF", 1000) * MS)).min(63)
+        self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63)
     }
 
     pub fn promised(&mut self, now: u64, from: PublicKey, stripes: Stripes, chunks: u16) {
@@ -150,8 +151,8 @@ impl Borrower {
         if is_from_parent {
             self.needs[at].is_on_loan = false;
         }
-        if !is_news && (!is_from_parent || knob!("K_DUP", 0) == 1) {
-            self.slack = ((self.slack(now) + knob!("K_NEEDLESS", 20) * MS).min(knob!("K_SLACK", 400) * MS), now);
+        if !is_news {
+            self.slack = ((self.slack(now) + NEEDLESS).min(MAX_SLACK), now);
         }
         for place in [at, ALL] {
             let need = &mut self.needs[place];
@@ -195,7 +196,8 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let ask_at = self.overdue_at(io.now, cache, place, gap).max(self.needs[place].ask_at + self.slack(io.now) * knob!("K_PACE", 0)) + io.read_delay;
+            let again_at = self.needs[place].ask_at + self.slack(io.now);
+            let ask_at = self.overdue_at(io.now, cache, place, gap).max(again_at) + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
@@ -211,14 +213,14 @@ impl Borrower {
     }
 
     fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
-        let (need, wait) = (&self.needs[place], knob!("K_WAIT", 70) * MS + self.slack(now));
+        let (need, slack) = (&self.needs[place], self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
                 .any(|at| self.parents[at].0.is_some() && self.needs[at].grew_at > need.asked_at && !need.is_on_loan);
             let silence = match () {
                 () if need.has_helped && !is_fed && !self.is_live(now) => 0,
-                () => SILENCES[usize::from(!cache.is_busy())] + self.slack(now),
+                () => SILENCES[usize::from(!cache.is_busy())] + slack,
             };
             return gap.since.max(adopted_at) + silence;
         }
@@ -226,12 +228,12 @@ impl Borrower {
         if parent.is_none() {
             return gap.since + WAIT / 4;
         }
-        let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
-        if self.is_live(now) || (need.is_on_loan && knob!("K_ONLOAN", 1) == 1) || need.is_slow(now.saturating_sub(self.slack(now) * knob!("K_QSLACK", 0))) {
+        let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + WAIT + slack;
+        if self.is_live(now) || need.is_on_loan || need.is_slow(now.saturating_sub(slack)) {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        others.map(|(_, other)| other.grew_at + QUIET + self.slack(now) * knob!("K_QSLACK", 0)).fold(overdue_at, u64::max)
+        others.map(|(_, other)| other.grew_at + QUIET + slack).fold(overdue_at, u64::max)
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {
@@ -262,7 +264,7 @@ impl Borrower {
             self.lenders.truncate(REMEMBERED_LENDERS - 1);
             self.lenders.push_front(lender);
         }
-        let bytes = MAX_LOAN_BYTES.min((knob!("K_FIRST", 256) as usize * 1024) << need.streak.min(8)) as u32;
+        let bytes = MAX_LOAN_BYTES.min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
         let request = Message::Borrow { range, bytes, checkpoint: cache.checkpoint.position() };
         io.send(vec![lender], Delivery::Urgent, request.encode());
     }

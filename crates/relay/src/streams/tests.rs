@@ -230,6 +230,13 @@ fn chunks_may_come_in_any_order_and_each_comes_once() {
 }
 
 #[test]
+fn little_is_borrowed_when_every_chunk_may_be_late() {
+    let mut fleet = Fleet { jitter: 40, unsaved: log(1_010, 30_000).into(), ..Fleet::new(7) };
+    fleet.run(6_000);
+    assert!(fleet.is_level() && fleet.most_received() < 1.05, "{}", fleet.most_received());
+}
+
+#[test]
 fn a_child_that_stops_reading_holds_up_nobody_and_catches_up_from_the_disk() {
     let mut fleet = Fleet { unsaved: log(606, 40_000).into(), ..Fleet::new(7) };
     fleet.run(50);
