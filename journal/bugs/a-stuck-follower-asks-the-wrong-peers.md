@@ -25,3 +25,12 @@ These are single runs on four full cores, with unlike gaps, so **they do not pro
 A new follower still waits 1.5 s before it closes a gap below old gateways. With half of the gateways upgraded, the worst lag was 0.6 s, so upgrade gateways first.
 
 **Tests.** `protocol::a_peer_that_has_helped_is_asked_again_only_while_it_helps`, `protocol::a_follower_with_a_gap_asks_a_gateway_every_other_time` and `protocol::a_slow_follower_is_sent_little_twice`. Each was seen to fail without the fix.
+
+**The wait itself was the main cause.** Below old gateways nobody streams or lends, so each gap took 1.5 s, and each refusal as long again. Before version 7, a follower that knows of a gap now waits 0.2 s, and asks the next peer at once.
+Twelve followers were upgraded in pairs below eight gateways of 0.5.0, on four busy cores (`788ee9c8`, single runs). Most of what is left is the second after a restart, before a follower joins the old trees.
+
+| Lag p99, ms | At 1.6 MB/s | At 3 MB/s |
+| --- | --: | --: |
+| Before | 2,187 | 7,012 |
+| The shorter wait | 1,712 | |
+| And the next peer at once | 1,348 | 1,405 |

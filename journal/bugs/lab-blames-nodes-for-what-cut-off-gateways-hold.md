@@ -24,3 +24,5 @@ In the other runs every proof took at most 150 ms. The liar was slashed in each 
 - A follower's lag counts entries that were saved just before the cut. Its check excuses a fault of the follower, and throttled gateways, but no isolated ones.
 
 **Open,** with no test. First trace who held each branch in seed 2: if the connected nodes had both, the proof was really late.
+
+The followers' check now [waits for the chain to save again](followers-blamed-after-a-power-cut.md). These seeds were not run again.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use tidewater_client::{Verifier, wire::Evidence};
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Request};
-use tidewater_ledger_client::Cursor;
+use tidewater_ledger_client::{Cursor, Error};
 use tidewater_rules::{Block, Header, Offence, Slot};
 use tokio::time::timeout;
 
@@ -21,6 +21,9 @@ use crate::{
     site::{Pending, SettledRun, Site, Word},
     wrapped::{Note, read_notes},
 };
+
+/// How often a ledger that is at its limit is asked. Each pause is 100 ms longer than the last.
+const CROWDED_TRIES: u64 = 30;
 
 impl Site for Run {
     fn now_us(&self) -> u64 {
@@ -122,7 +125,15 @@ impl Site for Run {
     }
 
     fn settled_from(&self, index: u64) -> Result<SettledRun> {
-        let page = self.chain.runtime.block_on(self.chain.ledger.read(Cursor::Index(index)))?;
+        // Every host asks at the same moment, and a replica serves only so many at once.
+        let read = |tries| {
+            std::thread::sleep(Duration::from_millis(100 * tries));
+            self.chain.runtime.block_on(self.chain.ledger.read(Cursor::Index(index)))
+        };
+        let is_crowded =
+            |page: &Result<_, Error>| matches!(page, Err(Error::Unavailable(why)) if why.contains("at its limit"));
+        let page =
+            (0..CROWDED_TRIES).map(read).find(|page| !is_crowded(page)).context("the ledger stays at its limit")??;
         let page = page.context("the ledger lacks a settled entry")?;
         Ok(Box::new(move |index| page.promise(index)))
     }
