@@ -1,6 +1,6 @@
 # Slow parents
 
-A slow follower now sinks to the leaves, and sets nobody's pace. In a model of rented machines, followers that return catch up at 21 MB/s and not 16, and a surge no longer leaves all behind for good.
+A slow follower now sinks to the leaves, and sets nobody's pace. In a model of rented machines, followers that return catch up at 22 MB/s and not 16, and a surge no longer leaves all behind for good.
 Real machines have [not confirmed that](the-whole-fleet.md).
 
 ## The problem

@@ -59,12 +59,21 @@ It then has the run's other marks too: loans of 29%, and 6% of the stripes witho
 | Windows of 512 KiB | 510 / 1,280 | 0.17 | 1.18 |
 | Next to no loans, and no climbing | 710 / 5,790 | 0.00 | 1.09 |
 | A parent's late copy lengthens the wait, as a lender's did | 175 / 450 | 0.07 | 1.08 |
-| **The same, for every wait and between loans** (`bc41a51b`) | 170 / 400 | 0.05 | 1.06 |
+| The same, for every wait and between loans (`bc41a51b`) | 170 / 400 | 0.05 | 1.06 |
 | The same, up to 1.5 s and not 0.4 | 170 / 460 | 0.04 | 1.05 |
+| **Every wait grows with the bytes that came twice in the median stripe** | 150 / 390 | 0.08 | 1.09 |
 
-The flaw was that a loan counted as needless only if it lost the race. One that won by a millisecond cost the same bytes, and looked like a success. A dead or withholding parent sends no copy, so it is replaced as quickly as before.
+The flaw was that a loan counted as needless only if it lost the race. One that won by a millisecond cost the same bytes, and looked like a success.
 
-The fix costs followers that return about 1 MB/s of 22. It moves the cliff and does not remove it: at 6.8 ns the median is 1,060 ms, where it was 2,120.
+`bc41a51b` looked best, but one slow parent could then hold its child back. `simulate` showed it, in single runs:
+
+| The others' lag p99, ms | No damping | `bc41a51b` | By the median stripe |
+| --- | --: | --: | --: |
+| A fifth slow | 207 | 332 | 233 |
+| A fifth withholding | 213 | 255 | 202 |
+| `followers-slow-hosts`, seeds 2 and 3 | 285, 449 on `dc7a273e` | 1,061, 5,177 | 565, 399 |
+
+With the last, those that return in that scenario take in 20 and 22 MB/s, and 21.8 in the model. Damping moves the cliff and does not remove it: at 6.8 ns, `bc41a51b` had a median of 1,060 ms, where it was 2,120.
 
 ## What stands in the way
 

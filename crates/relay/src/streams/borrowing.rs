@@ -11,7 +11,7 @@ use tidewater_protocol::Delivery;
 use tidewater_rules::PublicKey;
 
 use super::{
-    Family,
+    Chunk, Family,
     cache::{Cache, END, Gap, Gaps, next},
     sending::MAX_LOAN_BYTES,
     wire::{Message, Range, Stripes},
@@ -24,11 +24,14 @@ use crate::{
 
 /// A stripe is overdue once a later fragment has been here this long.
 const WAIT: u64 = 70 * MS;
-/// Each chunk that comes twice adds this to every wait, up to a limit. The sum halves every second. So loans stay few when all
-/// parents are late, as on machines that are nearly full.
+/// Each loan that proves needless adds this to the wait, up to a limit. The sum halves every second.
 const NEEDLESS: u64 = 20 * MS;
 const MAX_SLACK: u64 = 400 * MS;
 const HALF_LIFE: u64 = 1_000 * MS;
+/// On machines that are nearly full every parent is late, and loans make them later. So the bytes that come twice are summed by
+/// stripe, and halve in this time. Beyond a few in most stripes, each KiB adds half a millisecond to every wait and between loans.
+const COPIES_HALF_LIFE: u64 = 2_000 * MS;
+const FEW_COPIES_BYTES: u64 = 128 << 10;
 /// The stream counts as live for this long after a chunk that was not old.
 const LIVE: u64 = 300 * MS;
 /// A follower that is behind has nothing to do once its other stripes have brought nothing for this long.
@@ -104,6 +107,8 @@ pub(super) struct Borrower {
     parents: [(Option<PublicKey>, u64); STRIPES as usize],
     /// What is added to the wait, and when that was set.
     slack: (u64, u64),
+    /// By stripe, the bytes that have come twice, and when that was set.
+    copies: [(f64, u64); STRIPES as usize],
     /// See [`crate::Relay::set_arrival_check`].
     pub is_arriving: Box<dyn Fn(&PublicKey) -> bool + Send>,
 }
@@ -112,8 +117,8 @@ const ALL: usize = STRIPES as usize;
 
 impl Borrower {
     pub fn new() -> Borrower {
-        let (needs, lenders, live_until, parents, slack) = Default::default();
-        Borrower { needs, lenders, live_until, parents, slack, is_arriving: Box::new(|_| false) }
+        let (needs, lenders, live_until, parents, slack, copies) = Default::default();
+        Borrower { needs, lenders, live_until, parents, slack, copies, is_arriving: Box::new(|_| false) }
     }
 
     pub fn is_live(&self, now: u64) -> bool {
@@ -128,6 +133,18 @@ impl Borrower {
         self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63)
     }
 
+    fn copies(&self, now: u64, stripe: usize) -> f64 {
+        let (bytes, at) = self.copies[stripe];
+        bytes * (-((now - at) as f64) / COPIES_HALF_LIFE as f64).exp2()
+    }
+
+    /// One slow parent spoils only one stripe, and is no reason to hold back.
+    fn restraint(&self, now: u64) -> u64 {
+        let mut copies: [u64; ALL] = std::array::from_fn(|stripe| self.copies(now, stripe) as u64);
+        copies.sort_unstable();
+        (copies[ALL / 2].saturating_sub(FEW_COPIES_BYTES) / 2).min(MAX_SLACK)
+    }
+
     pub fn promised(&mut self, now: u64, from: PublicKey, stripes: Stripes, chunks: u16) {
         let place = if stripes == Stripes::ALL { Some(ALL) } else { stripes.iter().next().map(usize::from) };
         let need = place.map(|place| &mut self.needs[place]);
@@ -138,7 +155,8 @@ impl Borrower {
     }
 
     /// Notes a chunk that begins in `stripe`, and has brought something in the `new` stripes.
-    pub fn received(&mut self, now: u64, from: PublicKey, stripe: Stripe, new: Stripes, is_old: bool) {
+    pub fn received(&mut self, now: u64, chunk: &Chunk, stripe: Stripe, new: Stripes) {
+        let Chunk { from, is_old, .. } = *chunk;
         let (at, is_news) = (usize::from(stripe), new != Stripes::default());
         let is_from_parent = self.parents[at].0 == Some(from);
         if is_news && !is_old {
@@ -148,10 +166,12 @@ impl Borrower {
             let need = &mut self.needs[usize::from(stripe)];
             (need.grew_at, need.is_fresh) = (now, !is_old);
         });
+        if !is_news {
+            self.copies[at] = (self.copies(now, at) + chunk.bytes.len() as f64, now);
+        }
         if is_from_parent {
             self.needs[at].is_on_loan = false;
-        }
-        if !is_news {
+        } else if !is_news {
             self.slack = ((self.slack(now) + NEEDLESS).min(MAX_SLACK), now);
         }
         for place in [at, ALL] {
@@ -187,7 +207,7 @@ impl Borrower {
             let holds_up = !waits && waiting.iter().filter(|waits| **waits).count() >= 2;
             need.holds_up_since = holds_up.then(|| need.holds_up_since.unwrap_or(io.now));
         }
-        let (mut due, mut in_vain) = (u64::MAX, Stripes::default());
+        let (mut due, mut in_vain, restraint) = (u64::MAX, Stripes::default(), self.restraint(io.now));
         for (place, gap) in gaps.into_iter().chain([silence]).enumerate() {
             if gap.is_none_or(|gap| gap.since > self.needs[place].asked_at) {
                 self.needs[place].tries = 0;
@@ -196,8 +216,8 @@ impl Borrower {
             if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
-            let again_at = self.needs[place].ask_at + self.slack(io.now);
-            let ask_at = self.overdue_at(io.now, cache, place, gap).max(again_at) + io.read_delay;
+            let overdue_at = self.overdue_at(io.now, cache, place, gap, restraint);
+            let ask_at = overdue_at.max(self.needs[place].ask_at) + restraint + io.read_delay;
             if io.now < ask_at {
                 due = due.min(ask_at);
                 continue;
@@ -212,15 +232,15 @@ impl Borrower {
         (due, in_vain)
     }
 
-    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap) -> u64 {
-        let (need, slack) = (&self.needs[place], self.slack(now));
+    fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap, restraint: u64) -> u64 {
+        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
                 .any(|at| self.parents[at].0.is_some() && self.needs[at].grew_at > need.asked_at && !need.is_on_loan);
             let silence = match () {
                 () if need.has_helped && !is_fed && !self.is_live(now) => 0,
-                () => SILENCES[usize::from(!cache.is_busy())] + slack,
+                () => SILENCES[usize::from(!cache.is_busy())] + self.slack(now),
             };
             return gap.since.max(adopted_at) + silence;
         }
@@ -228,12 +248,12 @@ impl Borrower {
         if parent.is_none() {
             return gap.since + WAIT / 4;
         }
-        let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + WAIT + slack;
-        if self.is_live(now) || need.is_on_loan || need.is_slow(now.saturating_sub(slack)) {
+        let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
+        if self.is_live(now) || need.is_on_loan || need.is_slow(now.saturating_sub(restraint)) {
             return overdue_at;
         }
         let others = self.needs[..ALL].iter().enumerate().filter(|(at, _)| *at != place);
-        others.map(|(_, other)| other.grew_at + QUIET + slack).fold(overdue_at, u64::max)
+        others.map(|(_, other)| other.grew_at + QUIET).fold(overdue_at, u64::max)
     }
 
     fn is_line_busy(&self, now: u64, place: usize) -> bool {

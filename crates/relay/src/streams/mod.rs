@@ -119,7 +119,7 @@ impl Streams {
         self.due = now;
         let (new, gained) = self.cache.add(now, segment, chunk.is_old);
         if let Some(first) = segment.fragments.first() {
-            self.borrower.received(now, chunk.from, stripe_at(first.id().position), new, chunk.is_old);
+            self.borrower.received(now, chunk, stripe_at(first.id().position), new);
         }
         let signatures = segment.certificates.iter().map(|certificate| certificate.signatures.len()).sum::<usize>();
         let cost = segment.fragments.iter().map(|it| weight(it)).sum::<usize>() + (1 + signatures) * SIGNATURE_BYTES;

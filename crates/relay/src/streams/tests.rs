@@ -230,10 +230,24 @@ fn chunks_may_come_in_any_order_and_each_comes_once() {
 }
 
 #[test]
-fn little_is_borrowed_when_every_chunk_may_be_late() {
-    let mut fleet = Fleet { jitter: 40, unsaved: log(1_010, 30_000).into(), ..Fleet::new(7) };
-    fleet.run(6_000);
-    assert!(fleet.is_level() && fleet.most_received() < 1.05, "{}", fleet.most_received());
+fn a_follower_holds_its_loans_back_when_most_stripes_have_brought_chunks_twice() {
+    let log = log(40, 100_000);
+    let first_loan_ms = |spoilt_stripes: usize| {
+        let mut node = Fleet::new(6).nodes.remove(6);
+        node.turn();
+        let copies = log.chunks(4).take(spoilt_stripes);
+        for run in log.chunks(4).take(5).chain(copies).chain([&log[24..28]]) {
+            let parent = node.family.as_ref().unwrap().parents[usize::from(stripe_at(run[0].id().position))];
+            node.receive(parent.unwrap().0, &wire::encode_chunk(&saved(run), false));
+        }
+        let is_loan = |(_, bytes): &(_, Bytes)| matches!(Message::decode(bytes), Some((Message::Borrow { .. }, _)));
+        (0..).find(|ms| {
+            node.io.now = ms * MS;
+            node.turn().iter().any(is_loan)
+        })
+    };
+    let [none, two, three] = [0, 2, 3].map(|stripes| first_loan_ms(stripes).unwrap());
+    assert!((none, two) == (70, 70) && (150..250).contains(&three), "{none} {two} {three}");
 }
 
 #[test]
