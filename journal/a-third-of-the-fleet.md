@@ -8,7 +8,7 @@ A third of the fleet is the smallest run with trees as deep as the whole one's, 
 ## The run
 
 One run of `6709be62`, with seed 74001, on four-core virtual machines with IFMA whose datagrams travel in a tunnel. 64 gateways and three replicas had a machine each, and 672 followers shared 112, six on each.
-It lasted 54 s at 40,000 transactions a second, with 20% loss and no added delay. A leader was killed at 18 s, another lied at 25 s, and 200 followers were down from 32 to 41 s. The control ran on the gateways' machines, without followers.
+It lasted 54 s at 40,000 transactions a second, with 20% loss and round trips of 10 to 16 ms between four cities. A leader was killed at 18 s, another lied at 25 s, and 200 followers were down from 32 to 41 s. The control ran on the gateways' machines, without followers.
 
 | | With followers | Control | Target |
 | --- | --: | --: | --: |

@@ -61,7 +61,7 @@ In `followers-slow-hosts` the rate fell to 2.3 and 2.9 MB/s (`0c630850`). So a s
 ## Where the lag goes
 
 The model's median was 70 ms on quick machines with 12 ms round trips, and 120 on rented ones with 2 ms. A follower waits for the last of five stripes, each of which crosses two to four followers that store a whole chunk before they pass it on.
-So it meets the worst pause and the worst repair of about a dozen machines. Moving slow ones down gave 20 ms of that back. The real run's further 50 ms are not explained: it recorded neither trees nor loans.
+So it meets the worst pause and the worst repair of about a dozen machines. Moving slow ones down gave 20 ms of that back. The real run had round trips of 10 to 16 ms, which may account for much of its further 50. It recorded neither trees nor loans.
 
 ## The rows, in virtual time
 

@@ -7,8 +7,9 @@ Do 2,000 real followers keep up at the peak, get level after 600 of them return 
 
 ## The run
 
-**They did not keep up.** One run of `9423d5a3` played `scenarios/fleet.toml` with seed 82001, at 20% loss and with no added delay. 64 gateways and three replicas had a four-core virtual machine each, and 2,000 followers shared 334, six on each.
-Datagrams travel in a tunnel that runs on those cores. Among so many machines it also delays the first packet to a new peer. There was no control without followers.
+**They did not keep up.** One run of `9423d5a3` played `scenarios/fleet.toml` with seed 82001, at 20% loss and with round trips of 10 to 16 ms between four cities. 64 gateways and three replicas had a four-core virtual machine each, and 2,000 followers shared 334, six on each.
+Datagrams travel in a tunnel that runs on those cores. Among so many machines it also delays the first packet to a new peer.
+The ledger's ration for readers was raised for the lab. A control ran on the same gateways without followers, and 4 of its 67 hosts gave no report.
 
 | | A third of the fleet | The whole | Target |
 | --- | --- | --- | --- |
@@ -16,13 +17,14 @@ Datagrams travel in a tunnel that runs on those cores. Among so many machines it
 | Those that returned, MB/s | 12.6 | **8.9, and none level** | level in 5 s |
 | Followers that fell further behind with processor time to spare | 5 | **38** | none |
 | Slowest proof, ms | 170 | 245 | 500 |
-| Settlement p99, s | | **18.3** | 14 |
-| Users' median wait, ms | 42.5 | 54.3 | |
+| Settlement p99, s | | **18.3**; the control had 18.0 | 14 |
+| Users' wait p50 / p99, ms | 42.5 / 175 | **54.3 / 6,259**; the control had 49.9 / 254 | median within 2 |
 | A follower's cores | 0.17 | 0.22 | 0.05 |
 | Bytes sent for each of the log | 1.64 | 1.80 | |
 | Packets that a machine dropped | 30,000 | 245,000 | |
 
-The surge to 100,000 a second overloaded the gateways too, which gave users a p99 of 6 s and may explain the settlement. No saved promise was lost.
+**Followers cost users.** Beside them the surge to 100,000 a second overloaded the gateways, which carried it in the control. That is not traced. A gateway took 0.649 core and sent 238 Mbit/s, where in the control it took 0.528 core and sent 148.9.
+No saved promise was lost.
 On 209 hosts the lab could not check the followers' last entry, since all asked the ledger at once and it refused. The lab now asks again.
 
 ## What the data show
@@ -77,5 +79,5 @@ With the last, those that return in that scenario take in 20 and 22 MB/s, and 21
 
 ## What stands in the way
 
-**The fix has not run on real machines.** Even with it, six followers leave such a machine next to nothing for catching up, so a return cannot be level in 5 s. The next run should have three on each, and a surge that the gateways can carry.
+**The fix has not run on real machines.** Even with it, six followers leave such a machine next to nothing for catching up, so a return cannot be level in 5 s. The next run should have three on each, and record what gateways lend.
 A follower that is cheaper would help most. We also suspect the transport, which after a dropped burst sends one block at a time for a second. No counter shows that.
