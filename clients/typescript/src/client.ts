@@ -81,6 +81,14 @@ function copy(bytes: Uint8Array): Uint8Array {
   return new Uint8Array(bytes);
 }
 
+/** Drawn many at a time, since each draw is slow. */
+const nonces: bigint[] = [];
+
+function randomNonce(): bigint {
+  if (nonces.length === 0) nonces.push(...crypto.getRandomValues(new BigUint64Array(256)));
+  return nonces.pop() ?? 0n;
+}
+
 function isLong({ backing }: Evidence, most = MAX_SENT_LINKS): boolean {
   return backing !== "none" && "certificate" in backing && backing.certificate.links.length > most;
 }
@@ -125,7 +133,7 @@ export class Client {
 
   /** Signs a transaction that expires in about 40 s. Text is sent as UTF-8. */
   async sign(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Transaction> {
-    const nonce = options.nonce ?? new DataView(crypto.getRandomValues(new Uint8Array(8)).buffer).getBigUint64(0);
+    const nonce = options.nonce ?? randomNonce();
     const bytes = typeof payload === "string" ? utf8ToBytes(payload) : copy(payload);
     const after = options.after && parseTransaction(copy(options.after));
     const expiry = await this.#clock.expiry(patience(options));
@@ -315,7 +323,7 @@ export class Client {
       .forkSharingSilence()
       .ask({ ...patience(options), once: true }, async (peer) => {
         const found = await ask(peer).catch((error: unknown) => {
-          if (!peer.signal.aborted) this.#nodes.demote(peer.url);
+          if (!peer.isGone) this.#nodes.demote(peer.url);
           throw error;
         });
         if (found === null) throw absent;

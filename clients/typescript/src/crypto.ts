@@ -13,6 +13,8 @@ export type Purpose = "transaction" | "header" | "receipt" | "checkpoint" | "epo
 
 const [nativeHash, buffers] = [builtin("node:crypto")?.hash, builtin("node:buffer")];
 const pair = buffers?.Buffer.from(new ArrayBuffer(64));
+/** A busy sender signs under the same prefix again and again. */
+let last: { purpose: Purpose; chain: string; prefix: Uint8Array } | undefined;
 
 export function toHex(bytes: Uint8Array): string {
   return buffers?.Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString("hex") ?? bytesToHex(bytes);
@@ -34,8 +36,11 @@ export function tagged<T>(tag: string, codec: Codec<T>, value: T): string {
 }
 
 export function signedBytes(purpose: Purpose, chain: string, message: Uint8Array): Uint8Array {
-  const namespace = concatBytes(utf8ToBytes(`tidewater/1/${purpose}`), hexToBytes(chain));
-  return concatBytes(Uint8Array.of(namespace.length), namespace, message);
+  if (last?.purpose !== purpose || last.chain !== chain) {
+    const namespace = concatBytes(utf8ToBytes(`tidewater/1/${purpose}`), hexToBytes(chain));
+    last = { purpose, chain, prefix: concatBytes(Uint8Array.of(namespace.length), namespace) };
+  }
+  return buffers?.Buffer.concat([last.prefix, message]) ?? concatBytes(last.prefix, message);
 }
 
 const KeyFile = struct({ version: u32, public: bytes32, seed: bytes32 });

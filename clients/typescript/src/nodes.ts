@@ -2,13 +2,15 @@ import { withoutSecrets } from "./address.js";
 import { NoAnswerError, NodeError } from "./errors.js";
 import { Peer } from "./peer.js";
 import { Ranking } from "./ranking.js";
-import { isTimeout, sleep, within } from "./time.js";
+import { isTimeout, LazyAbort, limit, OVER, sleep, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 const RETRY_MS = { least: 50, unreachable: 250, most: 2000 };
 /** A node that sends this much within the time of a hedge is not silent. */
 const SENDING_BYTES = 1024;
 const MAX_GRACE_MS = 120_000;
+/** Made once, since taking a stack trace is slow. */
+const SILENT = new Error("no answer in time");
 
 export interface Patience {
   timeoutMs: number;
@@ -26,6 +28,18 @@ export interface Lone<T> {
   hasWon: (url: string) => void;
 }
 
+/** One node's part in a question. */
+interface Attempt {
+  url: string;
+  life: LazyAbort;
+  /** Whether it has sent anything. */
+  isAlive: boolean;
+  /** The bytes of its present turn. */
+  received: number;
+  /** Its turn was cut short, so it keeps its place only by answering. */
+  isHurried: boolean;
+}
+
 /** For the steps of one call, each of which gets what the earlier ones have left of its time. */
 export function shared(patience: Patience): () => Patience {
   const began = performance.now();
@@ -36,7 +50,7 @@ const isHttp = (url: string): boolean => URL.canParse(url) && /^https?:/.test(ur
 
 /** Failover among nodes, none of which is trusted. */
 export class Nodes {
-  #urls: string[];
+  #urls: readonly string[];
   readonly #ranking: Ranking;
 
   constructor(
@@ -144,20 +158,19 @@ export class Nodes {
             else this.demote(peer.url);
           }
           isOver = true;
+          clearTimeout(timer);
           resolve(answer);
         };
         const hedge = (waitedMs: number) => {
-          if (peer.signal.aborted) return;
+          if (peer.isGone) return;
           const url = ranking.hedge(performance.now(), peer.url);
           // While the whole chain stalls, thousands of sends wait here.
           if (!url) return void (timer = setTimeout(() => hedge(2 * waitedMs), 2 * waitedMs));
-          const second = (url === peer.url ? lone.attempt : attempt)(new Peer(url, this.verifier, peer.signal));
-          second.then(answered(true), () => peer.signal.aborted || ranking.leave(performance.now(), url));
+          const second = (url === peer.url ? lone.attempt : attempt)(peer.beside(url));
+          second.then(answered(true), () => peer.isGone || ranking.leave(performance.now(), url));
         };
         if (delayMs) timer = setTimeout(() => hedge(delayMs), delayMs);
-        void attempt(peer)
-          .finally(() => clearTimeout(timer))
-          .then(answered(false), reject);
+        attempt(peer).then(answered(false), (error: Error) => (clearTimeout(timer), reject(error)));
       });
     });
   }
@@ -169,80 +182,74 @@ export class Nodes {
    */
   ask<T>(patience: Patience, attempt: (peer: Peer) => Promise<T>): Promise<T> {
     const { timeoutMs, hedgeMs, uploadMs = 0, once, signal: outer } = patience;
-    const [waiting, failures] = [[...this.#urls], new Map<string, Error>()];
-    return within(timeoutMs, outer, (signal) => {
-      return new Promise<T>((resolve, reject) => {
-        let [left, hedge] = [waiting.length, undefined as ReturnType<typeof setTimeout> | undefined];
-        const [attempts, received] = [[] as AbortController[], new Map<string, number>()];
-        const [began, graceMs] = [performance.now(), Math.min(timeoutMs / 4, MAX_GRACE_MS)];
-        const [alive, turnMs] = [new Set<string>(), Math.min(hedgeMs, timeoutMs / 2)];
-        // Those whose turn was cut short keep their place only by answering.
-        const hurried = new Set<string>();
-        let [isAnswered, untried] = [false, waiting.length];
-        const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
-        const startNext = () => {
-          clearTimeout(hedge);
-          const url = waiting.shift();
-          if (url === undefined) return;
-          failures.set(url, new Error("no answer in time"));
-          watch(
-            url,
-            Math.min(performance.now() + graceMs, began + 2 * graceMs),
-            performance.now() + Math.min(uploadMs, (timeoutMs * 2) / 3),
-          );
-          persist(url).catch(fail);
-        };
-        const watch = (url: string, graceEnd: number, uploadEnd: number) => {
-          received.set(url, 0);
-          const isSending = () => (received.get(url) ?? 0) >= SENDING_BYTES && performance.now() < graceEnd;
-          const isUploading = () => alive.has(url) && performance.now() < uploadEnd;
-          const look = () => {
-            if (isSending() || isUploading()) return watch(url, graceEnd, uploadEnd);
-            if (turnMs === hedgeMs) this.#demoteSilent(url);
-            else hurried.add(url);
-            startNext();
-          };
-          hedge = setTimeout(look, isUploading() ? Math.min(turnMs, uploadEnd - performance.now()) : turnMs);
-        };
-        const passOver = (url: string) => {
-          this.demote(url);
+    const [urls, failures] = [this.#urls, new Map<string, Error>()];
+    return new Promise<T>((resolve, reject) => {
+      const [began, graceMs] = [performance.now(), Math.min(timeoutMs / 4, MAX_GRACE_MS)];
+      const [attempts, turnMs] = [[] as Attempt[], Math.min(hedgeMs, timeoutMs / 2)];
+      let [left, untried, isOver] = [urls.length, urls.length, false];
+      let hedge: ReturnType<typeof setTimeout> | undefined;
+      const end = (reason: unknown) => {
+        isOver = true;
+        callOff();
+        clearTimeout(hedge);
+        // The caller's own time limit may end the first turn.
+        const isCutOff = outer?.aborted && attempts.length === 1 && isTimeout(reason);
+        for (const { url, isHurried } of attempts) if (isHurried || isCutOff) this.#demoteSilent(url);
+        for (const { life } of attempts) life.abort(reason);
+      };
+      const fail = (reason: unknown = OVER) => {
+        if (isOver) return;
+        reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
+        end(reason);
+      };
+      const callOff = limit(timeoutMs, outer, fail);
+      const startNext = () => {
+        clearTimeout(hedge);
+        const [url, now] = [urls[attempts.length], performance.now()];
+        if (url === undefined) return;
+        // Each node has a signal of its own, since Node.js warns of a leak when more than ten listen to one.
+        const own = { url, life: new LazyAbort(), isAlive: false, received: 0, isHurried: false };
+        attempts.push(own);
+        failures.set(url, SILENT);
+        watch(own, Math.min(now + graceMs, began + 2 * graceMs), now + Math.min(uploadMs, (timeoutMs * 2) / 3));
+        persist(own).catch(() => fail());
+      };
+      const watch = (own: Attempt, graceEnd: number, uploadEnd: number) => {
+        own.received = 0;
+        const isSending = () => own.received >= SENDING_BYTES && performance.now() < graceEnd;
+        const isUploading = () => own.isAlive && performance.now() < uploadEnd;
+        const look = () => {
+          if (isSending() || isUploading()) return watch(own, graceEnd, uploadEnd);
+          if (turnMs === hedgeMs) this.#demoteSilent(own.url);
+          else own.isHurried = true;
           startNext();
         };
-        const persist = async (url: string) => {
-          // Each node has a signal of its own, since Node.js warns of a leak when more than ten listen to one.
-          const own = new AbortController();
-          attempts.push(own);
-          const heard = (bytes: number) => (alive.add(url), received.set(url, (received.get(url) ?? 0) + bytes));
-          for (let tries = 0; ; tries++) {
-            try {
-              const answer = await attempt(new Peer(url, this.verifier, own.signal, heard));
-              hurried.delete(url);
-              isAnswered = true;
-              return resolve(answer);
-            } catch (error) {
-              if (signal.aborted) return;
-              failures.set(url, explain(error));
-              if (tries === 0) {
-                untried--;
-                passOver(url);
-              }
-              if (untried === 0 && isNotAdmitted([...failures.values()])) return fail();
-              const pause = error instanceof NodeError ? error.retryAfterMs : RETRY_MS.unreachable;
-              if (once || pause === null) return --left === 0 ? fail() : undefined;
-              await sleep(Math.min(Math.max(pause, RETRY_MS.least), RETRY_MS.most), own.signal);
+        hedge = setTimeout(look, isUploading() ? Math.min(turnMs, uploadEnd - performance.now()) : turnMs);
+      };
+      const persist = async (own: Attempt) => {
+        const { url, life } = own;
+        const heard = (bytes: number) => ((own.isAlive = true), (own.received += bytes));
+        for (let tries = 0; ; tries++) {
+          try {
+            resolve(await attempt(new Peer(url, this.verifier, life, heard)));
+            own.isHurried = false;
+            return isOver ? undefined : end(OVER);
+          } catch (error) {
+            if (isOver) return;
+            failures.set(url, explain(error));
+            if (tries === 0) {
+              untried--;
+              this.demote(url);
+              startNext();
             }
+            if (untried === 0 && isNotAdmitted([...failures.values()])) return fail();
+            const pause = error instanceof NodeError ? error.retryAfterMs : RETRY_MS.unreachable;
+            if (once || pause === null) return --left === 0 ? fail() : undefined;
+            await sleep(Math.min(Math.max(pause, RETRY_MS.least), RETRY_MS.most), life.signal);
           }
-        };
-        signal.addEventListener("abort", () => {
-          clearTimeout(hedge);
-          // The caller's own time limit may end the first turn.
-          const late = isTimeout(signal.reason) && attempts.length === 1 && outer?.aborted ? failures.keys() : hurried;
-          for (const url of late) this.#demoteSilent(url);
-          for (const own of attempts) own.abort(signal.reason);
-          if (!isAnswered) fail();
-        });
-        startNext();
-      });
+        }
+      };
+      startNext();
     });
   }
 }

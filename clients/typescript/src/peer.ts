@@ -3,7 +3,7 @@ import { type Codec, decode, isObject, option, parseJson, struct, text, u64 } fr
 import { check, NodeError, UnknownSlotError } from "./errors.js";
 import { Evidence, type Level, Page, SignedEpoch } from "./formats.js";
 import { reaches } from "./fragment.js";
-import { promptly, within } from "./time.js";
+import { LazyAbort, promptly, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_RESPONSE_BYTES = 64 << 20;
@@ -54,9 +54,23 @@ export class Peer {
   constructor(
     readonly url: string,
     readonly verifier: Verifier,
-    readonly signal: AbortSignal,
+    private readonly life: AbortSignal | LazyAbort,
     readonly heard?: (bytes: number) => void,
   ) {}
+
+  get signal(): AbortSignal {
+    return this.life instanceof LazyAbort ? this.life.signal : this.life;
+  }
+
+  /** Whether the signal has fired. */
+  get isGone(): boolean {
+    return this.life.aborted;
+  }
+
+  /** Another node, for as long. */
+  beside(url: string): Peer {
+    return new Peer(url, this.verifier, this.life);
+  }
 
   /** The result has the right shape, and is not verified. */
   async call<T>(method: string, params: Record<string, unknown>, result: Codec<T>, path = ""): Promise<T> {

@@ -76,7 +76,7 @@ export class Pipeline {
     const isOver = ({ transaction }: Offer, place: number) =>
       place === BATCH.count || (bytes += transaction.bytes.length) > BATCH.bytes;
     const end = this.#queue.findIndex(isOver);
-    return this.#queue.splice(0, end < 0 ? Infinity : end).filter(({ peer }) => !peer.signal.aborted);
+    return this.#queue.splice(0, end < 0 ? Infinity : end).filter(({ peer }) => !peer.isGone);
   }
 
   async #open() {

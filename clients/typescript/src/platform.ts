@@ -45,7 +45,12 @@ interface Http {
 
 /** The parts of each built-in module that the client uses. */
 export interface Builtins {
-  "node:buffer": { Buffer: { from(buffer: ArrayBufferLike, offset?: number, length?: number): NodeBuffer } };
+  "node:buffer": {
+    Buffer: {
+      from(buffer: ArrayBufferLike, offset?: number, length?: number): NodeBuffer;
+      concat(parts: Uint8Array[]): NodeBuffer;
+    };
+  };
   "node:crypto": {
     hash?: (algorithm: "sha256", bytes: Uint8Array) => string;
     createPublicKey(key: JwkImport): KeyObject;

@@ -1,6 +1,7 @@
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 
 import { bytes32, hex, list, option, struct, u32, u64 } from "./codec.js";
+import { toHex } from "./crypto.js";
 import { check } from "./errors.js";
 import { Evidence, Level, SignedEpoch } from "./formats.js";
 import { certificateOf } from "./fragment.js";
@@ -43,7 +44,7 @@ export function preconfirmation(verifier: Verifier, evidence: Evidence, transact
   const { slot } = fragment.header;
   const slots = [slot, certificateOf(backing)?.header.header.slot ?? slot];
   const epochs = [...new Set(slots.flatMap((each) => verifier.signedEpoch(each) ?? []))];
-  const body = transaction && { sender: transaction.sender, transaction: bytesToHex(transaction.bytes) };
+  const body = transaction && { sender: transaction.sender, transaction: toHex(transaction.bytes) };
   return { version: 1, chain: verifier.chain, id, index, slot, level, ...body, evidence, epochs };
 }
 

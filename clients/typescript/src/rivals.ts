@@ -114,7 +114,7 @@ export class Rivals {
     const page = await this.#fetch(peer, index, level).finally(() => {
       this.#isFetching = false;
       // One that the step's end has cut short has fetched until then.
-      if (!peer.signal.aborted) fetch.ended = performance.now();
+      if (!peer.isGone) fetch.ended = performance.now();
     });
     check(page, "it withholds a page");
     await peer.verify((verifier) => verifier.page(page, index, level));

@@ -141,6 +141,6 @@ export class Stream {
     const isOutrun = this.#doubtedAt > this.#quietSince && now - this.#doubtedAt > DOUBT_MS;
     if (isOutrun || now - this.#quietSince > limit || now - (oldest?.sentAt ?? now) > MAX_AGE_MS)
       this.socket.destroy(new Error("its stream gives no answer"));
-    if (all.every(({ offer }) => offer.peer.signal.aborted)) this.#review.unref();
+    if (all.every(({ offer }) => offer.peer.isGone)) this.#review.unref();
   }
 }

@@ -146,7 +146,7 @@ export class Reader {
     const limited = <T>(ms: number, work: (peer: Peer) => Promise<T>) =>
       within(ms, peer.signal, (signal) =>
         work(new Peer(url, peer.verifier, signal, this.#rivals.heard)).catch((error: unknown) => {
-          if (signal.aborted && !peer.signal.aborted) {
+          if (signal.aborted && !peer.isGone) {
             this.#overdue.add(url);
             this.#allowances.set(url, Math.min(2 * Math.min(ms, own), most));
             this.#line.overdue++;

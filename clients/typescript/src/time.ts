@@ -1,5 +1,23 @@
 /** Made once, since taking its stack trace would cost a twentieth of each send. */
-const OVER = new DOMException("the call is over", "AbortError");
+export const OVER = new DOMException("the call is over", "AbortError");
+
+/** Makes its signal only when that is asked for. Making and firing one costs a third of a signature, and most sends need none. */
+export class LazyAbort {
+  aborted = false;
+  #reason: unknown;
+  #controller?: AbortController;
+
+  get signal(): AbortSignal {
+    this.#controller ??= new AbortController();
+    if (this.aborted) this.#controller.abort(this.#reason);
+    return this.#controller.signal;
+  }
+
+  abort(reason: unknown) {
+    [this.aborted, this.#reason] = [true, reason];
+    this.#controller?.abort(reason);
+  }
+}
 
 /** Rejects with the signal's reason if it fires first. */
 export function sleep(ms: number, signal: AbortSignal): Promise<void> {
@@ -21,23 +39,31 @@ export function isTimeout(reason: unknown): boolean {
   return reason instanceof DOMException && reason.name === "TimeoutError";
 }
 
+/** Calls `end` after `ms`, or when `outer` fires. The function that it gives calls that off. */
+export function limit(ms: number, outer: AbortSignal | undefined, end: (reason: unknown) => void): () => void {
+  outer?.throwIfAborted();
+  const forward = () => end(outer?.reason);
+  const expire = () => end(new DOMException(`no answer in ${ms} ms`, "TimeoutError"));
+  const timer = ms < 2 ** 31 ? setTimeout(expire, ms) : undefined;
+  outer?.addEventListener("abort", forward);
+  return () => {
+    clearTimeout(timer);
+    outer?.removeEventListener("abort", forward);
+  };
+}
+
 /** Runs `work` with a signal that fires after `ms`, with `outer`, or when the work is over. It leaves no timer behind. */
 export async function within<T>(
   ms: number,
   outer: AbortSignal | undefined,
   work: (signal: AbortSignal) => Promise<T>,
 ): Promise<T> {
-  outer?.throwIfAborted();
   const controller = new AbortController();
-  const forward = () => controller.abort(outer?.reason);
-  const expire = () => controller.abort(new DOMException(`no answer in ${ms} ms`, "TimeoutError"));
-  const timer = ms < 2 ** 31 ? setTimeout(expire, ms) : undefined;
-  outer?.addEventListener("abort", forward);
+  const callOff = limit(ms, outer, (reason) => controller.abort(reason));
   try {
     return await work(controller.signal);
   } finally {
-    clearTimeout(timer);
-    outer?.removeEventListener("abort", forward);
+    callOff();
     controller.abort(OVER);
   }
 }

@@ -1,6 +1,6 @@
-import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
-import { amount, bytes32, encode, u32, u64 } from "./codec.js";
+import { amount, bytes32, u64 } from "./codec.js";
 import { hash, isSignedBy, type Key, signedBytes, toHex } from "./crypto.js";
 import { check } from "./errors.js";
 
@@ -38,15 +38,21 @@ export function signTransaction(
   after?: Predecessor,
 ): Transaction {
   check(payload.length <= MAX_PAYLOAD_BYTES, `a payload is at most ${MAX_PAYLOAD_BYTES} bytes`);
-  const body = concatBytes(
-    hexToBytes(`${after ? "02" : "01"}${chain.slice(0, 16)}${key.public}`),
-    encode(amount, amount.read(nonce)),
-    encode(u64, u64.read(expiry)),
-    encode(u32, payload.length),
-    ...(after ? [hexToBytes(bytes32.read(after.id)), encode(u64, u64.read(after.expiry))] : []),
-    payload,
-  );
-  return parseTransaction(concatBytes(body, key.sign("transaction", chain, body)));
+  const start = payloadStart(after ? 2 : 1);
+  const bytes = new Uint8Array(start + payload.length + SIGNATURE_BYTES);
+  const view = new DataView(bytes.buffer);
+  bytes[0] = after ? 2 : 1;
+  bytes.set(hexToBytes(chain.slice(0, 16) + key.public), 1);
+  view.setBigUint64(41, amount.read(nonce), true);
+  view.setBigUint64(49, BigInt(u64.read(expiry)), true);
+  view.setUint32(57, payload.length, true);
+  if (after) {
+    bytes.set(hexToBytes(bytes32.read(after.id)), 61);
+    view.setBigUint64(93, BigInt(u64.read(after.expiry)), true);
+  }
+  bytes.set(payload, start);
+  bytes.set(key.sign("transaction", chain, bytes.subarray(0, -SIGNATURE_BYTES)), start + payload.length);
+  return parseTransaction(bytes);
 }
 
 /** Cuts transactions that lie end to end apart, for `parseTransaction` to check. */

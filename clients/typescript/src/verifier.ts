@@ -1,7 +1,7 @@
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 
 import { parseJson } from "./codec.js";
-import { isSignedBy, type Purpose, signedBytes, tagged } from "./crypto.js";
+import { isSignedBy, type Purpose, signedBytes, tagged, toHex } from "./crypto.js";
 import { check, UnknownSlotError } from "./errors.js";
 import { Block, Epoch, Genesis } from "./formats.js";
 import type { Backing, Certificate, Evidence, Header, Level, Page } from "./formats.js";
@@ -172,7 +172,7 @@ export class Verifier {
   }
 
   #signature(purpose: Purpose, key: string, message: Uint8Array, signature: string) {
-    const name = `${purpose} ${key} ${signature} ${bytesToHex(message)}`;
+    const name = `${purpose} ${key} ${signature} ${toHex(message)}`;
     if (this.#valid.has(name)) return;
     check(isSignedBy(key, signature, signedBytes(purpose, this.chain, message)), `a wrong ${purpose} signature`);
     this.#valid.set(name, true);
