@@ -28,13 +28,26 @@ import { OrderedSender } from "./ordered.js";
 import { Inquiry, type Outcome } from "./outcome.js";
 import { type Peer, uploadMs } from "./peer.js";
 import { Pipeline } from "./pipeline.js";
-import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
+import {
+  pack,
+  type Preconfirmation,
+  preconfirmation,
+  transactionOf,
+  verifyPreconfirmation,
+} from "./preconfirmation.js";
 import { type AsOf, Recency } from "./recency.js";
 import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { isTimeout, promptly, sleep, within } from "./time.js";
-import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
+import {
+  checkTransaction,
+  parseTransaction,
+  signTransaction,
+  signTransactionAside,
+  type Transaction,
+} from "./transaction.js";
 import { Verifier } from "./verifier.js";
+import { Waits } from "./waits.js";
 import { Window } from "./window.js";
 
 const TIMEOUT_MS = { call: 10_000, wait: 120_000, claim: 600_000 };
@@ -93,6 +106,19 @@ function isLong({ backing }: Evidence, most = MAX_SENT_LINKS): boolean {
   return backing !== "none" && "certificate" in backing && backing.certificate.links.length > most;
 }
 
+/** The verified promise of whichever entry has the index of `held` at `level`. Null if `held` has lost and none has. */
+async function winnerAt(peer: Peer, held: Preconfirmation, level: Level, pollMs: number): Promise<Evidence | null> {
+  let promise = await peer.promiseAt(held.index, level, pollMs);
+  // The promise in hand is not traded for one that could not be claimed.
+  if (promise?.id === held.id && isLong(promise, MAX_CLAIMED_LINKS))
+    promise = await peer.promiseAt(held.index, "settled", POLL_MS);
+  if (promise) return promise;
+  // On a quiet chain, no other entry takes the index of a promise that has lost.
+  const best = await verdict(peer, held);
+  if (!best || (reaches(best.level, "final") && best.index !== held.index)) return null;
+  throw new NodeError(`the entry is not ${level} yet`, "unknown", 0);
+}
+
 /** Offers a large transaction in a call of its own, so that it holds up no other. */
 function uploader(transaction: Transaction, wait: Level): (peer: Peer) => Promise<Preconfirmation> {
   const [params, probed] = [{ transaction: toHex(transaction.bytes), wait }, new Set<string>()];
@@ -115,6 +141,7 @@ export class Client {
   readonly #clock: Clock;
   readonly #recency: Recency;
   readonly #teller: Teller;
+  readonly #waits = { final: new Waits(), settled: new Waits() };
   readonly #pipelines = { signed: new Map<string, Pipeline>(), saved: new Map<string, Pipeline>() };
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
@@ -137,7 +164,8 @@ export class Client {
     const bytes = typeof payload === "string" ? utf8ToBytes(payload) : copy(payload);
     const after = options.after && parseTransaction(copy(options.after));
     const expiry = await this.#clock.expiry(patience(options));
-    if (!after || after.expiry >= expiry - EXPIRY_SLOTS / 2)
+    if (!after) return signTransactionAside(this.verifier.chain, key, nonce, expiry, bytes);
+    if (after.expiry >= expiry - EXPIRY_SLOTS / 2)
       return signTransaction(this.verifier.chain, key, nonce, expiry, bytes, after);
     if ((await this.outcome(after.bytes, options)).outcome === "never_ordered") throw new ExpiredError(after.bytes);
     return signTransaction(this.verifier.chain, key, nonce, await this.#clock.expiry(patience(options)), bytes);
@@ -219,7 +247,7 @@ export class Client {
     });
     if (reaches(promised.level, level)) return promised;
     progress.held = promised;
-    return this.wait(promised, level, options).catch((error: unknown) => {
+    return this.#wait(promised, level, options).catch((error: unknown) => {
       throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error, promised) : error;
     });
   }
@@ -263,26 +291,32 @@ export class Client {
 
   /** Waits until a promise's position is final or settled. Throws `BrokenPromiseError` if the promise has lost. */
   async wait(promised: Preconfirmation, level: Level, options: CallOptions = {}): Promise<Preconfirmation> {
-    const held = this.verify(promised);
+    return this.#wait(this.verify(promised), level, options);
+  }
+
+  async #wait(held: Preconfirmation, level: Level, options: CallOptions): Promise<Preconfirmation> {
     if (reaches(held.level, level)) return held;
     const lasting = level === "settled" ? level : "final";
-    const limits = {
-      ...patience({ ...options, timeoutMs: options.timeoutMs ?? TIMEOUT_MS.wait }),
-      hedgeMs: POLL_MS + HEDGE_MS,
+    const [timeoutMs, began] = [options.timeoutMs ?? TIMEOUT_MS.wait, performance.now()];
+    const left = shared({ timeoutMs, hedgeMs: POLL_MS + HEDGE_MS, signal: options.signal });
+    // One that can still be broken must not queue behind those that wait for a block.
+    if (lasting === "settled" && this.#waits.settled.isBusy) held = await this.#wait(held, "final", left());
+    if (reaches(held.level, level)) return held;
+    const ask = () => {
+      // Its time in the queue counts as part of the first poll.
+      let spentMs = Math.min(POLL_MS, Math.floor(performance.now() - began));
+      return this.#nodes.ask(left(), (peer) => {
+        const pollMs = POLL_MS - spentMs;
+        spentMs = 0;
+        return winnerAt(peer, held, lasting, pollMs);
+      });
     };
-    const winner = await this.#nodes.ask(limits, async (peer) => {
-      let promise = await peer.promiseAt(held.index, lasting, POLL_MS);
-      // The promise in hand is not traded for one that could not be claimed.
-      if (promise?.id === held.id && isLong(promise, MAX_CLAIMED_LINKS))
-        promise = await peer.promiseAt(held.index, "settled", POLL_MS);
-      if (promise) return promise;
-      // On a quiet chain, no other entry takes the index of a promise that has lost.
-      const best = await verdict(peer, held);
-      if (!best || (reaches(best.level, "final") && best.index !== held.index)) return null;
-      throw new NodeError(`the entry is not ${lasting} yet`, "unknown", 0);
+    const winner = await this.#waits[lasting].share(held.evidence, left(), ask).catch((error: unknown) => {
+      if (!isTimeout(error) || options.signal?.aborted) throw error;
+      throw new NoAnswerError(new Map([[this.#nodes.first, new Error(`the entry is not ${lasting} yet`)]]));
     });
     if (winner?.id !== held.id) throw new BrokenPromiseError(held, transactionOf(held)?.bytes);
-    return preconfirmation(this.verifier, winner, transactionOf(held));
+    return pack(this.verifier, winner, transactionOf(held));
   }
 
   /** Checks a preconfirmation from anywhere, given as parsed JSON, with no network. Throws `InvalidError`. */

@@ -3,7 +3,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { bytes32, type Codec, encode, parseJson, struct, u32 } from "./codec.js";
-import { signer } from "./ed25519.js";
+import { type Signer, signer } from "./ed25519.js";
 import { check } from "./errors.js";
 import { builtin } from "./platform.js";
 
@@ -49,14 +49,14 @@ const KeyFile = struct({ version: u32, public: bytes32, seed: bytes32 });
 export class Key {
   readonly public: string;
   readonly #seed: Uint8Array;
-  readonly #sign: (bytes: Uint8Array) => Uint8Array;
+  readonly #signer: Signer;
 
   constructor(seed: Uint8Array) {
     check(seed.length === 32, "a seed is 32 bytes");
     this.#seed = Uint8Array.from(seed);
     const key = ed25519.getPublicKey(seed);
     this.public = bytesToHex(key);
-    this.#sign = signer(this.#seed, key);
+    this.#signer = signer(this.#seed, key);
   }
 
   static generate(): Key {
@@ -78,6 +78,11 @@ export class Key {
   }
 
   sign(purpose: Purpose, chain: string, message: Uint8Array): Uint8Array {
-    return this.#sign(signedBytes(purpose, chain, message));
+    return this.#signer.now(signedBytes(purpose, chain, message));
+  }
+
+  /** The same, on another thread where the platform has one. */
+  signAside(purpose: Purpose, chain: string, message: Uint8Array): Promise<Uint8Array> {
+    return this.#signer.aside(signedBytes(purpose, chain, message));
   }
 }

@@ -48,9 +48,28 @@ export function isSignedBy(key: string, signature: string, bytes: Uint8Array): b
   return ed25519.verify(raw, bytes, hexToBytes(key), { zip215: true });
 }
 
+export interface Signer {
+  now(bytes: Uint8Array): Uint8Array;
+  /** On one of the platform's threads, if it has them. Signatures come in the order of the calls. */
+  aside(bytes: Uint8Array): Promise<Uint8Array>;
+}
+
 /** `key` is the public key of `seed`. Signing is deterministic, so either code gives the same bytes. */
-export function signer(seed: Uint8Array, key: Uint8Array): (bytes: Uint8Array) => Uint8Array {
+export function signer(seed: Uint8Array, key: Uint8Array): Signer {
   const secret = attempt(() => native?.createPrivateKey(jwk(key, seed)));
-  if (native && secret) return (bytes) => new Uint8Array(native.sign(null, bytes, secret));
-  return (bytes) => ed25519.sign(bytes, seed);
+  if (!native || !secret) {
+    const now = (bytes: Uint8Array) => ed25519.sign(bytes, seed);
+    return { now, aside: (bytes) => Promise.resolve(now(bytes)) };
+  }
+  const now = (bytes: Uint8Array) => new Uint8Array(native.sign(null, bytes, secret));
+  let earlier: Promise<unknown> = Promise.resolve();
+  const aside = (bytes: Uint8Array) => {
+    const signed = new Promise<Uint8Array | undefined>((resolve) => {
+      native.sign(null, bytes, secret, (_, signature) => resolve(signature));
+    });
+    const inTurn = earlier.then(() => signed);
+    earlier = inTurn;
+    return inTurn.then((signature) => signature ?? now(bytes));
+  };
+  return { now, aside };
 }

@@ -56,6 +56,12 @@ export interface Builtins {
     createPublicKey(key: JwkImport): KeyObject;
     createPrivateKey(key: JwkImport): KeyObject;
     sign(algorithm: null, bytes: Uint8Array, key: KeyObject): Uint8Array;
+    sign(
+      algorithm: null,
+      bytes: Uint8Array,
+      key: KeyObject,
+      done: (error: Error | null, signature?: Uint8Array) => void,
+    ): void;
     verify(algorithm: null, bytes: Uint8Array, key: KeyObject, signature: Uint8Array): boolean;
   };
   "node:http": Http;

@@ -4,7 +4,7 @@ import { bytes32, hex, list, option, struct, u32, u64 } from "./codec.js";
 import { toHex } from "./crypto.js";
 import { check } from "./errors.js";
 import { Evidence, Level, SignedEpoch } from "./formats.js";
-import { certificateOf } from "./fragment.js";
+import { certificateOf, levelOf } from "./fragment.js";
 import { checkTransaction, parseTransaction, type Transaction } from "./transaction.js";
 import type { Verifier } from "./verifier.js";
 
@@ -38,14 +38,19 @@ const Printed = struct({
 
 /** Verifies `evidence`, and packs it with the epochs that it rests on. */
 export function preconfirmation(verifier: Verifier, evidence: Evidence, transaction?: Transaction): Preconfirmation {
-  const level = verifier.promise(evidence);
+  verifier.promise(evidence);
+  return pack(verifier, evidence, transaction);
+}
+
+/** The same for evidence that is verified already. */
+export function pack(verifier: Verifier, evidence: Evidence, transaction?: Transaction): Preconfirmation {
   const { id, index, fragment, backing } = evidence;
   check(!transaction || transaction.id === id, "the promise is for another transaction");
   const { slot } = fragment.header;
   const slots = [slot, certificateOf(backing)?.header.header.slot ?? slot];
   const epochs = [...new Set(slots.flatMap((each) => verifier.signedEpoch(each) ?? []))];
   const body = transaction && { sender: transaction.sender, transaction: toHex(transaction.bytes) };
-  return { version: 1, chain: verifier.chain, id, index, slot, level, ...body, evidence, epochs };
+  return { version: 1, chain: verifier.chain, id, index, slot, level: levelOf(backing), ...body, evidence, epochs };
 }
 
 export function transactionOf({ transaction }: { transaction?: string | null }): Transaction | undefined {

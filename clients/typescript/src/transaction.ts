@@ -29,14 +29,15 @@ export interface Transaction {
   bytes: Uint8Array;
 }
 
-export function signTransaction(
+/** A transaction's bytes, with room for the signature. */
+function unsigned(
   chain: string,
   key: Key,
   nonce: bigint,
   expiry: number,
   payload: Uint8Array,
   after?: Predecessor,
-): Transaction {
+): Uint8Array {
   check(payload.length <= MAX_PAYLOAD_BYTES, `a payload is at most ${MAX_PAYLOAD_BYTES} bytes`);
   const start = payloadStart(after ? 2 : 1);
   const bytes = new Uint8Array(start + payload.length + SIGNATURE_BYTES);
@@ -51,8 +52,23 @@ export function signTransaction(
     view.setBigUint64(93, BigInt(u64.read(after.expiry)), true);
   }
   bytes.set(payload, start);
-  bytes.set(key.sign("transaction", chain, bytes.subarray(0, -SIGNATURE_BYTES)), start + payload.length);
+  return bytes;
+}
+
+function withSignature(bytes: Uint8Array, signature: Uint8Array): Transaction {
+  bytes.set(signature, bytes.length - SIGNATURE_BYTES);
   return parseTransaction(bytes);
+}
+
+export function signTransaction(...fields: Parameters<typeof unsigned>): Transaction {
+  const [[chain, key], bytes] = [fields, unsigned(...fields)];
+  return withSignature(bytes, key.sign("transaction", chain, bytes.subarray(0, -SIGNATURE_BYTES)));
+}
+
+/** Signing is a third of a send's work, so sends that overlap gain by leaving it to other threads. */
+export async function signTransactionAside(...fields: Parameters<typeof unsigned>): Promise<Transaction> {
+  const [[chain, key], bytes] = [fields, unsigned(...fields)];
+  return withSignature(bytes, await key.signAside("transaction", chain, bytes.subarray(0, -SIGNATURE_BYTES)));
 }
 
 /** Cuts transactions that lie end to end apart, for `parseTransaction` to check. */
