@@ -170,7 +170,7 @@ export class Nodes {
           second.then(answered(true), () => peer.isGone || ranking.leave(performance.now(), url));
         };
         if (delayMs) timer = setTimeout(() => hedge(delayMs), delayMs);
-        attempt(peer).then(answered(false), (error: Error) => (clearTimeout(timer), reject(error)));
+        attempt(peer).then(answered(false), (error: unknown) => (clearTimeout(timer), reject(error)));
       });
     });
   }

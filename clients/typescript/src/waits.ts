@@ -36,7 +36,7 @@ export class Waits {
       const group = this.#waiting.get(hash) ?? { header, waiters: new Set() };
       const leave = () => (callOff(), group.waiters.delete(wake), group.waiters.size || this.#waiting.delete(hash));
       const wake = (backing?: Backing) => (leave(), resolve(backing));
-      const callOff = limit(timeoutMs, signal, (reason) => (leave(), reject(reason as Error)));
+      const callOff = limit(timeoutMs, signal, (reason) => (leave(), reject(reason)));
       group.waiters.add(wake);
       this.#waiting.set(hash, group);
       this.#giveTurns();

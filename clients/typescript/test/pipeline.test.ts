@@ -4,17 +4,25 @@ import { test } from "node:test";
 import { inspect, promisify } from "node:util";
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import { Client, type Evidence, type Preconfirmation, type Transaction, UnconfirmedError } from "@tidewater/client";
+import {
+  Client,
+  type Evidence,
+  NoAnswerError,
+  type Preconfirmation,
+  type Transaction,
+  UnconfirmedError,
+} from "@tidewater/client";
 import { vectorText } from "@tidewater/testing";
 
 import { list, parseJson, raw, struct, text, u64 } from "#internal/codec";
 import { type Answer, AnswerDecoder, failureOf, submission } from "#internal/frames";
 import { Nodes } from "#internal/nodes";
 import { Ranking } from "#internal/ranking";
+import { preconfirmation } from "#internal/preconfirmation";
 import { type Submitter, Window } from "#internal/window";
 
 import { Gateway, type Log, placed } from "./gateway.js";
-import { genesis, transaction, user } from "./mock.js";
+import { Branch, genesis, serve, transaction, user } from "./mock.js";
 
 const many = <T>(count: number, make: (n: number) => T) => Array.from({ length: count }, (_, n) => make(n));
 const sendMany = (client: Client, count: number) => Promise.all(many(count, (n) => client.send(user, `${n}`)));
@@ -81,6 +89,33 @@ for (const hasStream of [true, false]) {
     );
   });
 }
+
+test("waits for final share a few calls, and one that times out leaves the others waiting", async (t) => {
+  const branch = new Branch("(ab)cdefghijklmnopqrst(uv).");
+  const saved = many(branch.saved, (index) => branch.promise(index, "saved") ?? assert.fail());
+  const headers = saved.map(({ fragment }) => fragment.header).filter((header, n) => header.first_index === n);
+  let [calls, finalize] = [0, (): void => undefined];
+  const finalized = new Promise<void>((resolve) => (finalize = resolve));
+  const url = await serve(t, {
+    tw_promise: async ({ index }) => {
+      calls++;
+      await finalized;
+      const links = headers.filter(({ first_index }) => first_index > index);
+      return { ...saved[index], backing: { certificate: { links, certificate: branch.checkpoint() } } };
+    },
+  });
+  const client = new Client(genesis, [url]);
+  const held = saved.map((evidence) => preconfirmation(client.verifier, evidence));
+  const waits = held.map((promised) => client.wait(promised, "final"));
+  await assert.rejects(client.wait(held[9] ?? assert.fail(), "final", { timeoutMs: 1 }), NoAnswerError);
+  finalize();
+  const stranger = new Client(genesis);
+  for (const [index, promised] of (await Promise.all(waits)).entries()) {
+    assert.deepEqual(stranger.verify(JSON.parse(JSON.stringify(promised))), promised);
+    assert.deepEqual([promised.id, promised.level], [held[index]?.id, "final"]);
+  }
+  assert(calls <= 8, `${calls} calls`);
+});
 
 test("no lie on a stream is passed on, and its sends move to the next gateway", async (t) => {
   const forged = ({ fragment }: Evidence) => ({ ...fragment, signature: "00".repeat(64) });

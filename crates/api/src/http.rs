@@ -84,10 +84,12 @@ fn failure(peer: &Peer, status: StatusCode, error: RpcError) -> Response {
 
 async fn root(Extension(peer): Extension<Peer>, request: Request) -> Response {
     let Ok(response) = create_response_with_body(&request, Body::empty) else { return page::index().await };
-    tokio::spawn(hyper::upgrade::on(request).and_then(async |upgraded| {
-        socket::run(upgraded, peer).await;
-        Ok(())
-    }));
+    let upgrade = hyper::upgrade::on(request);
+    tokio::spawn(async move {
+        if let Ok(upgraded) = upgrade.await {
+            socket::run(upgraded, peer).await;
+        }
+    });
     response
 }
 

@@ -21,6 +21,7 @@ use crate::{
     error::require,
     pipeline::Pipeline,
     rpc::CALL_TIME,
+    waits::Waits,
     wire::{At, BlockAt, Conviction, EpochOf, Evidence, Lookup, Page, Status},
 };
 
@@ -36,6 +37,8 @@ pub struct Client {
     nodes: Arc<[Rpc]>,
     /// For each node, that for the signed level and that for the others.
     pipelines: Arc<[[Pipeline; 2]]>,
+    pub(crate) final_waits: Waits,
+    pub(crate) settled_waits: Waits,
     current: Arc<AtomicUsize>,
     pub(crate) ranking: Arc<Mutex<Ranking>>,
     pub(crate) made: Instant,
@@ -92,6 +95,8 @@ impl Client {
             ranking: Arc::new(Ranking::new(nodes.len()).into()),
             made: Instant::now(),
             nodes: nodes.into(),
+            final_waits: Waits::new(Level::Final),
+            settled_waits: Waits::new(Level::Settled),
             current: Arc::default(),
             reading: Arc::default(),
             reading_turn: Arc::default(),

@@ -44,6 +44,7 @@ pub mod stream;
 mod subscription;
 mod trail;
 mod verifier;
+mod waits;
 pub mod wire;
 
 use std::time::{SystemTime, UNIX_EPOCH};

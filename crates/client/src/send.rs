@@ -116,6 +116,7 @@ impl Client {
     async fn follow(&self, delivery: &mut Delivery<'_>, mut level: Level) -> Result<Promise, Failure> {
         let (id, deadline) = (delivery.transaction.id(), delivery.deadline);
         let mut promise = self.place(delivery, level.min(Level::Saved)).await?;
+        let mut is_final = false;
         while promise.level() < level {
             let started = Instant::now();
             if started >= deadline {
@@ -123,8 +124,13 @@ impl Client {
                 delivery.held = Some(promise.into());
                 return Err(Failure::Unproved(Error::timed_out(why)));
             }
+            // One that can still be broken must not queue behind those that wait for a block.
+            let (step, waits) = match level == Level::Final || !is_final && self.settled_waits.is_busy() {
+                true => (Level::Final, &self.final_waits),
+                false => (Level::Settled, &self.settled_waits),
+            };
             let look = async {
-                match self.promise_at(promise.index, level, POLL).await {
+                match self.promise_at(promise.index, step, POLL.saturating_sub(started.elapsed())).await {
                     Ok(Some(winner)) => Some(winner).filter(|winner| winner.id == id),
                     // On a quiet chain, no other entry takes the index of a promise that has lost.
                     _ => {
@@ -133,7 +139,9 @@ impl Client {
                     }
                 }
             };
-            match timeout_at(deadline, look).await {
+            let found = timeout_at(deadline, waits.share(&promise, Box::pin(look))).await;
+            is_final |= matches!(&found, Ok(Some(kept)) if kept.index == promise.index && kept.level() >= Level::Final);
+            match found {
                 Ok(Some(kept)) if kept.index == promise.index && !fits_a_claim(&kept) => level = Level::Settled,
                 Ok(Some(kept)) if kept.index == promise.index && kept.level() >= level => return Ok(kept),
                 Ok(Some(kept)) if kept.index == promise.index => promise = kept,

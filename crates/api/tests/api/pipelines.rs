@@ -11,6 +11,8 @@ use tidewater_rules::{Level, Promise, Refusal};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::sleep,
 };
 
 use crate::{
@@ -108,6 +110,36 @@ async fn sends_share_a_few_connections_a_reading_of_the_slot_and_an_epoch() {
         assert_kept(&send_many(&client, 3000, Level::Saved).await, &world);
         assert_eq!((proxy.streamed_bytes() > 0, proxy.count("tw_epoch")), (strip.is_empty(), 1));
         assert!(proxy.count("tw_status") < 5 && proxy.sent.lock().unwrap().len() < 15);
+    }
+}
+
+#[tokio::test]
+async fn waits_beyond_saved_share_their_calls() {
+    for (level, most_calls) in [(Level::Final, 30), (Level::Settled, 100)] {
+        let world = World::new();
+        let node = Node::start(&world);
+        let proxy = Proxy::before(&node, &[]).await;
+        let client = Client::new(genesis(), [&proxy.address]).unwrap().with_patience(Duration::from_secs(20));
+        let mut sends = JoinSet::new();
+        // In 40 fragments at least.
+        for round in 1..=40 {
+            let client = client.clone();
+            sends.spawn(async move { send_many(&client, 10, level).await });
+            while world.log.lengths().saved < 10 * round {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        // Answers come in order, so all the others are waiting by then.
+        send_many(&client, 1, Level::Saved).await;
+        let before = proxy.count("tw_promise");
+        world.finalize();
+        if level == Level::Settled {
+            world.settle();
+        }
+        let promises = sends.join_all().await.concat();
+        assert_kept(&promises, &world);
+        let calls = proxy.count("tw_promise") - before;
+        assert!(calls <= most_calls && proxy.sent.lock().unwrap().len() < 60, "{calls} calls");
     }
 }
 

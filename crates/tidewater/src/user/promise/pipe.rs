@@ -85,8 +85,7 @@ impl Pipe {
                 if line.trim_ascii().is_empty() {
                     continue;
                 }
-                let shares_a_connection = line.len() <= SHORT_LINE_BYTES && pipe.level <= Level::Saved;
-                let permits = if shares_a_connection { 1 } else { IN_FLIGHT / CONNECTIONS };
+                let permits = if line.len() <= SHORT_LINE_BYTES { 1 } else { IN_FLIGHT / CONNECTIONS };
                 let room = room.clone().acquire_many_owned(permits).await?;
                 if answers.is_closed() {
                     break;

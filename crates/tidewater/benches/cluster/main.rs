@@ -1,27 +1,34 @@
 //! Times each way in and out of a real cluster of eight gateways and a follower.
 //!
-//! `cargo bench -p tidewater --bench cluster -- RATE` sets the background load, 40,000 tx/s by default. Waits are printed as
-//! median/slowest in ms. A wait ends when the saved answer arrives; only the command line's includes verifying it.
+//! `cargo bench -p tidewater --bench cluster -- RATE` sets the background load, 40,000 tx/s by default. With the word `crowd`, it
+//! times only the crowd that reconnects. Waits are printed as median/slowest or median/p99/slowest in ms. A wait ends when the
+//! saved answer arrives; only the command line's includes verifying it.
 
-#[path = "../tests/cluster/harness.rs"]
+mod crowd;
+#[path = "../../tests/cluster/harness.rs"]
 #[allow(dead_code, reason = "the tests use the rest")]
 mod harness;
+mod link;
 
-use std::time::{Duration, Instant};
+use std::{
+    net::Ipv4Addr,
+    time::{Duration, Instant},
+};
 
-use futures_util::{SinkExt, StreamExt};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use serde_json::{Value, json};
 use tidewater_client::{
-    Client, Level, Promise, Rpc, SecretKey, Transaction, Update, keys,
+    Client, Level, Rpc, SecretKey, Transaction, Update, keys,
     stream::{self, Answer},
 };
 use tidewater_node::Role;
 use tidewater_rules::{MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES};
-use tokio::{net::TcpStream, task::JoinSet, time::sleep};
-use tokio_tungstenite::{client_async, tungstenite::Message};
+use tokio::{task::JoinSet, time::sleep};
 
-use crate::harness::{Bench, ready, succeeds};
+use crate::{
+    crowd::{Crowd, Round},
+    harness::{Bench, ready, succeeds},
+    link::{KINDS, Link},
+};
 
 const GATEWAYS: usize = 8;
 const GATEWAY: &str = "gateway-0";
@@ -36,33 +43,19 @@ const INTERFACES: [&str; 4] = ["stream", "websocket", "http", "command"];
 /// Submits through each interface in turn, with `pause` between transactions.
 async fn time_submissions(bench: &Bench, what: &str, payload_bytes: usize, pause: Duration) {
     let (api, client, payload) = (&bench.node(GATEWAY).api, bench.client(GATEWAY), vec![7; payload_bytes]);
-    let (dir, rpc, host) = (bench.folder.path(), Rpc::new(api).unwrap(), api.trim_start_matches("http://"));
-    let (mut sender, mut receiver) = stream::connect(api, false).await.unwrap();
-    let socket = TcpStream::connect(host).await.unwrap();
-    socket.set_nodelay(true).unwrap();
-    let (mut websocket, _) = client_async(format!("ws://{host}/"), socket).await.unwrap();
+    let (dir, host) = (bench.folder.path(), api.trim_start_matches("http://").parse().unwrap());
+    let links = KINDS.map(|kind| Link::open(kind, Ipv4Addr::LOCALHOST, host));
+    let mut links = futures_util::future::try_join_all(links).await.unwrap();
     std::fs::write(dir.join("payload"), &payload).unwrap();
 
     let (mut waits, mut failed, begun) = (INTERFACES.map(|_| Vec::new()), 0, Instant::now());
     while begun.elapsed() < SPELL {
-        for (interface, waits) in INTERFACES.into_iter().zip(&mut waits) {
+        for (interface, waits) in waits.iter_mut().enumerate() {
             let transaction = client.sign(&keys::generate(), 0, &payload).await.unwrap();
-            let params = [hex::encode(transaction.bytes())];
             let started = Instant::now();
-            let saved = match interface {
-                "stream" => {
-                    sender.push(0, transaction.bytes());
-                    sender.flush().await.unwrap();
-                    matches!(receiver.next().await.unwrap(), Some(Answer::Placed(_)))
-                }
-                "websocket" => {
-                    let call = json!({"jsonrpc": "2.0", "id": 1, "method": "tw_submit", "params": params});
-                    websocket.send(Message::text(call.to_string())).await.unwrap();
-                    let answer = websocket.next().await.unwrap().unwrap().into_data();
-                    serde_json::from_slice::<Value>(&answer).unwrap().get("result").is_some()
-                }
-                "http" => rpc.call::<Promise>("tw_submit", params).await.is_ok(),
-                _ => {
+            let saved = match links.get_mut(interface) {
+                Some(link) => link.submit(&transaction).await.is_ok(),
+                None => {
                     let genesis = bench.cluster.genesis.display();
                     succeeds(dir, &format!("send --node {api} --genesis {genesis} --key user.key --file payload"));
                     true
@@ -126,19 +119,28 @@ async fn feed(streams: Streams, transactions: Vec<Transaction>, rate: usize) -> 
     waits
 }
 
-/// Times submissions of each size while every gateway is fed its rate, by one sender of its own. The first
-/// gateway is fed through `streams` connections.
-async fn time_under_load(bench: &Bench, what: &str, rates: [usize; GATEWAYS], streams: usize, sizes: &[usize]) {
-    let client = bench.client(GATEWAY);
-    let expiry = client.status().await.unwrap().slot + MAX_EXPIRY_SLOTS - 1;
-    let (chain, seconds) = (client.verifier().chain(), SPELL.as_secs() as usize * sizes.len() + 1);
+/// That many small transactions by each of some new senders.
+async fn sign_many<const N: usize>(client: &Client, counts: [usize; N]) -> [Vec<Transaction>; N] {
+    let (chain, expiry) = (client.verifier().chain(), client.status().await.unwrap().slot + MAX_EXPIRY_SLOTS - 1);
     let sign = |key: SecretKey, count: usize| -> Vec<_> {
         (0..count as u64).map(|nonce| Transaction::sign(chain, &key, nonce, expiry, &[7; 80]).unwrap()).collect()
     };
-    let signed = std::thread::scope(|scope| {
-        let signers = rates.map(|rate| scope.spawn(move || sign(keys::generate(), rate * seconds)));
-        signers.map(|signer| signer.join().unwrap())
-    });
+    std::thread::scope(|scope| {
+        counts.map(|count| scope.spawn(move || sign(keys::generate(), count))).map(|signer| signer.join().unwrap())
+    })
+}
+
+/// Runs `work`, which takes about `length`, while every gateway is fed its rate, by one sender of its own. The first
+/// gateway is fed through `streams` connections.
+async fn under_load<T>(
+    bench: &Bench,
+    what: &str,
+    rates: [usize; GATEWAYS],
+    streams: usize,
+    length: Duration,
+    work: impl Future<Output = T>,
+) -> T {
+    let signed = sign_many(&bench.client(GATEWAY), rates.map(|rate| rate * (length.as_secs() as usize + 1))).await;
     let mut opened = Vec::new();
     for node in bench.cluster.with_role(Role::Gateway) {
         opened.push(open_streams(&node.api, if node.name == GATEWAY { streams } else { 1 }).await);
@@ -146,14 +148,35 @@ async fn time_under_load(bench: &Bench, what: &str, rates: [usize; GATEWAYS], st
     let feeds = opened.into_iter().zip(signed).zip(rates);
     let feeds: Vec<_> = feeds.map(|((streams, signed), rate)| tokio::spawn(feed(streams, signed, rate))).collect();
     sleep(SETTLING).await;
-    for &size in sizes {
-        time_submissions(bench, what, size, Duration::from_millis(5)).await;
-    }
+    let result = work.await;
     let mut waits = futures_util::future::try_join_all(feeds).await.unwrap();
     let unsaved = waits.iter().flatten().filter(|wait| wait.is_infinite()).count();
     waits[0].sort_by(f64::total_cmp);
     let [p50, p99] = [50, 99].map(|percent| waits[0][waits[0].len() * percent / 100]);
     println!("{what}: this gateway's load p50 {p50:.1}, p99 {p99:.1}; {unsaved} of all the load not saved");
+    result
+}
+
+async fn time_under_load(bench: &Bench, what: &str, rates: [usize; GATEWAYS], streams: usize, sizes: &[usize]) {
+    let submit = async {
+        for &size in sizes {
+            time_submissions(bench, what, size, Duration::from_millis(5)).await;
+        }
+    };
+    under_load(bench, what, rates, streams, SPELL * sizes.len() as u32, submit).await;
+}
+
+/// The regulars send only about as long as the crowd takes, so that calm seconds do not thin their tail out.
+async fn time_crowd(bench: &Bench, rates: [usize; GATEWAYS]) {
+    let threads = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
+    let mut crowd = Crowd::new(threads.handle().clone());
+    for (spread, length) in [(0, 2), (4, 5), (1, 2), (0, 2), (0, 2)] {
+        let (what, [spread, length]) =
+            (format!("a crowd within {spread} s"), [spread, length].map(Duration::from_secs));
+        let round = Round::prepare(&bench.client(GATEWAY), spread, length).await;
+        under_load(bench, &what, rates, 1, length, crowd.reconnect(bench, round)).await.await;
+    }
+    threads.shutdown_background();
 }
 
 fn print_rate(what: &str, entries: u64, started: Instant) {
@@ -205,6 +228,10 @@ async fn main() {
     succeeds(bench.folder.path(), "key new user.key");
 
     let (sizes, even) = ([0, MAX_PAYLOAD_BYTES], [rate / GATEWAYS; GATEWAYS]);
+    time_crowd(&bench, even).await;
+    if std::env::args().any(|argument| argument == "crowd") {
+        return;
+    }
     for size in sizes {
         time_submissions(&bench, "10 tx/s", size, Duration::from_millis(100)).await;
     }
