@@ -1,4 +1,4 @@
-/** Times one process's verified sends: `node send-rate.js GENESIS URL,... [send|ordered] [IN_FLIGHT] [SECONDS] [BYTES]`. */
+/** Times one process's verified sends: `node send-rate.js GENESIS URL,... [send|final|ordered] [IN_FLIGHT] [SECONDS] [BYTES]`. */
 
 import { readFileSync } from "node:fs";
 
@@ -11,7 +11,8 @@ const [client, key, payload] = [
   new Uint8Array(Number(bytes)),
 ];
 const sender = client.ordered(key);
-const send = way === "ordered" ? () => sender.send(payload) : () => client.send(key, payload);
+const wait = way === "final" ? way : "saved";
+const send = way === "ordered" ? () => sender.send(payload) : () => client.send(key, payload, { wait });
 
 await send();
 const [began, cpuBefore, waits] = [performance.now(), process.cpuUsage(), [] as number[]];

@@ -162,7 +162,7 @@ impl Rpc {
     }
 
     /// One request with a call for each of `params`, and their results in that order.
-    pub(crate) async fn call_each<T: DeserializeOwned>(
+    pub async fn call_each<T: DeserializeOwned>(
         &self,
         method: &str,
         params: &[impl Serialize],
