@@ -15,18 +15,21 @@ const MAX_CALLS = 4;
 const BATCH = { count: 256, bytes: 256 << 10 };
 /** This many leave without waiting for the event loop's next turn. */
 const PROMPT_COUNT = 256;
+/** A call takes 2 ms more than a frame does. So this many, each within so long of the last, open the stream too. */
+const STREAK = { calls: 8, ms: 1000 };
 /** How long a gateway may sit on a call. */
 const WAIT_MS = 5000;
 /** How long after a stream has failed the next one may be opened. */
 const REST_MS = 5000;
 
 /**
- * All of a client's submissions to one gateway, over a few connections. A lone one is an ordinary call. Once they overlap,
- * the pipeline opens the binary stream. Until that is open, or where there is none, they go as JSON-RPC batches.
+ * All of a client's submissions to one gateway, over a few connections. A lone one is an ordinary call. Once they overlap or
+ * keep coming, the pipeline opens the binary stream. Until that is open, or where there is none, they go as JSON-RPC batches.
  */
 export class Pipeline {
   #queue: Offer[] = [];
   #calls = 0;
+  #streak = { calls: 0, at: -Infinity };
   #isFlushDue = false;
   #stream?: Stream;
   /** Infinite while a stream opens or is open. */
@@ -62,7 +65,9 @@ export class Pipeline {
   }
 
   #flush() {
-    if (this.#queue.length + this.#calls > 1 && this.#closedUntil <= performance.now()) void this.#open();
+    const isBusy =
+      this.#queue.length + this.#calls > 1 || (this.#queue.length > 0 && this.#streak.calls >= STREAK.calls);
+    if (isBusy && this.#closedUntil <= performance.now()) void this.#open();
     while (this.#queue.length > 0 && (this.#stream?.hasRoom ?? this.#calls < MAX_CALLS)) {
       const offers = this.#takeBatch();
       if (offers.length === 0) continue;
@@ -104,6 +109,8 @@ export class Pipeline {
       wait: this.level,
       timeout_ms: WAIT_MS,
     }));
+    const at = performance.now();
+    this.#streak = { calls: at < this.#streak.at + STREAK.ms ? this.#streak.calls + 1 : 1, at };
     this.#calls++;
     const answered = peer.callEach("tw_submit", calls, Evidence).finally(() => (this.#calls--, this.#flush()));
     for (const [place, { transaction, resolve, reject }] of offers.entries()) {

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     process::{Child, Stdio},
 };
 
@@ -79,6 +79,23 @@ async fn every_line_gets_one_answer_and_a_bad_one_spoils_no_other() {
     assert!(
         is_ok && answers.iter().all(|answer| answer["id"] == prepared["id"] && answer["promise"]["index"] == 1_503)
     );
+
+    // A tag comes back on one line and with its own request, or else nothing is sent.
+    let input = b"{\"hex\": \"\", \"sign_only\": true, \"tag\": [1,\r2]}\n[7]\n{\"hex\": \"\", \"tag\": \"\xff\"}";
+    let (_, answers, text) = run(&bench, gateway, input.into());
+    let told = Vec::from_iter(answers.iter().map(|answer| json!([answer["tag"], answer["status"]])));
+    assert_eq!(json!(told), json!([[[1, 2], "prepared"], [null, "not_sent"], [null, "not_sent"]]));
+    assert!(!text.contains('\r'));
+
+    // Signals end it although its reader has stopped, in an answer that no pipe has room for.
+    let mut child = start(&bench, gateway);
+    let request = json!({ "hex": "00".repeat(128 << 10), "sign_only": true });
+    writeln!(child.stdin.as_ref().unwrap(), "{request}").unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let end = async || {
+        child.try_wait().unwrap().or_else(|| kill_process(Pid::from_child(&child), Signal::TERM).ok().and(None))
+    };
+    assert!(!eventually("it ends", end).await.success());
 
     // An interruption leaves what is under way in doubt, and says so.
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufRead, BufWriter, Read, Write},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -10,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_client::{Client, Error, Level, Preconfirmation, SecretKey, wire::Hex};
 use tidewater_rules::{Hash, Slot, Transaction};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
+    time::timeout,
+};
 
 use crate::supervisor::until_interrupted;
 
@@ -22,12 +26,15 @@ const IN_FLIGHT: u32 = 1_024;
 const CONNECTIONS: u32 = 32;
 /// A shorter line has a transaction that can share a connection.
 const SHORT_LINE_BYTES: usize = 3 << 10;
+/// How long the reader has for the last answers after a second signal.
+const LAST_CHANCE: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Request {
+    /// Read here too, so that nothing is sent whose tag cannot be given back.
     #[serde(rename = "tag")]
-    _tag: Option<serde::de::IgnoredAny>,
+    _tag: Option<Box<RawValue>>,
     payload: Option<String>,
     hex: Option<Hex>,
     transaction: Option<Hex>,
@@ -36,10 +43,20 @@ struct Request {
     sign_only: bool,
 }
 
+fn is_object(line: &[u8]) -> bool {
+    line.trim_ascii().starts_with(b"{")
+}
+
 /// Read by itself, so that a bad request gets its tag back too.
-#[derive(Deserialize)]
-struct Tagged {
-    tag: Option<Box<RawValue>>,
+fn tag_of(line: &[u8]) -> Option<Box<RawValue>> {
+    #[derive(Deserialize)]
+    struct Tagged {
+        tag: Box<RawValue>,
+    }
+    // An array's first item would pass for the field.
+    let Tagged { tag } = serde_json::from_slice(line).ok().filter(|_| is_object(line))?;
+    // JSON takes it for a space, but many readers for the end of a line.
+    RawValue::from_string(tag.get().replace('\r', " ")).ok()
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize)]
@@ -77,7 +94,9 @@ impl Pipe {
         let (pipe, (interrupt, interrupted)) = (Arc::new(self), watch::channel(false));
         // Unbounded in type only: an answer holds its request's room until it is written.
         let (answers, written) = mpsc::unbounded_channel();
-        let writer = tokio::task::spawn_blocking(move || write_answers(written));
+        // The thread is never joined, since it may wait for the reader for good.
+        let (outcome, mut writer) = oneshot::channel();
+        std::thread::spawn(move || outcome.send(write_answers(written)));
         let take_requests = async {
             let (room, mut lines, mut number) = (Arc::new(Semaphore::new(IN_FLIGHT as usize)), read_lines(), 0);
             while let Some(line) = lines.recv().await.transpose().context("cannot read standard input")? {
@@ -98,8 +117,12 @@ impl Pipe {
         let ended = until_interrupted(take_requests).await;
         interrupt.send_replace(true);
         drop(answers);
+        let written = match until_interrupted(async { Ok((&mut writer).await?) }).await? {
+            Some(written) => written,
+            None => timeout(LAST_CHANCE, writer).await.ok().context("interrupted, so unread answers are lost")??,
+        };
         // Not passed on as the cause, since a closed pipe would then count as success.
-        let failed = writer.await?.map_err(|error| anyhow!("cannot write, so some answers are lost: {error}"))?;
+        let failed = written.map_err(|error| anyhow!("cannot write, so some answers are lost: {error}"))?;
         ended?.context("interrupted; lines that have no answer were not sent")?;
         ensure!(failed == 0, "{failed} of the requests failed");
         Ok(())
@@ -107,8 +130,7 @@ impl Pipe {
 
     async fn answer(&self, number: u64, line: &[u8], mut interrupted: watch::Receiver<bool>) -> Answer {
         let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
-        let tag = serde_json::from_slice::<Tagged>(line).ok().and_then(|tagged| tagged.tag);
-        let mut answer = Answer { line: number, tag, ..Answer::default() };
+        let mut answer = Answer { line: number, tag: tag_of(line), ..Answer::default() };
         let outcome = tokio::select! {
             biased;
             _ = interrupted.wait_for(|is_interrupted| *is_interrupted) => Err(anyhow!("interrupted")),
@@ -120,7 +142,7 @@ impl Pipe {
     /// `answer` is true at each wait, so that this can be dropped.
     async fn serve(&self, line: &[u8], answer: &mut Answer) -> Result<()> {
         ensure!(line.len() <= MAX_LINE_BYTES, "the line is longer than 1 MiB");
-        ensure!(line.trim_ascii().starts_with(b"{"), "the line is not a JSON object");
+        ensure!(is_object(line), "the line is not a JSON object");
         let request: Request = serde_json::from_slice(line).context("the line is not a request")?;
         let (client, is_new) = (&self.client, request.transaction.is_none());
         let sign =
