@@ -52,7 +52,8 @@ const MAX_HEAD_BYTES: usize = 32 * 1024;
 const BUFFER_BYTES: usize = MAX_HEAD_BYTES;
 /// How many connections are started before the open ones have their turn again.
 const STARTS_PER_TURN: usize = 4;
-const MAX_NEWCOMERS: u64 = 1 << 20;
+/// How many may wait for that. Each counts against the limits on connections meanwhile.
+const MAX_NEWCOMERS: usize = 65_536;
 /// Connections past the limits that may wait, in case they are health checks. The oldest makes way for a new one.
 const SPARE_PLACES: usize = 128;
 /// How long such a connection may take to begin its request.
@@ -126,9 +127,8 @@ pub(crate) async fn next_client(listener: &TcpListener) -> (TcpStream, SocketAdd
 async fn accept(listener: TcpListener, server: Arc<Server>) {
     let (router, spare_router) = (http::router(), http::spare_router());
     let mut spares: VecDeque<(oneshot::Sender<()>, JoinHandle<()>)> = VecDeque::new();
-    let (newcomers, waiting) = mpsc::channel(server.quotas.limits.connections.clamp(1, MAX_NEWCOMERS) as usize);
-    let starts: usize = std::env::var("STARTS").map_or(STARTS_PER_TURN, |text| text.parse().unwrap());
-    tokio::spawn(start_newcomers(waiting, router.clone(), starts));
+    let (newcomers, waiting) = mpsc::channel(MAX_NEWCOMERS);
+    tokio::spawn(start_newcomers(waiting, router));
     loop {
         let (socket, address) = next_client(&listener).await;
         let quota = server.quotas.of_connection(address.ip());
@@ -140,10 +140,6 @@ async fn accept(listener: TcpListener, server: Arc<Server>) {
             number: new_client_number(),
         };
         if let Ok(connection) = server.connections.admit(&quota) {
-            if starts == 0 {
-                tokio::spawn(converse(socket, peer(connection), router.clone(), true));
-                continue;
-            }
             _ = newcomers.send((socket, peer(connection))).await;
             continue;
         }
@@ -161,9 +157,9 @@ async fn accept(listener: TcpListener, server: Arc<Server>) {
 }
 
 /// Starts connections with the time that the open ones leave over, so that a crowd that reconnects delays only itself.
-async fn start_newcomers(mut waiting: mpsc::Receiver<(TcpStream, Peer)>, router: Router, starts: usize) {
+async fn start_newcomers(mut waiting: mpsc::Receiver<(TcpStream, Peer)>, router: Router) {
     let mut few = Vec::new();
-    while waiting.recv_many(&mut few, starts.max(1)).await > 0 {
+    while waiting.recv_many(&mut few, STARTS_PER_TURN).await > 0 {
         for (socket, peer) in few.drain(..) {
             tokio::spawn(converse(socket, peer, router.clone(), true));
         }

@@ -104,11 +104,6 @@ impl Ranking {
         if self.gateways.len() == 1 {
             return by_hedge;
         }
-        static PROMPT: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("PROMPT").map_or(1_000_000, |text| text.parse().unwrap()));
-        if by_hedge && wait > (usual * *PROMPT).max(Duration::from_millis(100)) {
-            return false;
-        }
         let gateway = &mut self.gateways[first];
         let counted_at = &mut gateway.counted_at[usize::from(by_hedge)];
         if gateway.rests_until > now || counted_at.is_some_and(|at| now < at + usual) {
