@@ -116,7 +116,7 @@ pub enum Message {
     Echo {
         sent_us: u64,
     },
-    /// From a gateway of 0.5.0 that the log reaches late. It is ignored.
+    /// Gateway to leader: the log reaches it late.
     Behind {
         slot: Slot,
     },
@@ -177,11 +177,11 @@ pub enum Message {
         end: Position,
         age_ms: u32,
     },
-    /// Gateway to its hub, in place of a [`Message::Forward`]. One that `is_spare` has gone to another hub too.
+    /// Gateway to its hub, in place of a [`Message::Forward`]. A spare names the first hub, which has it too.
     ToHub {
         slot: Slot,
         batch: PooledBatch,
-        is_spare: bool,
+        spare_for: Option<GatewayId>,
     },
     /// Hub to leader. With `copied`, the slot's witnesses get this message too.
     Pool {
