@@ -50,6 +50,19 @@ The answer's stage fell from 34 to 44% of the slowest waits to 7 to 13%, which i
 
 What does show a gain is the three cases: a client leaves a gateway that pauses for 400 ms of every 450 and is back at a median of 6 ms, returns to its preferred one, and gets past a frozen one behind a load balancer in 2.5 s.
 
+## Counting only the hedges that win promptly
+
+After a takeover, a hedge that wins has mostly waited long itself. So `8fb23807` tried not to count one against a gateway if the send took over four usual waits and 100 ms. It ran on 8 s of `mixed-bad-hosts` again, with its stutters, slow disks,
+power loss and surge, and seeds 5601 to 5604.
+
+| | p99 | p99.9 |
+| --- | --- | --- |
+| No hedging | 172, 145, 144, 173 | 286, 181, 176, 233 |
+| Hedging | 201, 184, 144, 205 | 233, 230, 224, 227 |
+| Only prompt hedges count | 203, 184, 144, 203 | 233, 230, 224, 227 |
+
+It changes nothing, so it was taken out. Hedging still costs up to 27% there.
+
 ## What is left
 
 Feeds and subscriptions keep their own way of finding a faster node. A gateway whose copy reaches the leader second answers only from the log, so hedges are slower than they could be.

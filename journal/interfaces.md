@@ -88,3 +88,52 @@ Two gaps remained after the first runs:
   a target of 2. That includes the lab's wrapping of each node for delay.
 - In one run on a machine crowded with other work, 128 KiB payloads beside 4,000 tx/s waited up to 400 ms, and 226 of
   36,000 background transactions were not saved. It did not recur on the quiet machine, and the cause was not found.
+
+## A crowd that reconnects
+
+`cargo bench -p tidewater --bench cluster -- crowd` closes 15,000 connections to one gateway at once: a third each of streams, WebSockets and HTTP, each from its own address, under the default limits. Each connects again and has
+one transaction saved. Meanwhile 80 regular users send 1,000 a second there, and the chain carries 40,000. All answers to both groups are verified, and none failed in any run.
+
+The runs are of `8fb23807`, which has the switches, three of each in turn on an idle 32-thread AMD EPYC without IFMA. Cells are the regulars' p99s in ms, over their open connections of all three kinds.
+
+| | The first crowd, at once | Again over 4 s | Over 1 s | At once | Dropped by the listen queue |
+| --- | --- | --- | --- | --- | --- |
+| Before | 112 to 785 | 10 to 330 | 13 to 149 | 41 to 441 | 4,000 to 13,000 in each round at once |
+| Newcomers wait their turn, and the table of descriptors is grown ahead | 49 to 98 | 10 to 148 | 12 to 197 | 10 to 154 | 0 |
+| **And four threads in place of two** | 36 to 76 | 10 to 12 | 10 to 13 | 10 to 16 | 0 |
+
+- Each accepted connection was started at once, and the accepting task queued behind all that it had started. So the kernel's queue of 4,096 overflowed, and the regulars stood in line with the crowd. Now accepting only counts a
+  connection. Another task starts four, and yields until its thread has run all else that is ready.
+- The kernel doubles a process's table of descriptors as it fills, and waits for all cores each time. A node now has it grown at its start. That was not timed by itself.
+- What remained was the closing, and the regulars on streams, which the loop reads, did not feel it. A close takes about 35 µs in the kernel, so two threads fall behind a peer that closes 15,000 in a row. Putting it off
+  would keep the places and descriptors that the newcomers need, so that was not built. Four threads without the turns were not run.
+
+With four threads, a crowd that comes at once is back in 0.73 to 1.02 s. A regular who opens a connection for each call cannot be told from it, and has a p99 of 360 to 540 then, 22 to 47 over 1 s, and 11 to 16 over 4 s.
+**The first crowd misses the 50 ms**, on streams too, so the loop itself is held up. The cause was not found. It is also the new cluster's first load.
+The gateway held 311 to 338 MiB after the first round and about 490 after the fifth, still rising by about 25 a round. That includes what it keeps of 800,000 entries. With almost no load, it rose from 232 to 360 MiB, by 12 in the last round.
+Five rounds do not show where that ends.
+
+## Every way in, again
+
+[Performance](../docs/performance.md#clients) has the table, from the same commit and machine. The old TypeScript client (`319804e1`) ran against the same devnets. Cells give the range of three runs.
+
+| TypeScript, a second | Before | After |
+| --- | --- | --- |
+| `send`, 110 bytes, 1,000 in flight | 5,600 to 6,200, at 257 to 282 µs | 17,500 to 20,100, at 134 to 151 µs |
+| The same, one at a time | 166 to 211 | 227 to 263 |
+| `ordered`, 110 bytes | 8,300 to 8,800 | 10,500 to 11,000 |
+| `send`, 6,000 bytes | 183 to 260 | 197 to 291 |
+| `send`, 128 KiB | 83 to 101 | 104 to 163 |
+
+The profile gave signing 23%. A quarter went to the failover's two `AbortController`s and to a stack trace for an error that nobody saw, and an eighth to copies and random numbers around the signing. Without those, the main
+thread took 125 µs a send in place of 173 to 206, on a busy machine. Signing on the platform's threads took it to 69 to 76. An ordered sender cannot do that, since each transaction holds the hash of the one before, signature included.
+Lone sends that keep coming now open the stream too.
+
+**Waits beyond `saved`** each held a call, so `send --pipe --wait final` made 30 a second. Now only the waits of the four oldest fragments ask. A final promise has the headers up to its checkpoint, so it holds the evidence for
+every later fragment too, and no node had to change. The pipe makes 1,010 to 1,050, which is its 1,024 in flight for each checkpoint. Rust makes 2,060 to 2,240 with 2,000 in flight. A block's evidence serves one fragment, so `settled` takes a call for each.
+
+**What stands in the way:**
+
+- A payload over 4 KiB takes two calls through `fetch`, one of them to tell a slow line from a silent node. So at 6,000 bytes, TypeScript's `send` has a tenth of its ordered sender's rate, at 5 to 7 ms each. That is now the worst gap.
+  A second stream for large ones would close it, and needs that same test of life.
+- One `tidewater send` still takes 10 ms. `tidewater --version` takes 3.6, and saving 2. Three quarters of its processor time lie outside the program's own code, and no function has over 2.2% of it. Nothing was changed, since `--pipe` serves those who send often.
