@@ -170,7 +170,9 @@ export class Nodes {
           second.then(answered(true), () => peer.isGone || ranking.leave(performance.now(), url));
         };
         if (delayMs) timer = setTimeout(() => hedge(delayMs), delayMs);
-        attempt(peer).then(answered(false), (error: unknown) => (clearTimeout(timer), reject(error)));
+        const first = attempt(peer);
+        first.then(answered(false), reject);
+        first.catch(() => clearTimeout(timer));
       });
     });
   }

@@ -40,9 +40,9 @@ export function isTimeout(reason: unknown): boolean {
 }
 
 /** Calls `end` after `ms`, or when `outer` fires. The function that it gives calls that off. */
-export function limit(ms: number, outer: AbortSignal | undefined, end: (reason: unknown) => void): () => void {
+export function limit(ms: number, outer: AbortSignal | undefined, end: (reason: Error) => void): () => void {
   outer?.throwIfAborted();
-  const forward = () => end(outer?.reason);
+  const forward = () => end(outer?.reason as Error);
   const expire = () => end(new DOMException(`no answer in ${ms} ms`, "TimeoutError"));
   const timer = ms < 2 ** 31 ? setTimeout(expire, ms) : undefined;
   outer?.addEventListener("abort", forward);
