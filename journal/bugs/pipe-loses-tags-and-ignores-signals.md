@@ -11,4 +11,4 @@ A model that had not written `send --pipe` drove it from Python, with odd lines 
 
 Now the first is refused, the second has no tag, the third gets a space, and a second signal leaves the reader one second. `every_line_gets_one_answer_and_a_bad_one_spoils_no_other` has all four.
 
-Six pipes also sent 30,000 lines at all four levels, while their gateways were killed, stopped and restarted, and one reader paused for 20 s. Each line had one answer, and the final log agreed with all of them.
+In two runs, six pipes also sent 49,000 lines at all four levels, while their gateways were killed, stopped, frozen and restarted, and one reader paused for 20 s. Each line had one answer, and the final log agreed with all of them.
