@@ -45,12 +45,23 @@ interface Http {
 
 /** The parts of each built-in module that the client uses. */
 export interface Builtins {
-  "node:buffer": { Buffer: { from(buffer: ArrayBufferLike, offset?: number, length?: number): NodeBuffer } };
+  "node:buffer": {
+    Buffer: {
+      from(buffer: ArrayBufferLike, offset?: number, length?: number): NodeBuffer;
+      concat(parts: Uint8Array[]): NodeBuffer;
+    };
+  };
   "node:crypto": {
     hash?: (algorithm: "sha256", bytes: Uint8Array) => string;
     createPublicKey(key: JwkImport): KeyObject;
     createPrivateKey(key: JwkImport): KeyObject;
     sign(algorithm: null, bytes: Uint8Array, key: KeyObject): Uint8Array;
+    sign(
+      algorithm: null,
+      bytes: Uint8Array,
+      key: KeyObject,
+      done: (error: Error | null, signature?: Uint8Array) => void,
+    ): void;
     verify(algorithm: null, bytes: Uint8Array, key: KeyObject, signature: Uint8Array): boolean;
   };
   "node:http": Http;
