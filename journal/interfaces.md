@@ -94,8 +94,6 @@ Two gaps remained after the first runs:
 `cargo bench -p tidewater --bench cluster -- crowd` closes 15,000 connections to one gateway at once: a third each of streams, WebSockets and HTTP, each from its own address, under the default limits. Each connects again and has
 one transaction saved. Meanwhile 80 regular users send 1,000 a second there, and the chain carries 40,000. All answers to both groups are verified, and none failed in any run.
 
-**The product is still the first row.** The changes of the other two came too late to be tested with the rest.
-
 The runs are of `8fb23807`, which has the switches, three of each in turn on an idle 32-thread AMD EPYC without IFMA. Cells are the regulars' p99s in ms, over their open connections of all three kinds.
 
 | | The first crowd, at once | Again over 4 s | Over 1 s | At once | Dropped by the listen queue |

@@ -28,7 +28,7 @@ use tidewater_client::wire::{Cause, RpcError};
 use tidewater_protocol::Client;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::oneshot,
+    sync::{mpsc, oneshot},
     task::JoinHandle,
     time::sleep,
 };
@@ -50,6 +50,10 @@ const IDLE_TIME: Duration = Duration::from_secs(30);
 const MAX_HEAD_BYTES: usize = 32 * 1024;
 /// No limit counts the library's buffer, and its default of 400 KB would come to 6 GB over all connections.
 const BUFFER_BYTES: usize = MAX_HEAD_BYTES;
+/// How many connections are started before the open ones have their turn again.
+const STARTS_PER_TURN: usize = 4;
+/// How many may wait for that. Each counts against the limits on connections meanwhile.
+const MAX_NEWCOMERS: usize = 65_536;
 /// Connections past the limits that may wait, in case they are health checks. The oldest makes way for a new one.
 const SPARE_PLACES: usize = 128;
 /// How long such a connection may take to begin its request.
@@ -119,9 +123,12 @@ pub(crate) async fn next_client(listener: &TcpListener) -> (TcpStream, SocketAdd
     }
 }
 
+/// Empties the kernel's short queue as fast as it can, since a connection that finds it full loses a second or more.
 async fn accept(listener: TcpListener, server: Arc<Server>) {
     let (router, spare_router) = (http::router(), http::spare_router());
     let mut spares: VecDeque<(oneshot::Sender<()>, JoinHandle<()>)> = VecDeque::new();
+    let (newcomers, waiting) = mpsc::channel(MAX_NEWCOMERS);
+    tokio::spawn(start_newcomers(waiting, router));
     loop {
         let (socket, address) = next_client(&listener).await;
         let quota = server.quotas.of_connection(address.ip());
@@ -133,7 +140,7 @@ async fn accept(listener: TcpListener, server: Arc<Server>) {
             number: new_client_number(),
         };
         if let Ok(connection) = server.connections.admit(&quota) {
-            tokio::spawn(converse(socket, peer(connection), router.clone(), true));
+            _ = newcomers.send((socket, peer(connection))).await;
             continue;
         }
         spares.retain(|(_, task)| !task.is_finished());
@@ -146,6 +153,18 @@ async fn accept(listener: TcpListener, server: Arc<Server>) {
         let (place, lost) = oneshot::channel();
         let task = tokio::spawn(serve_spare(socket, peer(Connection::uncounted()), spare_router.clone(), lost));
         spares.push_back((place, task));
+    }
+}
+
+/// Starts connections with the time that the open ones leave over, so that a crowd that reconnects delays only itself.
+async fn start_newcomers(mut waiting: mpsc::Receiver<(TcpStream, Peer)>, router: Router) {
+    let mut few = Vec::new();
+    while waiting.recv_many(&mut few, STARTS_PER_TURN).await > 0 {
+        for (socket, peer) in few.drain(..) {
+            tokio::spawn(converse(socket, peer, router.clone(), true));
+        }
+        // It goes on once this thread has run the other tasks that are ready, and has looked for input.
+        tokio::task::yield_now().await;
     }
 }
 

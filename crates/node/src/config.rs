@@ -149,7 +149,7 @@ impl Default for NetworkConfig {
 
 impl Default for ApiConfig {
     fn default() -> ApiConfig {
-        ApiConfig { listen: ([127, 0, 0, 1], 7401).into(), threads: 2, limits: Default::default() }
+        ApiConfig { listen: ([127, 0, 0, 1], 7401).into(), threads: 4, limits: Default::default() }
     }
 }
 

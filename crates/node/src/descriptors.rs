@@ -1,7 +1,10 @@
 //! Sharing out the process's file descriptors, so that clients cannot take those that the journal and the ledger need.
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 
 use crate::{Config, Role};
 
@@ -12,6 +15,15 @@ const RESERVED: u64 = 768;
 pub fn allow_many_files() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise the limit on files")
+}
+
+/// Has the kernel make room for the clients' descriptors now. Each time that it enlarges its table later, every thread that opens
+/// anything waits for tens of milliseconds.
+pub fn make_room(config: &Config) {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = config.api.limits.connections.saturating_add(RESERVED).min(limit).saturating_sub(1);
+    // A failure costs only that time.
+    _ = fcntl_dupfd_cloexec(std::io::stderr(), highest.try_into().unwrap_or(0));
 }
 
 /// Lowers the limit on clients' connections to what the process may open.

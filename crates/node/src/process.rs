@@ -58,6 +58,7 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
     data_folder::has_journal(&config, &environment.disk)?;
     descriptors::allow_many_files()?;
     descriptors::fit_clients(&mut config);
+    descriptors::make_room(&config);
     if config.role == Role::Follower && genesis.gateways.iter().any(|gateway| gateway.key == key.public()) {
         tracing::warn!("the key is a gateway's, but the role is follower, so the node does none of its duties");
     }
