@@ -348,7 +348,7 @@ impl Turns for Driver {
             self.machine.handle(started, Input::Stalled(Span::from_micros(self.shared.protocol.take_stalled())));
             self.net = estimate_network(&self.shared);
             let for_load = self.load.shortest_tick(started.at, self.shared.schedule().chain().checks_per_ms());
-            self.net.shortest_tick = self.net.shortest_tick.max(for_load);
+            self.net.shortest_tick = self.net.shortest_tick.max(if tidewater_time::off("load") { Span::ZERO } else { for_load });
         }
         if self.shared.gateway {
             let unrelayed_bytes = self.shared.unrelayed_bytes.load(Relaxed);

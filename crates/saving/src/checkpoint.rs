@@ -40,7 +40,7 @@ impl CheckpointRequests {
         let fragment = self.asked[place];
         let due =
             *self.vote_at.get_or_insert_with(|| ctx.now + Span::from_micros(ctx.random() % CHECKPOINT_SPREAD.micros()));
-        if ctx.now < due && !is_awaited(&fragment) {
+        if ctx.now < due && (tidewater_time::off("ckpt") || !is_awaited(&fragment)) {
             return;
         }
         self.vote_at = None;

@@ -118,7 +118,7 @@ impl Uplink {
     /// Whether the relay waits for room on the line. Copies would pass it, though the next leader needs the log.
     /// Their share of a known line leaves it that room.
     fn holds_relay_up(&self) -> bool {
-        self.unrelayed_bytes > MAX_UNRELAYED_BYTES && self.limit_bytes_per_s.is_none()
+        !tidewater_time::off("relay") && self.unrelayed_bytes > MAX_UNRELAYED_BYTES && self.limit_bytes_per_s.is_none()
     }
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.

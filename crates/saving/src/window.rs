@@ -175,7 +175,7 @@ impl SendWindow {
         let bytes = scale(self.bytes, usual, waited.max(usual)).max(self.step_bytes());
         let pauses = PAUSES_IN_FLIGHT * silence.max(self.pause.0);
         let paced_bytes = scale(self.usual_bytes, pauses, MEMORY).min(self.terms.max_bytes);
-        let keeps_pace = silence <= LONGEST_PAUSE && !uplink.is_in_doubt;
+        let keeps_pace = !tidewater_time::off("pace") && silence <= LONGEST_PAUSE && !uplink.is_in_doubt;
         bytes.max(if keeps_pace { paced_bytes } else { 0 }).min(self.line_bytes(uplink))
     }
 

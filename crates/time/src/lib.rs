@@ -154,3 +154,9 @@ impl Div for Span {
         self.0 / other.0
     }
 }
+
+pub fn off(name: &str) -> bool {
+    static ALL: std::sync::LazyLock<Vec<String>> =
+        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default().split(',').map(String::from).collect());
+    ALL.iter().any(|it| it == name)
+}

@@ -69,7 +69,7 @@ impl SelfCheck {
         let is_backlogged = ctx.saving.uplink.backlogged_at.is_some_and(|at| ctx.since(at) < JUST_NOW);
         self.has_fallen_behind =
             (self.has_fallen_behind || is_backlogged) && limit.is_some_and(|limit| limit < AMPLE_BYTES_PER_S * 2 / 3);
-        let is_too_slow = is_thin || self.has_fallen_behind || self.probe.finds_line_thin();
+        let is_too_slow = is_thin || (self.has_fallen_behind && !tidewater_time::off("behind")) || self.probe.finds_line_thin();
         let reason =
             if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
         if reason != self.reason {

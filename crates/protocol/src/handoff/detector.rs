@@ -136,7 +136,7 @@ impl Detector {
             if self.attempt.take().is_none() {
                 (self.backoff, self.has_attempted) = (self.backoff / 2, false);
                 self.is_struggling &= self.backoff > 1;
-            } else if !self.is_struggling {
+            } else if !tidewater_time::off("backoff") && !self.is_struggling {
                 // The earlier attempts met dead leaders, and say nothing about how long a live one needs.
                 self.backoff = 0;
             }
@@ -160,7 +160,7 @@ impl Detector {
             let was_steady = self.backoff == 0
                 && ctx.saving.distance.is_calm()
                 && self.silences.limit() < LEAST_SILENCE + SILENCE_MARGIN;
-            if is_fresh && ctx.now >= self.silent_at() && was_steady && ctx.since(self.polled_at) < DOZE {
+            if !tidewater_time::off("sus") && is_fresh && ctx.now >= self.silent_at() && was_steady && ctx.since(self.polled_at) < DOZE {
                 self.suspected_until = ctx.now + SUSPICION;
             }
             // A longer one was a fault, which no patience should cover.

@@ -41,7 +41,7 @@ impl Isolation {
             heard.count() < set.quorum() && has_waited()
         };
         let stall = self.stall.as_ref().filter(|_| is_dead).zip(ctx.schedule.epoch(chain.running()).ok());
-        let is_mute = ctx.saving.uplink.is_unheard && !is_dead && !ctx.saving.uplink.is_in_doubt;
+        let is_mute = !tidewater_time::off("mute") && ctx.saving.uplink.is_unheard && !is_dead && !ctx.saving.uplink.is_in_doubt;
         let is_cut_off = is_mute || stall.is_some_and(|(stall, set)| misses_quorum(stall, set));
         if !std::mem::replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
             ctx.event(Event::CutOff);

@@ -240,7 +240,7 @@ impl Repair {
                 continue;
             }
             // The page that is on its way mostly serves this want too. It yields only once, since that page may be a liar's.
-            want.has_yielded = !want.has_yielded && ctx.now < self.page_due_at && self.asked_after == held;
+            want.has_yielded = !tidewater_time::off("yield") && !want.has_yielded && ctx.now < self.page_due_at && self.asked_after == held;
             if want.has_yielded {
                 want.next_at = self.page_due_at;
                 continue;
@@ -292,7 +292,7 @@ impl Repair {
         let Position { slot, sequence } = answer.fragments[0].id().position;
         let parent = sequence.checked_sub(1).map(|sequence| Position { slot, sequence });
         let is_top = parent.is_some_and(|parent| parent > chain.held().position().max(self.asked_after));
-        if is_top && ctx.me.is_some() && chain.connected(&last.id().hash).is_none() {
+        if !tidewater_time::off("top") && is_top && ctx.me.is_some() && chain.connected(&last.id().hash).is_none() {
             return self.prompt(ctx, news, false, news);
         }
         // It was cut short, or came from a disk and ends where the peer's memory begins.

@@ -171,7 +171,7 @@ impl Leader {
     fn is_strained(&self, ctx: &Context) -> bool {
         let has_met_limit =
             ctx.uplink.limit_bytes_per_s.is_some_and(|rate| rate < ROOMY_LINE * ctx.uplink.log_bytes_per_s);
-        has_met_limit
+        tidewater_time::off("quick") || has_met_limit
             || !self.began_calm
             || !ctx.distance.is_calm()
             || self.save_time > 2 * ctx.distance.round_trip + HEARTBEAT / 2
@@ -258,7 +258,7 @@ impl Leader {
         }
         let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
-        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES.max(unsaved_bytes / 16));
+        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES.max(if tidewater_time::off("full") { 0 } else { unsaved_bytes / 16 }));
         let period = if full { Span::ZERO } else { cut_period(ctx, self.unsaved.len()) };
         let due_at = if busy { self.cut_at + period } else { self.next_heartbeat(ctx, chain) };
         if !(closing || self.proposer.is_opening() || ctx.now >= due_at) {
