@@ -5,20 +5,20 @@ It read the cases, the audit and the recorder, and did not run them. It changed 
 
 ## What new duties showed
 
-[Fees](fees.md#checks) dealt new duties, and the tests that then failed were put back on their old ones. All runs below are on `309f5301`.
+[Fees](fees.md#checks) dealt new duties, and the tests that then failed were put back on their old ones. The runs below are on `309f5301`, or just after it.
 
 | Run | Cause | Verdict |
 | --- | --- | --- |
 | A final entry is lost with six disks | The other two gateways had been off since slot 1, and the ledger had the log up to slot 5. So slot 7 was on no disk. | **A loss, within [the stated bound](../docs/promises.md#sign-off).** The simulator never excuses a lost final entry, so the test passes only where the ledger happens to have them all. It still relies on its seed. |
 | A pause after a power cut of all | For their first 1.2 s, gateways choose among the next three slots only (`is_starting`). Slots 6 to 8 had dead leaders. | **A delay, open.** The pause is 2.2 s with the cut's 0.7, in 3 of 100 seeds. The others take 0.9 to 1.5. A cure would change timing. |
-| The same seed's 4.3 s, with slots 9 to 12 never opened | **Not found.** Slot 9 now opens 170 ms after its seals, and none of the 100 seeds shows this. | It needs all its seven live witnesses, so `fb3b60d1` may have cured it. We did not bisect. |
+| The same seed's 4.3 s, with slots 9 to 12 never opened | Which four witnesses die depends on timing. If 17 and 35 are among them, slots 9 to 11 or 12 cannot run, yet each is sealed and given its time, until the dead have been silent for 2.4 s. From the code: a gateway counts as up for two periods of presences and the detector's patience, and both grow as a takeover drags on. | **A delay, open**, of up to 2.4 s more. Nothing is lost. Our wrong guess was that it had been cured, since none of the 100 seeds shows it. |
 | Two sign-offs | There was one. The test counted *openings* on a sign-off, and the leaders of slots 8 and 9 both opened, 13 ms apart. | **The test was wrong.** It now also counts the ledger's sign-offs, on the new duties. |
 | Waits of 129 ms | A successor is held while any repeat of its missing predecessor is, and each repeat gets its own half second. One was refused after 822 ms, and its connection waited behind it. | **A delay, open**, in 5 of 24 seeds. Four show such a repeat, and we did not trace the fifth. The manual says half a second. The code bounds it only when it is overdue, in a later turn. |
 | A lying hub costs 366 ms | It is now 222 at most, against a limit of 350. | The test is back on the new duties. |
 | 25 of 64 die, seed 5, and nothing is saved for 11.6 s | No slot from 4 to 24 has a live leader and seven live witnesses. Slot 25 opened as soon as it was within 32 s. | **A stated wait.** The lab does not know that excuse, and reports `saving_not_resumed`. |
 | The same, seed 3 | Five witnesses of the running slot died. | A stated wait, which the lab excuses. |
 
-The two open delays have tests that are expected to fail: `gateways_that_have_just_started_pass_over_three_dead_leaders_at_once` and `a_successor_holds_up_its_connection_for_half_a_second_at_most`.
+The three open delays have tests that are expected to fail: `gateways_that_have_just_started_pass_over_three_dead_leaders_at_once`, `a_long_takeover_tries_no_slot_that_needs_those_who_have_died_during_it` and `a_successor_holds_up_its_connection_for_half_a_second_at_most`.
 
 ## Tests and checkers
 

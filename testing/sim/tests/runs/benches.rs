@@ -51,6 +51,17 @@ fn gateways_that_have_just_started_pass_over_three_dead_leaders_at_once() {
     bears_four_more_deaths(11_000, 2_000, |seed| zone_down(seed).with(9_200, All, PowerLoss, Some(700)));
 }
 
+/// Expected to fail. The same seed, where the four that die leave slots 9 to 12 unable to run. Each is tried all the same.
+#[test]
+#[should_panic = "saving has paused"]
+fn a_long_takeover_tries_no_slot_that_needs_those_who_have_died_during_it() {
+    let outcomes = each_seed(1, |_| {
+        let plan = zone_down(2).with(9_200, All, PowerLoss, Some(700));
+        plan.with(11_000, Hosts(&[17, 22, 35, 37]), PowerLoss, Some(3_000)).with(11_000, Leader, PowerLoss, Some(3_000))
+    });
+    assert!(longest_gap(&outcomes) < 3_000, "saving has paused for {} ms", longest_gap(&outcomes));
+}
+
 /// As in the others, the takeover has 2 s. It has no quorum until the restart is over.
 #[test]
 fn benches_outlast_a_restart() {
