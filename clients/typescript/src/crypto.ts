@@ -3,7 +3,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { bytes32, type Codec, encode, parseJson, struct, u32 } from "./codec.js";
-import { signer } from "./ed25519.js";
+import { type Signer, signer } from "./ed25519.js";
 import { check } from "./errors.js";
 import { builtin } from "./platform.js";
 
@@ -13,6 +13,8 @@ export type Purpose = "transaction" | "header" | "receipt" | "checkpoint" | "epo
 
 const [nativeHash, buffers] = [builtin("node:crypto")?.hash, builtin("node:buffer")];
 const pair = buffers?.Buffer.from(new ArrayBuffer(64));
+/** A busy sender signs under the same prefix again and again. */
+let last: { purpose: Purpose; chain: string; prefix: Uint8Array } | undefined;
 
 export function toHex(bytes: Uint8Array): string {
   return buffers?.Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString("hex") ?? bytesToHex(bytes);
@@ -34,8 +36,11 @@ export function tagged<T>(tag: string, codec: Codec<T>, value: T): string {
 }
 
 export function signedBytes(purpose: Purpose, chain: string, message: Uint8Array): Uint8Array {
-  const namespace = concatBytes(utf8ToBytes(`tidewater/1/${purpose}`), hexToBytes(chain));
-  return concatBytes(Uint8Array.of(namespace.length), namespace, message);
+  if (last?.purpose !== purpose || last.chain !== chain) {
+    const namespace = concatBytes(utf8ToBytes(`tidewater/1/${purpose}`), hexToBytes(chain));
+    last = { purpose, chain, prefix: concatBytes(Uint8Array.of(namespace.length), namespace) };
+  }
+  return buffers?.Buffer.concat([last.prefix, message]) ?? concatBytes(last.prefix, message);
 }
 
 const KeyFile = struct({ version: u32, public: bytes32, seed: bytes32 });
@@ -44,14 +49,14 @@ const KeyFile = struct({ version: u32, public: bytes32, seed: bytes32 });
 export class Key {
   readonly public: string;
   readonly #seed: Uint8Array;
-  readonly #sign: (bytes: Uint8Array) => Uint8Array;
+  readonly #signer: Signer;
 
   constructor(seed: Uint8Array) {
     check(seed.length === 32, "a seed is 32 bytes");
     this.#seed = Uint8Array.from(seed);
     const key = ed25519.getPublicKey(seed);
     this.public = bytesToHex(key);
-    this.#sign = signer(this.#seed, key);
+    this.#signer = signer(this.#seed, key);
   }
 
   static generate(): Key {
@@ -73,6 +78,11 @@ export class Key {
   }
 
   sign(purpose: Purpose, chain: string, message: Uint8Array): Uint8Array {
-    return this.#sign(signedBytes(purpose, chain, message));
+    return this.#signer.now(signedBytes(purpose, chain, message));
+  }
+
+  /** The same, on another thread where the platform has one. */
+  signAside(purpose: Purpose, chain: string, message: Uint8Array): Promise<Uint8Array> {
+    return this.#signer.aside(signedBytes(purpose, chain, message));
   }
 }
