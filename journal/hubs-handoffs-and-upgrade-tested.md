@@ -19,6 +19,8 @@ All nodes shared four cores of a busy machine, so loads were 100 to 1,500 a seco
 | audit | `old-chain-liars`, 81004; `liars-across-new-rules`, 81010 | 17,035 | Held. In the second, version 7 was ordered; we did not confirm that it began. |
 | recorder | `upgrade` from 0.5.0 and on to version 7, 81008 | 44,529 | Held |
 | lab | `upgrade` from 0.5.0, 81001, twice | 450,762 | **Failed** both times; see below. All were saved and settled, with no takeover. |
+| lab | `crashes` with 12 gateways, 81018 | 43,796 | Held, but starved from the start: under half were saved. So small a set also lost its quorum, and waited 25 s. |
+| lab | `liars` with 16 gateways, 81017 | 27,853 | As starved. Promises held, and three liars were slashed. **Failed** since two lies found no occasion. |
 | case | `replicas-restart-in-turn-as-soon-as-each-is-ready`, 1 | 27,132 | Held through 28 restarts |
 
 ## Bugs
@@ -38,4 +40,4 @@ We did not separate those two causes.
 
 ## Not run
 
-`scripts/test-upgrade` at its 40,000 a second, and the scenarios `liars` and `crashes`. They need more cores.
+`scripts/test-upgrade`, `liars` and `crashes` at their own sizes and rates. They need more cores.
