@@ -10,6 +10,8 @@ use crate::Scope;
 
 /// Checkpoint votes are spread over this time, so that all gateways do not sync and write to the leader at once.
 const CHECKPOINT_SPREAD: Span = Span::from_ms(300);
+/// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
+const EARLY_SEQUENCES: u32 = 8;
 
 /// The fragments of one slot on which its leader has asked for a checkpoint, newest first.
 #[derive(Default)]
@@ -28,19 +30,13 @@ impl CheckpointRequests {
 
     /// Votes for the newest one that it holds.
     pub fn vote(&mut self, Scope { ctx, chain, .. }: &mut Scope, permit: Permit) {
-        // Users of an adopted tail wait for the first checkpoint after a takeover.
-        let is_awaited =
-            |id: &FragmentId| permit.sealed() >= id.position.slot && chain.root().position.slot < id.position.slot;
-        if self.vote_at.is_some_and(|due| ctx.now < due) && !self.asked.iter().any(is_awaited) {
-            return;
-        }
         let Some(place) = self.asked.iter().position(|id| chain.is_saved_in_log(id)) else {
             return;
         };
         let fragment = self.asked[place];
         let due =
             *self.vote_at.get_or_insert_with(|| ctx.now + Span::from_micros(ctx.random() % CHECKPOINT_SPREAD.micros()));
-        if ctx.now < due && !is_awaited(&fragment) {
+        if ctx.now < due && fragment.position.sequence >= EARLY_SEQUENCES {
             return;
         }
         self.vote_at = None;

@@ -51,8 +51,6 @@ pub struct Uplink {
     pub log_bytes_per_s: u64,
     /// Takeover has followed takeover. The line may be too slow though it has not shown that, or the processors may be.
     pub is_in_doubt: bool,
-    /// When it was last falling behind as a leader.
-    pub backlogged_at: Option<Moment>,
     /// The last fragment that it has coded, and until when that may be on its way.
     pub coded: (Position, Moment),
     /// The size of the largest transaction that it has met lately, and when.

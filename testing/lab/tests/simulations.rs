@@ -88,6 +88,15 @@ fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
     assert_within(&report(&["network.line_mbit_s=250"]), 44.9, 25_000.0);
 }
 
+/// A stated limit never fades, so nothing that lasts as long as the limit may follow from one backlog.
+#[test]
+fn turns_come_back_after_a_surge_on_lines_that_are_stated_as_thin() {
+    let chain = ["cluster.gateways=8", "cluster.followers=0", "node.network.line_mbit_s=100", "duration_s=40"];
+    let surge = ["traffic.rate=[[0, 50], [0.5, 8000], [1.5, 50]]", "traffic.payload_bytes=[[1000, 1.0]]"];
+    let kept = report(&[&chain[..], &surge].concat())["turns_kept_percent"].as_f64().unwrap();
+    assert!(kept >= 80.0, "{kept}% of the turns were kept");
+}
+
 /// Packets are spent only where cores are spare.
 #[test]
 fn crowded_machines_send_fewer_packets() {

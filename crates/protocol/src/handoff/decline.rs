@@ -16,7 +16,6 @@ const LATENESS_IN: Span = Span::from_ms(50);
 const STUTTER: Span = Span::from_micros(2_500);
 /// A leader sends about this many bytes for each byte of the log.
 const LEADER_BYTES_PER_BYTE: u64 = 3;
-const JUST_NOW: Span = Span::from_ms(100);
 /// A line of 160 Mbit/s is never thin, whatever users send. A full line can measure a fifth below its rate, so one of 200 is safe.
 const AMPLE_BYTES_PER_S: u64 = 20_000_000;
 
@@ -25,8 +24,6 @@ pub(crate) struct SelfCheck {
     pub probe: Probe,
     /// The probe has found the line thin since the transport met its limit.
     is_limit_confirmed: bool,
-    /// It has fallen behind as a leader since then, on a line that is far from ample, though one measurement is rough.
-    has_fallen_behind: bool,
     /// A sum that fades, as of `woken_at`.
     stalled: Span,
     woken_at: Moment,
@@ -65,11 +62,7 @@ impl SelfCheck {
         self.is_limit_confirmed = limit.is_some() && (self.is_limit_confirmed || self.probe.finds_line_thin());
         let rate = ctx.saving.uplink.bytes_per_s.or(limit.filter(|_| self.is_limit_confirmed));
         let is_thin = rate.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
-        // The log's rate says too little of a leader that holds it down itself.
-        let is_backlogged = ctx.saving.uplink.backlogged_at.is_some_and(|at| ctx.since(at) < JUST_NOW);
-        self.has_fallen_behind =
-            (self.has_fallen_behind || is_backlogged) && limit.is_some_and(|limit| limit < AMPLE_BYTES_PER_S * 2 / 3);
-        let is_too_slow = is_thin || self.has_fallen_behind || self.probe.finds_line_thin();
+        let is_too_slow = is_thin || self.probe.finds_line_thin();
         let reason =
             if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
         if reason != self.reason {

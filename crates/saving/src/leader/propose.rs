@@ -55,12 +55,6 @@ fn cut_period(ctx: &Context, unsaved: usize) -> Span {
     ctx.distance.cut_period().doubled((8 * unsaved / MAX_UNSAVED_FRAGMENTS) as u32).min(HEARTBEAT)
 }
 
-/// A leader with more than this waiting or unsaved is falling behind: what the log takes in a tenth of a second and three round trips.
-fn backlog_bytes(ctx: &Context) -> usize {
-    let span = 100 * MS + 3 * ctx.distance.round_trip;
-    ((ctx.uplink.log_bytes_per_s * span / (1_000 * MS)) as usize).max(BUSY_BYTES)
-}
-
 struct Unsaved {
     fragment: Arc<Fragment>,
     origins: Vec<Origin>,
@@ -234,9 +228,6 @@ impl Leader {
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
-        if !self.awaits_opening() && unsaved_bytes + intake.ready_bytes() > backlog_bytes(ctx) {
-            ctx.uplink.backlogged_at = Some(ctx.now);
-        }
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
         let is_quick = !self.awaits_opening() && !self.is_strained(ctx);
         // All that it signs without enough witnesses, a takeover must fetch and adopt.

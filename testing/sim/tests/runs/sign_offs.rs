@@ -159,8 +159,8 @@ fn one_sign_off_is_enough_though_a_gateway_with_its_disk_is_about_to_leave() {
             .with(at_ms, Hosts(&[4, 5, 6, 7, 8, 9, 10]), Wipe, Some(500))
             .with(at_ms + 5_000, All, SignOffHighest, None)
     };
-    assert_eq!(count(&each_seed(4, |seed| plan(seed).without_fees()), "sign-off"), 4);
-    // That counts openings, and with these duties two leaders open on one sign-off.
+    // Two leaders can open on one sign-off, so openings are not what is counted.
+    assert_eq!(count(&each_seed(4, |seed| plan(seed).without_fees()), "sign-off by the ledger"), 4);
     assert_eq!(count(&each_seed(4, plan), "sign-off by the ledger"), 4);
 }
 

@@ -111,8 +111,9 @@ impl Saving {
             let has_time = scope.ctx.since(waiting.came_at) < PREDECESSOR_WAIT;
             let (client, after) = (waiting.submission.client, waiting.submission.transaction.fields().after());
             let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, client, after));
-            let may_come = predecessor == Whereabouts::Absent && has_time;
-            if let Some(after) = after.filter(|_| may_come || predecessor == Whereabouts::Beside) {
+            // Only one that waits for send window is sure to go on. One that waits like this may be sent again and again.
+            let may_come = |after: &Predecessor| has_time || self.outbox.clients.holds(*after);
+            if let Some(after) = after.filter(|after| predecessor != Whereabouts::Ahead && may_come(after)) {
                 self.successors.put_to_sleep(number, after);
                 continue;
             }
