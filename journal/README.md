@@ -99,6 +99,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [least-parity](least-parity.md) | What is the least parity that a leg's p99 allows? | |
 | [followers-trees](followers-trees.md) | How do followers mend the top of a tree, and hear of the ledger? | |
 | [off-duty](off-duty.md) | What can a node off duty be spared? | |
+| [slow-parents](slow-parents.md) | How does a follower get away from a slow parent? | |
 
 ## Disks and machines
 
@@ -205,6 +206,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [second-reading-of-retired-rules-and-handoffs](second-reading-of-retired-rules-and-handoffs.md) | What did new duties show, and are the changed tests as strict? | |
 | [testing-fees](testing-fees.md) | Do fees bill rightly under faults? | |
 | [merging-the-timing-rules](merging-the-timing-rules.md) | Which of the new timing rules broke three tests? | |
+| [hubs-handoffs-and-upgrade-tested](hubs-handoffs-and-upgrade-tested.md) | Do hubs, handoffs, followers and the upgrade hold under faults? | |
 
 ## Measuring
 
@@ -783,3 +785,8 @@ The last column names later entries that have changed or replaced the fix.
 | [The audit never finished reading the state of a chain with fees](bugs/the-audit-never-reads-the-state-of-a-chain-with-fees.md) | Fixed | |
 | [The lab could not adopt new rules on a chain of version 6](bugs/the-lab-cannot-adopt-on-version-6.md) | Fixed | |
 | [Unsigned appeals get honest forwarders barred](bugs/unsigned-appeals-bar-honest-forwarders.md) | **Open** | |
+| [A parent can keep its child busy with valid chunks](bugs/a-parent-sends-valid-chunks-again.md) | Fixed | |
+| [A gateway with a stated line declined for good](bugs/a-stated-line-declines-for-good.md) | Fixed | |
+| [Five slow disks cost a slow takeover](bugs/five-slow-disks-cost-a-slow-takeover.md) | **Open** | |
+| [The lab blames followers after a power cut](bugs/followers-blamed-after-a-power-cut.md) | Fixed | |
+| [A pipe loses tags, and ignores signals](bugs/pipe-loses-tags-and-ignores-signals.md) | Fixed | |

@@ -26,3 +26,36 @@ Limiting the quick replacement of a leader (`0966cefd`) was the first guess for 
 - **Gateways compare headers ten times a second again.** Doing it less had gained nothing in a whole run. We do not know why it matters to those two tests. It may only move their draws, since each has few seeds and another switch passes one of them too.
   A run of the slow lines with slightly different settings had no takeover either way. So a sound leader on a line of 10 Mbit/s can probably still be deposed now and then, which is a known issue.
 - **Lone datagrams are no longer merged**, [which the lab's lines had misread](off-duty.md).
+
+## The second round
+
+With those gone, the test of a leader on a thin line failed: 13 of 48 seeds missed, where 9 may. It had passed just before, so it had been near its limit. `7a7c40ec` has the switches again.
+
+| Switched off, beside declining on a backlog | Seeds that miss |
+| --- | --: |
+| Nothing more | 13 |
+| The usual pace, and larger fragments behind slow disks | 13 |
+| Quick replacement, lasting suspicion, the backoff's reset, and telling of a mute line | 13 |
+| Copies that yield to the relay | 13 |
+| **The prompt checkpoint** | **5** |
+
+- **The prompt checkpoint went.** It was meant for the first checkpoint after a takeover. But these runs have no takeover, so its test for one must hold after other handoffs too, and all gateways then sync and vote at once. That reading was not traced. The earlier rule is back: only a slot's first eight fragments are voted on at once.
+- **Declining on a backlog went too.** It changed nothing here, [made a gateway with a stated line decline for good](bugs/a-stated-line-declines-for-good.md), and its gain on a line of 80 Mbit/s came from two seeds.
+
+Two seeded tests failed in that round as well. One counted openings for sign-offs, which [its second reader](second-reading-of-retired-rules-and-handoffs.md) had found wrong, and now counts the ledger's sign-offs as that reader's own runs do.
+The other met the successor that is held for too long. A successor now waits beyond its half second only for a predecessor that waits for send window.
+
+## In turn, before these rules went
+
+`f35243aa` and `4ccb36ad` took turns on 32 threads **without IFMA**, with seeds 83001 to 83003. No run had a violation. Cells are p50 / p99 in ms.
+
+| | `f35243aa` | `4ccb36ad` | Processor s for a million |
+| --- | --- | --- | --- |
+| `lan` (*) | 5.7 / 25, 5.5 / 19, 6.0 / 19 | 5.1 / 8.8, 5.1 / 9.1, 5.8 / 11.2 | 322 to 324; 306 to 307 |
+| `peak` at 20% loss, data in memory | 1,102 with 20,483 unsaved, 73 / 179, 62 / 125 | 65 / 145, 53 / 115, 72 / 190 | 719 to 768; 689 to 719 |
+| `mixed-rush` | 42 / 1,982, 44 / 4,915, 37 / 864 | 36 / 2,077, 35 / 2,744, 33 / 909 | 540 to 571; 545 to 555 |
+| Its p99.9 | 4,833, 7,127, 942 | **9,142, 8,946, 2,884**, with 18, 51 and 0 refused | |
+
+(*) Only the newer lab gives its clients cores of their own, and that is the whole gain in the p99.
+
+So the far tail of `mixed-rush` was worse with all of those rules in. We do not know which of them did that.

@@ -29,6 +29,8 @@ Each row has one trouble, 24 or 32 gateways and 5 or 15% loss in bursts. The run
 | A leader on 80 Mbit/s | It declines once it has a backlog behind a limit | 455, 1,356 | 412, 353 |
 | The busiest gateway cannot send | It says that it is cut off, since its links get no acknowledgements | not run | 334, 300 |
 
+[Declining on a backlog and the prompt checkpoint were taken out again](merging-the-timing-rules.md), and the usual pace now fades within about a second of pauses.
+
 A killed leader costs 103 in such a run, so **a slow one is still worse than a dead one**. The throttled one is deposed after 100 ms. The rest is the tail that it has signed, whose users wait for a checkpoint.
 These runs are from before the votes for that checkpoint were made prompt (`698eeef5`), and before the next section's limits. At `309f5301`, two seeds each gave 70 and 99 for the surge, 310 and 756 for the disks, 334 and 294 on 20 Mbit/s, 501 and 310 on 80, and 133 and 125 for a killed leader.
 

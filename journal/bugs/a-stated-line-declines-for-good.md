@@ -6,3 +6,5 @@
 lasted until the next restart on any line stated as under 107 Mbit/s. In `simulate`, a surge of one second left 43% of the next minute's turns kept. 0.5.0 kept all.
 
 **To repeat it,** simulate eight gateways with `node.network.line_mbit_s = 100`, payloads of 1,000 bytes and `rate = [[0, 50], [0.5, 8000], [1.5, 50]]`, and read `turns_kept_percent`.
+
+**Fix.** [That rule is gone](../merging-the-timing-rules.md#the-second-round). `turns_come_back_after_a_surge_on_lines_that_are_stated_as_thin` plays the scene above. The test itself has not run with the rule in.
