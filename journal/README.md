@@ -790,3 +790,4 @@ The last column names later entries that have changed or replaced the fix.
 | [Five slow disks cost a slow takeover](bugs/five-slow-disks-cost-a-slow-takeover.md) | **Open** | |
 | [The lab blames followers after a power cut](bugs/followers-blamed-after-a-power-cut.md) | Fixed | |
 | [A pipe loses tags, and ignores signals](bugs/pipe-loses-tags-and-ignores-signals.md) | Fixed | |
+| [A successor was held for each repeat of its missing predecessor](bugs/a-successor-is-held-for-each-repeat.md) | Fixed | |

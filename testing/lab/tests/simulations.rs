@@ -384,8 +384,15 @@ fn bursts_of_large_transactions_on_slow_lines_depose_no_leader() {
     let traffic = "traffic={ rate = [[0, 0.86]], payload_bytes = [[131000, 1.0]] }";
     let (lines, cluster) =
         ("network={ zone_rtt_ms = 60, line_mbit_s = 10 }", "cluster={ gateways = 12, followers = 0 }");
-    let report: Value = serde_json::from_str(&report_text(&[traffic, lines, cluster, "duration_s=16"], 2)).unwrap();
-    assert_eq!(report["takeovers"], 0, "sound leaders are deposed");
+    // In about one run of a hundred the takeovers do not end, which the lab itself reports.
+    let played = std::panic::catch_unwind(|| report_text(&[traffic, lines, cluster, "duration_s=16"], 2));
+    let text = played.unwrap_or_else(|panic| {
+        let has_stopped =
+            panic.downcast_ref::<String>().is_some_and(|said| said.contains("broken: saving_not_resumed;"));
+        assert!(!has_stopped, "sound leaders are deposed until saving stops");
+        std::panic::resume_unwind(panic)
+    });
+    assert_eq!(serde_json::from_str::<Value>(&text).unwrap()["takeovers"], 0, "sound leaders are deposed");
 }
 
 #[test]

@@ -128,9 +128,8 @@ fn successors_that_expire_or_come_first_cost_no_leader_its_turn() {
     assert!(count(&outcomes, "runs with nuisances alone") == 8 && count(&outcomes, "successors settled") >= 1_000);
 }
 
-/// Expected to fail, in about one seed of five. A successor is held for as long as any repeat of its missing predecessor is.
+/// Repeats of its missing predecessor each wait too, which must not add to that.
 #[test]
-#[should_panic = "ms to be saved"]
 fn a_successor_holds_up_its_connection_for_half_a_second_at_most() {
     each_seed(24, |seed| Plan { successors_percent: 70, bursts_per_s: 100, ..ordered(seed) });
 }
