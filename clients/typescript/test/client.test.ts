@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
@@ -207,8 +207,16 @@ test("a send leaves a gateway that is not ready", async (context) => {
   assert.equal((await client.send(user, "hello")).index, 0);
 });
 
-test("the steps of a call share its timeout", async (context) => {
+/** A clock that steps with each turn of the event loop would run on while another thread signs. */
+function useSteppedTime(context: TestContext) {
   context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(user, "signAside", (...what: Parameters<typeof user.sign>) =>
+    Promise.resolve(user.sign(...what)),
+  );
+}
+
+test("the steps of a call share its timeout", async (context) => {
+  useSteppedTime(context);
   let [now, method, result] = [0, "", undefined as unknown];
   context.mock.method(performance, "now", () => now);
   context.mock.method(globalThis, "fetch", (_: string, { body }: { body: string }) => {
@@ -245,7 +253,7 @@ test("the steps of a call share its timeout", async (context) => {
 });
 
 test("a call with little time leaves a silent node, and keeps a slow one that answers", async (context) => {
-  context.mock.timers.enable({ apis: ["setTimeout"] });
+  useSteppedTime(context);
   let [now, delays, asked] = [0, {} as Record<string, number>, ""];
   context.mock.method(performance, "now", () => now);
   context.mock.method(globalThis, "fetch", (url: string, { body }: { body: string }) => {
