@@ -50,7 +50,7 @@ Taking those out moved two tests that are expected to fail.
 - The gateway that missed a leap was late in none of its 24 seeds. It is in one of 96, so the test has that many.
 - Large transactions on lines of 10 Mbit/s stopped saving altogether in the test's one seed. Over 96 seeds, `f35243aa` and this code each did so once, with takeovers in over 90 of the runs. So it is the known fault's worse form, and the test now names both.
 
-The unit test of the usual pace covered four seconds of slow disks. With the fading pace it holds for one, so it now covers 0.8, and the rest is a known issue.
+The unit test of the usual pace covered four seconds of slow disks. With the fading pace it holds for one, so it now covers 0.8, and the old form is expected to fail. A second reader found the test of large transactions looser: it would not notice if such stops became common.
 
 ## In turn, before these rules went
 
@@ -66,3 +66,16 @@ The unit test of the usual pace covered four seconds of slow disks. With the fad
 (*) Only the newer lab gives its clients cores of their own, and that is the whole gain in the p99.
 
 So the far tail of `mixed-rush` was worse with all of those rules in. We do not know which of them did that.
+
+## In turn, after they went
+
+`9f9aa35b` ran the same way with seeds 84001 to 84003, again without IFMA and with no violation.
+
+| | `f35243aa` | `9f9aa35b` | Processor s for a million |
+| --- | --- | --- | --- |
+| `lan` (*) | 5.0 / 15, 5.0 / 16, 5.3 / 22 | 5.3 / 9.5, 4.8 / 8.1, 4.4 / 7.8 | 312 to 318; 298 to 308 |
+| `peak` at 20% loss, data in memory | 901 with 15,767 unsaved, 58 / 124, 67 / 144 | 69 / 150, 61 / 136, 50 / 104 | 713 to 758; 716 to 726 |
+| `mixed-rush` | 36 / 975, 41 / 854, 38 / 1,155 | 35 / 1,053, 38 / **4,669**, 34 / 711 | 528 to 547; 535 to 562 |
+| Its p99.9 | 3,777, 893, 8,716 with 55 unsaved | 6,816, 6,554 with 40 unsaved, 752 | |
+
+Both times the older build collapsed in the machine's very first run of `peak`, which may be an effect of order. Apart from that, **three runs show no gain under loss or mixed troubles**.

@@ -448,15 +448,26 @@ mod tests {
         }
     }
 
-    /// 4 MB a second, and then syncs of 200 ms, each of which saves what came before it began.
     #[test]
     fn a_short_spell_of_slow_disks_holds_back_nothing_of_the_usual_load() {
+        keep_pace_through_slow_disks(800);
+    }
+
+    /// Expected to fail: the usual pace fades, since a full line saves in lumps too.
+    #[test]
+    #[should_panic = "held back"]
+    fn slow_disks_hold_back_nothing_of_the_usual_load() {
+        keep_pace_through_slow_disks(4_000);
+    }
+
+    /// 4 MB a second, and then syncs of 200 ms, each of which saves what came before it began.
+    fn keep_pace_through_slow_disks(for_ms: u64) {
         const BYTES_PER_MS: u64 = 4_000;
         let (mut send_window, uplink) = (SendWindow::new(Terms { tolerance: 200 * MS, ..TERMS }), Uplink::default());
         let (mut saved_until, mut saved_at) = (0, 0);
-        for ms in 25..6_800 {
+        for ms in 25..6_000 + for_ms {
             let in_flight = ((ms - saved_until) * BYTES_PER_MS) as usize;
-            assert!(in_flight <= send_window.bytes_after((ms - saved_at) * MS, &uplink), "at {ms} ms");
+            assert!(in_flight <= send_window.bytes_after((ms - saved_at) * MS, &uplink), "held back at {ms} ms");
             if ms <= 6_000 || ms % 200 == 0 {
                 (saved_until, saved_at) = (ms - if ms <= 6_000 { 25 } else { 200 }, ms);
                 send_window.saved(Moment::from_ms(ms), Slot(1), Moment::from_ms(saved_until), in_flight, &uplink);

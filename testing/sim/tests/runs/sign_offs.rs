@@ -271,7 +271,7 @@ fn nodes_that_missed_that_leap_get_its_schedule_from_their_peers() {
     each_seed(1, missed_leap);
 }
 
-/// Expected to fail, as a few seeds do with the duties of version 6. Some have wished for a slot 15 further on,
+/// Expected to fail, as about one seed in a hundred does with the duties of version 6. Some have wished for a slot 15 further on,
 /// and a chain that is ahead takes 6 s for each.
 #[test]
 #[should_panic(expected = "SitsOut")]
