@@ -235,13 +235,21 @@ impl Path {
     }
 
     /// Takes what a report has `acknowledged` of `Bulk`, and what it says is `needed` of the bytes still `in_flight`.
-    pub fn on_bulk_losses(&mut self, now: Micros, acknowledged: usize, needed: usize, in_flight: usize) {
+    pub fn on_bulk_losses(
+        &mut self,
+        now: Micros,
+        shared: &Shared,
+        acknowledged: usize,
+        needed: usize,
+        in_flight: usize,
+    ) {
         let lane = Class::Bulk as usize;
         self.excess_lost_bytes = (self.excess_lost_bytes + needed).saturating_sub(acknowledged);
         if self.excess_lost_bytes > (in_flight / 2).max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
             self.excess_lost_bytes = 0;
             self.windows[lane].0 = self.windows[lane].0.min(in_flight / 2).max(LEAST_WINDOW_BYTES[lane]);
             self.choked_until = Some(now + CHOKED_FOR);
+            shared.counters.chokes.add(1);
         }
         self.choked_until.take_if(|until| now >= *until);
     }

@@ -397,7 +397,7 @@ impl Session {
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
             if class == Class::Bulk && now >= self.aftermath_until {
                 let needed = self.outbound[lane].needed_bytes(&lost);
-                step.path.on_bulk_losses(now, acknowledged, needed, self.outbound[lane].bytes());
+                step.path.on_bulk_losses(now, step.shared, acknowledged, needed, self.outbound[lane].bytes());
             }
             self.outbound[lane].keep_within(step.path.window(class), &mut lost);
             lost.into_iter().for_each(|hole| self.repair(step, lane, hole));

@@ -311,6 +311,8 @@ fn add_relay(sheet: &mut Sheet, stats: tidewater_relay::Stats) {
     sheet.counter("relay_refused", "Shards dropped for their slot or their leader's rate", stats.refused);
     sheet.counter("relay_borrowed_bytes", "Bytes of the log that came from others than a parent", stats.bytes_borrowed);
     sheet.counter("relay_lent_bytes", "Bytes of the log sent to others than a child", stats.bytes_lent);
+    sheet.counter("relay_repeated_bytes", "Bytes of the chunks that brought nothing new", stats.bytes_repeated);
+    sheet.counter("relay_loans_asked", "Requests for a loan sent", stats.loans_asked);
     sheet.counter("relay_parent_changes", "Times that the node moved in a tree", stats.parent_changes);
     sheet.gauge("relay_parents", "Nodes that feed this one", stats.parents as u64);
     sheet.gauge("relay_children", "Nodes that this one feeds", stats.children as u64);

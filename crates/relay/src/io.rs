@@ -69,6 +69,9 @@ pub struct Stats {
     /// Of the chunks that came from others than a parent, and that went to others than a child.
     pub bytes_borrowed: u64,
     pub bytes_lent: u64,
+    /// Of the chunks that brought nothing new.
+    pub bytes_repeated: u64,
+    pub loans_asked: u64,
     /// Malformed or forged messages.
     pub junk: u64,
     /// Messages of a kind that only a later release knows.

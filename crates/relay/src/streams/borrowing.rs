@@ -286,6 +286,7 @@ impl Borrower {
         }
         let bytes = MAX_LOAN_BYTES.min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
         let request = Message::Borrow { range, bytes, checkpoint: cache.checkpoint.position() };
+        io.stats.loans_asked += 1;
         io.send(vec![lender], Delivery::Urgent, request.encode());
     }
 }

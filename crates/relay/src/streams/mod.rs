@@ -175,6 +175,9 @@ impl Relay {
             self.io.stats.bytes_borrowed += chunk.bytes.len() as u64;
         }
         let Some(new) = self.streams.take(self.io.now, chunk, segment) else { return self.ban(chunk.from) };
+        if new == Stripes::default() {
+            self.io.stats.bytes_repeated += chunk.bytes.len() as u64;
+        }
         for stripe in new.iter() {
             self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
         }
