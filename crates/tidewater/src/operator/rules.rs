@@ -78,7 +78,7 @@ pub struct Changes {
     #[arg(long, value_name = "N")]
     attester_round: Option<u32>,
     /// Whether gateways pay for their bytes. Any of the four options below turns that on too.
-    #[arg(long, value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(long, value_name = "on|off", hide_possible_values = true, value_parser = clap::builder::BoolishValueParser::new())]
     fees: Option<bool>,
     /// What each gateway may bring for nothing [at first: 16384]
     #[arg(long, value_name = "N")]
