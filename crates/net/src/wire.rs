@@ -1,4 +1,39 @@
-//! The datagram formats. Integers are little-endian; docs/reference/wire.md has the layout.
+//! The datagram formats.
+//!
+//! The handshake is `Noise_IX_25519_AESGCM_SHA256`, with the chain id in its prologue. Each process makes a fresh link
+//! key, and signs it with its identity.
+//!
+//! Integers are little-endian. Every datagram starts with a kind byte and a 4-byte session id. The handshake is the
+//! same in every version.
+//!
+//! | Kind | Then |
+//! | --- | --- |
+//! | `0x11` hello | A 179-byte Noise message that carries the identity, its signature of the link key, the oldest and newest version (1 each) and flags (1), then a 16-byte cookie or zeros |
+//! | `0x12` welcome | A 195-byte Noise message that carries the same |
+//! | `0x13` reset | Nothing. It is not authenticated, and only prompts a ping and a new handshake. |
+//! | `0x14` sealed | A 4-byte datagram number, the AES-256-GCM body, a 16-byte tag |
+//! | `0x15` cookie | 16 bytes to put into the hello. It is not authenticated. |
+//! | `0x16` prompt | As `0x14`, with numbers and nonces of its own. The kernel steers it to a second socket on the port, which the loop reads. |
+//!
+//! The lowest flag of a hello says that its sender has not heard from the receiver for 5 minutes.
+//!
+//! A sealed body is a flags byte, the sender's clock in steps of 16 µs (3 bytes), and frames. Flag 1 asks for a report
+//! at once, 2 marks a datagram that is not the first of its send, and 4 offers a link.
+//!
+//! | Frame | First byte | Fields and their bytes |
+//! | --- | --- | --- |
+//! | Padding | 0 | The rest of the body |
+//! | Report | 1 | See below |
+//! | Plain | 2 | The rest of the body |
+//! | Whole message | 4 + class | Block number (4), distance to the oldest block still held (2), length (2), data |
+//! | Shard | 8 + class | The same three, then the message's first block number (3), message length (3), block within the message (2), shard index (1), data |
+//!
+//! The classes are numbered from 0: `Urgent`, `Bulk`, `Gossip`.
+//!
+//! A report starts with eight fields of 4 bytes: the highest number seen plus one, µs since then, µs of standing queue,
+//! bytes received, datagrams settled, datagrams lost, bursts, and bursts that ended inside a send. Then `Urgent` and
+//! `Bulk` each have the next block (4) and a count of holes (1). Each hole has its distance back (2) and the shards
+//! needed (1).
 
 use bytes::{Buf, BufMut};
 

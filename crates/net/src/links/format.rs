@@ -1,4 +1,24 @@
-//! What a link's datagram holds once it is opened. Integers are little-endian; docs/internals/network.md has the layout.
+//! What a link's datagram holds once it is opened. Integers are little-endian.
+//!
+//! The body has a header of 35 bytes, and a payload that is padded with zeros.
+//!
+//! | Field | Bytes |
+//! | --- | --- |
+//! | Flags 1 and 2 as in a sealed body; 4 calls for a lull, and 8 says that the sender is throttled. The high four bits give the payload's kind. | 1 |
+//! | The clock | 3 |
+//! | The first symbol not known, the highest number seen plus one, the bytes received, and the oldest symbol that the sender holds | 4 each |
+//! | The time since that number came and the standing queue, in steps of 32 µs, and the low bits of a report's four counts | 2 each |
+//! | A place and a count | 2, 1 |
+//!
+//! | Kind | Payload |
+//! | --- | --- |
+//! | 0 | Runs of missing symbols, or none: the distance from the last run (2) and the length (2) |
+//! | 1 | The symbol at that place after the oldest |
+//! | 2 | Parity of that count of symbols from that place. In datagram `n`, symbol `i` has the weight `1 / ((64 + n % 192) ^ (i % 64))` in GF(2^8). |
+//! | 3 | Frames outside the stream, as the copy at that place among that count |
+//!
+//! A symbol is frames. A whole message is the byte 1, its length (2) and its data. A part is the byte 2, its length
+//! (2), the symbol in which its message begins (4), the message's length (3), its offset (3) and its data.
 
 use std::ops::Range;
 

@@ -34,16 +34,23 @@ impl Fate {
     }
 }
 
-/// The followers of one fate. docs/reference/lab.md describes the fields.
+/// The followers of one fate. Bytes are entries times their mean size.
 #[derive(Debug, Serialize)]
 pub struct Group {
     pub nodes: usize,
+    /// What was saved while a follower was away counts from its return.
     pub lag_ms: Percentiles,
+    /// How many lacked an entry over 1 s old.
     pub fell_behind: usize,
+    /// How many of those never got that age back under 250 ms.
     pub never_level: usize,
+    /// How fast the median one's log grew meanwhile.
     pub catch_up_mb_s: Option<f64>,
+    /// The longest time until one was level.
     pub level_after_s: Option<f64>,
+    /// The measured second at which the last was.
     pub level_at_s: Option<f64>,
+    /// The age of the first missing entry, and the bytes from there on.
     pub timeline: Vec<Second>,
 }
 

@@ -110,60 +110,92 @@ pub struct SlotRow {
     pub duty_packets_per_s: Option<f64>,
 }
 
-/// docs/reference/lab.md describes the fields.
+/// Percentiles are rounded up by at most 0.4%. One that falls on an endless wait is `None`, as is a figure that does not apply.
+///
+/// A turn is *sound* if no fault has ever hit its leader, and enough witnesses to save had no fault in it or in the slot before.
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub violations: Violations,
+    /// The chain has stopped, and faults with no end explain that. It excuses no earlier gap and no lost promise.
     pub stalled: bool,
+    /// Valid transactions due in measured time. The next four say how they ended.
     pub offered: u64,
     pub saved: u64,
     pub settled: u64,
     pub refused: u64,
     pub unanswered: u64,
+    /// From the due time until the client has a saved preconfirmation that verifies.
     pub saved_ms: Percentiles,
+    /// For those due within 50 ms of the last transaction that a slot saved.
     pub handoff_p99_ms: Option<f64>,
+    /// The highest p99 among the gateways with a large enough sample.
     pub worst_gateway_p99_ms: Option<f64>,
+    /// The longest time in which clients waited and none got a saved answer.
     pub longest_gap_ms: Option<u64>,
+    /// From the due time until the lab held the block.
     pub settle_p99_s: Option<f64>,
+    /// From the first saved answer until a running follower holds the entry, sampled.
     pub follower_lag_p99_ms: Option<f64>,
+    /// From the second conflicting header until the last honest node in reach had a proof.
     pub proof_max_ms: Option<f64>,
     pub faults_fired: usize,
+    /// Openings that rest on seals, after the settled log's first entry.
     pub takeovers: u64,
     pub slashed: BTreeSet<String>,
+    /// Claims paid.
     pub compensated: u64,
+    /// The baseline: bare probes along the shortest path of a save, before the traffic and beside it. The lower counts.
     pub floor_ms: FloorPercentiles,
+    /// The longest run of quarter seconds, by due time, with a p99 over 100 ms.
     pub slow_spell_s: Option<f64>,
+    /// Sound turns that ended on a closing, at most 250 ms early.
     pub turns_kept_percent: Option<f64>,
+    /// Takeovers from a sound turn, or that passed over only sound turns.
     pub needless_takeovers: usize,
+    /// Datagrams in and out of a slot's busiest leader or witness, between handoffs, in the median slot.
     pub duty_packets_per_s: Option<f64>,
+    /// What the least served hog got saved while it sent.
     pub hog_saved_mbit_s: Option<f64>,
+    /// The mean bytes sent to a follower for each saved byte, with the ledger's. Only wrapped nodes count lost ones.
     pub follower_wire_ratio: Option<f64>,
+    /// The nodes' processor time for a million saved.
     pub cpu_s_per_million: Option<f64>,
     pub max_rss_mb: Option<f64>,
     pub warnings: Vec<String>,
     pub longest_gap_at_s: Option<f64>,
+    /// For each gap of 50 ms or more, the p99 of those due in the second after it.
     pub recovery_p99_ms: Vec<Option<f64>>,
     pub retried: u64,
+    /// How many were ever refused, by reason.
     pub refusals: BTreeMap<String, u64>,
+    /// The figures without the ten busiest senders.
     pub small_senders: SmallSenders,
+    /// Saved promises that lost to their signer's rival fragment.
     pub saved_promises_lost: u64,
+    /// The length of the settled log, and next how much of it all hosts together read from the ledger.
     pub entries_checked: u64,
     pub entries_from_ledger: u64,
     pub follower_lag_ms: Percentiles,
     pub followers: BTreeMap<Fate, Group>,
+    /// This and the next are the mean follower's.
     pub follower_ledger_calls_per_s: Option<f64>,
     pub follower_ledger_mb: Option<f64>,
+    /// How well the lab itself kept up. Lateness is part of every wait.
     pub send_lateness_ms: Percentiles,
     pub cost: BTreeMap<&'static str, Cost>,
     pub lab_cores: f64,
+    /// This and the next are from the nodes' metrics.
     pub stages: BTreeMap<String, Stage>,
     pub network: BTreeMap<String, Traffic>,
+    /// Datagrams that met a full queue on the scenario's lines.
     pub line_drops: u64,
     pub hosts: Vec<HostLoad>,
+    /// Where the fifth of all waits around the median spent their time, and next the slowest 1%.
     pub typical: Breakdown,
     pub slowest: Breakdown,
     pub slots: Vec<SlotRow>,
     pub faults: Vec<FaultFired>,
+    /// Each measured second, by due time. Its sizes are the largest among the first 16 nodes of each role.
     pub timeline: Vec<Second>,
     pub scenario: Scenario,
 }

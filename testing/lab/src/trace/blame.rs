@@ -15,19 +15,29 @@ use crate::{
 const CROWD: usize = 3;
 const NODES_NAMED: usize = 10;
 
-/// In the order in which a transaction meets them. docs/reference/lab.md describes each.
+/// In the order in which a transaction meets them. A wait is blamed on the node of its longest stage, which is no proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
+    /// Until the user's gateway has read and checked it. Blamed on that gateway.
     Admission,
+    /// As `Forward`, for one that its client sent again.
     Retry,
+    /// Until the leader signs the last fragment that lacks it. Blamed on the user's gateway.
     Forward,
+    /// From one slot's last fragment to the next one's first. Blamed on the new leader, or the old one if it did not close.
     Handoff,
+    /// Until the leader signs its fragment. Blamed on the leader.
     Cut,
+    /// Until the last witness that was needed has the fragment. Blamed on that one, or the leader if the first was late too.
     Spread,
+    /// Until that witness has synced.
     Sync,
+    /// Until the client has its answer. Blamed on the user's gateway.
     Answer,
+    /// The client gave up. Blamed on the leader at its due time.
     Unanswered,
+    /// Notes are missing, since a node was killed or lied. Blamed likewise.
     Untraced,
 }
 
