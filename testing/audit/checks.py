@@ -10,13 +10,13 @@ from . import formats as f
 from . import payments
 from . import record as r
 from .borsh import Json
-from .history import LIES, RESUME_S, History, promised
-from .turns import whole_turns
+from .history import EARLY_SLOTS, LIES, RESUME_S, History, promised
+from .turns import censored_turns, whole_turns
 
 Findings = Iterator[str]
 LAST_ANSWER_S = 90
 PROOF_S = f.SLOT_MS / 1000
-EARLY_SLOTS = 16
+CENSOR_S = 1
 CLOCK_JUMP_S = 3600
 LEDGER_DOWN = {"backlog_full", "schedule_ended"}
 BUSY = {"overloaded", "unavailable", "rate_limited", *LEDGER_DOWN}
@@ -401,7 +401,13 @@ def every_answer_comes(h: History) -> Findings:
 
 
 def no_censorship(h: History) -> Findings:
-    """A transaction that an undisturbed gateway took may not sit out two honest leaders' turns."""
+    """A transaction that an undisturbed gateway took may not sit out two honest leaders' turns.
+
+    And a leader that leaves one out must lose its turn.
+    """
+    for slot, (sent, seconds) in censored_turns(h).items():
+        if seconds > CENSOR_S:
+            yield f"{h.leader(slot)} left {sent} out, and led slot {slot} for {seconds:.2f} s more"
     turns = whole_turns(h)
     for sent in h.record[r.Sent]:
         if sent.flaw or not sent.lane.startswith(("stream", "socket")) or sent.node in h.liars:

@@ -29,6 +29,7 @@ LIES = frozenset(
 )
 DISK_LOSSES = ("wipe", "rollback", "corrupt")
 RESTARTS = (*DISK_LOSSES, "kill", "terminate", "stop", "power-loss", "upgrade")
+EARLY_SLOTS = 16
 RESUME_S = 10
 RETURN_S = 1
 # A gateway may forget a promise that it gave this shortly before such a fault.

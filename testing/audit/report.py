@@ -11,6 +11,7 @@ from . import record as r
 from .borsh import Json
 from .checks import CHECKS, calm_gaps
 from .history import History
+from .turns import censored_turns
 
 EXAMPLES = 5
 
@@ -37,6 +38,7 @@ def summarize(record: r.Record) -> Json:
         "rewinds": len(record[r.Rewound]),
         "faults": Counter(fault.action for fault in h.faults),
         "forked_slots": sorted(h.forks),
+        "censored_turns_s": [round(s, 2) for _, (_, s) in sorted(censored_turns(h).items())],
         "slashed": [slashing["name"] for slashing in h.holdings("slashing")],
         "charged_slots": [charge["slot"] for charge in h.holdings("charge")],
         "fates": Counter(fate.fate for fate in record[r.Fate]),

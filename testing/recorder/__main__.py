@@ -16,6 +16,7 @@ from pathlib import Path
 from . import mixtures as mixtures
 from . import operators as operators
 from . import returns as returns
+from . import strains as strains
 from . import upgrade as upgrade
 from .doctor import doctor
 from .faults import SCENARIOS

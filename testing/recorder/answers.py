@@ -7,6 +7,8 @@ from .formats import INVALID, LEVELS, REFUSALS, SAVED, SETTLED, InvalidError, Js
 from .record import NEVER, Call, Record, Submission
 
 REFUSED = {*REFUSALS, "rate_limited", "not_admitted"}
+# Half a second, and a quarter for the way there and back on a busy machine.
+HOLD_S = 0.75
 
 
 class Answers(Evidence):
@@ -20,8 +22,16 @@ class Answers(Evidence):
         # When a node, in one of its lives, first said that a transaction is saved.
         self.told: dict[tuple[str, int, bytes], float] = {}
         self.waits: list[float] = []
+        # How long each successor waited whose predecessor was never to be had.
+        self.holds: list[float] = []
+        self.errands = {errand.id: errand for errand in record.errands}
         self.signed_lost: set[bytes] = set()
         self.outcomes: Counter[str] = Counter()
+
+    def given_to(self, id: bytes) -> set[str]:
+        """The gateways that a transaction was sent to, or that a shipped client may have sent it to."""
+        names = {self.record.connections[self.record.submissions[tag].connection].node for tag in self.tags[id]}
+        return names.union(self.errands[id].nodes) if id in self.errands else names
 
     def placed(self, time: float, tag: int, index: int, level: int, binds: bool) -> None:
         submission = self.record.submissions[tag]
@@ -123,6 +133,10 @@ class Answers(Evidence):
             )
             if not (answer == "unknown_version" and transaction.after and may_be_older):
                 self.find("valid called invalid", who, answer)
+        if transaction.kind == "orphan" and not hurt(node, time, answered, 1):
+            self.holds.append(answered - time)
+            if answered - time > HOLD_S + self.record.worst_lag:
+                self.find("a successor was held for over half a second", who, answer, round(answered - time, 2))
         if answer == "not_admitted" and transaction.kind != "unpaid":
             self.find("refused in the name of an application that admits it", who)
         if answer == "expired" and is_ordered:
@@ -146,10 +160,38 @@ class Answers(Evidence):
         if answer in REFUSED and is_ordered:
             others = [self.last.get(other, []) for other in self.tags[id]]
             if all(answers and answers[0][0] in REFUSED for answers in others):
-                if tag == self.tags[id][0]:
+                if tag == self.tags[id][0] and id not in self.errands:
                     self.find("refused, then ordered", who, [answers[0][0] for answers in others], self.index[id])
             elif answer != "expired" and any(a == "placed" and t < time for answers in others for a, t in answers):
                 self.find("~a repeat of a saved transaction refused", who, answer)
+
+    def check_errands(self) -> None:
+        for errand in self.record.errands:
+            id, who = errand.id, (errand.language, errand.level, self.when(errand.time))
+            if len(errand.answers) != 1:
+                self.find("a client did not answer once", who, len(errand.answers))
+            for time, answer in errand.answers:
+                status, is_ordered = answer["status"], id in self.index
+                if status == "promised" or answer.get("promise"):
+                    level, promise = LEVELS.index(errand.level) if status == "promised" else 0, answer["promise"]
+                    # A client does not say which gateway has answered.
+                    signer = self.chain.duty(promise["slot"])[0]["name"]
+                    asked = {"id": id.hex(), "index": promise["index"]}
+                    proven, binds = self.promise(promise["evidence"], signer, time, level, **asked)
+                    if proven and binds and not is_ordered:
+                        self.find("saved, never settled", who)
+                    if proven != LEVELS.index(promise["level"]):
+                        self.find("a client names the wrong level", who, promise["level"])
+                if (broken := answer.get("broken")) and self.log[broken["index"] :][:1] == [(id, broken["slot"])]:
+                    self.find("a client calls a kept promise broken", who)
+                is_denied = status in ("never_ordered", "not_sent") and is_ordered
+                if status == "undocumented" or (is_denied and (status == "never_ordered" or not self.tags[id])):
+                    self.find(f"a client misleads with {status}", who, answer["error"])
+                is_plain = self.record.transactions[id].kind == "plain"
+                if status != "promised" and is_plain and not self.hurt(None, errand.time, time, 3):
+                    self.find("a client fails with no fault", who, answer["error"])
+                elif status != "promised" and is_plain:
+                    self.find("~a client fails", who, self.when(time), answer["error"])
 
     def check_calls(self) -> None:
         calls = (call for call in self.record.calls if call.start > self.record.upgraded)
@@ -195,8 +237,7 @@ class Answers(Evidence):
                 if index >= max(firsts, default=0):
                     self.find("denies its own answer" if has_told else "misses an entry that it holds", who, index)
         if outcome == "pending":
-            connections = [self.record.connections[self.record.submissions[tag].connection] for tag in self.tags[id]]
-            if node[0] == "f" or (life and all(connection.node != node for connection in connections)):
+            if node[0] == "f" or (life and node not in self.given_to(id)):
                 self.find("pending where it was not sent", who)
         if not is_lookup:
             if (times := [stage["unix_us"] for stage in result["stages"]]) != sorted(times):

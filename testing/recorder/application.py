@@ -7,7 +7,7 @@ from time import time as now
 
 from aiohttp import web
 
-from .formats import unhex
+from .formats import Json, unhex
 from .record import NEVER
 from .senders import Senders
 
@@ -16,16 +16,18 @@ class Application(Senders):
     is_queueing = True
 
     async def admit(self) -> None:
-        """Refuses unpaid transactions. It fails for a gateway that is under the fault `application`."""
+        """Refuses unpaid transactions, and calls an eighth of the rest urgent. It fails for a gateway that is under the fault `application`."""
         names = {self.nodes[name].host: name for name in self.gateways}
+
+        def verdict(id: bytes) -> Json:
+            return "unpaid" if self.record.transactions[id].kind == "unpaid" else id[0] >= 32 or {"urgent": True}
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if "application" in self.record.hurt(names[str(request.url.host)], now(), now()):
                 await asyncio.sleep(self.dice.choice([0, 1]))
                 return web.Response(status=self.dice.choice([200, 500]), text="broken")
             asked = json.loads(await request.content.read())["transactions"]
-            kinds = [self.record.transactions[unhex(each["id"])].kind for each in asked]
-            return web.json_response({"verdicts": [kind != "unpaid" or kind for kind in kinds]})
+            return web.json_response({"verdicts": [verdict(unhex(each["id"])) for each in asked]})
 
         async with await asyncio.get_running_loop().create_server(web.Server(answer), list(names), 7500) as server:
             await server.serve_forever()

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import random
 import shutil
 import signal
@@ -29,6 +30,8 @@ class Settings:
     providers: list[int] = field(default_factory=list)
     owned: bool = False
     genesis: Json = field(default_factory=dict)
+    # More settings for each node: under `[network]`, and from the end of `[api]` on.
+    network: str = ""
     config: str = ""
     # Transactions and questions a second, the largest burst, and the share of large transactions.
     rate: int = 300
@@ -44,6 +47,8 @@ class Settings:
     # Whether the gateways ask an application that refuses some transactions, and whether a user queues messages.
     admission: bool = False
     messages: bool = False
+    # Transactions a second for each of six shipped clients: Rust's and TypeScript's, at each level from saved on.
+    libraries: int = 0
     # How many folders the replicas have as archives.
     archives: int = 0
     # The scenario's own.
@@ -63,6 +68,7 @@ class Node:
     life: int = 0
     # What it runs, if not the cluster's program.
     program: Path | None = None
+    environment: dict[str, str] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.api, self.config, self.data = f"http://{self.host}:7401", self.folder / "config.toml", self.folder / "data"
@@ -126,12 +132,14 @@ class Cluster:
         admission = f'[admission]\nurl = "http://{node.host}:7500"\n' if asks else ""
         has_fees = "sponsored" in self.set_up("config", "defaults") and self.settings.genesis.get("version", 7) >= 7
         sponsorship = "gateway.sponsored_bytes_per_s = 10_000_000_000\n" * has_fees
+        # Release 0.5.0 does not know it.
+        redundant = "# redundant = true" if self.settings.founder else "redundant = true"
         archives = "".join(
-            f'[[ledger.archives]]\nfolder = "{path}"\nredundant = true\n' for path in self.archives if role == "ledger"
+            f'[[ledger.archives]]\nfolder = "{path}"\n{redundant}\n' for path in self.archives if role == "ledger"
         )
         node.config.write_text(
             f'role = "{role}"\nname = "{name}"\ngenesis = "../genesis.json"\n{sponsorship}'
-            f'[network]\nlisten = "{node.host}:7400"\n'
+            f'[network]\nlisten = "{node.host}:7400"\n{self.settings.network}\n'
             f'[api]\nlisten = "{node.host}:7401"\nlimits.trusted = ["127.0.0.1", "::1"]\n'
             f"{self.settings.config}\n{admission}{archives}"
         )
@@ -188,7 +196,9 @@ class Cluster:
                 command = [node.program or self.program, Path("run"), Path("--config"), node.config]
                 if self.settings.wrapped is not None:
                     command[:2] = [self.program.with_name("tidewater-lab"), Path("node")]
-                node.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=log, group=node.group)
+                node.process = subprocess.Popen(
+                    command, stdout=subprocess.DEVNULL, stderr=log, group=node.group, env=os.environ | node.environment
+                )
             if spell := self.down.pop(node.name, None):
                 spell.end = now()
         self.log("start", *names)

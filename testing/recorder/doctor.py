@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from .formats import REFUSALS, Json, Page, Reader, u64, unhex
 from .judge import Judge
-from .record import Call, Record, Spell
+from .record import Call, Errand, Record, Spell
 
 
 def sent_once(record: Record) -> set[bytes]:
@@ -149,11 +149,79 @@ def unready(record: Record) -> None:
     record.polls = [poll._replace(readyz=503) for poll in record.polls if poll.node in most]
 
 
+def promised(record: Record, level: str = "saved") -> list[Errand]:
+    done = (each for each in record.errands if each.answers and each.answers[0][1]["status"] == "promised")
+    return [each for each in done if each.answers[0][1]["promise"]["level"] == each.level == level]
+
+
+def client_is_silent(record: Record) -> None:
+    promised(record)[0].answers.clear()
+
+
+def client_denies(record: Record) -> None:
+    promised(record)[0].answers = [(record.end, {"status": "never_ordered", "error": ""})]
+
+
+def client_swaps(record: Record) -> None:
+    a, b = promised(record, "final")[:2]
+    a.answers, b.answers = b.answers, a.answers
+
+
+def client_stops_short(record: Record) -> None:
+    promised(record)[0].level = "final"
+
+
+def client_boasts(record: Record) -> None:
+    promised(record)[0].answers[0][1]["promise"]["level"] = "final"
+
+
+def client_cries_wolf(record: Record) -> None:
+    answer = promised(record)[0].answers[0][1]
+    answer["broken"] = answer["promise"]
+
+
+def client_gives_up(record: Record) -> None:
+    errand = next(each for each in promised(record) if record.transactions[each.id].kind == "plain")
+    errand.answers = [(errand.time, {"status": "unknown", "error": ""})]
+
+
+def hold_on(record: Record) -> None:
+    record.submissions = [each._replace(time=each.time - 2 * (each.kind == "orphan")) for each in record.submissions]
+
+
+def dawdle(record: Record) -> None:
+    record.waits[0] = record.waits[0]._replace(seconds=record.waits[0].limit + 0.1)
+
+
+def tabs(record: Record) -> list[Json]:
+    return [item["tab"] for item in record.accounts if "tab" in item]
+
+
+def bill_twice(record: Record) -> None:
+    tabs(record)[0]["brought_bytes"] += 125
+
+
+def bill_another(record: Record) -> None:
+    record.spells = [spell for spell in record.spells if spell.what not in ("kill", "wipe")]
+    first, *others = tabs(record)
+    for tab in others:
+        first["brought_bytes"], tab["brought_bytes"] = first["brought_bytes"] + tab["brought_bytes"], 0
+
+
+def mint(record: Record) -> None:
+    tabs(record)[0]["earned"] += 1
+
+
 def doctor(record: Record) -> bool:
     """Whether every change was caught."""
     untouched, stored, missed = Judge(record).findings, pickle.dumps(record), 0
     print("untouched:", {name: len(found) for name, found in untouched.items()})
+    clients = [client_is_silent, client_denies, client_swaps, client_stops_short, client_boasts, client_cries_wolf]
     for change in (
+        *[*clients, client_gives_up] * bool(record.errands),
+        *[hold_on] * any(each.kind == "orphan" for each in record.submissions),
+        *[dawdle] * bool(record.waits),
+        *[bill_twice, bill_another, mint] * bool(record.accounts),
         *(swap, one_node, twice, refuse, expired, answer_twice, forge, reorder, never, deny, null, fate, shrink, gap),
         *(slash, charge, overtake, backdate, unpaid, drop_message, unready),
     ):

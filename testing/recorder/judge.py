@@ -2,31 +2,39 @@
 
 import bisect
 from collections import Counter, defaultdict
+from statistics import median
 
 from .answers import Answers
 from .evidence import LENGTHS
 from .formats import LEVELS, Json, conflicts, unhex
 from .record import NEVER, Poll, Record, Session
 
-BARRED = ("bad_signature", "wrong_chain", "unpaid")
+BARRED = ("bad_signature", "wrong_chain", "unpaid", "withheld", "orphan")
 DOWN = ("kill", "wipe", "term", "pause")
+
+
+def spread(times: list[float]) -> Json:
+    return times and {"count": len(times), "p50": round(median(times), 3), "max": round(max(times), 3)}
 
 
 class Judge(Answers):
     def __init__(self, record: Record) -> None:
         super().__init__(record)
         self.rewinds, self.worst_settling = 0, 0.0
+        self.bills: dict[str, int] = {}
         self.check_log()
         self.check_frames()
         self.check_replies()
         self.check_submissions()
         for session in record.sessions:
             self.check_session(session)
+        self.check_errands()
         self.check_calls()
         self.check_feeds()
         self.check_lengths()
         self.check_readiness()
         self.check_stakes()
+        self.check_bills()
         self.check_progress()
 
     def check_log(self) -> None:
@@ -193,8 +201,40 @@ class Judge(Answers):
             if (fate := record.fates.get((unhex(promise["id"]), slot))) != "paid":
                 self.find("lost promise not paid", promise["index"], slot, fate)
 
+    def check_bills(self) -> None:
+        record, genesis = self.record, self.record.genesis
+        if not record.accounts:
+            return
+        tabs, totals = [item["tab"] for item in record.accounts if "tab" in item], record.accounts[0]["totals"]
+        balances = {item["account"]["key"]: item["account"]["balance"] for item in record.accounts if "account" in item}
+        sizes, offered = {id: record.transactions[id].size for id in self.index}, Counter[str]()
+        for id, size in sizes.items():
+            offered.update(dict.fromkeys(self.given_to(id), size))
+        self.bills = {"logged": sum(sizes.values()), "billed": sum(tab["brought_bytes"] for tab in tabs)}
+        self.bills |= {name: sum(tab[name] for tab in tabs) for name in ("paid", "earned", "debt")}
+        if self.bills["billed"] != self.bills["logged"]:
+            self.find("the bills do not add up to the log", self.bills)
+        if (
+            self.bills["paid"] - self.bills["earned"] != totals["burnt"]
+            or 2 * self.bills["earned"] > self.bills["paid"]
+        ):
+            self.find("fees are not shared by the rules", self.bills, totals)
+        crashes = sum(spell.what in ("kill", "wipe") and spell.nodes[0][0] == "g" for spell in record.spells)
+        for tab in tabs:
+            gateway = next(gateway for gateway in genesis["gateways"] if gateway["id"] == tab["gateway"])
+            name, key = gateway["name"], gateway["key"]
+            if tab["brought_bytes"] > offered[name] + crashes * (4 << 20):
+                self.find("billed for the bytes of others", name, tab, offered[name])
+            if tab["paid"] > tab["brought_bytes"] * genesis["money"]["fees"]["most_price"] / 2**20:
+                self.find("billed above the highest price", name, tab)
+            if balances.get(key, 0) != dict(genesis["balances"]).get(key, 0) - tab["paid"] + tab["earned"]:
+                self.find("a balance differs from its tab", name, tab, balances.get(key))
+
     def check_progress(self) -> None:
         record = self.record
+        for wait in record.waits:
+            if wait.seconds > wait.limit:
+                self.find(f"{wait.what} took over {wait.limit} s", wait.where, self.when(wait.time), wait.seconds)
         for time, lengths in self.longest[1::10]:
             if time < record.end - 16 and not self.hurt(None, time, time + 15, 15):
                 step = bisect.bisect_left(self.longest, lengths["saved"], key=lambda step: step[1]["settled"])
@@ -227,6 +267,12 @@ class Judge(Answers):
             "worst_lag": round(record.worst_lag, 2),
             "answers": Counter(answers[0][0] for answers in self.last.values() if answers),
             "outcomes": self.outcomes,
+            "errands": Counter(
+                f"{each.language} {said['status']}" for each in record.errands for _, said in each.answers
+            ),
+            "holds": spread(self.holds),
+            "timed": spread([wait.seconds for wait in record.waits]),
+            "bills": self.bills,
             "signed_lost": len(self.signed_lost),
             "saved_lost": Counter(record.fates.values()),
             "worst_resumptions": sorted(round(each.seconds or NEVER, 2) for each in record.resumptions)[-3:],

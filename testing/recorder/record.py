@@ -58,6 +58,28 @@ class Resumption(NamedTuple):
     time: float
 
 
+class Wait(NamedTuple):
+    """Something that a scenario has timed."""
+
+    what: str
+    where: str
+    time: float
+    seconds: float
+    limit: float
+
+
+@dataclass
+class Errand:
+    """A transaction that was given to a shipped client with these gateways, and the lines that came back."""
+
+    time: float
+    language: str
+    level: str
+    nodes: list[str]
+    id: bytes
+    answers: list[tuple[float, Json]] = field(default_factory=list)
+
+
 @dataclass
 class Connection:
     node: str
@@ -117,6 +139,10 @@ class Record:
     # The binary stream's answers with their connections, and those of JSON-RPC with their tags.
     frames: list[tuple[float, int, bytes]] = field(default_factory=list)
     replies: list[tuple[float, int, Json]] = field(default_factory=list)
+    errands: list[Errand] = field(default_factory=list)
+    waits: list[Wait] = field(default_factory=list)
+    # The ledger's whole state, once every slot with entries has been charged.
+    accounts: list[Json] = field(default_factory=list)
     sessions: list[Session] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     polls: list[Poll] = field(default_factory=list)

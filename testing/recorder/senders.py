@@ -51,16 +51,17 @@ class Senders(Observers):
         self.saved_tags: dict[str, int] = {}
         self.is_sending = True
 
-    def make(self, kind: str = "") -> Signed:
+    def make(self, kind: str = "", predecessor: bytes = b"") -> Signed:
         dice = self.dice
         kind = kind or ("unpaid" if self.settings.admission and dice.random() < 0.05 else "")
         kind = kind or dice.choices(list(KINDS), list(KINDS.values()))[0]
         expiry = max(0, self.current_slot() + dice.choice(EXPIRIES.get(kind, [6, 20, 20])))
         size = dice.choice([9000, 40000, 131072] if dice.random() < self.settings.big else [0, 48, 48, 96, 400, 900])
         tag, after = b"12345678" if kind == "wrong_chain" else self.chain.id[:8], None
-        if kind == "after" and self.ids:
+        if kind == "after" and self.ids and not predecessor:
             # Any will do: one of this burst, one that went elsewhere, or one that is never ordered.
             predecessor = dice.choice(self.ids[-dice.choice([1, 1, 10, 300]) :])
+        if predecessor:
             after = predecessor, self.record.transactions[predecessor].expiry
         data = self.chain.transaction(dice.choice(self.keys), len(self.ids), expiry, dice.randbytes(size), tag, after)
         if kind == "bad_signature":

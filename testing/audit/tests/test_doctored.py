@@ -569,6 +569,26 @@ def a_joiner_sits_on_a_transaction(story: Story) -> None:
     _say_unknown(story, "joiner", 18.9)
 
 
+def _censor(story: Story, newest: float) -> None:
+    """Slot 11 passes one over, as an answer shows at 22.1 s. Slot 12 orders it."""
+    story.events.append(r.Fault(20, 30, "censor", [story.chain.name(story.chain.duty(11).leader)]))
+    story.events.append(r.Polled(20.5, 20.6, story.honest, [story.liar], 10, 40, 20, 182))
+    left_out = story.send(22, "stream/1")
+    story.settle(11, 0, [story.send(22.1, "stream/1"), story.send(newest, "stream/2")])
+    story.settle(12, 0, [left_out])
+
+
+@breaks("no_censorship")
+def a_censor_keeps_its_turn(story: Story) -> None:
+    _censor(story, newest=23.2)
+
+
+def test_a_censor_may_lead_for_a_second_more() -> None:
+    story = Story()
+    _censor(story, newest=23)
+    assert summarize(r.Record(story.events))["violations"] == {}
+
+
 def test_a_joiner_that_no_epoch_has_yet_may_say_unknown_at_once() -> None:
     story = Story()
     _say_unknown(story, "joiner", 8.91)
