@@ -10,7 +10,7 @@ from . import formats as f
 from . import payments
 from . import record as r
 from .borsh import Json
-from .history import EARLY_SLOTS, LIES, RESUME_S, History, promised
+from .history import EARLY_SLOTS, LIES, RESTARTS, RESUME_S, RETURN_S, History, promised
 from .turns import censored_turns, whole_turns
 
 Findings = Iterator[str]
@@ -419,7 +419,8 @@ def no_censorship(h: History) -> Findings:
         if slot > sent.expiry or (placed and placed[1] <= slot):
             continue
         declined = h.declined.get((sent.lane, sent.number))
-        was_taken = declined and declined.outcome == "unknown" and not _is_joining(h, sent)
+        was_taken = declined and declined.outcome == "unknown"
+        was_taken = was_taken and not (_is_joining(h, sent) or _began_in_this_stall(h, sent))
         if declined and not was_taken and _in_time(h, declined, time, slot):
             continue
         if not h.disturbed(sent.node, sent.time - RESUME_S, time + PROOF_S):
@@ -435,6 +436,12 @@ def _is_joining(h: History, sent: r.Sent) -> bool:
     first = min((epoch["first_slot"] for epoch in own), default=inf)
     polls = (p for p in h.record[r.Polled] if p.node == sent.node and p.schedule_end > first)
     return bool(first > 0 and sent.time < min((p.answered for p in polls), default=inf) + PROOF_S)
+
+
+def _began_in_this_stall(h: History, sent: r.Sent) -> bool:
+    """Whether nothing had been saved since its gateway restarted, which so has never been ready."""
+    starts = (fault.end or inf for fault in h.hits[sent.node] if fault.action in RESTARTS)
+    return any(t < sent.time and h.saved_by(t + RETURN_S) == h.saved_by(sent.time) for t in starts)
 
 
 def _in_time(h: History, declined: r.Declined, turn_began: float, slot: int) -> bool:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -567,6 +568,28 @@ def a_member_says_unknown_at_once(story: Story) -> None:
 @breaks("no_censorship")
 def a_joiner_sits_on_a_transaction(story: Story) -> None:
     _say_unknown(story, "joiner", 18.9)
+
+
+def _restart_and_say_unknown(story: Story, stalled_from: float) -> None:
+    """The gateway restarts at 20 s, and the chain stands still from `stalled_from` to 40 s."""
+    story.events.append(r.Fault(20, 20.5, "wipe", [story.honest]))
+    story.settle(11, 0, [story.send(stalled_from)])
+    story.send(35, "socket/0")
+    story.change(r.Sent, -1, expiry=40)
+    story.events.append(r.Declined(35.1, "socket/0", story.all(r.Sent)[-1].number, "unknown", ""))
+    for slot, sequence in product((18, 19, 20), (0, 1)):
+        story.settle(slot, sequence, [story.send(4 + 2 * slot + 0.9 * sequence)])
+
+
+@breaks("no_censorship")
+def a_gateway_that_has_seen_the_log_grow_says_unknown(story: Story) -> None:
+    _restart_and_say_unknown(story, stalled_from=22)
+
+
+def test_a_gateway_that_has_started_in_a_stall_may_say_unknown_at_once() -> None:
+    story = Story()
+    _restart_and_say_unknown(story, stalled_from=21)
+    assert summarize(r.Record(story.events))["violations"] == {}
 
 
 def _censor(story: Story, newest: float) -> None:
