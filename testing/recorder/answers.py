@@ -135,7 +135,8 @@ class Answers(Evidence):
                 self.find("valid called invalid", who, answer)
         if transaction.kind == "orphan" and not hurt(node, time, answered, 1):
             self.holds.append(answered - time)
-            if answered - time > HOLD_S + self.record.worst_lag:
+            lag = max((end - start for start, end in self.record.lags if start < answered and time < end), default=0)
+            if answered - time > HOLD_S + lag:
                 self.find("a successor was held for over half a second", who, answer, round(answered - time, 2))
         if answer == "not_admitted" and transaction.kind != "unpaid":
             self.find("refused in the name of an application that admits it", who)

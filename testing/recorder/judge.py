@@ -212,7 +212,8 @@ class Judge(Answers):
             offered.update(dict.fromkeys(self.given_to(id), size))
         self.bills = {"logged": sum(sizes.values()), "billed": sum(tab["brought_bytes"] for tab in tabs)}
         self.bills |= {name: sum(tab[name] for tab in tabs) for name in ("paid", "earned", "debt")}
-        if self.bills["billed"] != self.bills["logged"]:
+        # Each gateway that has forwarded a transaction may pay for it.
+        if not self.bills["logged"] <= self.bills["billed"] <= offered.total():
             self.find("the bills do not add up to the log", self.bills)
         if (
             self.bills["paid"] - self.bills["earned"] != totals["burnt"]

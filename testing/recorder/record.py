@@ -130,6 +130,8 @@ class Record:
     # The machine's load at the end, and the longest that the recorder itself was kept from running.
     load: float = 0
     worst_lag: float = 0
+    # Each such spell of over 50 ms, from its start to its end.
+    lags: list[tuple[float, float]] = field(default_factory=list)
     # When an earlier release's programs were replaced.
     upgraded: float = 0
     epochs: list[Json] = field(default_factory=list)
