@@ -124,12 +124,17 @@ def nodes_keep_up(h: History) -> Findings:
 
 
 def slots_keep_time(h: History) -> Findings:
-    """A quorum that starts on fast clocks cannot tell that from an outage, and goes by them."""
+    """A quorum that starts on fast clocks cannot tell that from an outage, and goes by them.
+
+    A sign-off that leaves less than a quorum with their disks must cover the whole schedule.
+    """
     leap = h.quorum_started_ahead()
+    whole = [sign_off for sign_off in h.record[r.SignedOff] if h.lost_its_quorum(sign_off)]
     first = {p.fragment: p.time for p in sorted(h.record[r.Promised], reverse=True)}
     for hash, time in first.items():
         # The gateways' clocks may differ from the audit's by less than a slot.
         latest = h.chain.clock_slot(time + CLOCK_JUMP_S if time >= leap else time) + 1
+        latest = max([latest, *(s.slot + 1 for s in whole if s.stalled < time)])
         if h.headers[hash].slot > latest + EARLY_SLOTS:
             yield f"{h.headers[hash]} was promised in the clock's slot {h.chain.clock_slot(time)}"
 

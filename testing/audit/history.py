@@ -175,6 +175,10 @@ class History:
                 return True
         return False
 
+    def lost_its_quorum(self, sign_off: r.SignedOff) -> bool:
+        members = set(map(self.chain.name, self.chain.duty(sign_off.slot).members))
+        return len(members - self._hit(DISK_LOSSES, sign_off.stalled)) < quorum(len(members))
+
     def receipts(self, fate: r.Fate) -> set[str]:
         """The witnesses that signed for a promise."""
         if fate.level != f.SAVED:

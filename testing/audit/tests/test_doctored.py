@@ -337,6 +337,28 @@ def slots_leap_though_only_a_minority_started_on_fast_clocks(story: Story) -> No
     _leap(story, slice(3), slot=100)
 
 
+def _leap_after_a_sign_off(story: Story, wiped: slice, slot: int) -> None:
+    _sign_off(story, [member["name"] for member in story.chain.genesis["gateways"]][wiped])
+    story.change(r.SignedOff, 0, slot=100)
+    story.settle(slot, 0, [story.send(34)])
+
+
+@breaks("slots_keep_time")
+def slots_leap_after_a_sign_off_though_a_quorum_has_its_disks(story: Story) -> None:
+    _leap_after_a_sign_off(story, slice(2), slot=101)
+
+
+@breaks("slots_keep_time")
+def slots_leap_far_past_a_sign_off(story: Story) -> None:
+    _leap_after_a_sign_off(story, slice(None), slot=118)
+
+
+def test_slots_go_on_from_the_sign_off_of_a_lost_quorum() -> None:
+    story = Story()
+    _leap_after_a_sign_off(story, slice(None), slot=101)
+    assert "slots_keep_time" not in summarize(r.Record(story.events))["violations"]
+
+
 @breaks("honest_unharmed")
 def an_absent_witness_is_convicted_on_an_old_chain(story: Story) -> None:
     _lose_the_tail(story, slice(5))
