@@ -44,6 +44,8 @@ class Settings:
     founder: str = ""
     # If given, the lab wraps each node in this `[network]` of its scenarios, and every kill is a power cut.
     wrapped: Json = None
+    # Whether wrapped nodes can be made to lie.
+    liars: bool = False
     # Whether the gateways ask an application that refuses some transactions, and whether a user queues messages.
     admission: bool = False
     messages: bool = False
@@ -107,7 +109,7 @@ class Cluster:
         if genesis["version"] < 7:
             genesis.pop("money", None)
         path.write_text(json.dumps(genesis))
-        surroundings = {"seed": settings.seed, "network": settings.wrapped, "power_loss": True, "liars": False}
+        surroundings = {"seed": settings.seed, "network": settings.wrapped, "power_loss": True, "liars": settings.liars}
         (out / "lab.json").write_text(json.dumps(surroundings | {"peers": self.peers}))
         for name in founders:
             self.set_up("init", "--config", self.nodes[name].config, *self.no_owner)

@@ -5,6 +5,7 @@ import re
 import subprocess
 from asyncio import sleep
 from contextlib import closing, suppress
+from dataclasses import replace
 from pathlib import Path
 from time import time as now
 
@@ -12,7 +13,7 @@ from .cluster import Settings
 from .faults import SHORT_SCHEDULE, SMALL_STORE, begin, hurt, rounds, scenario
 from .formats import Reader, end, u32, u64
 from .observers import TRANSPORT
-from .record import Wait
+from .record import Spell, Wait
 from .run import Run
 from .senders import Signed
 
@@ -132,7 +133,7 @@ async def parents(run: Run) -> None:
 
     async def trail(name: str) -> None:
         start, index = now(), run.lengths["saved"] - 1
-        answer = await run.ask(name, "tw_promise", 10, index=index, timeout_ms=10_000)
+        answer = await run.ask(name, "tw_promise", 10, index=index, level="saved", timeout_ms=10_000)
         run.record.waits.append(Wait("a follower's lag", name, start, now() - start if answer.get("result") else 10, 2))
 
     while now() < deadline:
@@ -207,12 +208,44 @@ async def packs(run: Run) -> None:
 
 
 FEES = {"free_bytes_per_s": 256, "target_bytes_per_s": 20_000, "least_price": 5000, "most_price": 15_258}
+BILLED = SHORT_SCHEDULE | {"block_ms": 500, "money": {"fees": FEES}}
 
 
-@scenario(Settings(asks=10, admission=True, genesis=SHORT_SCHEDULE | {"block_ms": 500, "money": {"fees": FEES}}))
+@scenario(Settings(asks=10, admission=True, genesis=BILLED))
 async def bills(run: Run) -> None:
     """Rounds of faults on a chain whose allowance is tiny. It ends when all slots are charged. `seconds=0` has no fault."""
     deadline = begin(run, 40)
     await rounds(run, lambda: now() < deadline, list(run.nodes))
     await sleep(10)
+    run.awaits_bills = True
+
+
+CHEATED = Settings(
+    gateways=16, asks=10, uneven=False, wrapped={}, liars=True, messages=True, genesis=BILLED | {"block_ms": 1000}
+)
+
+
+@scenario(replace(CHEATED, big=0.01, network="line_mbit_s = 100", options={"lies": ["censor", "old-heights"]}))
+async def cheats(run: Run) -> None:
+    """`count` gateways tell each of `lies` that no proof shows. With `killing`, leaders also crash. It ends when all is charged.
+
+    The lines are stated as thin, so that hubs pool."""
+    deadline, honest = begin(run, 50), run.rng.sample(run.gateways, len(run.gateways))
+    for lie in run.options["lies"]:
+        names = [honest.pop() for _ in range(run.options.get("count", 3))]
+        run.record.lies.append(Spell(now(), lie, names))
+        run.switch(names, lie)
+        run.log(lie, *names)
+    while now() < deadline:
+        leader, _ = run.duty(await run.at(-run.rng.randrange(2000)))
+        if run.options.get("killing") and leader in honest:
+            await hurt(run, [leader], "kill", 0.5)
+            await run.ready(leader)
+        await run.resumed("among liars", via=honest)
+    run.switch(run.gateways)
+    notes = "".join(path.read_text() for path in run.out.glob("g*/notes.jsonl"))
+    told = {lie: notes.count(f'"lie":"{lie}"') for lie in run.options["lies"]}
+    run.log("told", told)
+    if not all(told.values()):
+        run.fail("a lie has found no occasion", told)
     run.awaits_bills = True
