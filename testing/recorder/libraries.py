@@ -10,6 +10,31 @@ from .application import Application
 from .record import Errand
 
 TYPESCRIPT = Path(__file__).parents[2] / "clients/typescript"
+# That library behind the lines of `send --pipe`.
+PIPE = """
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+
+const [library, genesis, wait, ...nodes] = process.argv.slice(1);
+const { BrokenPromiseError, Client, ExpiredError, NoAnswerError, UnconfirmedError } = await import(library);
+const client = new Client(readFileSync(genesis, "utf8"), nodes);
+
+function failure(error) {
+  if (error instanceof UnconfirmedError) return { status: "unknown", promise: error.preconfirmation };
+  if (error instanceof BrokenPromiseError) return { status: "unknown", broken: error.preconfirmation };
+  if (error instanceof ExpiredError) return { status: "never_ordered" };
+  return { status: error instanceof NoAnswerError ? "not_sent" : "undocumented" };
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const { tag, transaction } = JSON.parse(line);
+  client
+    .submit(Buffer.from(transaction, "hex"), { wait })
+    .then((promise) => ({ status: "promised", promise }))
+    .catch((error) => ({ ...failure(error), error: String(error) }))
+    .then((answer) => console.log(JSON.stringify({ tag, ...answer })));
+}
+"""
 # The longest that a client may take to sign, to send, and to wait for a block.
 PATIENCE_S = 140
 
@@ -21,7 +46,7 @@ class Libraries(Application):
         names, genesis = self.dice.sample(self.gateways, 5), self.out / "genesis.json"
         urls, errands = [self.nodes[name].api for name in names], self.record.errands
         library = Path(self.options.get("typescript", TYPESCRIPT)) / "dist/index.js"
-        words = ["node", Path(__file__).with_name("pipe.mjs"), library, genesis, level, *urls]
+        words = ["node", "--input-type=module", "-e", PIPE, library, genesis, level, *urls]
         if language == "rust":
             words = [self.programs / "tidewater", "send", "--pipe", f"--wait={level}", f"--genesis={genesis}"]
             words += [f"--key={self.out / 'user.key'}", *(f"--node={url}" for url in urls)]
