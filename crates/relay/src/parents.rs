@@ -135,6 +135,7 @@ pub(crate) struct Own {
     /// Nobody can call it, or all its children have found it slow. So it would waste a high place.
     pub has_no_place: bool,
     pub has_children: bool,
+    pub is_live: bool,
 }
 
 #[derive(Default)]
@@ -215,7 +216,7 @@ impl Parents {
     }
 
     fn silent_at(&self, io: &Io) -> Option<u64> {
-        self.is_fed.then(|| self.fed_at + SILENCE.max(SILENT_PAUSES * self.usual_pause) + io.read_delay)
+        (self.is_fed && (knob!("HUSH", 0) & 1 == 0 || self.own.is_live)).then(|| self.fed_at + SILENCE.max(SILENT_PAUSES * self.usual_pause) + io.read_delay)
     }
 
     /// Notes that neither the parent nor the lenders bring a stripe. Call it for as long as that lasts.
@@ -300,6 +301,7 @@ impl Parents {
             climb_at: io.in_about(*CLIMB.start()),
             climb_every: *CLIMB.start(),
         };
+        io.stats.why[match &feed.parent { None => 0, Some(old) if io.read_until() >= old.doubted_at + 2 * PROBE => 1, Some(old) if old.is_failing(io.read_until()) => 2, _ if feed.search.as_ref().unwrap().aim == Aim::Climb => 3, _ => 4 }] += 1;
         if let Some(old) = feed.parent.replace(new) {
             let was_late = old.is_failing(io.read_until());
             if was_late {
@@ -360,7 +362,7 @@ impl Parents {
             match feed.parent.as_mut().filter(|parent| !parent.is_failing(io.read_until())) {
                 None => feed.search.get_or_insert_default().aim = Aim::Replace,
                 Some(parent)
-                    if io.now >= parent.climb_at && parent.path.len() >= high_enough && feed.search.is_none() =>
+                    if (knob!("CLIMB", 0) == 0 || self.own.is_live) && io.now >= parent.climb_at && parent.path.len() >= high_enough && feed.search.is_none() =>
                 {
                     parent.climb_every = (2 * parent.climb_every).min(*CLIMB.end());
                     parent.climb_at = io.in_about(parent.climb_every);

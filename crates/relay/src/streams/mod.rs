@@ -97,6 +97,10 @@ impl Streams {
         self.cache.taken.position()
     }
 
+    pub fn is_live(&self, now: u64) -> bool {
+        self.borrower.is_live(now)
+    }
+
     pub fn deadline(&self) -> u64 {
         self.due
     }
