@@ -72,7 +72,6 @@ pub struct Stats {
     /// Of the chunks that brought nothing new.
     pub bytes_repeated: u64,
     pub loans_asked: u64,
-    pub why: [u64; 5],
     /// Malformed or forged messages.
     pub junk: u64,
     /// Messages of a kind that only a later release knows.

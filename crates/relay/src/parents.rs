@@ -135,14 +135,13 @@ pub(crate) struct Own {
     /// Nobody can call it, or all its children have found it slow. So it would waste a high place.
     pub has_no_place: bool,
     pub has_children: bool,
-    pub is_live: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Parents {
     feeds: [Feed; STRIPES as usize],
     shunned: Shunned,
-    /// When the last new chunk came, whether a silence after it is still to be acted on, and a moving average of the pauses.
+    /// When the last new chunk came, whether no silence has followed it yet, and a moving average of the pauses.
     fed_at: u64,
     is_fed: bool,
     usual_pause: u64,
@@ -201,11 +200,9 @@ impl Parents {
     }
 
     /// Scores the parent of `stripe` on a new chunk, which it or a lender has brought first.
-    ///
-    /// A follower that is behind gets its chunks in bursts. So a silence after one that `is_old` is no sign of a stall.
-    pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool, is_old: bool) {
+    pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool) {
         let pause = (now - std::mem::replace(&mut self.fed_at, now)).min(PROBE);
-        self.is_fed = !is_old;
+        self.is_fed = true;
         self.usual_pause = (15 * self.usual_pause + pause) / 16;
         let feed = &mut self.feeds[usize::from(stripe)];
         feed.stalled_since = None;
@@ -218,7 +215,7 @@ impl Parents {
     }
 
     fn silent_at(&self, io: &Io) -> Option<u64> {
-        (self.is_fed && (knob!("HUSH", 0) & 1 == 0 || self.own.is_live)).then(|| self.fed_at + SILENCE.max(SILENT_PAUSES * self.usual_pause) + io.read_delay)
+        self.is_fed.then(|| self.fed_at + SILENCE.max(SILENT_PAUSES * self.usual_pause) + io.read_delay)
     }
 
     /// Notes that neither the parent nor the lenders bring a stripe. Call it for as long as that lasts.
@@ -303,7 +300,6 @@ impl Parents {
             climb_at: io.in_about(*CLIMB.start()),
             climb_every: *CLIMB.start(),
         };
-        io.stats.why[match &feed.parent { None => 0, Some(old) if io.read_until() >= old.doubted_at + 2 * PROBE => 1, Some(old) if old.is_failing(io.read_until()) => 2, _ if feed.search.as_ref().unwrap().aim == Aim::Climb => 3, _ => 4 }] += 1;
         if let Some(old) = feed.parent.replace(new) {
             let was_late = old.is_failing(io.read_until());
             if was_late {
@@ -364,7 +360,7 @@ impl Parents {
             match feed.parent.as_mut().filter(|parent| !parent.is_failing(io.read_until())) {
                 None => feed.search.get_or_insert_default().aim = Aim::Replace,
                 Some(parent)
-                    if (knob!("CLIMB", 0) == 0 || self.own.is_live) && io.now >= parent.climb_at && parent.path.len() >= high_enough && feed.search.is_none() =>
+                    if io.now >= parent.climb_at && parent.path.len() >= high_enough && feed.search.is_none() =>
                 {
                     parent.climb_every = (2 * parent.climb_every).min(*CLIMB.end());
                     parent.climb_at = io.in_about(parent.climb_every);

@@ -342,7 +342,6 @@ impl Relay {
             let is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_no_place = is_hidden || self.places.fanout(io.now) == 0;
             self.parents.own.has_children = !self.children.is_empty();
-            self.parents.own.is_live = self.streams.is_live(io.now);
             self.parents.review(io);
             self.ask_for_bulletin();
         }

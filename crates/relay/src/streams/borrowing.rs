@@ -202,7 +202,7 @@ impl Borrower {
                 self.needs[place].tries = 0;
             }
             let Some(gap) = gap else { continue };
-            if self.needs[place].tries > if knob!("HUSH", 0) & 2 == 0 || self.is_live(io.now) { VAIN_TRIES } else { 4 } {
+            if self.needs[place].tries > VAIN_TRIES {
                 in_vain = gap.range.stripes.iter().fold(in_vain, Stripes::with);
             }
             let overdue_at = self.overdue_at(io.now, cache, place, gap, restraint);

@@ -58,22 +58,19 @@ impl Cursors {
             if is_new {
                 told.generation = io.rng.random();
             }
-            let most = knob!("WINDOW_KB", 1024) as usize * 1024;
-            let mut window = if self.is_paused { 0 } else { most };
- let credit = knob!("CREDIT", 0) > 0;
+            let window = if self.is_paused { 0 } else { WINDOW_BYTES };
             let between =
                 |from, before| cache.weights(Range { stripes: Stripes::only(stripe), from: next(from), before });
             let (mut taken, mut held, lead) = (cache.taken.position(), 0, LEAD_BYTES[usize::from(part != Part::Leaf)]);
             for (at, weight) in between(taken, gap.map_or(END, |gap| gap.range.from)) {
                 held += weight;
-                taken = if held <= lead || credit { at } else { taken };
+                taken = if held <= lead { at } else { taken };
             }
-            if credit { window = window.min((lead + most).saturating_sub(held)); }
- if held >= lead + most * 7 / 10 {
+            if held >= lead + WINDOW_BYTES * 7 / 10 {
                 self.full = self.full.with(stripe);
             }
             let advance = || between(told.taken, next(taken)).map(|(_, weight)| weight).sum::<usize>();
-            let is_awaited = is_new || if credit { advance() + window >= told.window + WINDOW_BYTES / 4 || (self.is_paused && told.window > 0) } else { window != told.window || advance() >= WINDOW_BYTES / 4 };
+            let is_awaited = is_new || window != told.window || advance() >= WINDOW_BYTES / 4;
             // One that is nearly due goes with this turn, which saves a wake-up.
             if is_awaited || io.now >= told.at + renew * 3 / 4 {
                 let cursor = Cursor { stripe, generation: told.generation, taken, window: window as u32 };

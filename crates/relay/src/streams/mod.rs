@@ -97,10 +97,6 @@ impl Streams {
         self.cache.taken.position()
     }
 
-    pub fn is_live(&self, now: u64) -> bool {
-        self.borrower.is_live(now)
-    }
-
     pub fn deadline(&self) -> u64 {
         self.due
     }
@@ -183,7 +179,7 @@ impl Relay {
             self.io.stats.bytes_repeated += chunk.bytes.len() as u64;
         }
         for stripe in new.iter() {
-            self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from), chunk.is_old);
+            self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
         }
     }
 
