@@ -98,7 +98,7 @@ fn a_stream_goes_on_at_once_after_a_burst_of_it_was_dropped() {
 
 #[test]
 fn a_dropped_burst_is_not_taken_for_a_driver_that_cuts_sends() {
-    let (.., sends) = with_dropped_bursts(100 * MS);
+    let (.., sends) = with_dropped_bursts(240 * MS);
     assert!(sends < 2.2, "{sends}");
 }
 
