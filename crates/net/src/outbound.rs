@@ -67,11 +67,11 @@ struct Pending {
 }
 
 impl Pending {
-    /// Whether the `seen` number shows that a `Bulk` block's send has arrived, with too few shards. The next report may be a tenth
-    /// of a second off, so this one must do. A repair is too short to tell its loss from its being overtaken.
+    /// Whether the `seen` number shows that its send has arrived, with too few shards. A repair is too short to tell its loss from
+    /// its being overtaken.
     fn fell_short(&self, need: u8, seen: u32) -> bool {
         let has_passed = seen.saturating_add(LOST_TAIL) >= self.sent_until;
-        self.block.message.class == Class::Bulk && need != WHOLE_BLOCK && !self.was_repaired && has_passed
+        need != WHOLE_BLOCK && !self.was_repaired && has_passed
     }
 }
 
@@ -173,12 +173,16 @@ impl Outbound {
     }
 
     /// Forgets the blocks that have arrived, and returns their size. Adds to `lost` each other block that left before
-    /// `overdue` in both time and number, or that fell short, with the shards that it needs.
+    /// `overdue` in both time and number, with the shards that it needs.
+    ///
+    /// The next report on `Bulk` may be a tenth of a second off. If it `is_stream`, followers wait meanwhile, so a block that
+    /// fell short is lost at once.
     pub fn on_progress(
         &mut self,
         now: Micros,
         progress: &Progress,
         overdue: Departure,
+        is_stream: bool,
         lost: &mut Vec<(u32, u8)>,
     ) -> usize {
         let before = self.bytes;
@@ -200,7 +204,7 @@ impl Outbound {
                 self.bytes -= pending.block.bytes();
                 *slot = None;
             } else if pending.last.number < overdue.number
-                && (pending.last.at <= overdue.at || pending.fell_short(need, overdue.number))
+                && (pending.last.at <= overdue.at || (is_stream && pending.fell_short(need, overdue.number)))
             {
                 lost.push((sequence, need));
             }

@@ -25,8 +25,8 @@ const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 const QUEUEING: Micros = 25 * MS;
 /// A link gives way only to a queue that has stood for this long. A machine that stalls leaves one that is gone sooner.
 const LASTING: Micros = 120 * MS;
-/// Any queue drops a burst now and then. A line that drops more than a whole window has dropped repairs too, so its queue is too
-/// short, and perhaps too short to show as delay. For this long `Bulk` then goes a block at a time.
+/// A line that drops most of a window has a queue too short for it, and perhaps too short to show as delay. For this
+/// long `Bulk` then goes a block at a time.
 const CHOKED_FOR: Micros = SECOND;
 /// How much longer a link may get after it was found to be longer. Growth without end is a queue that the cut was too small for.
 const MOST_GROWTH: Micros = 100 * MS;
@@ -245,7 +245,9 @@ impl Path {
     ) {
         let lane = Class::Bulk as usize;
         self.excess_lost_bytes = (self.excess_lost_bytes + needed).saturating_sub(acknowledged);
-        if self.excess_lost_bytes > in_flight.max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
+        // A stream cannot live on one block at a time, and any queue drops a burst now and then. So its repairs must be lost too.
+        let bearable = if self.priority { in_flight / 2 } else { in_flight };
+        if self.excess_lost_bytes > bearable.max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
             self.excess_lost_bytes = 0;
             self.windows[lane].0 = self.windows[lane].0.min(in_flight / 2).max(LEAST_WINDOW_BYTES[lane]);
             self.choked_until = Some(now + CHOKED_FOR);

@@ -391,7 +391,8 @@ impl Session {
         (self.probes, self.ask_at) = (0, now + step.ask_every());
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
-            let acknowledged = self.outbound[lane].on_progress(now, &report.progress[lane], overdue, &mut lost);
+            let (progress, is_stream) = (&report.progress[lane], class == Class::Bulk && !step.path.priority);
+            let acknowledged = self.outbound[lane].on_progress(now, progress, overdue, is_stream, &mut lost);
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
