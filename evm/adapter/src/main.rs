@@ -7,6 +7,9 @@ use clap::Parser;
 use tidewater_evm::{devnet, genesis, service};
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Ethereum wallets and an execution client on top of Tidewater
 #[derive(Parser)]
 #[command(version)]

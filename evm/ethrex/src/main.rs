@@ -32,6 +32,9 @@ use tokio::{
 };
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Run the ethrex execution client for tidewater-evm. Prints its URL. It is safe to kill.
 #[derive(Parser)]
 #[command(version)]
