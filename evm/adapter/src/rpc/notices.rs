@@ -27,7 +27,7 @@ pub struct Log {
     rest: Map<String, Value>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Header {
     hash: B256,
@@ -67,6 +67,9 @@ enum Step {
 #[derive(Default)]
 struct Told {
     head: Option<B256>,
+    /// That of `head`. After an undone block there is none, since the next head repeats a number anyway.
+    header: Option<Header>,
+    rewinds: u64,
     open: Option<u64>,
     /// Those of the block after `head`.
     pending_logs: Vec<Log>,
@@ -81,25 +84,35 @@ fn as_pending(logs: &[Log]) -> Vec<Log> {
 }
 
 impl Told {
-    fn take(&mut self, step: Step) -> Notice {
+    /// `rewinds` is their count before the step was read. Each makes a head's number repeat, since it may have undone receipts
+    /// that have neither a log nor a closed block.
+    fn take(&mut self, step: Step, rewinds: u64) -> Notice {
         match step {
             Step::Undone { header, logs } => {
                 let pending_logs = self.replace(Vec::new());
-                *self = Told { head: Some(header.parent_hash), open: None, pending_logs: as_pending(&logs) };
+                *self = Told {
+                    head: Some(header.parent_hash),
+                    rewinds,
+                    pending_logs: as_pending(&logs),
+                    ..Told::default()
+                };
                 Notice { head: None, logs: removed(logs.into_iter()).collect(), pending_logs }
             }
             Step::Added { header, logs } => {
                 let pending_logs = self.replace(as_pending(&logs));
-                *self = Told { head: Some(header.hash), ..Told::default() };
+                (self.head, self.header, self.open) = (Some(header.hash), Some(header.clone()), None);
+                self.pending_logs.clear();
                 Notice { head: Some(header), logs, pending_logs }
             }
-            Step::Open { id, logs } if id.is_some() && id == self.open => {
-                self.pending_logs.extend_from_slice(&logs);
-                Notice { pending_logs: logs, ..Notice::default() }
-            }
             Step::Open { id, logs } => {
-                self.open = id;
-                Notice { pending_logs: self.replace(logs), ..Notice::default() }
+                let pending_logs = if mem::replace(&mut self.open, id) == id && id.is_some() {
+                    self.pending_logs.extend_from_slice(&logs);
+                    logs
+                } else {
+                    self.replace(logs)
+                };
+                let is_rewound = mem::replace(&mut self.rewinds, rewinds) != rewinds;
+                Notice { head: self.header.as_ref().filter(|_| is_rewound).cloned(), logs: Vec::new(), pending_logs }
             }
         }
     }
@@ -113,9 +126,10 @@ impl Told {
 
     /// Also tells whether the engine has more.
     async fn step(&mut self, reader: &Reader) -> Result<(Notice, bool), RpcError> {
+        let rewinds = reader.heads.clone().executed().rewinds;
         let step = reader.read("tw_nextStep", (self.head, self.open, self.pending_logs.len())).await?;
         let has_more = !matches!(step, Step::Open { .. });
-        Ok((self.take(step), has_more))
+        Ok((self.take(step, rewinds), has_more))
     }
 }
 
@@ -198,16 +212,33 @@ mod tests {
             (Step::Open { id: None, logs: Vec::new() }, "-a", ""),
         ];
         for (step, pending, closed) in steps {
-            let Notice { pending_logs, logs, .. } = told.take(step);
+            let Notice { pending_logs, logs, .. } = told.take(step, 0);
             assert_eq!([pending_logs, logs].map(|logs| String::from_iter(logs.iter().map(name))), [pending, closed]);
         }
     }
 
     #[test]
-    #[should_panic(expected = "nobody is told")]
     fn a_rewind_of_an_open_block_with_no_logs_is_told() {
+        let header = |number| Header { hash: B256::with_last_byte(number), parent_hash: B256::ZERO, rest: Map::new() };
+        let added = |number| Step::Added { header: header(number), logs: Vec::new() };
+        let open = |id| Step::Open { id: Some(id), logs: Vec::new() };
+        let steps = [
+            (added(1), 0, Some(1)),
+            (open(1), 0, None),
+            (open(2), 1, Some(1)),
+            (open(2), 1, None),
+            // The block has closed before its rewind could be told.
+            (added(2), 2, Some(2)),
+            (open(3), 2, Some(2)),
+            // Here a number repeats anyway.
+            (Step::Undone { header: header(2), logs: Vec::new() }, 3, None),
+            (open(4), 3, None),
+            (added(3), 3, Some(3)),
+            (open(5), 3, None),
+        ];
         let mut told = Told::default();
-        let [_, notice] = [1, 2].map(|id| told.take(Step::Open { id: Some(id), logs: Vec::new() }));
-        assert_ne!(notice, Notice::default(), "nobody is told");
+        for (place, (step, rewinds, head)) in steps.into_iter().enumerate() {
+            assert_eq!(told.take(step, rewinds).head, head.map(header), "step {place}");
+        }
     }
 }
