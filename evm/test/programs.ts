@@ -16,6 +16,7 @@ export const PATIENCE_MS = 120_000;
 export class Program {
   url = "";
   log = "";
+  private isStopped = false;
 
   private constructor(private readonly child: ChildProcess) {}
 
@@ -24,6 +25,9 @@ export class Program {
     const [program, kill] = [new Program(child), () => child.kill("SIGKILL")];
     process.on("exit", kill);
     child.on("exit", () => process.off("exit", kill));
+    child.on("close", (_, signal) => {
+      if (signal && !program.isStopped) console.error(`${path} was ended by ${signal}: ${program.log}`);
+    });
     child.stderr.on("data", (text) => (program.log += String(text)));
     child.stdout.on("data", (text) => (program.url ||= /http:\S+/.exec(String(text))?.[0] ?? ""));
     await until(path, () => program.url || child.exitCode !== null, PATIENCE_MS);
@@ -40,6 +44,7 @@ export class Program {
   }
 
   async stop(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
+    this.isStopped ||= this.child.signalCode === null;
     if (this.child.kill(signal)) await once(this.child, "exit");
   }
 }
