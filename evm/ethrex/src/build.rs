@@ -39,8 +39,6 @@ use crate::{
 /// More than RLP adds to a transaction in a block, and to the block's two outer lists as they grow.
 const TRANSACTION_FRAMING: u64 = 4;
 const BLOCK_FRAMING: u64 = 1_024;
-/// Fewer transactions than this take less time than a wait for another thread on a busy machine.
-pub const LEAST_SHARE: usize = 32;
 
 pub struct Offer {
     pub transaction: Transaction,
@@ -117,12 +115,8 @@ impl Builder {
         // Signatures are checked on all cores, except those that are needed only if this block funds their sender.
         let unfunded: Vec<bool> = offers.iter().map(|offer| self.is_unfunded(offer)).collect::<Result<_, _>>()?;
         let recover = |offer: &Offer| offer.transaction.sender(&NativeCrypto).ok();
-        let senders: Vec<_> = offers
-            .par_iter()
-            .with_min_len(LEAST_SHARE)
-            .zip(unfunded)
-            .map(|(offer, is_put_off)| (!is_put_off).then(|| recover(offer)))
-            .collect();
+        let senders: Vec<_> =
+            offers.par_iter().zip(unfunded).map(|(offer, is_put_off)| (!is_put_off).then(|| recover(offer))).collect();
         for (offer, sender) in offers.into_iter().zip(senders) {
             if sender.is_none() && self.is_unfunded(&offer)? {
                 self.skipped.push(offer.transaction.hash(&NativeCrypto));

@@ -20,7 +20,7 @@ use tidewater_evm::{
 };
 
 use crate::{
-    build::{Builder, LEAST_SHARE, Offer},
+    build::{Builder, Offer},
     receipts::Receipts,
     shown::Shown,
     view::{View, head},
@@ -94,8 +94,7 @@ impl Open {
             let sender = sender.map(|sender| Address::from(sender.into_array()));
             Ok(Transaction::decode_canonical(&raw).ok().map(|transaction| Offer { transaction, sender, waits }))
         };
-        let offers = offers.par_iter().with_min_len(LEAST_SHARE).map(decode);
-        let offers = offers.filter_map(Result::transpose).collect::<Result<_, RpcErr>>()?;
+        let offers = offers.par_iter().map(decode).filter_map(Result::transpose).collect::<Result<_, RpcErr>>()?;
         let mut current = self.builder.lock();
         let (id, mut builder) = take(&mut current, u64::deserialize(id)?)?;
         builder.offer(offers, &context.blockchain).map_err(failed)?;
