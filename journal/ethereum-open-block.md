@@ -108,7 +108,10 @@ I had expected most of the first row to go. A profile of a whole devnet showed a
 Two runs of `transfers -- 96000 24000` gave 5,450 and 7,030 a second through the adapter, which is 52 and 70% of the engine alone. The cores were 94% busy in the first.
 
 Once, on a machine with a load of about 170, the engine of `reads.test.ts` was ended by a signal just after it had been paused. The kernel logged no fault, and the engine's log was lost.
-One more run, and 62 pauses under load, did not show it again. Its cause is not known.
+One more run, and 62 pauses under load, did not show it again.
+
+It came again in a later run of 900 short pauses and nine long ones under load. The signal was SIGHUP, at the moment when the shell that had started the run in the background ended, while the engine was paused.
+A paused `sleep` gets the same when its job loses its shell, and not otherwise. So that is no fault of the engine. That the first sighting had this cause is likely, and not shown. The tests now print the signal and the log.
 
 ## Why ethers is still told by its fields
 
