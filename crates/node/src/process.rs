@@ -13,7 +13,6 @@ use tidewater_client::{keys, read_genesis};
 use tidewater_runtime::Priority;
 use tokio::{
     net::TcpListener,
-    runtime::{Builder, Runtime},
     signal::unix::{Signal, SignalKind, signal},
 };
 
@@ -39,11 +38,6 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
 }
 
 fn live(mut config: Config, mut environment: Environment) -> Result<()> {
-    _ = tidewater_runtime::trial::ROLE.set(match config.role {
-        Role::Gateway => "gateway",
-        Role::Follower => "follower",
-        Role::Ledger => "ledger",
-    });
     heap::return_in_background()?;
     if config.role == Role::Gateway {
         Priority::Brief.apply();
@@ -72,28 +66,18 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
         environment.machine = marks::marking_in_file(environment.machine, path)?;
     }
     let threads = if config.role == Role::Ledger { REPLICA_THREADS.min(cores()) } else { config.api.threads };
-    let threads =
-        tidewater_runtime::trial::number(if config.role == Role::Ledger { "replica" } else { "api" }, threads as u64)
-            as usize;
-    let api = task_threads("api", threads)?;
-    let own = task_threads("ledger", 1)?;
-    let split = config.role != Role::Ledger && tidewater_runtime::trial::number("split", 0) == 1;
-    let outcome = if split { &own } else { &api }.block_on(async {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name("api");
+    let runtime = builder.enable_all().build()?;
+    let outcome = runtime.block_on(async {
         let signals = Signals::listen()?;
         match config.role {
             Role::Ledger => replica::run(config, genesis, key, environment, signals).await,
-            Role::Gateway | Role::Follower => {
-                sequencer::run(config, genesis, key, environment, signals, api.handle()).await
-            }
+            Role::Gateway | Role::Follower => sequencer::run(config, genesis, key, environment, signals).await,
         }
     });
-    [api, own].into_iter().for_each(Runtime::shutdown_background);
+    runtime.shutdown_background();
     outcome.inspect(|()| tracing::info!("stopped"))
-}
-
-fn task_threads(name: &str, threads: usize) -> io::Result<Runtime> {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name(name).enable_all().build()
 }
 
 pub fn cores() -> usize {

@@ -9,7 +9,6 @@
 mod allowance;
 mod priority;
 mod system;
-pub mod trial;
 mod watch;
 
 use std::{io, sync::Arc, time::Instant};

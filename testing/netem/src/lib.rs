@@ -7,7 +7,6 @@ mod delay;
 mod lines;
 mod mailbox;
 pub mod model;
-mod old;
 pub mod quic;
 
 use std::{
@@ -56,7 +55,6 @@ pub struct Netem {
     links: Mutex<(fastrand::Rng, HashMap<SocketAddr, Link>)>,
     lines: Arc<Lines>,
     delayed: DelayLine,
-    old: old::DelayLine,
     mailbox: Option<Mailbox>,
     outgoing: RwLock<Blocked>,
     incoming: RwLock<Blocked>,
@@ -76,7 +74,6 @@ impl Netem {
         }
         Ok(Self {
             delayed: DelayLine::start(Arc::downgrade(&inner))?,
-            old: old::DelayLine::start(Arc::downgrade(&inner))?,
             lines: Arc::default(),
             mailbox: None,
             inner,
@@ -152,9 +149,6 @@ impl Socket for Netem {
                     .and_then(|_| Mailbox::post(&*self.inner, to, &part, segment, delay))
                 {
                     Some(posted) => posted?,
-                    None if tidewater_runtime::trial::number("old", 0) == 1 => {
-                        self.old.send_at(Instant::now() + delay, to, part, segment)
-                    }
                     None => self.delayed.send_at(Instant::now() + delay, to, part, segment),
                 },
             }
