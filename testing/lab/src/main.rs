@@ -45,17 +45,12 @@ use crate::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// What one simulated node frees, the next soon needs. So the memory is kept, and in huge pages, which spares page faults.
+/// What one simulated node frees, the next soon needs. So the memory is kept, which spares page faults.
 fn tune_allocator_for_simulation() {
-    use mimalloc::sys::{mi_option_allow_thp, mi_option_purge_delay, mi_option_set};
+    use mimalloc::sys::{mi_option_purge_delay, mi_option_set};
     const NEVER: libc::c_long = -1;
-    const ZERO: libc::c_ulong = 0;
-    // SAFETY: these calls take only numbers, and no other thread allocates yet.
-    unsafe {
-        mi_option_set(mi_option_purge_delay, NEVER);
-        mi_option_set(mi_option_allow_thp, 1);
-        libc::prctl(libc::PR_SET_THP_DISABLE, ZERO, ZERO, ZERO, ZERO);
-    }
+    // SAFETY: this call takes only numbers, and no other thread allocates yet.
+    unsafe { mi_option_set(mi_option_purge_delay, NEVER) };
 }
 
 /// A campaign of this many seeds has to reach every rare path.
