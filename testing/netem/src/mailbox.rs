@@ -32,8 +32,6 @@ const STAMP_BYTES: usize = 8;
 const MAX_DATAGRAM_BYTES: usize = 65_507 - STAMP_BYTES;
 /// Reads of the socket in a row, after which what is due gets its turn.
 const MAX_READS: usize = 64;
-/// A read that brings fewer batches has emptied the socket.
-const FULL_READ: u64 = 32;
 
 fn mailbox_of(owner: SocketAddr) -> Option<SocketAddr> {
     (owner.ip() == Ipv4Addr::LOCALHOST && owner.port() != 0).then(|| (ADDRESS, owner.port()).into())
@@ -63,17 +61,11 @@ impl Queue {
     }
 
     fn push_stamped(&mut self, from: SocketAddr, batch: &[u8], segment: usize) {
-        let mut stamped = batch.chunks(segment.max(1)).filter_map(<[u8]>::split_last_chunk).peekable();
-        while let Some((first, stamp)) = stamped.next() {
-            let mut datagrams = Vec::with_capacity(batch.len());
-            datagrams.extend_from_slice(first);
-            while let Some((datagram, _)) = stamped.next_if(|(_, next)| *next == stamp) {
-                datagrams.extend_from_slice(datagram);
-            }
-            self.push(
-                Duration::from_nanos(u64::from_le_bytes(*stamp)),
-                Batch { from, datagrams, segment: first.len() },
-            );
+        let stamped: Vec<_> = batch.chunks(segment.max(1)).filter_map(<[u8]>::split_last_chunk).collect();
+        for run in stamped.chunk_by(|one, next| one.1 == next.1) {
+            let datagrams = run.iter().map(|(datagram, _)| *datagram).collect::<Vec<_>>().concat();
+            let due = Duration::from_nanos(u64::from_le_bytes(*run[0].1));
+            self.push(due, Batch { from, datagrams, segment: run[0].0.len() });
         }
     }
 
@@ -177,11 +169,7 @@ impl Mailbox {
     ) -> Option<io::Result<()>> {
         let mailbox = mailbox_of(to).filter(|_| delay >= LEAD && (1..=MAX_DATAGRAM_BYTES).contains(&segment))?;
         let stamp = ((now() + delay).as_nanos() as u64).to_le_bytes();
-        let mut stamped = Vec::with_capacity(batch.len() + batch.len().div_ceil(segment) * STAMP_BYTES);
-        for datagram in batch.chunks(segment) {
-            stamped.extend_from_slice(datagram);
-            stamped.extend_from_slice(&stamp);
-        }
+        let stamped = batch.chunks(segment).flat_map(|datagram| [datagram, &stamp[..]]).collect::<Vec<_>>().concat();
         Some(socket.send(mailbox.into(), &stamped, STAMP_BYTES + segment))
     }
 
@@ -230,7 +218,7 @@ impl Mailbox {
                 socket.receive_prompt(&mut |from, batch, segment| {
                     held.on_the_way.push_stamped(from.route.remote, batch, segment)
                 })?;
-                if held.on_the_way.arrivals < before + FULL_READ {
+                if held.on_the_way.arrivals == before {
                     held.emptied_at = started;
                     break;
                 }
@@ -281,17 +269,13 @@ impl Mailbox {
         let Some(socket) = self.socket.as_ref().filter(|_| posted || started >= held.emptied_at + LEAD / 2) else {
             return Ok(());
         };
-        for read in 0..MAX_READS {
-            let before = held.on_the_way.arrivals;
-            if (posted && read == 0) || readable([descriptor(socket)?], 1, Some(Duration::ZERO))? == [true] {
-                socket.receive(&mut |from, batch, segment| {
-                    held.on_the_way.push_stamped(from.route.remote, batch, segment)
-                })?;
-            }
-            if held.on_the_way.arrivals < before + FULL_READ {
+        for _ in 0..MAX_READS {
+            if readable([descriptor(socket)?], 1, Some(Duration::ZERO))? == [false] {
                 held.emptied_at = started;
                 break;
             }
+            socket
+                .receive(&mut |from, batch, segment| held.on_the_way.push_stamped(from.route.remote, batch, segment))?;
         }
         Ok(())
     }
