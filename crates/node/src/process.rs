@@ -38,6 +38,9 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
 }
 
 fn live(mut config: Config, mut environment: Environment) -> Result<()> {
+    if config.role != Role::Gateway {
+        heap::use_small_pages();
+    }
     heap::return_in_background()?;
     if config.role == Role::Gateway {
         Priority::Brief.apply();
