@@ -73,6 +73,24 @@ These have eleven on a machine, and the transport's changes. The settings are in
 
 Among 20 or more, a gateway that is on duty or cannot keep up now lends nothing, and gives a child old chunks at 5.5 MB/s and not 16. That is argued from the counters above: the model's gateways have no users.
 
+## On real machines
+
+A third run had these changes, and 297 followers with 2.25 on each two-core machine. Its hosts also stole less, so it does not isolate the changes. [Its report](the-fleet-again.md) has the totals.
+Calm followers had no chokes, changed a parent 0.2 times a second and not 0.7, and got 0.2 MB/s twice and not 0.4. Gateways had 1.05 children, and lent next to nothing.
+
+| Lag p50 / p99, ms | 237 on hosts that stole under 10% | The other 60 | Samples over 500 ms |
+| --- | --- | --- | --: |
+| Before the surge, with three faults | 90 / 238 | 98 / 427 | 34 |
+| Those that return, for 7 s | 237 / 4,506 | 1,004 / 5,842 | 496 |
+| The others meanwhile | 101 / 265 | 107 / 336 | 2 |
+| The surge, and 3 s more | 209 / 1,408 | 303 / 2,590 | 582 |
+| Afterwards | 85 / 165 | 93 / 6,263 | 61 |
+
+- **The seconds are the return and the surge themselves.** Afterwards only three followers were late, on one host that stole 50%.
+- On the sounder hosts the p99 of most calm seconds is 140 to 200 ms. It is about 370 in the three seconds in which a leader dies, another lies, and 30% of the followers die.
+- **Followers did not make the users' tail.** Most of it was at one gateway, whose host stole 42%, and 77% in its worst second. Through the surge it lent nothing, read nothing from its disk, and its relay sent under 1 MB.
+  Its socket overflowed, and 20 s later it still lacked 700,000 entries. One gateway did the same in the run with five. That was not traced.
+
 ## A follower's processor
 
 `perf` on two of the machines with five, in cores for each follower:
