@@ -255,8 +255,8 @@ async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_that_restarts_without_the_ledger_knows_that_it_has_no_money() {
-    let mut cluster = Cluster::plan(1, 1, |genesis| genesis.charge_fees(1_000)).started().await;
-    cluster.client.order(&key(0), Action::Transfer { to: key(1).public(), amount: 1_000 }).await.unwrap();
+    let mut cluster = Cluster::plan(1, 1, |genesis| genesis.charge_fees(100_000)).started().await;
+    cluster.client.order(&key(0), Action::Transfer { to: key(1).public(), amount: 100_000 }).await.unwrap();
     let balance = |node: &Node| node.seen.lock().funds.as_ref().map(|funds| funds.of(0));
     let (first, dir) = (node(&cluster, 0, Settings::default()), folder(&cluster, 0));
     until(|| balance(&first) == Some(0) && dir.join("funds").exists()).await;
