@@ -114,6 +114,7 @@ tests:
     input_series:
       - { series: 'tidewater_ledger_disk_free_bytes{instance="a"}', values: 100000x60 100000-100x90 }
       - { series: 'tidewater_ledger_disk_free_inodes{instance="a"}', values: 200000x60 200000-70x90 }
+      - { series: 'tidewater_ledger_archives_free_inodes{instance="a"}', values: 200000x60 200000-70x90 }
       - { series: 'tidewater_ledger_failing_archives{instance="a"}', values: 0x60 1x90 }
       - { series: 'tidewater_ledger_archives_lacking_files{instance="a"}', values: 0x60 2x90 }
       - { series: 'tidewater_ledger_height{instance="a"}', values: 1+5x150 }
@@ -133,6 +134,13 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations:
               summary: "The disk of a will have no inode left within three days."
+      - { eval_time: 55m, alertname: TidewaterArchiveInodesWillRunOut, exp_alerts: [] }
+      - eval_time: 148m
+        alertname: TidewaterArchiveInodesWillRunOut
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: "An archive of a will have no inode left within three days."
       - { eval_time: 55m, alertname: TidewaterArchiveFailing, exp_alerts: [] }
       - eval_time: 140m
         alertname: TidewaterArchiveFailing

@@ -241,6 +241,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} will have no inode left within three days."
+      - alert: TidewaterArchiveInodesWillRunOut
+        expr: predict_linear(tidewater_ledger_archives_free_inodes[1h], 3 * 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "An archive of {{ $labels.instance }} will have no inode left within three days."
       - alert: TidewaterArchiveFailing
         expr: tidewater_ledger_failing_archives > 0
         for: 5m

@@ -5,7 +5,14 @@ mod refusal;
 mod transfer;
 
 use std::{
-    collections::BTreeSet, fs, future::Future, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::Duration,
+    collections::BTreeSet,
+    fs,
+    future::Future,
+    io,
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -24,6 +31,7 @@ use crate::transfer::{Pace, SILENCE, Signs, download, overdue, while_alive};
 const MARKER: &str = "tidewater-archive";
 /// The calls that run at once.
 const PLACES: usize = 32;
+const NO_PANIC: &str = "nothing panics under this lock";
 
 /// It has threads of its own, so that a folder that hangs takes none from the replica's disk.
 pub struct Archive {
@@ -35,6 +43,7 @@ pub struct Archive {
     is_redundant: bool,
     places: Arc<Semaphore>,
     pace: Pace,
+    free_inodes: Arc<Mutex<Option<u64>>>,
     runtime: Option<Runtime>,
 }
 
@@ -47,11 +56,26 @@ impl Archive {
         let runtime = Some(builder.worker_threads(1).thread_name("archive").enable_all().build()?);
         let (folder, places) = (location.folder.clone(), Semaphore::new(PLACES).into());
         let (objects, is_redundant) = (folder.as_ref().map(|folder| folder.join(prefix)), location.redundant);
-        Ok(Archive { name, store, folder, objects, is_redundant, places, pace: Pace::default(), runtime })
+        Ok(Archive {
+            name,
+            store,
+            folder,
+            objects,
+            is_redundant,
+            places,
+            pace: Pace::default(),
+            free_inodes: Arc::default(),
+            runtime,
+        })
     }
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// How many more files a folder's file system took at the last call, if it has a limit. A folder can hang, so this does not look.
+    pub fn free_inodes(&self) -> Option<u64> {
+        *self.free_inodes.lock().expect(NO_PANIC)
     }
 
     /// `None` only if the archive itself says that it has no such object. One of over `max_bytes` is
@@ -98,9 +122,14 @@ impl Archive {
         work: impl FnOnce(Signs) -> W,
     ) -> io::Result<T> {
         let ((signs, heard), folder) = (mpsc::channel(1), self.folder.clone());
-        let (work, can_be_ended) = (work(signs.clone()), folder.is_none());
+        let (work, can_be_ended, free_inodes) = (work(signs.clone()), folder.is_none(), self.free_inodes.clone());
         let work = async move {
             require_marker(folder.clone()).await?;
+            if let Some(folder) = folder.clone()
+                && let Ok(room) = spawn_blocking(move || rustix::fs::statvfs(folder)).await?
+            {
+                *free_inodes.lock().expect(NO_PANIC) = (room.f_files > 0).then_some(room.f_favail);
+            }
             let outcome = tokio::select! {
                 outcome = work => outcome.map_err(|error| match folder {
                     Some(_) => error.into(),
@@ -164,6 +193,17 @@ mod tests {
         assert!(error.to_string().contains("chain/a is a link to nothing"), "{error}");
         fs::create_dir(volume).unwrap();
         assert_eq!(archive.get("a/b", 9).await.unwrap(), None);
+    }
+
+    #[tokio::test]
+    async fn a_folder_tells_its_free_inodes_once_it_has_been_used() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(MARKER), "").unwrap();
+        let archive =
+            Archive::open(&Location { folder: Some(dir.path().into()), ..Location::default() }, "chain").unwrap();
+        assert_eq!((archive.free_inodes(), archive.get("a", 9).await.unwrap()), (None, None));
+        let all = rustix::fs::statvfs(dir.path()).unwrap().f_files;
+        assert_eq!(archive.free_inodes().map(|free| (1..all).contains(&free)), (all > 0).then_some(true));
     }
 
     #[tokio::test]

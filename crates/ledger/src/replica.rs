@@ -272,6 +272,11 @@ impl Replica {
         self.shared.files.room()
     }
 
+    /// The fewest that any archive's folder has left. Each file of history takes one there.
+    pub fn archives_free_inodes(&self) -> Option<u64> {
+        self.shared.archives.iter().filter_map(Archive::free_inodes).min()
+    }
+
     pub fn clock_offsets(&self) -> ClockOffsets {
         self.shared.times().offsets((self.shared.wall)())
     }

@@ -43,7 +43,7 @@ impl Sheet {
         self.0.extend(counter.collect());
     }
 
-    fn level(&mut self, name: &str, help: &str, value: f64) {
+    pub fn level(&mut self, name: &str, help: &str, value: f64) {
         let gauge = Gauge::new(name, help).expect(WELL_NAMED);
         gauge.set(value);
         self.0.extend(gauge.collect());

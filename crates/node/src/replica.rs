@@ -183,6 +183,12 @@ impl Monitor for Service {
                 sheet.gauge("ledger_disk_free_inodes", "How many more files that file system takes", inodes);
             }
         }
+        let inodes = self.replica.archives_free_inodes().map_or(f64::NAN, |inodes| inodes as f64);
+        sheet.level(
+            "tidewater_ledger_archives_free_inodes",
+            "The fewest files that an archive's folder still takes",
+            inodes,
+        );
         add_history(&mut sheet, status.history.as_ref(), status.height);
         sheet.programs(Role::Ledger, &self.replica.slot().1, self.adoption.lock().as_ref());
         sheet.surroundings(&self.hosts, self.replica.clock_offsets());
