@@ -109,9 +109,10 @@ pub fn check_liars(
             let evidence = || format!("{signer} signed conflicting fragments in slot {slot}, and has its stake");
             violations.add(Kind::EquivocatorNotSlashed, evidence);
         }
+        let Some(at_us) = history.heard_from(signer, *at_us) else { continue };
         for node in observers.iter().filter(|node| !liars.contains(**node)) {
-            let took_us = held.get(&(*node, &**signer)).map(|held_us| held_us.saturating_sub(*at_us));
-            if history.is_silenced(node, *at_us..at_us + took_us.unwrap_or(u64::MAX).min(PROOF_LIMIT_US)) {
+            let took_us = held.get(&(*node, &**signer)).map(|held_us| held_us.saturating_sub(at_us));
+            if history.is_silenced(node, at_us..at_us + took_us.unwrap_or(u64::MAX).min(PROOF_LIMIT_US)) {
                 continue;
             }
             slowest = slowest.max(took_us);

@@ -7,11 +7,18 @@ use crate::{faults::History, record::PATIENCE_US};
 
 /// Finds the gaps in saving, given in milliseconds, that lasted for 10 s with no fault in force.
 ///
-/// Unless the chain has `stalled` with reason, faults with no end excuse a gap only for 10 s after the last change.
-pub fn check_resumption(gaps_ms: &[Range<u64>], history: &History, stalled: bool, violations: &mut Violations) {
+/// Unless the chain has `stalled` with reason, faults with no end excuse a gap only for 10 s after the last change, or after
+/// a slot that can run has come within reach at `runnable_from_us`.
+pub fn check_resumption(
+    gaps_ms: &[Range<u64>],
+    history: &History,
+    stalled: bool,
+    runnable_from_us: u64,
+    violations: &mut Violations,
+) {
     let mut owed = history.calm_times();
     if !stalled && owed.last().is_none_or(|calm| calm.end != u64::MAX) {
-        owed.extend(history.last_change_us().map(|at_us| at_us..u64::MAX));
+        owed.extend(history.last_change_us().map(|at_us| at_us.max(runnable_from_us)..u64::MAX));
     }
     for gap in gaps_ms {
         let overlap = |owed: &Range<u64>| owed.start.max(gap.start * 1000)..owed.end.min(gap.end * 1000);
@@ -31,11 +38,21 @@ mod tests {
 
     /// Times are in seconds.
     fn is_violation(gap: Range<u64>, faults: &[(u64, Option<u64>)], stalled: bool) -> bool {
+        is_violation_if_runnable_from(0, gap, faults, stalled)
+    }
+
+    fn is_violation_if_runnable_from(from: u64, gap: Range<u64>, faults: &[(u64, Option<u64>)], stalled: bool) -> bool {
         let fault = |(at, end): &(u64, Option<u64>)| {
             fired(Action::Kill, &["gateway-0"], at * 1_000_000, end.map(|end| end * 1_000_000))
         };
         let (history, mut violations) = (History(faults.iter().map(fault).collect()), Violations::default());
-        check_resumption(std::slice::from_ref(&(gap.start * 1000..gap.end * 1000)), &history, stalled, &mut violations);
+        check_resumption(
+            std::slice::from_ref(&(gap.start * 1000..gap.end * 1000)),
+            &history,
+            stalled,
+            from * 1_000_000,
+            &mut violations,
+        );
         violations.kinds() == [Kind::SavingNotResumed]
     }
 
@@ -45,6 +62,12 @@ mod tests {
         assert!(is_violation(5..31, &faults, false) && !is_violation(5..29, &faults, false));
         assert!(is_violation(40..55, &faults, false) && !is_violation(55..72, &faults, false));
         assert!(is_violation(3..14, &[], false));
+    }
+
+    #[test]
+    fn saving_is_owed_once_a_slot_can_run() {
+        let judge = |gap| is_violation_if_runnable_from(70, gap, &[(5, Some(8)), (60, None)], false);
+        assert_eq!([60..79, 60..81, 5..30].map(judge), [false, true, true]);
     }
 
     #[test]

@@ -225,6 +225,20 @@ fn an_equivocator_must_be_proved_in_time_and_slashed_and_nobody_else() {
     assert_eq!(judge(Some(2_010_000), &[&liar]).0, [Kind::ProofLate]);
     assert_eq!(judge(None, &[&liar]).0, [Kind::ProofLate]);
     assert_eq!(judge(Some(99_000), &["paused"]).0, [Kind::EquivocatorNotSlashed, Kind::HonestGatewaySlashed]);
+
+    // The time for a lie behind a partition runs from its end, unless the liar was on both sides or was cut off only later.
+    let is_late = |held_us, cut_us, actions: &[Action]| {
+        let cut = |action: &Action| Fired { at_us: cut_us, ended_us: Some(8_000_000), ..fired(*action, &liar) };
+        let history = History(actions.iter().map(cut).chain([fired(Action::Equivocate, &liar)]).collect());
+        let (proof, mut violations) =
+            (ProofHeld { node: "up".into(), offender: liar.clone(), at_us: held_us }, Violations::default());
+        check_liars(&conflicts, &[proof], None, &["up"], &history, &mut violations);
+        violations.kinds() == [Kind::ProofLate]
+    };
+    assert!(!is_late(9_900_000, 0, &[Action::Isolate]) && is_late(10_100_000, 0, &[Action::Isolate]));
+    assert!(
+        is_late(9_900_000, 0, &[Action::Isolate, Action::Straddle]) && is_late(9_900_000, 9_001, &[Action::Isolate])
+    );
 }
 
 #[test]

@@ -86,6 +86,12 @@ impl History {
         self.on(node).any(|fired| fired.action.silences() && fired.overlaps(&during))
     }
 
+    /// When what a node says at `at_us` can first reach those outside its partition. `None` if that never ends.
+    pub fn heard_from(&self, node: &str, at_us: u64) -> Option<u64> {
+        let under = |action| self.on(node).find(|fired| fired.action == action && fired.overlaps(&(at_us..at_us)));
+        under(Action::Isolate).filter(|_| under(Action::Straddle).is_none()).map_or(Some(at_us), |cut| cut.ended_us)
+    }
+
     /// Whether any fault was in force on a node at any time in `during`.
     pub fn is_hit(&self, node: &str, during: Range<u64>) -> bool {
         self.on(node).any(|fired| fired.overlaps(&during))

@@ -13,7 +13,7 @@ use anyhow::Context;
 #[cfg(test)]
 pub use history::tests;
 pub use history::{Fired, History};
-pub use progress::too_few_nodes;
+pub use progress::{runnable_from_ms, too_few_nodes};
 use rand::Rng;
 pub use stutter::Stutter;
 use target::Scene;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{GatewayId, Schedule, Slot};
+use tidewater_rules::{Duty, GatewayId, MAX_EARLY_SLOTS, Schedule, Slot};
 
 use super::History;
 use crate::scenario::Action;
@@ -13,6 +13,17 @@ use crate::scenario::Action;
 pub fn too_few_nodes(history: &History, schedule: &Schedule, slot: Slot) -> Option<String> {
     let ended = History(history.0.iter().filter(|fired| fired.ended_us.is_some()).cloned().collect());
     shortage(history, schedule, slot).filter(|_| shortage(&ended, schedule, slot).is_none())
+}
+
+/// The Unix time from which a slot may start whose leader and witnesses have outlived the faults that have no end.
+pub fn runnable_from_ms(history: &History, schedule: &Schedule) -> Option<u64> {
+    let lasting = history.0.iter().filter(|fired| fired.ended_us.is_none() && fired.action.silences());
+    let is_up = |id: &GatewayId| schedule.member(*id).is_none_or(|member| !history.is_silent(&member.name));
+    let can_run =
+        |duty: &Duty| is_up(&duty.leader) && duty.witnesses.iter().filter(|id| is_up(id)).count() >= duty.rule.receipts;
+    let mut slots = lasting.map(|fired| fired.slot).max()?.until(schedule.end_slot());
+    let first = slots.find(|slot| schedule.duty(*slot).is_ok_and(can_run))?;
+    Some(schedule.genesis().slot_start_ms(Slot(first.0.saturating_sub(MAX_EARLY_SLOTS))))
 }
 
 fn shortage(history: &History, schedule: &Schedule, slot: Slot) -> Option<String> {
@@ -66,6 +77,22 @@ mod tests {
         let duty = schedule.duty(Slot(9)).unwrap();
         assert_eq!(excuse([&[duty.leader], &duty.witnesses[..4]].concat()), None);
         assert!(excuse(duty.witnesses[..5].to_vec()).unwrap().contains("only 5 witnesses of slot 9"));
+    }
+
+    #[test]
+    fn a_chain_may_wait_until_a_slot_that_can_run_is_within_32_s() {
+        let schedule = schedule_of(64);
+        let duty = |slot| schedule.duty(Slot(slot)).unwrap();
+        let from_slot = |down: &[GatewayId], ended_us| {
+            let names: Vec<String> = down.iter().map(|id| format!("gateway-{id}")).collect();
+            let killed = fired(Action::Kill, &names.iter().map(String::as_str).collect::<Vec<_>>(), 0, ended_us);
+            let from_ms = runnable_from_ms(&History(vec![Fired { slot: Slot(20), ..killed }]), &schedule);
+            from_ms.map(|ms| schedule.genesis().slot_at(ms).0 + 16)
+        };
+        assert_eq!(from_slot(&duty(20).witnesses[..3], None), Some(20));
+        assert!(from_slot(&duty(20).witnesses[..4], None) > Some(20));
+        assert_eq!(from_slot(&[duty(20).leader, duty(21).leader], None), Some(22));
+        assert_eq!(from_slot(&[duty(20).leader], Some(1)), None);
     }
 
     #[test]

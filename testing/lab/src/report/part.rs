@@ -32,6 +32,8 @@ pub struct Findings {
     pub warnings: Vec<String>,
     /// Why the chain may wait, if it does.
     pub stalled: Option<String>,
+    /// Until then the faults that have no end leave no slot in reach that can run.
+    pub runnable_from_us: u64,
     /// With this host's nodes only.
     pub history: History,
     pub tally: Tally,

@@ -16,6 +16,7 @@ pub fn add_up(parts: Vec<Part>) -> Findings {
         sum.violations.merge(&part.violations);
         sum.warnings.extend(part.warnings);
         sum.stalled = sum.stalled.or(part.stalled);
+        sum.runnable_from_us = sum.runnable_from_us.max(part.runnable_from_us);
         sum.history.merge(&part.history);
         sum.tally = sum.tally.merged(&part.tally);
         sum.lateness.merge(&part.lateness);
@@ -62,7 +63,7 @@ pub fn add_up(parts: Vec<Part>) -> Findings {
 /// Applies the rules that span hosts, and returns the slowest proof's microseconds.
 pub fn judge(sum: &mut Findings, scenario: &Scenario, cluster_size: usize) -> Option<u64> {
     sum.violations.merge(&check_followers(sum, scenario));
-    let Findings { violations, warnings, history, noted, usage, tally, stalled, slashed, .. } = sum;
+    let Findings { violations, warnings, history, noted, usage, tally, stalled, runnable_from_us, slashed, .. } = sum;
     if usage.len() < cluster_size {
         violations.add(Kind::HostMissing, || format!("the parts cover {} of {cluster_size} nodes", usage.len()));
     }
@@ -79,6 +80,6 @@ pub fn judge(sum: &mut Findings, scenario: &Scenario, cluster_size: usize) -> Op
         ];
         violations.0.retain(|violation| !waits.contains(&violation.kind));
     }
-    check_resumption(&tally.gaps(), history, stalled.is_some(), violations);
+    check_resumption(&tally.gaps(), history, stalled.is_some(), *runnable_from_us, violations);
     slowest
 }

@@ -14,7 +14,7 @@ use crate::{
     claims::Claimant,
     clock::Clock,
     cluster::Layout,
-    faults::{History, too_few_nodes},
+    faults::{History, runnable_from_ms, too_few_nodes},
     load::{self, Live, Offer, Outcome},
     measure::{Growth, Tally, turns},
     observe::{Cost, Efforts, Lags, Sizes},
@@ -98,6 +98,9 @@ impl Judge<'_> {
             self.site.sleep_until(self.site.now_us() + 2 * SLOT_MS * 1000);
             self.check_without_clients(&views, &history, &mut findings);
         } else {
+            let from_ms = runnable_from_ms(&history, &self.site.schedule());
+            findings.runnable_from_us = from_ms.map_or(0, |unix_ms| self.clock.run_us(unix_ms * 1000));
+            self.site.sleep_until(findings.runnable_from_us);
             let (highest, mut probe) = (highest_saved(&outcomes), self.probe());
             probe.iter_mut().for_each(|outcome| outcome.lateness = Default::default());
             let resumed = highest_saved(&probe).is_some();
