@@ -1,6 +1,6 @@
 # Five slow disks cost a slow takeover
 
-**Open.** It costs time, and breaks no promise.
+**Not seen again.** At `97d5cb50` the three seeds have no takeover, gaps of 196, 192 and 196 ms, and a p99 of 421, 427 and 423 ms, as 0.5.0 had. We did not trace which change cured it.
 
 **Found by** the audit, with five witnesses whose syncs took 200 ms: users waited up to 1.9 s on crowded cores. `tidewater-lab simulate` shows it with this scenario:
 
@@ -16,7 +16,7 @@ fault = [{ at_s = 0, offset_ms = 100, target = "witnesses", count = 5, action = 
 | Longest gap / p99, in ms | Seed 1 | Seed 2 | Seed 3 |
 | --- | --: | --: | --: |
 | 0.5.0, with no takeover | 188 / 429 | 191 / 427 | 186 / 433 |
-| Now, with one or two | 592 / 891 | 186 / 372 | 595 / 911 |
+| When it was found, with one or two | 592 / 891 | 186 / 372 | 595 / 911 |
 
 **Cause,** argued and not traced. A leader now falls silent as soon as too few witnesses are prompt. With four late ones, the other six can seal at once. With five, the takeover waits for a slow disk too, and more than once.
 

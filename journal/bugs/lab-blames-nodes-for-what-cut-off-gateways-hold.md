@@ -18,11 +18,17 @@ tidewater-lab simulate scenarios/late-proof.toml --seed 2 --set cluster.gateways
 
 In the other runs every proof took at most 150 ms. The liar was slashed in each run with a violation.
 
-**Likely cause,** not traced. Both checks seem to ask for what only isolated gateways hold.
+**Cause.** The time for a proof ran from when the second branch was sent, whoever could get it. In seed 2 the proofs came after the cut's end, and 7,971 to 7,996 ms after the lie.
+So the lie came after the cut had begun, when the liar was already behind it. The followers' check blamed them for what only cut-off gateways held.
 
-- The time for a proof runs from when the second branch was sent, whoever got it. Promise 3 says that both must reach honest nodes, and does not say that those must be connected.
-- A follower's lag counts entries that were saved just before the cut. Its check excuses a fault of the follower, and throttled gateways, but no isolated ones.
+**Fix.** For a lie behind a partition, the time runs from the partition's end, unless the liar was on both sides. Seed 2 then has its slowest proof after 50 ms.
+The followers' check already [waits for the chain to save again](followers-blamed-after-a-power-cut.md), and seeds 5, 6 and 8 no longer fail it.
 
-**Open,** with no test. First trace who held each branch in seed 2: if the connected nodes had both, the proof was really late.
+**Test.** `an_equivocator_must_be_proved_in_time_…` has both sides of the new limit.
 
-The followers' check now [waits for the chain to save again](followers-blamed-after-a-power-cut.md). These seeds were not run again.
+## A wait for a slot that can run
+
+When 25 of 64 gateways die with seed 5, no slot from 4 to 24 can run. The chain waits for 11.3 s, as the promises say, and the lab reported `saving_not_resumed`.
+It now works out the first slot whose leader and witnesses have outlived the faults, and counts its 10 s from when that is within 32 s. The same run then has no violation. Faults that end excuse nothing more than before.
+
+**Tests.** `a_chain_may_wait_until_a_slot_that_can_run_is_within_32_s` and `saving_is_owed_once_a_slot_can_run`.
