@@ -89,7 +89,7 @@ Calm followers had no chokes, changed a parent 0.2 times a second and not 0.7, a
 - **The seconds are the return and the surge themselves.** Afterwards only three followers were late, on one host that stole 50%.
 - On the sounder hosts the p99 of most calm seconds is 140 to 200 ms. It is about 370 in the three seconds in which a leader dies, another lies, and 30% of the followers die.
 - **Followers did not make the users' tail.** Most of it was at one gateway, whose host stole 42%, and 77% in its worst second. Through the surge it lent nothing, read nothing from its disk, and its relay sent under 1 MB.
-  Its socket overflowed, and 20 s later it still lacked 700,000 entries. One gateway did the same in the run with five. That was not traced.
+  Its socket overflowed, and 20 s later it still lacked 700,000 entries. Two gateways did much the same in the run with five. That was not traced.
 
 ## A follower's processor
 
