@@ -89,7 +89,11 @@ Calm followers had no chokes, changed a parent 0.2 times a second and not 0.7, a
 - **The seconds are the return and the surge themselves.** Afterwards only three followers were late, on one host that stole 50%.
 - On the sounder hosts the p99 of most calm seconds is 140 to 200 ms. It is about 370 in the three seconds in which a leader dies, another lies, and 30% of the followers die.
 - **Followers did not make the users' tail.** Most of it was at one gateway, whose host stole 42%, and 77% in its worst second. Through the surge it lent nothing, read nothing from its disk, and its relay sent under 1 MB.
-  Its socket overflowed, and 20 s later it still lacked 700,000 entries. Two gateways did much the same in the run with five. That was not traced.
+  Its socket overflowed, and 20 s later it still lacked 700,000 entries. Two gateways did much the same in the run with five.
+
+All three had 52 to 76% of their cores stolen for as long as they stayed behind, and at most a fifth idle. The one that we looked at fetched 3 to 4 MB/s.
+To see whether a fetch is slower than the log on a sound machine too, we paused one of 16 gateways for 3 s in `simulate`, with rented costs, the peak's bytes and 20% loss. It fetched 4.7 MB in the first 1.1 s, and then 21 MB/s. So it is not.
+A second run paused it in another slot. A second after it resumed, the chain had a gap of 1.1 s and a takeover, and the gateways together fetched 120 MB. That was not traced. These are single runs.
 
 ## A follower's processor
 
