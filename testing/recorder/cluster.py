@@ -198,6 +198,8 @@ class Cluster:
                 command = [node.program or self.program, Path("run"), Path("--config"), node.config]
                 if self.settings.wrapped is not None:
                     command[:2] = [self.program.with_name("tidewater-lab"), Path("node")]
+                # The recorder is one thread among the nodes' hundreds, and must date answers as they come.
+                command[:0] = map(Path, ["nice", "-n", "8"])
                 node.process = subprocess.Popen(
                     command, stdout=subprocess.DEVNULL, stderr=log, group=node.group, env=os.environ | node.environment
                 )
