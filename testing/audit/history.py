@@ -25,6 +25,8 @@ LIES = frozenset(
         "straddle",
         "censor",
         "junk",
+        "freeload",
+        "flood-appeals",
     )
 )
 DISK_LOSSES = ("wipe", "rollback", "corrupt")

@@ -9,6 +9,7 @@ from . import record as r
 from .history import EARLY_SLOTS, History
 
 SHORTEST_TURN_S = 0.75
+CHEATING = ("censor", "freeload", "flood-appeals")
 
 
 class Turn(NamedTuple):
@@ -40,7 +41,7 @@ def censored_turns(h: History) -> dict[int, tuple[r.Sent, float]]:
 
     That runs from the answer to a later one of the same connection until the slot's newest entry
     was first sent, so late answers only shorten it. It counts only while a later slot may start,
-    and while censoring is the only fault.
+    and while gateways at most censor or cheat on fees.
     """
     newest, found = _newest_entries(h), dict[int, tuple[r.Sent, float]]()
     saved = {(p.lane, p.number): p.time for p in h.record[r.Promised] if p.level == f.SAVED}
@@ -48,7 +49,7 @@ def censored_turns(h: History) -> dict[int, tuple[r.Sent, float]]:
     for sent in h.record[r.Sent]:
         if sent.id in h.places and len(h.submissions[sent.id]) == 1:
             lanes[sent.lane].append(sent)
-    others = [fault for fault in h.faults if fault.action != "censor"]
+    others = [fault for fault in h.faults if fault.action not in CHEATING]
     for lane, submissions in lanes.items():
         latest = submissions[0]
         for sent in submissions:

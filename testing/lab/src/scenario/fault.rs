@@ -76,6 +76,8 @@ pub enum Action {
     OldHeights,
     TricklePools,
     ShufflePools,
+    Freeload,
+    FloodAppeals,
     Junk,
     DropShards,
     SpoilShards,
@@ -137,6 +139,8 @@ impl Action {
             Action::OldHeights => Lie::OldHeights,
             Action::TricklePools => Lie::TricklePools,
             Action::ShufflePools => Lie::ShufflePools,
+            Action::Freeload => Lie::Freeload,
+            Action::FloodAppeals => Lie::FloodAppeals,
             Action::Junk => Lie::Junk,
             _ => return None,
         })
