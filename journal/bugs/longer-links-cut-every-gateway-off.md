@@ -2,7 +2,7 @@
 
 **Found by** the case `links-that-get-longer-steeply-stop-saving`, in [the run of all cases](../cases-of-0.6.0.md). No release has the bug.
 
-**How it showed.** The delay on all links grew by 180 ms in a second. Every gateway then answered `unavailable` or `unknown`, and nothing was saved for 15 s. In the same test 0.5.0 saved all but 28 of 10,000.
+**How it showed.** The delay on all links grew by 180 ms in a second. Every gateway then answered `unavailable` or `unknown`, and nothing was saved for 15 s. In the same test 0.5.0 saved all but 28 of 10,000, though slowly for 10 s.
 
 **Cause.** A gateway [says that it is cut off](../mixed-troubles.md#the-changes) when its links get no acknowledgements in time. That time was about 250 ms plus twice the *least* round trip of the last 30 s.
 So on links that had grown to 370 ms, every acknowledgement was late until the old figure expired.
