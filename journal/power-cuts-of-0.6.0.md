@@ -10,7 +10,7 @@ Does every saved promise survive when a real kernel and file system lose their p
 `be5904ed` ran on twelve virtual machines of two cores, with a gateway on each, three replicas and two followers. A thirteenth, which was never cut, kept four `tidewater send --pipe` busy for 230 s.
 They sent about 4,100 transactions a second, of 200 bytes on average and up to 2,000. A cut killed all processes and dropped what was not synced, and the nodes were started again 2 s later.
 
-| Cut | Times | No promise came for, s |
+| Cut | Times | Saving paused for, s |
 | --- | --: | --- |
 | All twelve | 8 | 3.5 to 4.0 |
 | Six, with all replicas; the other six | 1; 1 | 2.9; 2.7 |
