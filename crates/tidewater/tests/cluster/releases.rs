@@ -297,6 +297,11 @@ async fn a_chain_of_0_5_0_opens_whole_and_goes_on_under_its_own_rules() {
     opens_whole_and_goes_on_with_its_orders("0.5.0").await;
 }
 
+#[tokio::test]
+async fn a_chain_of_0_6_0_opens_whole_and_goes_on_under_its_own_rules() {
+    opens_whole_and_goes_on_with_its_orders("0.6.0").await;
+}
+
 /// Its ledger also has a queued message, a named owner and a change of the lookahead.
 async fn opens_whole_and_goes_on_with_its_orders(release: &str) {
     let (folder, _ports) = unpack(release).await;
