@@ -24,6 +24,8 @@ pub struct Till {
     brought: BTreeSet<(usize, Hash)>,
     /// The highest totals that honest hosts have signed, and the fragments that those name.
     signed: BTreeMap<(Slot, GatewayId), (usize, u64, Hash)>,
+    /// The size of each appeal that a leader has kept for the ledger.
+    appeals: BTreeMap<(Slot, GatewayId), BTreeMap<Hash, u64>>,
 }
 
 /// Gateways with no balances get the usual allowance, which covers a small run's traffic.
@@ -62,6 +64,9 @@ impl World<'_> {
             *waiting = WaitingTotals::default();
         }
         waiting.add(signed);
+        if let Covers::Appeal(hash) = total.covers {
+            self.till.appeals.entry((total.slot, total.gateway)).or_default().insert(hash, total.bytes);
+        }
         if let Covers::Fragment(fragment) = total.covers
             && !host.lied
             && self.ledger.schedule.key(total.gateway) == Ok(host.key.public())
@@ -114,7 +119,8 @@ impl World<'_> {
         self.till.brought.extend(submitted);
         // By the slot's leader: the bytes of the slots that are billed, and those that honest gateways have signed for.
         let (mut led, mut own) = (BTreeMap::<GatewayId, u64>::new(), BTreeMap::<GatewayId, u64>::new());
-        let mut log_bytes = 0;
+        // What each one's appeals in those slots come to beyond its totals.
+        let (mut pledged, mut log_bytes) = (BTreeMap::<GatewayId, u64>::new(), 0);
         for fragments in self.ledger.log.chunk_by(|one, next| one.header().slot == next.header().slot) {
             let (slot, schedule) = (fragments[0].header().slot, &self.ledger.schedule);
             if slot >= funds.open_from || schedule.terms(slot).ok().and_then(|terms| terms.fees()).is_none() {
@@ -124,6 +130,10 @@ impl World<'_> {
             let bytes: u64 = entries().map(|(_, entry)| entry.bytes().len() as u64).sum();
             *led.entry(schedule.duty(slot).expect("it has run").leader).or_default() += bytes;
             log_bytes += bytes;
+            for (place, appeals) in self.till.appeals.range((slot, 0)..(slot + 1, 0)) {
+                let signed = self.till.signed.get(place).map_or(0, |(_, signed, _)| *signed);
+                *pledged.entry(place.1).or_default() += appeals.values().sum::<u64>().min(bytes).saturating_sub(signed);
+            }
             for (&(_, gateway), &(index, signed, named)) in self.till.signed.range((slot, 0)..(slot + 1, 0)) {
                 let brought = entries().filter(|(id, _)| self.till.brought.contains(&(index, **id)));
                 let brought: u64 = brought.map(|(_, entry)| entry.bytes().len() as u64).sum();
@@ -143,9 +153,9 @@ impl World<'_> {
         }
         for tab in Vec::from_iter(tabs.iter().filter(|tab| self.is_honest(tab.gateway))) {
             let excess = tab.brought_bytes.saturating_sub(own.get(&tab.gateway).copied().unwrap_or(0));
-            if excess > led.get(&tab.gateway).copied().unwrap_or(0) {
+            if excess > [&led, &pledged].iter().filter_map(|bytes| bytes.get(&tab.gateway)).sum() {
                 wrongs.push(format!(
-                    "gateway {} was billed for {excess} bytes that it neither brought nor led",
+                    "gateway {} was billed for {excess} bytes that it neither brought, appealed nor led",
                     tab.gateway
                 ));
             }
