@@ -37,7 +37,7 @@ It is not kept, since it restates much and has no test. All figures are single r
 
 Together, after a surge with five on a machine, 4 of 100 followers are not level after 6 s, where 30 were. With eleven they gain 5.0 MB/s and not 2.8.
 
-All four apply only to peers without priority. Among gateways the third failed two tests of links. With the first two, the test of a leader on a thin line missed in 12 seeds of 48, where 9 may. That was not traced.
+All four apply only to peers without priority. Among gateways the third failed two tests of links. We confined the first two on a wrong guess, that they had failed the test of a leader on a thin line.
 
 Other rules for the choke, on a page of 600 KB over a short queue, which may take 2.4 MB:
 
@@ -55,9 +55,9 @@ These have eleven on a machine, and the transport's changes. The settings are in
 
 | Variant | MB/s | Came twice | A gateway's streams, and disk reads |
 | --- | --: | --: | --- |
-| Both brakes on loans | 5.3 | 0.9 | 3.3, 0.7 |
+| **Both brakes on loans** | 5.3 | 0.9 | 3.3, 0.7 |
 | Only `slack`, for loans that lost the race | 4.5 | 1.6 | 3.4, 1.7 |
-| **Only `copies`**, as in the rows below | 5.0, 5.1 | 1.1 | 3.0 to 3.4, 0.8 |
+| Only `copies`, as in the rows below | 5.0, 5.1 | 1.1 | 3.0 to 3.4, 0.8 |
 | **No complaint of a silence after an old chunk** | 5.2 | 1.0 | 2.3, 0.2 |
 | None while most stripes are old | 5.8 | 1.0 | 2.1, 0.4 |
 | No climbing while behind | 5.3 | 1.1 | 3.0, 0.4 |
@@ -67,11 +67,13 @@ These have eleven on a machine, and the transport's changes. The settings are in
 | Stream windows of 704 KiB | 5.6 | 0.9 | 3.2, 0.8 |
 | Stream windows of 512 KiB | 6.6 | 0.3 | 2.9, 0.3 |
 
+- **Both brakes stay.** `slack` was deleted for an hour, since the model barely missed it. But without it the test of a leader on a thin line missed in 11 seeds of 48, and with it in 5, where 9 may. Why was not traced. The third real run lacked it.
 - **We guessed that loans feed themselves.** With `copies` they are 2% of the log. Most changes of parent came from complaints: a follower that is behind gets its chunks in bursts, and complained of each pause. So laggards held every spare place, and were fed from the disk.
 - **Windows of 512 KiB gain most, and are not kept.** By arithmetic they cannot carry the peak over a round trip of more than about 200 ms.
 - Chunks of one fragment gave a lag of 65 / 120 ms, and of two 70 / 150. Quiet machines cut four times as many fragments, so that would multiply their messages. Four stay.
 
 Among 20 or more, a gateway that is on duty or cannot keep up now lends nothing, and gives a child old chunks at 5.5 MB/s and not 16. That is argued from the counters above: the model's gateways have no users.
+It probably has a price where half of the gateways are on duty. With 20, 60 followers that are all behind catch up at 26.4 MB/s, and did at about 30.
 
 ## On real machines
 
