@@ -26,9 +26,9 @@ A profile gave ethrex's update of the state trie about 30 ms a block.
 | Variant, three rounds in turn | Median, ms | p99, ms | Letting go, ms |
 | --- | --- | --- | --- |
 | 97d5cb50 | 80, 129, 81 | 395, 384, 303 | 41, 43, 28 |
-| The node's allocator in both programs (87005875
+| The node's allocator in both programs (8dd2239b
 b7f499e0) | 79, 100, 74 | 415, 316, 295 | 18, 31, 20 |
-| Also no other threads for under 64 transactions (252e6d1e), reverted | 95, 88, 88 | 301, 256, 308 | 26, 25, 26 |
+| Also no other threads for under 64 transactions (b6e555ca), reverted | 95, 88, 88 | 301, 256, 308 | 26, 25, 26 |
 
 Neither shows in the p99 beyond the noise. The allocator stays, since glibc's was an eighth of both programs' profile.
 
@@ -37,6 +37,17 @@ Neither shows in the p99 beyond the noise. The allocator stays, since glibc's wa
 | Update and hash the state trie while the block is open | It needs our own copy of ethrex's update, on which every block's hash depends |
 | Open the next block before the last has its hash | A contract can read that hash |
 | Have the engine believe the adapter's senders | It saves a quarter of the engine's time, but any difference between two libraries' recovery would become a fork |
+
+A last run of `latency.ts` itself, with other work on its cores, had a median of 79 ms and a p99 of 839.
+
+## The rate
+
+| `cargo bench --bench transfers -- 96000 24000`, in turn | Engine alone, on one core | Through the adapter |
+| --- | --- | --- |
+| 97d5cb50 | 7,660, 8,420 | 3,490, 2,290 |
+| With the allocator | 7,890, 8,060 | 2,220, 4,310 |
+
+A run before those, with the allocator, gave 9,470 and 4,830. Other work shared the cores, and the noise would hide a change of a third. All are under the 5,400 to 7,000 of earlier runs, with the old programs too.
 
 ## Ethers
 
@@ -48,7 +59,7 @@ One send and its receipt took 390 ms on the busy machine:
 | Ethers' own time. It makes seven requests in a row, and waits 10 ms before each to batch it. | 110 |
 | The adapter's other answers, the saving included | 30 |
 
-The aim of 200 ms does not say from when. From the hash, which is how the 4 s before the open block were reported, it took 22 ms. From the call it cannot be met together with a second send that works, since [ethers reuses its nonce for 250 ms](ethereum-open-block.md#ethers-caches-a-nonce).
+The aim of 200 ms does not say from when. From the hash it took 15 ms at the median, against 386 from the call. Viem took 5 and 79. From the call it cannot be met together with a second send that works, since [ethers reuses its nonce for 250 ms](ethereum-open-block.md#ethers-caches-a-nonce).
 
 ## A slow clock
 

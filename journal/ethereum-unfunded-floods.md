@@ -44,3 +44,10 @@ The case has no admission, and failed in three of three runs, with waits of up t
 | The engine. Two thirds of that note skips in RocksDB, which was not optimised. | 9% |
 
 So the engine skips cheaply, and recovers no sender. The three cores that the nodes share with the adapter are what is short. No rule can do without that one recovery, so the cure remains a price or admission at every gateway.
+
+## Profiled again, with optimised programs
+
+With 7a62c4dd the case failed once, and once could not save half of its flood. The machine's load was 130 to 300, and other chains may have shared the four cores.
+The engine took 14 and 18 µs for each entry. Nearly four fifths of the adapter's own code went to recovering senders, at up to 80 µs each on those cores. So 20,000 a second need over one core, and it got a half.
+
+Nothing else in the profile was worth a change. Recovering eight at once with IFMA might do, but would be our own cryptography under every block's hash, and was not tried. The case stays a known failure.
