@@ -1,6 +1,6 @@
 //! What clients bring: headers, promises and proofs, to be judged, reported or claimed for.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use tidewater_client::wire::{At, Cause, ClaimFor, Conviction, Evidence, Judgement, RpcError};
 use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request, Window, horizon_height};
@@ -17,6 +17,8 @@ use crate::{
 
 /// How much of the log around a reported header is compared with it.
 const COMPARED_BYTES: usize = 64 * 1024;
+/// How often the older of two answers is asked for again, to have both of one block.
+const MAX_REPEATED_QUERIES: usize = 8;
 
 fn invalid(why: impl ToString) -> RpcError {
     RpcError::new(Cause::InvalidEvidence, why)
@@ -119,10 +121,14 @@ impl Peer {
     pub async fn judge(&self, promise: Promise) -> Result<Judgement, RpcError> {
         self.verify(promise.clone()).await?;
         let ledger = self.backend.ledger();
-        let mut slashings = ledger.query(Query::PENALTIES).await?;
-        let claim = ledger.query(Query::claim(promise.id, promise.fragment.slot)).await?;
-        if slashings.answer.height != claim.answer.height {
-            slashings = ledger.query(Query::PENALTIES).await?;
+        let of_claim = || Query::claim(promise.id, promise.fragment.slot);
+        let (mut slashings, mut claim) = (ledger.query(Query::PENALTIES).await?, ledger.query(of_claim()).await?);
+        for _ in 0..MAX_REPEATED_QUERIES {
+            match slashings.answer.height.cmp(&claim.answer.height) {
+                Ordering::Less => slashings = ledger.query(Query::PENALTIES).await?,
+                Ordering::Greater => claim = ledger.query(of_claim()).await?,
+                Ordering::Equal => break,
+            }
         }
         if slashings.answer.height != claim.answer.height {
             return Err(RpcError::new(Cause::LedgerUnavailable, "the ledger's answers are of different blocks"));

@@ -78,6 +78,19 @@ impl Holder {
 }
 
 #[tokio::test]
+async fn a_fate_is_told_though_blocks_come_between_the_ledgers_answers() {
+    for (blocks, is_told) in [(2, true), (3, true), (6, true), (100, false)] {
+        let holder = Holder::new();
+        holder.world.quirks.lock().unwrap().hasty_queries = blocks;
+        let fate = holder.node.rpc().call::<Value>("tw_fate", json!({ "promise": holder.loss.saved })).await;
+        match fate {
+            Ok(fate) => assert!(is_told && fate["slashings"]["height"] == fate["claim"]["height"], "{blocks}: {fate}"),
+            Err(error) => assert!(!is_told && error.to_string().contains("different blocks"), "{blocks}: {error}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_sign_off_convicts_nobody_and_is_paid_for_in_either_window() {
     let mut prompt = Holder::new();
     let absent = Vec::from_iter(prompt.world.certify(VoteKind::Receipt, &prompt.loss.saved.fragment).votes());

@@ -89,6 +89,8 @@ pub struct Quirks {
     pub gives_no_block: bool,
     pub lost_blocks: Vec<u64>,
     pub gives_no_stretch: bool,
+    /// It seals a block before each of so many queries.
+    pub hasty_queries: usize,
     /// Whom its nodes ask in its place.
     pub gateway_apis: Vec<String>,
     /// How many queries and stretches it was asked for.
@@ -354,7 +356,12 @@ impl Ledger for World {
 
     async fn query(&self, query: Query) -> Result<LedgerState, RpcError> {
         drop(self.outage.read().await);
-        self.quirks.lock().unwrap().queries += 1;
+        let mut quirks = self.quirks.lock().unwrap();
+        quirks.queries += 1;
+        if quirks.hasty_queries > 0 {
+            quirks.hasty_queries -= 1;
+            self.settle();
+        }
         let inner = self.inner.lock().unwrap();
         let state = inner.blocks.last().cloned().zip(inner.state.answer(&query));
         state.map(|(block, answer)| LedgerState { block, answer }).ok_or(RpcError::new(Cause::NoBlockYet, "no block"))
