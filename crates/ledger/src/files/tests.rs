@@ -193,9 +193,9 @@ pub fn unpack_replica(release: impl AsRef<Path>) -> (TempDir, PathBuf) {
 }
 
 #[test]
-fn the_files_of_every_release_move_into_a_few_packs_unchanged() {
-    for release in data_files(&releases()).unwrap() {
-        let (_dir, data) = unpack_replica(&release);
+fn the_files_of_every_release_before_packs_move_into_a_few_unchanged() {
+    for release in ["0.1.0", "genesis-2", "0.2.0", "0.3.0", "0.4.0", "ledger-orders", "0.5.0"] {
+        let (_dir, data) = unpack_replica(format!("{release}.tar.xz"));
         let history = || Kind::ALL.iter().flat_map(|kind| data_files(&data.join(kind.folder())).unwrap_or_default());
         let read = |path: PathBuf| {
             let (key, bytes) =
@@ -206,7 +206,7 @@ fn the_files_of_every_release_move_into_a_few_packs_unchanged() {
         let height = files.highest_block();
         files.list_loose().try_for_each(|key| files.repack(key)).unwrap();
         let files = open(&data, Arc::new(OsDisk));
-        assert!(stored.len() > 20 && history().count() <= 5, "{}", release.display());
+        assert!(stored.len() > 20 && history().count() <= 5, "{release}");
         assert_eq!((all(&files), files.highest_block()), (stored.keys().copied().collect(), height));
         assert!(stored.iter().all(|(key, payload)| files.read(*key).unwrap() == payload));
     }
