@@ -167,3 +167,49 @@ These are single runs on a quiet machine **with IFMA**, on disk, with seeds 7700
 | `peak` | 52 / 302 | 37 / 117 |
 | `failover` | | 44 / 7,946, with 0.2% refused and no violation. The p99 stayed under 300 for 34 s, and then it was overloaded. Why is not traced. |
 | `crashes` | | All saved, and **one violation**: `follower_falling_behind`, in the 5 s after all nodes came back from a power cut |
+
+## The release
+
+`a684090a` ran on 67 such machines with IFMA, in turn with `dc61f31`, each under its own lab and with the usual client. The release differs by [a brake on loans](a-shared-tunnel.md), the patience of links, and two small fixes.
+All hosts reported, and no run had a violation. Other guests took 3 to 10% of the mean machine's time, and 44 to 63% of the worst one's.
+
+| 20% loss, a killed leader and a liar | Seed 93001 | 93002 | 93003 |
+| --- | --- | --- | --- |
+| `dc61f31`: p50 / p99 / p99.9 | 40 / 389 / 3,154 | 44 / 392 / 729 | 42 / 157 / 602 |
+| `a684090a` | 36 / 146 / 344 | 35 / 126 / 217 | 38 / **255** / 555 |
+| Their limits, p99 | 94; 76 | 78; 40 | 39; 45 |
+| Near a handoff, p99 | 507; 340 | 592; 208 | 330; 567 |
+
+The median fell by 3 to 9 ms with each seed. The p99 fell with two, and rose with the third, in which one leader's takeover made nearly half of the slowest waits. Loss in bursts had 43 / 134, beside a limit of 27 / 79, with seed 93004.
+The bare program had 26 / 110 when calm, 26 / 57 under loss, 32 / 807 in bursts, and 27 / 82 at 120,000 a second.
+
+| | Calm, seed 93006 | The faults, seed 93002 | 120,000, and 200,000 for a second; seed 93005 |
+| --- | --- | --- | --- |
+| **The wait** | **29 / 55** | **35 / 126** | **49 / 1,589** |
+| The limit | 20 / 41 | 21 / 40 | 21 / 78 |
+| Times the limit | 1.5 / 1.4 | 1.7 / 3.1 | 2.3 / 20 |
+| *One transaction: the typical one in ms / share of the slowest 1%* | | | |
+| Its gateway reads and checks it | 1.3 / 10% | 1.2 / 11% | 3.0 / 0% |
+| Its client is refused, and tries again | 0 / 0% | 0 / 0% | 0 / **80%** |
+| To the leader | 7.4 / 26% | 8.7 / 18% | 13.8 / 10% |
+| A handoff, and the leader's cut | 2.3 / 8% | 4.0 / 14% | 3.1 / 5% |
+| To the witnesses | 10.2 / 24% | 9.4 / 15% | 11.9 / 3% |
+| Their sync | 1.2 / 3% | 2.7 / 5% | 4.1 / 0% |
+| The answer | 6.6 / **30%** | 9.1 / **37%** | 13.2 / 1% |
+| *One fragment is on the disks of* | | | |
+| half of its witnesses | 8 / 24 | 8 / 20 | 11 / 63 |
+| seven | 16 / 31 | 12 / 28 | 18 / 83 |
+| nine | 23 / 54 | 17 / 117 | 25 / 201 |
+| all ten | 34 / 128 | 32 / 342 | 36 / 776 |
+| *Share of all cores: leader, witness, off duty* | | | |
+| Computing | 16, 15, 6% | 21, 17, 8% | 24, 21, 9% |
+| In the kernel | 21, 24, 11% | 31, 27, 15% | 30, 28, 17% |
+| Taken by other guests | 3, 11, 7% | 6, 11, 9% | 6, 7, 10% |
+| Idle, waiting for the disk | 2, 4, 1% | 5, 5, 3% | 1, 3, 1% |
+| Idle, waiting for messages | 58, 46, 74% | 37, 40, 65% | 39, 40, 63% |
+| Datagrams a second at the busiest on duty | 29,000 | 72,000 | 79,000 |
+
+**The last are last for a slower machine.** The quarter of the machines that lost most time were the last witness for 20 to 28% of their fragments, and the best quarter for 2 to 4%. With the faults, the busiest gateway alone had at least 45% of the slowest waits.
+
+**What stands in the way.** When calm, the wait is within 1.5 times the limit. Under loss, parity and copies make 2.5 times the datagrams, and [a machine's tunnel has one core](the-fleet-again.md), which carried 72,000 to 97,000 a second in these runs.
+So those on duty are at their limit while two fifths of their cores idle, and three times the peak is refused in part. Fewer and larger datagrams are the design that is left to try.
