@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_rules::{
     Basis, Certificate, Entries, Fragment, GatewayId, Genesis, Member, Opening, Replica, Schedule, SecretKey, Slot,
-    Transaction, Votes,
+    Transaction, Vote, VoteKind, Votes,
 };
 use tidewater_time::Moment;
 
@@ -40,6 +40,15 @@ fn only_a_quorum_of_distinct_members_agrees() {
         assert!(wished_by(&core, too_few, Slot(2)).is_none(), "{too_few:?}");
     }
     assert_eq!(wished_by(&core, &[0, 1, 2, 3, 4, 7], Slot(2)).map(Agreed::slot), Some(Slot(2)));
+}
+
+#[test]
+fn a_receipt_that_comes_twice_counts_once() {
+    let (_, chain, _) = leader(Slot(0));
+    let (header, mut tally) = (chain.held().header, Tally::new(VoteKind::Receipt, 2));
+    tally.header(&header);
+    let vote = |signer| Vote { kind: VoteKind::Receipt, fragment: header.id(), signer, signature: header.signature };
+    assert_eq!([0, 0, 1].map(|signer| tally.vote(&vote(signer)).is_some()), [false, false, true]);
 }
 
 #[test]

@@ -155,6 +155,18 @@ fn a_majoritys_result_pays_each_withdrawal_once_after_the_delay() {
 }
 
 #[test]
+fn each_page_of_numbers_has_its_own_marks() {
+    let (mut world, owed) = (bridged(), withdrawals(USER, &[LEAST; 2_050]));
+    world.attest(&[A, B], result(5, &owed));
+    world.run_blocks(DELAY + 1);
+    for number in [1_025, 1, 2_049, 1_023, 1_024] {
+        world.withdraw(proof(&owed, number)).unwrap();
+        assert_eq!(world.withdraw(proof(&owed, number)), Err(Rejection::AlreadyPaid(number)));
+    }
+    assert_eq!(world.state.balance(&public(USER)), 5 * LEAST);
+}
+
+#[test]
 fn bad_attestations_and_proofs_are_refused() {
     let (mut world, mut owed) = (bridged(), withdrawals(USER, &[LEAST, STAKE + 1, 0, 1, LEAST]));
     owed[4].to = DEPOSITS;

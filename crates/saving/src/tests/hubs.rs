@@ -275,6 +275,53 @@ fn a_hub_can_neither_forge_nor_move_a_batch_nor_bring_an_old_stream_back() {
 }
 
 #[test]
+fn a_tag_holds_for_one_slot_and_for_the_fragments_that_its_batch_relies_on() {
+    let rig = Rig::voting();
+    let batch = tagged(&rig, 1, 7, 0, &rig.transactions(1, 10)[0]);
+    let secret = key(1).secret_with(rig.base.ctx.schedule.chain(), &key(rig.leader).public()).unwrap();
+    assert!(batch.is_authentic(&secret, SLOT) && !batch.is_authentic(&secret, SLOT + 1));
+    let relies_on = vec![rig.base.chain.held().header.id()];
+    assert!(!PooledBatch { relies_on, ..batch.clone() }.is_authentic(&secret, SLOT));
+    assert!(!PooledBatch { signed: true, ..batch }.is_authentic(&secret, SLOT));
+}
+
+#[test]
+fn a_witness_cannot_answer_with_receipts_that_are_too_few_or_forged() {
+    let rig = Rig::voting();
+    let (schedule, duty) = (&rig.base.ctx.schedule, rig.base.ctx.duty(SLOT).unwrap());
+    let (fragment, _) = rig.saved(&rig.base.chain.held().header, &rig.transactions(1, 10));
+    let signers = BTreeSet::from_iter(duty.witnesses.into_iter().take(duty.rule.receipts));
+    let sign = |id| (id, Vote::sign(schedule.chain(), &key(id), id, VoteKind::Receipt, fragment.id()).signature);
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 1, aggregator: duty.witnesses[1] };
+    let passes = |receipts: &[_]| {
+        let placed = Message::placed(&fragment, &origin, receipts.to_vec(), Vec::new()).unwrap();
+        check(schedule, &key(rig.me).public(), vec![(key(origin.aggregator).public(), placed)])[0].is_ok()
+    };
+    let mut receipts = Vec::from_iter(signers.into_iter().map(sign));
+    assert!(passes(&receipts) && !passes(&receipts[1..]));
+    receipts[0].1 = receipts[1].1;
+    assert!(!passes(&receipts));
+}
+
+#[test]
+fn a_witness_cannot_answer_for_a_transaction_with_the_receipts_of_another() {
+    let mut rig = Rig::voting();
+    appeals::save(&mut rig, &[]);
+    let (all, witness) = (rig.transactions(2, 10), rig.base.ctx.duty(SLOT).unwrap().witnesses[1]);
+    rig.saving.outbox.push(&rig.base.ctx.saving, CLIENT, None, all[0].clone());
+    rig.saving.outbox.forward(&mut rig.base.ctx.saving, Some(SLOT), None, false);
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 1, aggregator: witness };
+    for (saved, is_answered) in [(&all[1..], false), (&all[..1], true)] {
+        let (fragment, receipts) = rig.saved(&rig.base.chain.held().header, saved);
+        let mut placed = Message::placed(&fragment, &origin, receipts.signatures.clone(), Vec::new()).unwrap();
+        let Message::Placed { ids, .. } = &mut placed else { panic!() };
+        *ids = vec![all[0].id()];
+        rig.saving.outbox.placed(&mut rig.base.ctx.saving, &placed, false);
+        assert_eq!(rig.saving.outbox.placed_at(&all[0].id()).is_some(), is_answered);
+    }
+}
+
+#[test]
 fn a_bad_signature_spoils_no_other_batch_of_its_pool() {
     let rig = Rig::voting();
     let all = rig.transactions(2, 10);
