@@ -117,6 +117,7 @@ impl World<'_> {
                 self.joined += 1;
             }
             Action::RegisterAgain => {
+                self.remember_tabs();
                 self.order(hosts[0], tidewater_inbox::Action::Withdraw);
                 self.register(hosts[0]);
             }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_inbox::{BILL_BLOCKS, Command, Covers, Page, Query, Request, SignedTotal, State, WaitingTotals};
+use tidewater_inbox::{BILL_BLOCKS, Command, Covers, Page, Query, Request, SignedTotal, State, Tab, WaitingTotals};
 use tidewater_protocol::{Input, Machine, Message, PooledBatch};
 use tidewater_rules::{GatewayId, Genesis, Hash, MONEY_RULES, Slot};
 
@@ -26,6 +26,8 @@ pub struct Till {
     signed: BTreeMap<(Slot, GatewayId), (usize, u64, Hash)>,
     /// The size of each appeal that a leader has kept for the ledger.
     appeals: BTreeMap<(Slot, GatewayId), BTreeMap<Hash, u64>>,
+    /// As they were before a withdrawal of a stake, which ends its tab.
+    earlier_tabs: BTreeMap<GatewayId, Tab>,
 }
 
 /// Gateways with no balances get the usual allowance, which covers a small run's traffic.
@@ -76,6 +78,10 @@ impl World<'_> {
         }
     }
 
+    pub fn remember_tabs(&mut self) {
+        self.till.earlier_tabs.extend(accounts(&self.ledger.state).tabs.into_iter().map(|tab| (tab.gateway, tab)));
+    }
+
     /// A gateway's dealings with the ledger.
     pub fn deal_in_money(&mut self, index: usize) {
         let (unix_ms, host) = (self.unix_ms(), &mut self.hosts[index]);
@@ -110,7 +116,9 @@ impl World<'_> {
         if Some(money.balances + money.stakes + money.pools + money.burnt) != genesis.supply() {
             wrongs.push(format!("money is not conserved: {money:?}"));
         }
-        let (paid, earned) = tabs.iter().fold((0, 0), |(paid, earned), tab| (paid + tab.paid, earned + tab.earned));
+        let has_tab = |id: &GatewayId| tabs.iter().any(|tab| tab.gateway == *id);
+        let all = tabs.iter().chain(self.till.earlier_tabs.values().filter(|tab| !has_tab(&tab.gateway)));
+        let (paid, earned) = all.fold((0, 0), |(paid, earned), tab| (paid + tab.paid, earned + tab.earned));
         if 2 * earned > paid {
             wrongs.push(format!("gateways have earned {earned} of the {paid} that they paid"));
         }
@@ -147,7 +155,6 @@ impl World<'_> {
         }
         let billed: u64 = tabs.iter().map(|tab| tab.brought_bytes).sum();
         // A tab goes when its stake is withdrawn.
-        let has_tab = |id: &GatewayId| tabs.iter().any(|tab| tab.gateway == *id);
         if billed < log_bytes && led.keys().chain(own.keys()).all(has_tab) {
             wrongs.push(format!("only {billed} of {log_bytes} bytes were billed"));
         }

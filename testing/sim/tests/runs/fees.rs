@@ -92,3 +92,17 @@ fn liars_pay_for_all_that_they_appeal_and_get_nobody_barred() {
     assert_eq!(["bytes billed to an honest leader", "takeover"].map(|path| count(&outcomes, path)), [0, 0]);
     assert!(outcomes[0].slowest_answer_ms < 200, "{} ms", outcomes[0].slowest_answer_ms);
 }
+
+#[test]
+fn what_a_leaver_has_paid_still_covers_what_the_others_have_earned() {
+    let outcomes = each_seed(1, |seed| {
+        let plan = Plan { epoch_slots: 2, lookahead_slots: 4, claim_blocks: 1, heal_ms: 54_000, ..Plan::calm(seed, 9) };
+        Plan { busiest: Some(8), payload_bytes: 1_000, ..plan }.with(1_000, Hosts(&[8]), Leave, None).with(
+            51_000,
+            Hosts(&[8]),
+            RegisterAgain,
+            None,
+        )
+    });
+    assert!(count(&outcomes, "new id") == 1 && count(&outcomes, "fees earned") > 0, "{outcomes:?}");
+}
