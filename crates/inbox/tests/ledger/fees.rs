@@ -174,6 +174,39 @@ fn a_bill_keeps_no_more_appeals_than_cover_it() {
 }
 
 #[test]
+fn an_earlier_total_cannot_be_brought_again_to_put_bytes_on_the_leader() {
+    let mut world = charging();
+    let total = world.bill(MIB);
+    let total = Total { gateway: world.bystander(total.slot), ..total };
+    world.hand_in(total).unwrap();
+    assert_eq!(world.hand_in(Total { bytes: 1, ..total }), Err(Rejection::NothingNew));
+    world.close_bills();
+    assert_eq!([total.gateway, world.leader(total.slot)].map(|id| world.tab(id).brought_bytes), [MIB, 0]);
+}
+
+#[test]
+fn what_only_pays_an_old_debt_earns_nobody_anything() {
+    let mut world = charging();
+    let first = world.bill(FREE + MIB);
+    world.hand_in(first).unwrap();
+    world.close_bills();
+    let second = world.bill(FREE + 100 * MIB);
+    world.hand_in(second).unwrap();
+    // In any other block, the debt would be collected before the bill closes.
+    let closes_next = |mut world: World| {
+        world.run_blocks(1);
+        world.tab(0).brought_bytes > first.bytes
+    };
+    while !closes_next(world.clone()) {
+        world.run_blocks(1);
+    }
+    world.fund(0, 280_000);
+    world.run_blocks(1);
+    let earned: u64 = world.page(Query::FEES).tabs.iter().map(|tab| tab.earned).sum();
+    assert_eq!(earned, 138_600, "half of what is left after the debt of 2,800");
+}
+
+#[test]
 fn a_batch_meters_only_entries_and_each_once() {
     let mut world = charging();
     let first = world.log.len();
