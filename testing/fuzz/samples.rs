@@ -2,8 +2,9 @@
 
 use std::sync::LazyLock;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::Message;
-use tidewater_rules::{LATEST_RULES, Segment};
+use tidewater_rules::{LATEST_RULES, Segment, encode};
 use tidewater_sim::{Action, Lie, Plan, Tape, Target};
 
 /// One gateway's view of an equivocation and the takeover after it.
@@ -62,6 +63,13 @@ pub fn edits(input: &[u8], count: usize) -> impl Iterator<Item = (usize, Edit)> 
         (usize::from(sample) % count, Edit { at: at.into(), kind: bytes[4], value: *bytes.last_chunk().unwrap() })
     };
     input.as_chunks().0.iter().map(edit)
+}
+
+/// The value as it was, if the edit leaves nothing that decodes.
+pub fn edited<T: BorshSerialize + BorshDeserialize>(value: T, edit: &[u8]) -> T {
+    let mut bytes = encode(&value);
+    edits(edit, 1).for_each(|(_, edit)| edit.apply(&mut bytes));
+    borsh::from_slice(&bytes).unwrap_or(value)
 }
 
 pub struct Edit {

@@ -10,7 +10,7 @@ mod recent;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_client::wire::{FeedPage, Messages};
-use tidewater_fuzz::{TAPE, edits};
+use tidewater_fuzz::{TAPE, edits, tape};
 use tidewater_ledger_client::wire;
 use tidewater_protocol::Message;
 use tidewater_rules::{
@@ -27,7 +27,7 @@ fn verify<T: BorshSerialize + BorshDeserialize + Verify>(bytes: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((format, bytes)) = input.split_first() else { return };
-    match format % 21 {
+    match format % 32 {
         0 => verify::<Message>(bytes),
         1 => verify::<Segment>(bytes),
         2 => verify::<Promise>(bytes),
@@ -58,12 +58,19 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         16 => recent::records(bytes).for_each(drop),
         17 => _ = decode::<tidewater_inbox::Command>(bytes),
         18 => _ = decode::<tidewater_inbox::Outcome>(bytes),
+        19 => _ = decode::<tidewater_rules::Terms>(bytes).map(|terms| (terms.money(), terms.fees(), terms.attesters())),
         20 => _ = decode::<tidewater_rules::Genesis>(bytes).map(|genesis| genesis.validate()),
-        _ => {
-            let mut edits = edits(bytes, TAPE.messages.len()).peekable();
-            let Some(mut message) = edits.peek().map(|(number, _)| TAPE.messages[*number].2.clone()) else { return };
+        21 => _ = decode::<tidewater_rules::WithdrawalProof>(bytes).map(|proof| proof.root()),
+        22 => verify::<tidewater_inbox::SignedTotal>(bytes),
+        23 => _ = decode::<tidewater_inbox::WaitingTotals>(bytes).map(|totals| totals.due(Slot(9))),
+        24 => _ = decode::<tidewater_inbox::Item>(bytes),
+        25 => _ = decode::<tidewater_relay::Bulletin>(bytes),
+        number => {
+            let tape = tape(number);
+            let mut edits = edits(bytes, tape.messages.len()).peekable();
+            let Some(mut message) = edits.peek().map(|(number, _)| tape.messages[*number].2.clone()) else { return };
             edits.for_each(|(_, edit)| edit.apply(&mut message));
-            verify::<Message>(&message);
+            _ = decode::<Message>(&message).map(|message| message.verify(&tape.schedule));
         }
     }
 });

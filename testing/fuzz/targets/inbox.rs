@@ -9,8 +9,8 @@ mod world;
 
 use std::sync::LazyLock;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_fuzz::edits;
+use borsh::BorshDeserialize;
+use tidewater_fuzz::edited;
 use tidewater_inbox::{Action, DAY_MS, OwnerAction, OwnerOrder, Request, StallRequest};
 use tidewater_rules::{ArmVote, Incarnation, LATEST_RULES, Offence, Post, Slot, Terms, encode};
 use tidewater_sim::Credulous;
@@ -54,13 +54,6 @@ fn run(world: &mut World, slots: u8) {
             _ = world.post(&unposted);
         }
     }
-}
-
-/// The value as it was, if the edit leaves nothing that decodes.
-fn edited<T: BorshSerialize + BorshDeserialize>(value: T, edit: &[u8]) -> T {
-    let mut bytes = encode(&value);
-    edits(edit, 1).for_each(|(_, edit)| edit.apply(&mut bytes));
-    borsh::from_slice(&bytes).unwrap_or(value)
 }
 
 fn request(world: &World, kind: u8, node: u32, other: u32, edit: &[u8]) -> Request {
