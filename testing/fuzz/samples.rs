@@ -25,19 +25,37 @@ static LOSSY_TAPES: LazyLock<[Tape; 3]> = LazyLock::new(|| {
 /// The first view in a large set that has both a hub's batches and others' pools.
 static HUB_TAPE: LazyLock<Tape> = LazyLock::new(|| {
     let plan = Plan { version: LATEST_RULES, zones: 2, bursts_per_s: 300, heal_ms: 900, ..Plan::calm(1, 20) };
-    let is_of_a_hub = |tape: &Tape| {
-        let has = |is_wanted: fn(&Message) -> bool| decoded(tape).any(|message| is_wanted(&message));
-        has(|message| matches!(message, Message::ToHub { .. }))
-            && has(|message| matches!(message, Message::Pool { .. }))
-    };
-    (0..20).map(|host| Tape::record(&plan, host)).find(is_of_a_hub).expect("some witness is a hub")
+    first_view(
+        &plan,
+        &[|message| matches!(message, Message::ToHub { .. }), |message| matches!(message, Message::Pool { .. })],
+    )
 });
+
+/// A gateway that is appealed to, and the leader that it then forwards to.
+static APPEAL_TAPES: LazyLock<[Tape; 2]> = LazyLock::new(|| {
+    let plan = Plan { bursts_per_s: 50, busiest: Some(0), heal_ms: 1_200, ..Plan::calm(1, 8) };
+    let plan = plan.with(300, Target::Leader, Action::Lie(Lie::CensorOneGateway), None);
+    [
+        first_view(&plan, &[|message| matches!(message, Message::SignedAppeal { .. })]),
+        first_view(
+            &plan,
+            &[|message| matches!(message, Message::Adopted { .. }), |message| matches!(message, Message::Total(_))],
+        ),
+    ]
+});
+
+fn first_view(plan: &Plan, wanted: &[fn(&Message) -> bool]) -> Tape {
+    let has_all = |tape: &Tape| wanted.iter().all(|is_wanted| decoded(tape).any(|message| is_wanted(&message)));
+    (0..plan.gateways).map(|host| Tape::record(plan, host)).find(has_all).expect("some gateway gets such messages")
+}
 
 /// One of all the tapes.
 pub fn tape(number: u8) -> &'static Tape {
-    match number % 5 {
+    match number % 7 {
         3 => &TAPE,
         4 => &HUB_TAPE,
+        5 => &APPEAL_TAPES[0],
+        6 => &APPEAL_TAPES[1],
         lossy => &LOSSY_TAPES[usize::from(lossy)],
     }
 }

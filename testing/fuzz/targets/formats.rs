@@ -27,7 +27,7 @@ fn verify<T: BorshSerialize + BorshDeserialize + Verify>(bytes: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((format, bytes)) = input.split_first() else { return };
-    match format % 32 {
+    match format % 33 {
         0 => verify::<Message>(bytes),
         1 => verify::<Segment>(bytes),
         2 => verify::<Promise>(bytes),

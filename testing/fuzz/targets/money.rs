@@ -10,7 +10,9 @@ mod world;
 use std::{collections::BTreeSet, sync::LazyLock};
 
 use tidewater_fuzz::{edited, edits};
-use tidewater_inbox::{Action, BILL_BLOCKS, Command, DEPOSITS, Finding, Query, Request, State, Total, check_batch};
+use tidewater_inbox::{
+    Action, BILL_BLOCKS, Command, Covers, DEPOSITS, Finding, Query, Request, State, Total, check_batch,
+};
 use tidewater_rules::{
     Attesters, EngineResult, Fees, Genesis, Hash, LATEST_RULES, Money, Segment, Slot, Terms, Withdrawal,
     WithdrawalList, encode,
@@ -89,7 +91,8 @@ impl Run {
             (metered.time_ms, metered.bytes) = (world.time_ms(), bytes);
         }
         if world.apply(Command::Batch(summary)).is_ok() {
-            self.bills.push(Total { gateway: 0, slot: world.now, fragment: last.id().hash, bytes: bytes.into() });
+            let covers = Covers::Fragment(last.id().hash);
+            self.bills.push(Total { gateway: 0, slot: world.now, covers, bytes: bytes.into() });
         }
     }
 
@@ -122,7 +125,8 @@ impl Run {
             2 => self.world.idle(2 * BILL_BLOCKS),
             3..=5 => {
                 let bill = self.bills[usize::from(what) % self.bills.len()];
-                let total = edited(Total { gateway, bytes: bill.bytes >> (who / 64), ..bill }, edit);
+                let covers = if kind % 16 == 5 { Covers::Appeal(Hash::of(&[who])) } else { bill.covers };
+                let total = edited(Total { gateway, covers, bytes: bill.bytes >> (who / 64), ..bill }, edit);
                 _ = self.world.request(Request::Totals(vec![total.sign(&self.world.chain, &key(gateway))]));
             }
             6 | 7 => self.find(attesters, Finding::Result(result(slot, count)), edit),
