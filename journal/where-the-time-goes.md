@@ -180,7 +180,7 @@ All hosts reported, and no run had a violation. Other guests took 3 to 10% of th
 | Their limits, p99 | 94; 76 | 78; 40 | 39; 45 |
 | Near a handoff, p99 | 507; 340 | 592; 208 | 330; 567 |
 
-The median fell by 3 to 9 ms with each seed. The p99 fell with two, and rose with the third, in which one leader's takeover made nearly half of the slowest waits. Loss in bursts had 43 / 134, beside a limit of 27 / 79, with seed 93004.
+The median fell by 3 to 9 ms with each seed. The p99 fell with two, and rose with the third, in which one leader's slow turn made nearly half of the slowest waits. Loss in bursts had 43 / 134, beside a limit of 27 / 79, with seed 93004.
 The bare program had 26 / 110 when calm, 26 / 57 under loss, 32 / 807 in bursts, and 27 / 82 at 120,000 a second.
 
 | | Calm, seed 93006 | The faults, seed 93002 | 120,000, and 200,000 for a second; seed 93005 |
