@@ -20,6 +20,8 @@ const BURST_OF_LOG: Span = Span::from_ms(400);
 const MAX_UNRELAYED_BYTES: usize = 1_500 << 10;
 /// Below 100 Mbit/s, ten copies leave too far apart for the compact fragment that waits for them.
 const NARROW_BYTES_PER_S: u64 = 12_500_000;
+/// A line with so many times the log's rate has room for a leader's copies.
+const ROOMY_LINE: u64 = 12;
 /// The leader inlines all of a gateway's share of a fragment if one batch of it was not copied. So copying pauses for
 /// many fragments at a time.
 const PAUSE: Span = Span::from_ms(100);
@@ -75,6 +77,11 @@ impl Uplink {
 
     pub fn is_narrow(&self) -> bool {
         self.is_in_doubt || self.narrow_bytes_per_s().is_some()
+    }
+
+    /// Whether it has met a limit that leaves a leader no room for its copies.
+    pub fn is_tight(&self) -> bool {
+        self.limit_bytes_per_s.is_some_and(|rate| rate < ROOMY_LINE * self.log_bytes_per_s)
     }
 
     /// How long a line that is known to be narrow needs for `bytes`. Any other needs no time worth waiting for.

@@ -145,7 +145,9 @@ impl Detector {
             self.suspected_until = Moment::START;
         }
         self.inclusion.observe(ctx, chain.best().header.ledger_height);
-        self.crossing = ctx.saving.uplink.crossing() + 3 * ctx.saving.distance.excess();
+        let uplink = &ctx.saving.uplink;
+        let crossing = if uplink.is_tight() && !uplink.is_narrow() { Span::from_ms(*TW) } else { uplink.crossing() };
+        self.crossing = crossing + 3 * ctx.saving.distance.excess();
         self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > STRUGGLING_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
         let alive_at = if chain.best().header.closing {
@@ -301,3 +303,5 @@ impl Detector {
         self.passed
     }
 }
+
+static TW: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TW").map_or(0, |v| v.parse().unwrap()));

@@ -31,8 +31,6 @@ const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
 const WARY_RESEND_WAIT: Span = Span::from_ms(500);
 /// How far apart sound witnesses nearby may answer an opening, or under strain.
 const WIDE_SPREAD: Span = Span::from_ms(250);
-/// A line with so many times the log's rate has room for a leader's copies.
-const ROOMY_LINE: u64 = 12;
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 /// Behind slow disks it is a sixteenth of what is unsaved, so that the count of fragments sets no limit.
@@ -163,10 +161,8 @@ impl Leader {
     /// Whether sound witnesses answer close together. They do not for an opening, nor behind busy machines or a full line.
     fn is_quick(&self, ctx: &Context) -> bool {
         let awaits_opening = self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0);
-        let has_met_limit =
-            ctx.uplink.limit_bytes_per_s.is_some_and(|rate| rate < ROOMY_LINE * ctx.uplink.log_bytes_per_s);
         !awaits_opening
-            && !has_met_limit
+            && !ctx.uplink.is_tight()
             && self.began_calm
             && ctx.distance.is_calm()
             && self.save_time <= 2 * ctx.distance.round_trip + HEARTBEAT / 2
