@@ -21,6 +21,8 @@ const SILENCE_MARGIN: Span = Span::from_ms(35);
 /// A leader that speaks again after too long a silence stays suspect for this long. One whose line drops most of what it sends
 /// falls silent to each gateway at another time, so a quorum would never agree.
 const SUSPICION: Span = Span::from_ms(250);
+/// On lines that are full, a sound leader's first fragments can hold its signs of life up for about this long.
+const FULL_QUEUE: Span = Span::from_ms(100);
 /// A silence is remembered for between one and two of these.
 const MEMORY: Span = Span::from_ms(3_000);
 /// A newly saved fragment shows that its leader was alive about this long before.
@@ -103,7 +105,7 @@ pub(crate) struct Detector {
     /// The last sign of life from whoever must extend the log next.
     alive_at: Moment,
     silences: Silences,
-    /// How long signs of life can be held up: by one large message on a narrow line, or by a handoff on very long links.
+    /// How long signs of life can be held up: by one large message on a narrow line, a full line, or a handoff on very long links.
     crossing: Span,
     backoff: u32,
     /// It has sealed for a takeover since the last clean handoff.
@@ -146,7 +148,7 @@ impl Detector {
         }
         self.inclusion.observe(ctx, chain.best().header.ledger_height);
         let uplink = &ctx.saving.uplink;
-        let crossing = if uplink.is_tight() && !uplink.is_narrow() { Span::from_ms(*TW) } else { uplink.crossing() };
+        let crossing = if uplink.is_tight() && !uplink.is_narrow() { FULL_QUEUE } else { uplink.crossing() };
         self.crossing = crossing + 3 * ctx.saving.distance.excess();
         self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > STRUGGLING_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
@@ -303,5 +305,3 @@ impl Detector {
         self.passed
     }
 }
-
-static TW: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TW").map_or(0, |v| v.parse().unwrap()));
