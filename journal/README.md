@@ -100,6 +100,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [followers-trees](followers-trees.md) | How do followers mend the top of a tree, and hear of the ledger? | |
 | [off-duty](off-duty.md) | What can a node off duty be spared? | |
 | [slow-parents](slow-parents.md) | How does a follower get away from a slow parent? | |
+| [a-shared-tunnel](a-shared-tunnel.md) | Why did followers lag and collapse on crowded machines? | |
 
 ## Disks and machines
 
@@ -147,8 +148,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [replay-of-0-4-0](replay-of-0-4-0.md) | Does a ledger of 0.4.0 replay to the same state? | |
 | [when-a-replica-may-go-on](when-a-replica-may-go-on.md) | When may a restarted replica go on without the others? | |
 | [withdrawals](withdrawals.md) | How can money leave, when nothing is executed? | |
-| [fees](fees.md) | Who pays for the log's bytes? | |
+| [fees](fees.md) | Who pays for the log's bytes? | The budgets for appeals: [signed-appeals](signed-appeals.md) |
 | [retired-rules](retired-rules.md) | What stopped running, and how does an old chain go on? | |
+| [signed-appeals](signed-appeals.md) | Who pays for the bytes of an appeal? | |
 
 ## Clients
 
@@ -175,6 +177,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [ethereum-open-block](ethereum-open-block.md) | What may a receipt say before its block has closed? | |
 | [ethereum-withdrawals](ethereum-withdrawals.md) | How does only deposited ether leave? | |
 | [send-pipe](send-pipe.md) | How does a language with no client send? | |
+| [ethereum-tail](ethereum-tail.md) | Where does an Ethereum receipt's tail come from? | |
 
 ## Checking
 
@@ -207,6 +210,11 @@ The last column names the later entry that has superseded all or part of one. En
 | [testing-fees](testing-fees.md) | Do fees bill rightly under faults? | |
 | [merging-the-timing-rules](merging-the-timing-rules.md) | Which of the new timing rules broke three tests? | |
 | [hubs-handoffs-and-upgrade-tested](hubs-handoffs-and-upgrade-tested.md) | Do hubs, handoffs, followers and the upgrade hold under faults? | |
+| [ethereum-by-the-manual](ethereum-by-the-manual.md) | Does the manual lead from a deposit to a withdrawal? | |
+| [power-cuts-of-0.6.0](power-cuts-of-0.6.0.md) | Do saved promises survive power cuts on real machines? | |
+| [cases-of-0.6.0](cases-of-0.6.0.md) | Which cases pass, and what became of each known issue? | |
+| [deep-checks-of-0.6.0](deep-checks-of-0.6.0.md) | What did the campaigns, the mutants, fuzzing and the soak find? | |
+| [fault-check-of-0.6.0](fault-check-of-0.6.0.md) | Does an independent check find the promises kept? | |
 
 ## Measuring
 
@@ -242,12 +250,15 @@ The last column names the later entry that has superseded all or part of one. En
 | [periods-on-64-machines](periods-on-64-machines.md) | Do longer periods and hubs pay on rented machines? | |
 | [rented-machines](rented-machines.md) | How far is `simulate` from real runs? | |
 | [the-whole-fleet](the-whole-fleet.md) | Do 2,000 real followers keep up? | |
+| [the-fleet-again](the-fleet-again.md) | Does the damping of loans hold on real machines, and how many followers fit on one? | |
+| [processor-time-of-0.6.0](processor-time-of-0.6.0.md) | What shortens the wait on one saturated machine? | |
+| [figures-of-0.6.0](figures-of-0.6.0.md) | How fast was 0.6.0, run by run? | |
 
 ## Bugs
 
 Each file says who found the bug, how it showed, its cause, the fix, what the fix cost, and which test shows it. The state here is today's, whatever the file says.
 
-- **Open**: the [known issues](../docs/known-issues.md) list it, or a part of it.
+- **Open**: the [known issues](../docs/known-issues.md) or the [limits](../docs/reference/limits.md) list it, or a part of it.
 - Fixed: the fault as it showed is gone. The file says what the fix leaves.
 - Bound: what is left follows from the fault model or the design, and the file has the argument.
 - Not seen again: no run shows it now, though nothing was fixed for it.
@@ -754,7 +765,7 @@ The last column names later entries that have changed or replaced the fix.
 | [Takeovers allowed no time for the ledger](bugs/takeovers-ignore-the-ledger.md) | Fixed | |
 | [Two early transactions with one nonce both get a hash](bugs/two-early-nonces-both-get-a-hash.md) | Fixed in version 7 | |
 | [Two tests raced the ledger's own timeouts](bugs/two-tests-race-the-ledgers-timeouts.md) | Fixed | |
-| [The lab reports violations when most gateways are cut off just after a lie](bugs/lab-blames-nodes-for-what-cut-off-gateways-hold.md) | **Open** | |
+| [The lab reports violations when most gateways are cut off just after a lie](bugs/lab-blames-nodes-for-what-cut-off-gateways-hold.md) | Fixed | |
 | [A rival header hides among a follower's holes](bugs/a-rival-hides-among-a-followers-holes.md) | Fixed | |
 | [Ethereum blocks that are full by size lower the base fee](bugs/full-ethereum-blocks-lower-the-base-fee.md) | Fixed | |
 | [A new follower among old gateways closed one gap a second](bugs/new-follower-closes-one-gap-a-second.md) | Fixed | |
@@ -780,14 +791,21 @@ The last column names later entries that have changed or replaced the fix.
 | [An adopted tail fills the send window](bugs/an-adopted-tail-fills-the-send-window.md) | Fixed | |
 | [An unreadable pack was noted as empty](bugs/an-unreadable-pack-is-noted-as-empty.md) | Fixed | |
 | [Nothing said that a gateway was held to its allowance](bugs/nothing-says-that-a-gateway-is-held-to-its-allowance.md) | Fixed | |
-| [A gateway that restarts while the ledger is down forgets that it has no money](bugs/restarted-gateway-forgets-its-balance.md) | **Open** | |
+| [A gateway that restarts while the ledger is down forgets that it has no money](bugs/restarted-gateway-forgets-its-balance.md) | Fixed | |
 | [The audit blames a joiner for what it never took](bugs/the-audit-blames-a-joiner-for-what-it-never-took.md) | Fixed | |
 | [The audit never finished reading the state of a chain with fees](bugs/the-audit-never-reads-the-state-of-a-chain-with-fees.md) | Fixed | |
 | [The lab could not adopt new rules on a chain of version 6](bugs/the-lab-cannot-adopt-on-version-6.md) | Fixed | |
-| [Unsigned appeals get honest forwarders barred](bugs/unsigned-appeals-bar-honest-forwarders.md) | **Open** | |
+| [Unsigned appeals get honest forwarders barred](bugs/unsigned-appeals-bar-honest-forwarders.md) | Fixed | [signed-appeals](signed-appeals.md) |
 | [A parent can keep its child busy with valid chunks](bugs/a-parent-sends-valid-chunks-again.md) | Fixed | |
 | [A gateway with a stated line declined for good](bugs/a-stated-line-declines-for-good.md) | Fixed | |
-| [Five slow disks cost a slow takeover](bugs/five-slow-disks-cost-a-slow-takeover.md) | **Open** | |
+| [Five slow disks cost a slow takeover](bugs/five-slow-disks-cost-a-slow-takeover.md) | Not seen again | |
 | [The lab blames followers after a power cut](bugs/followers-blamed-after-a-power-cut.md) | Fixed | |
 | [A pipe loses tags, and ignores signals](bugs/pipe-loses-tags-and-ignores-signals.md) | Fixed | |
 | [A successor was held for each repeat of its missing predecessor](bugs/a-successor-is-held-for-each-repeat.md) | Fixed | |
+| [A dropped burst stalled a follower's stream](bugs/a-dropped-burst-stalled-a-stream.md) | Fixed | |
+| [A rewind of an open Ethereum block with no logs is told to nobody](bugs/a-rewind-with-no-logs-is-told-to-nobody.md) | Fixed | |
+| [Nothing watched the inodes of an archive's folder](bugs/archive-inodes-are-not-watched.md) | Fixed | |
+| [Censors use up their victim's appeals](bugs/censors-use-up-their-victims-appeals.md) | Fixed | |
+| [Links that got longer made every gateway call itself cut off](bugs/longer-links-cut-every-gateway-off.md) | Fixed | |
+| [Repeats of appeals pass the budget](bugs/repeats-of-appeals-pass-the-budget.md) | Fixed | |
+| [A lookup failed when the ledger's two answers were of different blocks](bugs/fate-fails-across-two-blocks.md) | Fixed | |
