@@ -137,6 +137,36 @@ Fees are part of the chain's id, so they dealt new duties to every seeded test. 
 | `one_sign_off_is_enough...` | One of four runs needs two sign-offs. Cause unknown. |
 | `saving_never_pauses_for_ten_seconds...` | It is expected to fail, and did not. |
 
+## The default allowance
+
+Strangers can use every allowance for ever, which is 1.4 GB a day for each gateway and 90 GB for 64. **It stays.**
+
+| Option, on paper | Verdict |
+| --- | --- |
+| **16 KiB a second** | All together are a 16th of the price's target, and an eighth of the peak that the chain is built for. An alert warns three days before a replica's disk is full, and a vote lowers it. |
+| 11 KiB, the least that holds the largest transaction | It saves a third, and changes nothing in kind. |
+| 1 KiB, kept for three minutes | 6 GB a day, but a default gateway then serves five small transactions a second. And the 90 GB can be bought for 0.9% of a stake a day, so disks must bear that anyway. |
+| Nothing for strangers | A new chain refuses every user until its operators have set up admission. |
+
+So it is bounded, but no small disk is safe from it: eight gateways let strangers add 11 GB a day.
+On real programs, 199 addresses sent eight default gateways 14,120 transactions of 8 KB in 75 s. Of those 1,131 were saved, which is 1.15 MB a gateway against a bound of 1.43, and the rest were refused.
+
+The 270 MiB that a gateway which never signs can shift to leaders stay too. They cost all leaders together 0.4% of a stake at the top price, and 0.003% at the least. The liar earns nothing, and needs over ten minutes to stake anew.
+A smaller margin would bar honest gateways, whose send window is half of it.
+
+## What was shown before the release
+
+With [signed appeals](signed-appeals.md), on four cores of a shared machine whose load was over 200.
+
+| Aim | Result |
+| --- | --- |
+| The four invariants | They hold in 24 seeds of each of the ledger's two random tests, and in the simulator with the new bound. The ledger's random runs have no appeals. Not run on real programs again. |
+| A free flood does not fill the disks | The case passes on real programs, and saves 20 of 20 funded transactions. |
+| A lying leader with no balance owes for its flood | It does in the simulator and in the ledger's tests. Not run on real programs. |
+| Urgent cancels have a p99 of 50 ms | **Not shown.** Four runs had medians of 82 to 471 ms, and one failed the case's 700 ms. Four of the build before had 11 to 311 ms, and one failed too. Its best run had 100 cancels within 27 ms. |
+| Fees cost `peak` at most 2% | Not run again. [The figure above](#cost) is simulated. |
+| Deposit to withdrawal by the manual | Not run again. |
+
 ## Options
 
 | Option | Verdict |

@@ -57,3 +57,10 @@ Chains without fees keep their messages.
 | The pledge in a message of its own | If it is lost or late, the forwarder is charged, and liars add that up. |
 
 The aim was a design with less code than the budget. None was found that keeps both the promise and the invariants.
+
+## What the suites showed
+
+- **Seed 734000002 of `losses`** billed an honest gateway for 1,995 bytes beyond its total of 500. It had appealed once, which counts as 8 KiB, and the slot had that many unsigned bytes. That is the new bound.
+  The simulator's check now allows a gateway's own appeals beyond its total, so it is **looser**. It does not ask whether the slot had unsigned bytes, which a test of `inbox` does. Two other models read the change.
+- **Floods depose a sound leader in 2 of 48 seeds,** 16 and 45, where the lab's test allows one. The commit "Trial: trace appeals in a flood" traces them. Each run has three appeals and 7 to 9 KB of pledges, all in the slot before.
+  The leader opens 100 ms late, and is given up on as silent about 240 ms later. Both seeds pass with unsigned appeals. We take it for another draw of [the flooded opening](bugs/flood-pauses-saving.md), but have not compared the rates: six more seeds passed either way.
