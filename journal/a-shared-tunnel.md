@@ -73,7 +73,7 @@ These have eleven on a machine, and the transport's changes. The settings are in
 - Chunks of one fragment gave a lag of 65 / 120 ms, and of two 70 / 150. Quiet machines cut four times as many fragments, so that would multiply their messages. Four stay.
 
 Among 20 or more, a gateway that is on duty or cannot keep up now lends nothing, and gives a child old chunks at 5.5 MB/s and not 16. That is argued from the counters above: the model's gateways have no users.
-It probably has a price where half of the gateways are on duty. With 20, 60 followers that are all behind catch up at 26.4 MB/s, and did at about 30.
+It probably has a price where half of the gateways are on duty. With 20, 60 followers that are all behind catch up at 26 to 28 MB/s, and did at 29 to 32.
 
 ## On real machines
 
@@ -96,6 +96,20 @@ Calm followers had no chokes, changed a parent 0.2 times a second and not 0.7, a
 All three had 52 to 76% of their cores stolen for as long as they stayed behind, and at most a fifth idle. The one that we looked at fetched 3 to 4 MB/s.
 To see whether a fetch is slower than the log on a sound machine too, we paused one of 16 gateways for 3 s in `simulate`, with rented costs, the peak's bytes and 20% loss. It fetched 4.7 MB in the first 1.1 s, and then 21 MB/s. So it is not.
 A second run paused it in another slot. A second after it resumed, the chain had a gap of 1.1 s and a takeover, and the gateways together fetched 120 MB. That was not traced. These are single runs.
+
+## The table of targets
+
+Single runs of `scripts/followers-table` with seed 1, in virtual time. The bad fifth ran for 5 s, and on `a684090a`, which lacks `slack`. The rest ran on `43474e4c`.
+
+| Row | Figure | Target |
+| --- | --- | --- |
+| All of 60 behind | 28.4 MB/s, and 26.37 without `slack` | 26.4 |
+| All of 500, or of 2,000 | not run | 26.4 |
+| `all-cut-off` | level after 3.6 s | 6 |
+| `common-gap`, lag p99 | 651 ms | 2,500 |
+| `followers-overloaded` | **never level**, with a median lag of 3.5 s | 10 s |
+| A fifth dead, slow, withholding: the others' p99 | 175, 206, 192 ms | 250 |
+| A fifth complaining, and the rows of real processes | not run | |
 
 ## A follower's processor
 
