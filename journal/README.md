@@ -258,7 +258,7 @@ The last column names the later entry that has superseded all or part of one. En
 
 Each file says who found the bug, how it showed, its cause, the fix, what the fix cost, and which test shows it. The state here is today's, whatever the file says.
 
-- **Open**: the [known issues](../docs/known-issues.md) or the [limits](../docs/reference/limits.md) list it, or a part of it.
+- **Open**: the [known issues](../docs/known-issues.md), the [limits](../docs/reference/limits.md) or the misses under [performance](../docs/performance.md) list it, or a part of it.
 - Fixed: the fault as it showed is gone. The file says what the fix leaves.
 - Bound: what is left follows from the fault model or the design, and the file has the argument.
 - Not seen again: no run shows it now, though nothing was fixed for it.
@@ -806,6 +806,6 @@ The last column names later entries that have changed or replaced the fix.
 | [A rewind of an open Ethereum block with no logs is told to nobody](bugs/a-rewind-with-no-logs-is-told-to-nobody.md) | Fixed | |
 | [Nothing watched the inodes of an archive's folder](bugs/archive-inodes-are-not-watched.md) | Fixed | |
 | [Censors use up their victim's appeals](bugs/censors-use-up-their-victims-appeals.md) | Fixed | |
-| [Links that got longer made every gateway call itself cut off](bugs/longer-links-cut-every-gateway-off.md) | Fixed | |
+| [Links that got longer made every gateway call itself cut off](bugs/longer-links-cut-every-gateway-off.md) | **Open in part** | |
 | [Repeats of appeals pass the budget](bugs/repeats-of-appeals-pass-the-budget.md) | Fixed | |
 | [A lookup failed when the ledger's two answers were of different blocks](bugs/fate-fails-across-two-blocks.md) | Fixed | |
