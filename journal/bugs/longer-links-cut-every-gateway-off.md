@@ -1,6 +1,6 @@
 # Links that got longer made every gateway call itself cut off
 
-**Found by** the case `links-that-get-longer-steeply-stop-saving`, in [the run of all cases](../cases-of-0.6.0.md). No release has the bug.
+**Found by** the case `links-that-get-longer-steeply-stop-saving`, in [the run of all cases](../cases-of-0.6.0.md).
 
 **How it showed.** The delay on all links grew by 180 ms in a second. Every gateway then answered `unavailable` or `unknown`, and nothing was saved for 15 s. In the same test 0.5.0 saved all but 28 of 10,000, though slowly for 10 s.
 
@@ -12,3 +12,14 @@ So on links that had grown to 370 ms, every acknowledgement was late until the o
 **Cost.** Behind a queue of that length, a gateway that turns mute says so later. After a sudden step, gateways can still refuse until the first acknowledgements have come.
 
 **Test.** `a_node_whose_links_get_longer_is_unheard_only_once_its_peers_stop`. Without the fix the node took itself for unheard for 8.8 s of 10.
+
+## What is left
+
+The stop is gone, but **the case still fails**, and is now expected to. This pair ran in turn on a crowded machine, with a median wait of 85 ms before the change.
+
+| | 0.5.0 | `43474e4c`, with the fix |
+| --- | --: | --: |
+| Seconds of 25 in which most were refused or took over 1 s | 5 | 20 |
+| Refused or unanswered, of about 10,000 | 77 | 1,641 |
+
+Three more runs with the fix, on more starved cores, had 15 to 25 s. Most refusals are now `overloaded`, which points at the windows that the pacer's cut narrows. That is not traced.
