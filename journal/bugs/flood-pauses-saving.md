@@ -29,3 +29,18 @@ Even with two or three copies a page took 80 to 200 ms, where the line needs 35.
 
 **What failed.** `ddfdb60d` held back a node's requests for up to 150 ms while a page was arriving. Four of eight seeds then paused, and one left 485 transactions unsaved. The protocol does not learn that a request was held back, so it doubles its wait for the next.
 The fix belongs in `sync/repair.rs`: one request for each missing page, whatever tips are wanted, and the next page asked for before the last has come. **That is open.**
+
+## A flood deposes the next leader
+
+[Signed appeals](../signed-appeals.md) drew these runs anew, and two of the 48 seeds then had a takeover, where the test allows one. In both, the leader after the flooded handoff opened late, and about 250 ms later nearly all gateways called it silent.
+No appeal fell into its slot. We take the cause for its first window, which holds its signs of life up, and did not trace its line.
+
+A gateway whose own line has met a tight limit now allows a leader 100 ms more silence. That is the test by which a leader already knows that its line is full. A narrow line keeps its own allowance.
+
+| `42a5d973`, seeds with a takeover | 1 to 48 | 49 to 96 |
+| --- | --- | --- |
+| As it was | 16, 45 | None |
+| 100 ms more | 45 | None |
+
+50 and 200 ms did the same for those two seeds. So it cures one of the two runs that we have, and **96 seeds cannot show that the rate has fallen**. The test passes unchanged, with no room to spare.
+The price, which was not measured, is that a dead leader is replaced 100 ms later while most lines are full.
