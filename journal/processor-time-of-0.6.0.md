@@ -3,7 +3,7 @@
 **Huge pages for a gateway's heap, by about a tenth. Nothing else that we tried did.** The target of 450 processor seconds for a million is missed: `peak` at 20% loss still takes 680 to 720.
 
 Timings are from virtual machines with 32 threads of an AMD EPYC **without IFMA**. Each is one run of 8 s of `peak` at 20% loss, with its data in memory and blocks of 2 s, unless it says otherwise. None had a violation.
-Waits are p50 / p99 in ms. The trials' commits have `scripts/trial`, which names each switch.
+Waits are p50 / p99 in ms. The trials' commits have `scripts/trial`, which names each switch. They were timed on top of `97d5cb50`, and rebased later.
 
 ## The roofline
 
@@ -33,7 +33,7 @@ No function of the protocol has over 1.3% in `simulate`. `Hub::poll` has 0.3, so
 
 All of a gateway's threads have the same weight. The guess was that the relay, for which no user waits, takes the processors from those on duty.
 
-| `c372dc94` | Seed 91001 | Seed 91002 | Followers' median lag |
+| `30768bee` | Seed 91001 | Seed 91002 | Followers' median lag |
 | --- | --- | --- | --- |
 | As it was | (*) | 69 / 139 | 132 |
 | The relay's threads at nice 10 | (*) | 62 / 466 | 332 |
@@ -52,11 +52,11 @@ We take that for the windows closing on a late log, and did not trace it.
 
 ## The last row, taken apart
 
-| `0e03dbdd` | Seed 92001 | 92002 | 92003 | A gateway's most memory, MB | Kept |
+| `8dbc322b` | Seed 92001 | 92002 | 92003 | A gateway's most memory, MB | Kept |
 | --- | --- | --- | --- | --- | --- |
 | With the lab's old delay line | 60 / 120 | 61 / 121 | 61 / 128 | 249 to 264 | |
-| The delay line wakes only when a batch is due (`d70c8944`), as in all rows below | 59 / 132 | 56 / 109 | 62 / 128 | 220 to 240 | No |
-| The ledger's links on one thread of their own (`0b7ca13a`) | 63 / 132 | 55 / 107 | 57 / 112 | 225 to 261 | No |
+| The delay line wakes only when a batch is due (`caa0bc42`), as in all rows below | 59 / 132 | 56 / 109 | 62 / 128 | 220 to 240 | No |
+| The ledger's links on one thread of their own (`8b01e631`) | 63 / 132 | 55 / 107 | 57 / 112 | 225 to 261 | No |
 | **Huge pages** | **52 / 104** | **50 / 99** | **56 / 125** | 348 to 378 | Yes |
 | Both | 56 / 127 | 54 / 113 | 55 / 109 | 374 to 388 | |
 | And one thread for each replica | 57 / 106 | 53 / 106 | 56 / 142 | 340 to 408 | |
@@ -72,22 +72,24 @@ In the trial every process had them, the lab's too. **As built, followers and re
 | `lan` later | 4.8 / 8.1 | 5.0 / 8.6 |
 | That machine's first `peak` | Earlier machines': [medians of 900 to 1,700](merging-the-timing-rules.md) | 176 / 3,408 |
 
-`MIMALLOC_ALLOW_THP=0` gives a gateway small pages.
+[Three later pairs](figures-of-0.6.0.md#in-turn-with-earlier-builds) of `lan` were a tie. `MIMALLOC_ALLOW_THP=0` gives a gateway small pages.
 
-Touching 256 MB at a gateway's start should move those faults ahead of the load (`TOUCH`). Its one machine lost 14 to 23% of its time to the host. There, on fresh memory, 92,088 were unsaved with small pages, 48,727 with huge ones and 20,465 with the touch.
+Touching 256 MB at a gateway's start should move those faults ahead of the load (`10d0f0dd`). Its one machine lost 14 to 23% of its time to the host. There, on fresh memory, 92,088 were unsaved with small pages, 48,727 with huge ones and 20,465 with the touch.
 The theft differed between those runs and there was no time for more, so it is not kept.
 
 ## Small savings that were none
 
-`abded9e4` coded a symbol's last bytes as one vector, and skipped two searches in each turn. `simulate` gave the same report byte for byte. Erasure coding had 3.0% of the samples before and 2.7 after, of a total that was an eighth larger, and the searches 1.0 and 1.1.
+`c20b60b3` coded a symbol's last bytes as one vector, and skipped two searches in each turn. `simulate` gave the same report byte for byte. Erasure coding had 3.0% of the samples before and 2.7 after, of a total that was an eighth larger, and the searches 1.0 and 1.1.
 
 ## `mixed-rush` is not short of processors
 
 In two runs of 30 s the machine was half busy. With the usual priorities the p99 was 1,171. All of the slowest waits were at the busiest gateway, which stutters while the leader dies in a burst, and 84% of their time went in retries.
-It had refused 8,484 transactions once, which is 0.97% of all, and the last was saved 6.9 s late, long after the burst. A repeat is admitted only into spare send window, and clients back off to a second.
-So that p99 leaps whenever the refusals pass 1%. Nothing was changed for it.
+It had refused 8,484 transactions once, which is 0.97% of all, and the last was saved 6.9 s late, long after the burst. By the code, a repeat is admitted only into spare send window, and clients back off to a second.
+So we suppose that this p99 leaps whenever the refusals pass 1%. Nothing was changed for it.
 
 ## What stands in the way
+
+These are estimates from earlier entries' unit costs.
 
 - **Signatures.** Twelve checks of each user's, at about 8 µs, are 100 s for a million, and the gateways' own [about 75](signatures-without-ifma.md#the-whole-system).
 - **The log, 72 times.** [The bytes and the ids](off-duty.md#what-stands-in-the-way) take up to 0.12 core on each node, or 210 s for a million.
