@@ -54,7 +54,7 @@ These are from `a63d0982`, by `scripts/benchmark --short`. It has huge pages, an
 
 ## Wait against load
 
-The same build and machine, with one run of 5 s for each rate and seed 94001. All were saved. [The plot](../docs/images/wait-against-load.svg) has the first column, and the mean of the two runs above for 40,000.
+The same build and machine, with one run of 5 s for each rate and seed 94001. All were saved.
 
 | A second | `lan`, on disk | s/M | `capacity`, in memory | s/M |
 | --: | --- | --: | --- | --: |
