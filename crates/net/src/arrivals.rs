@@ -88,7 +88,7 @@ impl Arrivals {
             if self.arrived.get(self.settled) {
                 let queued = self.queued.get(self.settled);
                 if !queued && !self.follows_queued {
-                    let lost = if self.run <= LONGEST_BURST { self.run } else { 0 };
+                    let lost = if self.run <= knob!("BURST", LONGEST_BURST as u64) as u32 { self.run } else { 0 };
                     self.counts.datagrams += lost + 1;
                     self.counts.lost += lost;
                     self.counts.bursts += u32::from(lost > 0);

@@ -10,7 +10,8 @@ use crate::{MS, Micros, SECOND, output::Output, route::Route};
 
 /// It judges once reports have passed over this many riders and named none.
 const SAMPLE_RIDERS: usize = 32;
-/// Datagrams then leave one by one for a while, which grows eightfold each time from the first of these to the second.
+/// A full queue drops whole sends too, and single datagrams would fill it further. So only from the second such verdict in a row
+/// do they leave one by one, for a while that grows eightfold each time from the first of these to the second.
 const PAUSES: (Micros, Micros) = (250 * MS, 60 * SECOND);
 
 /// The riders of one send.
@@ -43,12 +44,13 @@ pub struct Offload {
     riders: usize,
     rider_bytes: usize,
     missing_bytes: usize,
+    /// How long the next one lasts.
     pause: Micros,
     paused_until: Micros,
 }
 
 impl Offload {
-    /// Begins a send. If it `is_check`, a probe or its answer, or follows a pause, the first datagram leaves alone, to get past any driver.
+    /// Begins a send. If it `is_check`, a probe or its answer, or follows a verdict, the first datagram leaves alone, to get past any driver.
     pub fn begin_send(&self, now: Micros, is_check: bool) -> Riders {
         let leaders = if now < self.paused_until { usize::MAX } else { 1 + usize::from(is_check || self.pause > 0) };
         Riders { leaders, ..Riders::default() }
@@ -68,8 +70,8 @@ impl Offload {
         if self.riders >= SAMPLE_RIDERS {
             // What the newest send lacks shows only in the next report.
             if 4 * self.missing_bytes >= 3 * self.rider_bytes && now >= self.paused_until {
+                self.paused_until = now + match knob!("OFFLOAD", 1) { 0 => (8 * self.pause).clamp(PAUSES.0, PAUSES.1), 1 => self.pause, _ => 0 };
                 self.pause = (8 * self.pause).clamp(PAUSES.0, PAUSES.1);
-                self.paused_until = now + self.pause;
             }
             (self.riders, self.rider_bytes, self.missing_bytes) = (0, 0, 0);
         }

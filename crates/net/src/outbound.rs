@@ -15,6 +15,8 @@ const MAX_REPAIRS: u8 = 10;
 const GIVE_UP_AFTER: Micros = 3 * SECOND;
 /// So a peer that reads slowly on purpose holds a block for no longer than this.
 const LONGEST_STAY: Micros = 15 * SECOND;
+/// So many datagrams at the end of a send are often lost.
+const LOST_TAIL: u32 = 4;
 /// Blocks that are never repaired are not kept, and may be overtaken by this many later ones.
 const UNKEPT_REORDER_BLOCKS: u16 = 256;
 
@@ -57,8 +59,20 @@ struct Pending {
     first_at: Micros,
     last: Departure,
     repairs: u8,
+    was_repaired: bool,
+    /// The number that follows its last send.
+    sent_until: u32,
     /// The fewest shards that it has been reported to need.
     need: u8,
+}
+
+impl Pending {
+    /// Whether a `Bulk` block has come, up to the `seen` number, with too few shards. No more can be on their way, and the next
+    /// report may be a tenth of a second off.
+    fn fell_short(&self, need: u8, seen: u32) -> bool {
+        let has_passed = seen.saturating_add(LOST_TAIL) >= self.sent_until;
+        self.block.message.class == Class::Bulk && need != WHOLE_BLOCK && !self.was_repaired && has_passed
+    }
 }
 
 #[derive(Default)]
@@ -105,10 +119,16 @@ impl Outbound {
         });
     }
 
-    /// What the `lost` blocks still need.
-    pub fn needed_bytes(&mut self, lost: &[(u32, u8)]) -> usize {
-        let of = |block: &Block, need: u8| block.data_shards().min(need.into()) * block.message.shape.shard_bytes;
-        lost.iter().filter_map(|(sequence, need)| Some(of(&self.get(*sequence)?.block, *need))).sum()
+    /// What the `lost` blocks still need: those that have had no repair, and the others.
+    pub fn needed_bytes(&mut self, lost: &[(u32, u8)]) -> [usize; 2] {
+        let mut needed = [0; 2];
+        for (sequence, need) in lost {
+            if let Some(Pending { block, was_repaired, .. }) = self.get(*sequence) {
+                let shards = block.data_shards().min((*need).into());
+                needed[usize::from(*was_repaired)] += shards * block.message.shape.shard_bytes;
+            }
+        }
+        needed
     }
 
     /// Whether a long block has been on its way since before `time`.
@@ -136,6 +156,8 @@ impl Outbound {
                 first_at: departure.at,
                 last: departure,
                 repairs: 0,
+                was_repaired: false,
+                sent_until: u32::MAX,
                 need: WHOLE_BLOCK,
             };
             self.pending.push_back(Some(pending));
@@ -180,10 +202,11 @@ impl Outbound {
             if need < pending.need && pending.block.message.class == Class::Bulk {
                 (pending.need, pending.repairs, self.advanced_at) = (need, 0, now);
             }
+            let fell_short = knob!("SHORT", 1) > 0 && pending.fell_short(need, overdue.number);
             if need == 0 {
                 self.bytes -= pending.block.bytes();
                 *slot = None;
-            } else if pending.last.number < overdue.number && pending.last.at <= overdue.at {
+            } else if pending.last.number < overdue.number && (pending.last.at <= overdue.at || fell_short) {
                 lost.push((sequence, need));
             }
         }
@@ -200,9 +223,9 @@ impl Outbound {
     }
 
     /// Notes that more of a block has left.
-    pub fn on_sent(&mut self, sequence: u32, departure: Departure) {
+    pub fn on_sent(&mut self, sequence: u32, departure: Departure, datagrams: u32) {
         if let Some(pending) = self.get(sequence) {
-            pending.last = departure;
+            (pending.last, pending.sent_until) = (departure, departure.number + datagrams);
         }
     }
 
@@ -219,6 +242,7 @@ impl Outbound {
         // A receiver that has nothing is best served by the data itself, which needs no decoding.
         let first = if need == WHOLE_BLOCK { 0 } else { pending.next_index % MAX_SHARDS };
         (pending.next_index, pending.last, pending.repairs) = (first + plan.shards, departure, pending.repairs + 1);
+        pending.was_repaired = true;
         let block = pending.block.clone();
         Some((self.burst(sequence, &block, first), plan))
     }

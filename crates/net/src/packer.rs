@@ -17,6 +17,10 @@ impl Packer {
         self.used == 0
     }
 
+    pub fn len(&self) -> usize {
+        self.used
+    }
+
     /// The first datagram, from number `first` on, that can take `bytes` more within `room`. It may be a new one.
     pub fn find(&self, first: usize, bytes: usize, room: usize) -> usize {
         (first..self.used).find(|at| self.datagrams[*at].len() + bytes <= room).unwrap_or(self.used)

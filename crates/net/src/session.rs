@@ -269,7 +269,7 @@ impl Session {
         }
         if !packer.is_empty() {
             for &(class, sequence) in &packed.blocks {
-                self.on_block_sent(step, class, sequence);
+                self.on_block_sent(step, class, sequence, packer.len() as u32);
             }
             if ask {
                 self.ask_at = now + step.ask_every();
@@ -296,9 +296,9 @@ impl Session {
         step.out.packer = packer;
     }
 
-    fn on_block_sent(&mut self, step: &Step, class: Class, sequence: u32) {
+    fn on_block_sent(&mut self, step: &Step, class: Class, sequence: u32, datagrams: u32) {
         let departure = self.departure(step.now);
-        self.outbound[class as usize].on_sent(sequence, departure);
+        self.outbound[class as usize].on_sent(sequence, departure, datagrams);
         // While `Urgent` blocks keep leaving, each calls for a report as well as a probe would.
         if class == Class::Urgent && self.probes == 0 {
             self.probe_at = NEVER;

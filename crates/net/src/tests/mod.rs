@@ -2,6 +2,7 @@
 
 mod delivery;
 mod distance;
+mod fleet;
 mod followers;
 mod formats;
 mod guards;
