@@ -5,8 +5,9 @@ use crate::{MS, Micros, wire::LossCounts};
 const WINDOW: u32 = 4096;
 /// A missing datagram counts as lost only after this long, or the jitter if that is more, so that reordering does not look like loss.
 const SETTLE_AFTER: Micros = 30 * MS;
-/// A longer run of losses is an outage or an overflow. Redundancy mends neither, so it is not counted.
-const LONGEST_BURST: u32 = 128;
+/// A longer run of losses is an outage or an overflow. Redundancy mends neither, so it is not counted. The first is for a peer with
+/// priority. Any other sends long `Bulk` blocks, and its own queue drops those in runs that are far shorter.
+const LONGEST_BURST: (u32, u32) = (128, 24);
 
 /// One bit for each of the latest `WINDOW` numbers.
 struct Bits([u64; WINDOW as usize / 64]);
@@ -62,13 +63,22 @@ impl Arrivals {
     }
 
     /// Records an authentic datagram for which `is_new` held.
-    pub fn record(&mut self, now: Micros, number: u32, queued: bool, is_inside_send: bool, jitter: Micros) {
+    pub fn record(
+        &mut self,
+        now: Micros,
+        number: u32,
+        queued: bool,
+        is_inside_send: bool,
+        jitter: Micros,
+        priority: bool,
+    ) {
+        let longest_burst = if priority { LONGEST_BURST.0 } else { LONGEST_BURST.1 };
         if let Some(gap) = number.checked_sub(self.seen) {
             if gap >= WINDOW {
-                self.settle(self.seen);
+                self.settle(self.seen, longest_burst);
                 (self.settled, self.run) = (number, 0);
             }
-            self.settle((number + 1).saturating_sub(WINDOW));
+            self.settle((number + 1).saturating_sub(WINDOW), longest_burst);
             for skipped in number - gap.min(WINDOW)..number {
                 self.arrived.set(skipped, false);
             }
@@ -78,17 +88,17 @@ impl Arrivals {
         self.queued.set(number, queued);
         self.inside.set(number, is_inside_send);
         if now >= self.mark.1 + SETTLE_AFTER.max(jitter) {
-            self.settle(self.mark.0);
+            self.settle(self.mark.0, longest_burst);
             self.mark = (self.seen, now);
         }
     }
 
-    fn settle(&mut self, until: u32) {
+    fn settle(&mut self, until: u32, longest_burst: u32) {
         while self.settled < until {
             if self.arrived.get(self.settled) {
                 let queued = self.queued.get(self.settled);
                 if !queued && !self.follows_queued {
-                    let lost = if self.run <= knob!("BURST", LONGEST_BURST as u64) as u32 { self.run } else { 0 };
+                    let lost = if self.run <= longest_burst { self.run } else { 0 };
                     self.counts.datagrams += lost + 1;
                     self.counts.lost += lost;
                     self.counts.bursts += u32::from(lost > 0);

@@ -83,7 +83,7 @@ impl Estimator {
                 step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + held + waited));
             }
             let sample = self.sample(report, bytes_before);
-            step.path.offload.on_missing(step.now, sample.missing_bytes);
+            step.path.offload.on_missing(step.now, sample.missing_bytes, step.path.priority);
             if held <= STALE_AFTER {
                 step.path.on_queueing(step.now, step.shared, peer, report.queueing.into(), sample);
             }

@@ -8,15 +8,6 @@
 //! `endpoint` down takes the time and datagrams in and hands datagrams and messages out, and draws on the [`Entropy`]
 //! that it is given.
 
-/// A setting of an experiment, from the environment.
-#[allow(unused_macros)]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |value| value.parse().unwrap()))
-    }};
-}
-
 mod arrivals;
 mod assembly;
 mod cipher;

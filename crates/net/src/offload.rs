@@ -10,8 +10,7 @@ use crate::{MS, Micros, SECOND, output::Output, route::Route};
 
 /// It judges once reports have passed over this many riders and named none.
 const SAMPLE_RIDERS: usize = 32;
-/// A full queue drops whole sends too, and single datagrams would fill it further. So only from the second such verdict in a row
-/// do they leave one by one, for a while that grows eightfold each time from the first of these to the second.
+/// Datagrams then leave one by one for a while, which grows eightfold each time from the first of these to the second.
 const PAUSES: (Micros, Micros) = (250 * MS, 60 * SECOND);
 
 /// The riders of one send.
@@ -44,7 +43,6 @@ pub struct Offload {
     riders: usize,
     rider_bytes: usize,
     missing_bytes: usize,
-    /// How long the next one lasts.
     pause: Micros,
     paused_until: Micros,
 }
@@ -65,13 +63,17 @@ impl Offload {
     }
 
     /// Then takes what that report adds to the bytes that are missing.
-    pub fn on_missing(&mut self, now: Micros, bytes: usize) {
+    ///
+    /// A full queue drops whole sends too, and single datagrams would fill it further. So a peer without `priority`, whose sends
+    /// are long and can wait, gets its first pause only at the second verdict in a row.
+    pub fn on_missing(&mut self, now: Micros, bytes: usize, priority: bool) {
         self.missing_bytes += if self.riders > 0 { bytes } else { 0 };
         if self.riders >= SAMPLE_RIDERS {
             // What the newest send lacks shows only in the next report.
             if 4 * self.missing_bytes >= 3 * self.rider_bytes && now >= self.paused_until {
-                self.paused_until = now + match knob!("OFFLOAD", 1) { 0 => (8 * self.pause).clamp(PAUSES.0, PAUSES.1), 1 => self.pause, _ => 0 };
-                self.pause = (8 * self.pause).clamp(PAUSES.0, PAUSES.1);
+                let last = self.pause;
+                self.pause = (8 * last).clamp(PAUSES.0, PAUSES.1);
+                self.paused_until = now + if priority { self.pause } else { last };
             }
             (self.riders, self.rider_bytes, self.missing_bytes) = (0, 0, 0);
         }

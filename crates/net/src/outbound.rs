@@ -67,8 +67,8 @@ struct Pending {
 }
 
 impl Pending {
-    /// Whether a `Bulk` block has come, up to the `seen` number, with too few shards. No more can be on their way, and the next
-    /// report may be a tenth of a second off.
+    /// Whether the `seen` number shows that a `Bulk` block's send has arrived, with too few shards. The next report may be a tenth
+    /// of a second off, so this one must do. A repair is too short to tell its loss from its being overtaken.
     fn fell_short(&self, need: u8, seen: u32) -> bool {
         let has_passed = seen.saturating_add(LOST_TAIL) >= self.sent_until;
         self.block.message.class == Class::Bulk && need != WHOLE_BLOCK && !self.was_repaired && has_passed
@@ -119,16 +119,10 @@ impl Outbound {
         });
     }
 
-    /// What the `lost` blocks still need: those that have had no repair, and the others.
-    pub fn needed_bytes(&mut self, lost: &[(u32, u8)]) -> [usize; 2] {
-        let mut needed = [0; 2];
-        for (sequence, need) in lost {
-            if let Some(Pending { block, was_repaired, .. }) = self.get(*sequence) {
-                let shards = block.data_shards().min((*need).into());
-                needed[usize::from(*was_repaired)] += shards * block.message.shape.shard_bytes;
-            }
-        }
-        needed
+    /// What the `lost` blocks still need.
+    pub fn needed_bytes(&mut self, lost: &[(u32, u8)]) -> usize {
+        let of = |block: &Block, need: u8| block.data_shards().min(need.into()) * block.message.shape.shard_bytes;
+        lost.iter().filter_map(|(sequence, need)| Some(of(&self.get(*sequence)?.block, *need))).sum()
     }
 
     /// Whether a long block has been on its way since before `time`.
@@ -179,7 +173,7 @@ impl Outbound {
     }
 
     /// Forgets the blocks that have arrived, and returns their size. Adds to `lost` each other block that left before
-    /// `overdue` in both time and number, with the shards that it needs.
+    /// `overdue` in both time and number, or that fell short, with the shards that it needs.
     pub fn on_progress(
         &mut self,
         now: Micros,
@@ -202,11 +196,12 @@ impl Outbound {
             if need < pending.need && pending.block.message.class == Class::Bulk {
                 (pending.need, pending.repairs, self.advanced_at) = (need, 0, now);
             }
-            let fell_short = knob!("SHORT", 1) > 0 && pending.fell_short(need, overdue.number);
             if need == 0 {
                 self.bytes -= pending.block.bytes();
                 *slot = None;
-            } else if pending.last.number < overdue.number && (pending.last.at <= overdue.at || fell_short) {
+            } else if pending.last.number < overdue.number
+                && (pending.last.at <= overdue.at || pending.fell_short(need, overdue.number))
+            {
                 lost.push((sequence, need));
             }
         }
@@ -222,7 +217,7 @@ impl Outbound {
         self.get(sequence).is_some()
     }
 
-    /// Notes that more of a block has left.
+    /// Notes that more of a block has left, in a send of so many `datagrams`.
     pub fn on_sent(&mut self, sequence: u32, departure: Departure, datagrams: u32) {
         if let Some(pending) = self.get(sequence) {
             (pending.last, pending.sent_until) = (departure, departure.number + datagrams);

@@ -25,8 +25,8 @@ const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 const QUEUEING: Micros = 25 * MS;
 /// A link gives way only to a queue that has stood for this long. A machine that stalls leaves one that is gone sooner.
 const LASTING: Micros = 120 * MS;
-/// A line that drops most of a window, and then its repairs, has a queue too short for it, and perhaps too short to show as delay.
-/// For this long `Bulk` then goes a block at a time. Any queue drops a burst now and then, and that only shrinks the window.
+/// Any queue drops a burst now and then. A line that drops more than a whole window has dropped repairs too, so its queue is too
+/// short, and perhaps too short to show as delay. For this long `Bulk` then goes a block at a time.
 const CHOKED_FOR: Micros = SECOND;
 /// How much longer a link may get after it was found to be longer. Growth without end is a queue that the cut was too small for.
 const MOST_GROWTH: Micros = 100 * MS;
@@ -109,7 +109,7 @@ impl Path {
             loss: Loss::default(),
             estimate_at: 0,
             share_at: 0,
-            windows: [(MAX_WINDOW_BYTES[0], 0), ((knob!("FIRST_KB", 512) as usize) << 10, 0)],
+            windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
             queued_since: None,
             added_length: 0,
@@ -240,18 +240,16 @@ impl Path {
         now: Micros,
         shared: &Shared,
         acknowledged: usize,
-        needed: [usize; 2],
+        needed: usize,
         in_flight: usize,
     ) {
-        let (lane, [lost_once, lost_again]) = (Class::Bulk as usize, needed);
-        self.excess_lost_bytes = (self.excess_lost_bytes + lost_once + lost_again).saturating_sub(acknowledged);
-        if self.excess_lost_bytes > (if knob!("CHOKE", 2) == 4 { in_flight } else { in_flight / 2 }).max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
+        let lane = Class::Bulk as usize;
+        self.excess_lost_bytes = (self.excess_lost_bytes + needed).saturating_sub(acknowledged);
+        if self.excess_lost_bytes > in_flight.max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
             self.excess_lost_bytes = 0;
             self.windows[lane].0 = self.windows[lane].0.min(in_flight / 2).max(LEAST_WINDOW_BYTES[lane]);
-            if match knob!("CHOKE", 2) { 0 | 4 => true, 1 => lost_again > lost_once || self.choked_until.is_some(), 2 => lost_again > lost_once, _ => false } {
-                self.choked_until = Some(now + CHOKED_FOR);
-                shared.counters.chokes.add(1);
-            }
+            self.choked_until = Some(now + CHOKED_FOR);
+            shared.counters.chokes.add(1);
         }
         self.choked_until.take_if(|until| now >= *until);
     }
@@ -282,7 +280,7 @@ impl Path {
             *window = if full { in_flight.min(*window) / 2 } else { *window * 3 / 4 };
             *shrink_at = now + self.round_trip;
         }
-        *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], if lane == 1 { (knob!("MAXW_KB", 2048) as usize) << 10 } else { MAX_WINDOW_BYTES[lane] });
+        *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);
     }
 
     /// A receiver leaves out what a queue has dropped, by the delay of the datagrams around it. On a quiet link those are

@@ -87,7 +87,8 @@ impl Reporter {
     ) -> Micros {
         let queued_from = if priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
         let queueing = self.transit.record(now.saturating_sub(waited), body.stamp);
-        self.arrivals.record(now, number, queueing + waited >= queued_from, body.follows, self.transit.jitter());
+        let is_queued = queueing + waited >= queued_from;
+        self.arrivals.record(now, number, is_queued, body.follows, self.transit.jitter(), priority);
         self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
         self.heard_at = now;
         // The sender measures a full line by what arrives, and the relay's plain datagrams are most of that.

@@ -58,7 +58,7 @@ counters! {
     blocks_capped,
     /// Times that more shards were sent for a block that had not arrived.
     repairs,
-    /// Times that a link lost most of its `Bulk` window and of the repairs, and then sent one block at a time.
+    /// Times that a link lost more than its `Bulk` window, and then sent one block at a time.
     chokes,
     /// Times that a peer was asked for an overdue report.
     probes,

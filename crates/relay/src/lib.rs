@@ -8,15 +8,6 @@
 //! [`Relay::deadline`]. The same seed and inputs give the same outputs. Delivery is best effort and in any order: the
 //! protocol checks what a bundle holds and fetches what is missing.
 
-/// A setting of an experiment, from the environment.
-#[allow(unused_macros)]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |value| value.parse().unwrap()))
-    }};
-}
-
 mod asking;
 mod bulletin;
 mod bundle;

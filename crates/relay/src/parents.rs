@@ -64,7 +64,7 @@ struct Parent {
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
         now >= self.doubted_at + 2 * PROBE
-            || (self.lateness >= knob!("LATE", 170) as u32 && (now >= self.since + knob!("TENURE", 300) * MS || !self.has_delivered))
+            || (self.lateness >= TOO_LATE && (now >= self.since + TENURE || !self.has_delivered))
     }
 
     fn hear(&mut self, now: u64) {

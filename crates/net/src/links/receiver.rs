@@ -109,7 +109,8 @@ impl Receiver {
         // The socket may have overflowed during a long wait, so what is missing beside one is not taken for loss.
         let arrived_at = now.saturating_sub(waited);
         let queueing = self.transit.record(arrived_at, header.stamp);
-        self.arrivals.record(arrived_at, number, queueing + waited >= QUEUED, header.follows, self.transit.jitter());
+        let is_queued = queueing + waited >= QUEUED;
+        self.arrivals.record(arrived_at, number, is_queued, header.follows, self.transit.jitter(), true);
         let line_bytes = payload.len() + OVERHEAD_BYTES + UDP_IP_HEADER_BYTES;
         self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
     }

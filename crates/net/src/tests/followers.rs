@@ -80,28 +80,59 @@ fn stream(world: &mut World, seconds: u64, outage: Micros) -> Vec<Micros> {
     delays
 }
 
-#[test]
-fn a_stream_goes_on_at_once_after_a_burst_of_it_was_dropped() {
+/// The delay's p99 in ms, and each chunk's datagrams and sends, with such an `outage` at 20% loss.
+fn with_dropped_bursts(outage: Micros) -> (Micros, f64, f64) {
     let mut world = followers(0.2);
     stream(&mut world, 4, 0);
-    let delays = stream(&mut world, 20, 100 * MS);
-    assert!(delays.len() == 1_000 && delays[990] < 200, "{} came, and 1% took {:?} ms", delays.len(), delays.get(990));
+    let before = [world.datagrams, world.sends];
+    let delays = stream(&mut world, 20, outage);
+    assert_eq!(delays.len(), 1_000);
+    (delays[990], (world.datagrams - before[0]) as f64 / 1e3, (world.sends - before[1]) as f64 / 1e3)
 }
 
 #[test]
-#[ignore = "a benchmark"]
-fn a_stream_with_dropped_bursts() {
-    for outage_ms in [0, 20, 40, 60, 100, 160, 240] {
+fn a_stream_goes_on_at_once_after_a_burst_of_it_was_dropped() {
+    let (p99_ms, ..) = with_dropped_bursts(100 * MS);
+    assert!(p99_ms < 200, "{p99_ms}");
+}
+
+#[test]
+fn a_dropped_burst_is_not_taken_for_a_driver_that_cuts_sends() {
+    let (.., sends) = with_dropped_bursts(100 * MS);
+    assert!(sends < 2.2, "{sends}");
+}
+
+#[test]
+fn a_dropped_chunk_costs_its_repair_and_brings_the_others_no_parity() {
+    let [(_, calm, _), (_, dropping, _)] = [0, 40 * MS].map(with_dropped_bursts);
+    // Two chunks in fifty are sent again, with the parity of a repair.
+    assert!(dropping < 1.065 * calm, "{dropping} against {calm}");
+}
+
+#[test]
+fn a_chunk_that_falls_short_is_repaired_in_one_round_trip_however_that_varies() {
+    let mut world = followers(0.2);
+    world.jitter = 15 * MS;
+    for _ in 0..400 {
+        world.send_stamped(0, 1, Class::Bulk, 170_000);
+        world.run(100 * MS);
+    }
+    let late = world.latencies(1).into_iter().skip(50).filter(|delay| *delay > 70 * MS).count();
+    assert!(late <= 7, "{late} of 350");
+}
+
+#[test]
+fn a_stream_passes_a_driver_that_does_cut_sends() {
+    for passed in [0, 1] {
         let mut world = followers(0.2);
+        world.segments_passed = Some(passed);
         stream(&mut world, 4, 0);
-        let before = [world.datagrams, world.sends, world.stats(0).chokes as usize];
-        let delays = stream(&mut world, 40, outage_ms * MS);
-        let [p50, p90, p99] = [50, 90, 99].map(|percent| delays[delays.len() * percent / 100]);
-        let [datagrams, sends] = [world.datagrams - before[0], world.sends - before[1]].map(|all| all as f64 / 2e3);
-        let chokes = world.stats(0).chokes as usize - before[2];
-        println!(
-            "{outage_ms} ms: {} came, {p50} / {p90} / {p99} ms, {datagrams:.1} datagrams, {sends:.2} sends, {chokes} chokes",
-            delays.len()
+        let delays = stream(&mut world, 10, 0);
+        assert!(
+            delays.len() == 500 && delays[400] < 50,
+            "{} came with {passed} passed: {:?}",
+            delays.len(),
+            delays.get(400)
         );
     }
 }

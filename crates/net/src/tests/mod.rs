@@ -2,7 +2,6 @@
 
 mod delivery;
 mod distance;
-mod fleet;
 mod followers;
 mod formats;
 mod guards;

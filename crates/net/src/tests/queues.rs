@@ -151,7 +151,6 @@ fn a_page_crosses_a_line_on_which_it_takes_many_seconds() {
         world.send_stamped(0, 1, Class::Bulk, bytes);
         world.run(bytes as Micros * 25);
         assert_eq!(world.latencies(1).len(), 1, "{bytes}");
-        println!("PAGE {} {:?}", world.bytes[&0], world.stats(0).chokes);
         assert!(world.bytes[&0] < 4 * bytes, "{} for {bytes}", world.bytes[&0]);
     }
 }

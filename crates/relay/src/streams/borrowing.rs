@@ -130,7 +130,7 @@ impl Borrower {
     }
 
     fn slack(&self, now: u64) -> u64 {
-        knob!("SLACK", 1) * (self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63))
+        self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63)
     }
 
     fn copies(&self, now: u64, stripe: usize) -> f64 {
@@ -142,7 +142,7 @@ impl Borrower {
     fn restraint(&self, now: u64) -> u64 {
         let mut copies: [u64; ALL] = std::array::from_fn(|stripe| self.copies(now, stripe) as u64);
         copies.sort_unstable();
-        knob!("COPIES", 1) * (copies[ALL / 2].saturating_sub(FEW_COPIES_BYTES) / 2).min(MAX_SLACK)
+        (copies[ALL / 2].saturating_sub(FEW_COPIES_BYTES) / 2).min(MAX_SLACK)
     }
 
     pub fn promised(&mut self, now: u64, from: PublicKey, stripes: Stripes, chunks: u16) {
@@ -284,7 +284,7 @@ impl Borrower {
             self.lenders.truncate(REMEMBERED_LENDERS - 1);
             self.lenders.push_front(lender);
         }
-        let bytes = (knob!("LOAN_KB", 1024) as usize * 1024).min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
+        let bytes = MAX_LOAN_BYTES.min(FIRST_LOAN_BYTES << need.streak.min(8)) as u32;
         let request = Message::Borrow { range, bytes, checkpoint: cache.checkpoint.position() };
         io.stats.loans_asked += 1;
         io.send(vec![lender], Delivery::Urgent, request.encode());

@@ -253,7 +253,7 @@ impl Cache {
     fn move_end(&mut self, now: u64, fork: Position, end: Header) -> usize {
         let ripens = |header: &Header| {
             header.count > 0
-                || header.sequence % (knob!("RUN", CHUNK_FRAGMENTS as u64) as u32) == (knob!("RUN", CHUNK_FRAGMENTS as u64) as u32) - 1
+                || header.sequence % CHUNK_FRAGMENTS == CHUNK_FRAGMENTS - 1
                 || header.slot != self.ripe.slot
                 || header.time_ms >= self.ripe.time_ms.saturating_add(RIPE_MS)
         };
@@ -329,7 +329,7 @@ impl Cache {
 /// The stripes in which the next few fragments between two others can be.
 fn stripes_between(below: &Header, above: Position) -> Stripes {
     let run = |first: Position| {
-        let sequences = (first.sequence..u32::MAX).take(((knob!("RUN", CHUNK_FRAGMENTS as u64) as u32) * u32::from(STRIPES)) as usize);
+        let sequences = (first.sequence..u32::MAX).take((CHUNK_FRAGMENTS * u32::from(STRIPES)) as usize);
         sequences.map(move |sequence| Position { sequence, ..first }).take_while(move |at| *at < above)
     };
     let rest_of_slot = run(next(below.position())).take(match () {

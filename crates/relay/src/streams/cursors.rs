@@ -58,7 +58,7 @@ impl Cursors {
             if is_new {
                 told.generation = io.rng.random();
             }
-            let window = if self.is_paused { 0 } else { knob!("WINDOW_KB", 1024) as usize * 1024 };
+            let window = if self.is_paused { 0 } else { WINDOW_BYTES };
             let between =
                 |from, before| cache.weights(Range { stripes: Stripes::only(stripe), from: next(from), before });
             let (mut taken, mut held, lead) = (cache.taken.position(), 0, LEAD_BYTES[usize::from(part != Part::Leaf)]);
@@ -66,7 +66,7 @@ impl Cursors {
                 held += weight;
                 taken = if held <= lead { at } else { taken };
             }
-            if held >= lead + window * 7 / 10 {
+            if held >= lead + WINDOW_BYTES * 7 / 10 {
                 self.full = self.full.with(stripe);
             }
             let advance = || between(told.taken, next(taken)).map(|(_, weight)| weight).sum::<usize>();

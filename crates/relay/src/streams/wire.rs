@@ -18,7 +18,7 @@ pub(super) const CHUNK_FRAGMENTS: u32 = 4;
 
 pub(super) fn stripe_at(position: Position) -> Stripe {
     let stripes = u64::from(STRIPES);
-    ((position.slot.0 % stripes + u64::from(position.sequence / (knob!("RUN", CHUNK_FRAGMENTS as u64) as u32))) % stripes) as Stripe
+    ((position.slot.0 % stripes + u64::from(position.sequence / CHUNK_FRAGMENTS)) % stripes) as Stripe
 }
 
 /// A set of stripes, with a bit for each.
