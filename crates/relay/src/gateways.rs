@@ -75,6 +75,12 @@ impl Gateways {
         self.id.is_some()
     }
 
+    /// Whether this node is one of many gateways, and is on duty in `slot` or cannot keep up.
+    pub fn is_busy(&self, schedule: &Schedule, slot: Slot) -> bool {
+        let is_on_duty = |id| schedule.duty(slot).is_ok_and(|duty| duty.involves(id));
+        self.many && self.id.is_some_and(|id| self.weak.contains(&id) || is_on_duty(id))
+    }
+
     fn feeds(&self, id: GatewayId, stripe: Stripe) -> bool {
         !self.many || stripe_of(id) == stripe
     }

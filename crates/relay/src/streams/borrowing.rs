@@ -24,14 +24,11 @@ use crate::{
 
 /// A stripe is overdue once a later fragment has been here this long.
 const WAIT: u64 = 70 * MS;
-/// Each loan that proves needless adds this to the wait, up to a limit. The sum halves every second.
-const NEEDLESS: u64 = 20 * MS;
-const MAX_SLACK: u64 = 400 * MS;
-const HALF_LIFE: u64 = 1_000 * MS;
 /// On machines that are nearly full every parent is late, and loans make them later. So the bytes that come twice are summed by
 /// stripe, and halve in this time. Beyond a few in most stripes, each KiB adds half a millisecond to every wait and between loans.
 const COPIES_HALF_LIFE: u64 = 2_000 * MS;
 const FEW_COPIES_BYTES: u64 = 128 << 10;
+const MAX_RESTRAINT: u64 = 400 * MS;
 /// The stream counts as live for this long after a chunk that was not old.
 const LIVE: u64 = 300 * MS;
 /// A follower that is behind has nothing to do once its other stripes have brought nothing for this long.
@@ -105,8 +102,6 @@ pub(super) struct Borrower {
     live_until: u64,
     /// When a parent last changed. Its first chunk is then on its way.
     parents: [(Option<PublicKey>, u64); STRIPES as usize],
-    /// What is added to the wait, and when that was set.
-    slack: (u64, u64),
     /// By stripe, the bytes that have come twice, and when that was set.
     copies: [(f64, u64); STRIPES as usize],
     /// See [`crate::Relay::set_arrival_check`].
@@ -117,8 +112,8 @@ const ALL: usize = STRIPES as usize;
 
 impl Borrower {
     pub fn new() -> Borrower {
-        let (needs, lenders, live_until, parents, slack, copies) = Default::default();
-        Borrower { needs, lenders, live_until, parents, slack, copies, is_arriving: Box::new(|_| false) }
+        let (needs, lenders, live_until, parents, copies) = Default::default();
+        Borrower { needs, lenders, live_until, parents, copies, is_arriving: Box::new(|_| false) }
     }
 
     pub fn is_live(&self, now: u64) -> bool {
@@ -127,10 +122,6 @@ impl Borrower {
 
     pub fn has_asked(&self, key: &PublicKey) -> bool {
         self.lenders.contains(key)
-    }
-
-    fn slack(&self, now: u64) -> u64 {
-        self.slack.0 >> ((now - self.slack.1) / HALF_LIFE).min(63)
     }
 
     fn copies(&self, now: u64, stripe: usize) -> f64 {
@@ -142,7 +133,7 @@ impl Borrower {
     fn restraint(&self, now: u64) -> u64 {
         let mut copies: [u64; ALL] = std::array::from_fn(|stripe| self.copies(now, stripe) as u64);
         copies.sort_unstable();
-        (copies[ALL / 2].saturating_sub(FEW_COPIES_BYTES) / 2).min(MAX_SLACK)
+        (copies[ALL / 2].saturating_sub(FEW_COPIES_BYTES) / 2).min(MAX_RESTRAINT)
     }
 
     pub fn promised(&mut self, now: u64, from: PublicKey, stripes: Stripes, chunks: u16) {
@@ -171,8 +162,6 @@ impl Borrower {
         }
         if is_from_parent {
             self.needs[at].is_on_loan = false;
-        } else if !is_news {
-            self.slack = ((self.slack(now) + NEEDLESS).min(MAX_SLACK), now);
         }
         for place in [at, ALL] {
             let need = &mut self.needs[place];
@@ -233,14 +222,14 @@ impl Borrower {
     }
 
     fn overdue_at(&self, now: u64, cache: &Cache, place: usize, gap: Gap, restraint: u64) -> u64 {
-        let (need, wait) = (&self.needs[place], WAIT + self.slack(now));
+        let need = &self.needs[place];
         if place == ALL {
             let adopted_at = self.parents.iter().map(|(_, since)| *since).min().unwrap_or(0);
             let is_fed = (0..ALL)
                 .any(|at| self.parents[at].0.is_some() && self.needs[at].grew_at > need.asked_at && !need.is_on_loan);
             let silence = match () {
                 () if need.has_helped && !is_fed && !self.is_live(now) => 0,
-                () => SILENCES[usize::from(!cache.is_busy())] + self.slack(now),
+                () => SILENCES[usize::from(!cache.is_busy())],
             };
             return gap.since.max(adopted_at) + silence;
         }
@@ -248,7 +237,7 @@ impl Borrower {
         if parent.is_none() {
             return gap.since + WAIT / 4;
         }
-        let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + wait;
+        let overdue_at = gap.since.max(adopted_at.saturating_sub(WAIT / 2)) + WAIT;
         if self.is_live(now) || need.is_on_loan || need.is_slow(now.saturating_sub(restraint)) {
             return overdue_at;
         }

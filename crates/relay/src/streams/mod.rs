@@ -234,6 +234,7 @@ impl Relay {
 
     pub(crate) fn tick_streams(&mut self) {
         self.streams.sender.keep_children(|key, stripe| self.children.has(key, stripe));
+        self.streams.sender.is_busy = self.gateways.is_busy(&self.schedule, self.present.slot());
         let family = (!self.gateways.seated()).then(|| Family {
             parents: std::array::from_fn(|stripe| {
                 Some((self.parents.of(stripe as u8)?, self.parents.part(&self.io.me, stripe as u8)))

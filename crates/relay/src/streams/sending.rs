@@ -22,7 +22,8 @@ const PAGE_BYTES: usize = 512 << 10;
 /// A chunk that has been here this long is old.
 const FRESH: u64 = 200 * MS;
 /// Anyone can claim to be behind. So a child gets old chunks at this rate at most, which is nine times its share of the peak.
-const CATCH_UP_BYTES_PER_S: u64 = 16_000_000;
+/// A busy gateway gives it three times.
+const CATCH_UP_BYTES_PER_S: [u64; 2] = [16_000_000, 5_500_000];
 /// What a follower lends in all, and a gateway.
 const LOAN_BYTES_PER_S: [u64; 2] = [24_000_000, 6_000_000];
 /// How far either rate may be overdrawn.
@@ -66,13 +67,17 @@ impl Stream {
     }
 
     /// Sends the next chunk below `before`, and says whether there was one.
-    fn send_next(&mut self, batch: &mut Batch, shelf: &Shelf, before: Position) -> bool {
+    fn send_next(&mut self, batch: &mut Batch, shelf: &Shelf, before: Position, is_busy: bool) -> bool {
         let Some((mut chunk, is_old)) = shelf.chunk(self.range(before), batch.old_before()) else { return false };
         let (last, bytes) = extent(&chunk);
         self.from = next(last);
         self.outstanding.push_back((last, bytes));
         if is_old {
-            self.catching_up.charge(Moment::from_micros(batch.now), bytes as u64, CATCH_UP_BYTES_PER_S);
+            self.catching_up.charge(
+                Moment::from_micros(batch.now),
+                bytes as u64,
+                CATCH_UP_BYTES_PER_S[usize::from(is_busy)],
+            );
         }
         // A child that is far behind learns so once in each slot.
         let newest = &batch.cache.newest;
@@ -164,6 +169,8 @@ fn read_of(range: Range, bytes: usize) -> Read {
 pub(super) struct Sender {
     /// A gateway passes on only its log, and lends less.
     pub is_gateway: bool,
+    /// One that saving needs leaves loans to the others.
+    pub is_busy: bool,
     /// The reads that the node has yet to be told of.
     pub unread: Vec<Read>,
     streams: Vec<Stream>,
@@ -225,7 +232,7 @@ impl Sender {
                     let read = read_of(stream.range(END), stream.window() / 2);
                     self.read(read);
                     self.streams[at].awaits = Some(read);
-                } else if stream.send_next(&mut batch, &cache.shelf, before) {
+                } else if stream.send_next(&mut batch, &cache.shelf, before, self.is_busy) {
                     continue;
                 }
                 break;
@@ -258,7 +265,7 @@ impl Sender {
                 None => stream.reread_at = io.now + REREAD,
                 // The final log has no more of the stripe.
                 Some(None) => stream.from = stream.from.max(next(cache.floor)),
-                Some(Some(_)) => while stream.send_next(&mut batch, &shelf, END) {},
+                Some(Some(_)) => while stream.send_next(&mut batch, &shelf, END, self.is_busy) {},
             }
         }
         batch.send(io);
@@ -270,7 +277,8 @@ impl Sender {
     pub fn lend(&mut self, io: &mut Io, cache: &Cache, mut loan: Loan) {
         loan.bytes = loan.bytes.min(MAX_LOAN_BYTES);
         let is_on_disk = loan.range.from <= cache.floor;
-        if self.lending.debt(Moment::from_micros(io.now)) > BURST
+        if self.is_busy
+            || self.lending.debt(Moment::from_micros(io.now)) > BURST
             || (is_on_disk && self.from_disk.len() == MAX_LOANS_FROM_DISK)
         {
             // Requests cost their senders next to nothing, so a refusal is not worth repairing.

@@ -410,9 +410,10 @@ fn the_cache_is_bounded_whatever_a_parent_sends() {
 }
 
 /// The megabytes that a node with a long log sends in a second to a peer that says `ask(step)` in each step.
-fn served_mb(is_gateway: bool, ask: impl Fn(u32) -> Message) -> usize {
+fn served_mb([is_gateway, is_busy]: [bool; 2], ask: impl Fn(u32) -> Message) -> usize {
     let (log, mut node) = (log(100, 100_000), Node::new(1, (!is_gateway).then(Family::default)));
     node.give_protocol(saved(&log));
+    node.streams.sender.is_busy = is_busy;
     let sent = |step| {
         node.io.now = 1_000 * MS + u64::from(step) * STEP;
         node.receive(key(2), &ask(step).encode());
@@ -429,9 +430,11 @@ fn a_greedy_child_or_borrower_gets_a_ration() {
         let cursor = Cursor { stripe: 1, generation, taken: Position::default(), window: u32::MAX };
         Message::Cursor { cursor, part: Part::Leaf }
     };
-    let served = [served_mb(true, borrow), served_mb(false, borrow), served_mb(false, begin_again)];
+    let [follower, gateway, busy_gateway] = [[false, false], [true, false], [true, true]];
+    let served = [served_mb(gateway, borrow), served_mb(follower, borrow), served_mb(follower, begin_again)];
     // The rates, and one burst.
     assert!(served.iter().zip([6, 24, 16]).all(|(mb, rate)| (rate..=rate + 4).contains(mb)), "{served:?}");
+    assert_eq!([served_mb(busy_gateway, borrow), served_mb(busy_gateway, begin_again)], [0, 6]);
 }
 
 #[test]

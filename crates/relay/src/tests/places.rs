@@ -129,6 +129,20 @@ fn any_number_of_followers_get_a_gateways_places_and_one_more_in_each_stripe() {
     }
 }
 
+#[test]
+fn only_among_many_is_a_gateway_too_busy_to_lend_while_it_is_on_duty_or_cannot_keep_up() {
+    for gateways in [8, 20] {
+        let schedule = schedule_of(gateways);
+        for id in 0..gateways {
+            let Bench { mut relay, .. } = Bench::within(id, schedule.clone());
+            let is_on_duty = schedule.duty(SLOT).unwrap().involves(id);
+            assert_eq!(relay.gateways.is_busy(&schedule, SLOT), gateways == 20 && is_on_duty);
+            relay.set_weak(vec![id]);
+            assert_eq!(relay.gateways.is_busy(&schedule, SLOT), gateways == 20);
+        }
+    }
+}
+
 /// A follower whose home stripe stalls below so many `levels`. Returns after how many tenths of a second it complains, and to whom.
 fn complaint(levels: u32) -> (usize, PublicKey, Bench) {
     let ((mut bench, parents), home) = (Bench::follower(), home_stripe(&key(100).public()));
