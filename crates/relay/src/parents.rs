@@ -141,7 +141,7 @@ pub(crate) struct Own {
 pub(crate) struct Parents {
     feeds: [Feed; STRIPES as usize],
     shunned: Shunned,
-    /// When the last new chunk came, whether no silence has followed it yet, and a moving average of the pauses.
+    /// When the last new chunk came, whether a silence after it is still to be acted on, and a moving average of the pauses.
     fed_at: u64,
     is_fed: bool,
     usual_pause: u64,
@@ -200,9 +200,11 @@ impl Parents {
     }
 
     /// Scores the parent of `stripe` on a new chunk, which it or a lender has brought first.
-    pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool) {
+    ///
+    /// A follower that is behind gets its chunks in bursts. So a silence after one that `is_old` is no sign of a stall.
+    pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool, is_old: bool) {
         let pause = (now - std::mem::replace(&mut self.fed_at, now)).min(PROBE);
-        self.is_fed = true;
+        self.is_fed = !is_old;
         self.usual_pause = (15 * self.usual_pause + pause) / 16;
         let feed = &mut self.feeds[usize::from(stripe)];
         feed.stalled_since = None;

@@ -179,7 +179,7 @@ impl Relay {
             self.io.stats.bytes_repeated += chunk.bytes.len() as u64;
         }
         for stripe in new.iter() {
-            self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from));
+            self.parents.score(self.io.now, stripe, self.parents.of(stripe) == Some(chunk.from), chunk.is_old);
         }
     }
 

@@ -179,11 +179,23 @@ fn a_silence_makes_a_follower_below_the_top_complain_but_it_declines_the_place_i
     let parent = parents[usize::from(home)];
     bench.tell(parent, Message::Accept { stripe: home, path: vec![key(300).public()] });
     for _ in 0..30 {
-        bench.relay.parents.score(bench.now.at.micros(), home, true);
+        bench.relay.parents.score(bench.now.at.micros(), home, true, false);
         assert_eq!(bench.wait(15).subscriptions(), []);
     }
     let [(gateway, ..)] = bench.wait(60).subscriptions()[..] else { panic!("one complaint") };
-    bench.relay.parents.score(bench.now.at.micros(), home, true);
+    bench.relay.parents.score(bench.now.at.micros(), home, true, false);
     let sent = bench.tell(gateway, Message::Accept { stripe: home, path: Vec::new() }).sent;
     assert_eq!(sent, [(gateway, Message::Leave { stripe: home, was_late: false })]);
+}
+
+#[test]
+fn a_silence_after_old_chunks_moves_nobody() {
+    let ((mut bench, parents), home) = (Bench::follower(), home_stripe(&key(100).public()));
+    bench.tell(parents[usize::from(home)], Message::Accept { stripe: home, path: vec![key(300).public()] });
+    for pause_ms in [[15; 30].as_slice(), &[60, 100, 100]].concat() {
+        if pause_ms == 15 {
+            bench.relay.parents.score(bench.now.at.micros(), home, true, true);
+        }
+        assert_eq!(bench.wait(pause_ms).subscriptions(), []);
+    }
 }
