@@ -48,7 +48,7 @@ pub struct Offload {
 }
 
 impl Offload {
-    /// Begins a send. If it `is_check`, a probe or its answer, or follows a pause, the first datagram leaves alone, to get past any driver.
+    /// Begins a send. If it `is_check`, a probe or its answer, or follows a verdict, the first datagram leaves alone, to get past any driver.
     pub fn begin_send(&self, now: Micros, is_check: bool) -> Riders {
         let leaders = if now < self.paused_until { usize::MAX } else { 1 + usize::from(is_check || self.pause > 0) };
         Riders { leaders, ..Riders::default() }
@@ -63,13 +63,17 @@ impl Offload {
     }
 
     /// Then takes what that report adds to the bytes that are missing.
-    pub fn on_missing(&mut self, now: Micros, bytes: usize) {
+    ///
+    /// A full queue drops whole sends too, and single datagrams would fill it further. So a peer without `priority`, whose sends
+    /// are long and can wait, gets its first pause only at the second verdict in a row.
+    pub fn on_missing(&mut self, now: Micros, bytes: usize, priority: bool) {
         self.missing_bytes += if self.riders > 0 { bytes } else { 0 };
         if self.riders >= SAMPLE_RIDERS {
             // What the newest send lacks shows only in the next report.
             if 4 * self.missing_bytes >= 3 * self.rider_bytes && now >= self.paused_until {
-                self.pause = (8 * self.pause).clamp(PAUSES.0, PAUSES.1);
-                self.paused_until = now + self.pause;
+                let last = self.pause;
+                self.pause = (8 * last).clamp(PAUSES.0, PAUSES.1);
+                self.paused_until = now + if priority { self.pause } else { last };
             }
             (self.riders, self.rider_bytes, self.missing_bytes) = (0, 0, 0);
         }

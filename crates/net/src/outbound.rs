@@ -15,6 +15,8 @@ const MAX_REPAIRS: u8 = 10;
 const GIVE_UP_AFTER: Micros = 3 * SECOND;
 /// So a peer that reads slowly on purpose holds a block for no longer than this.
 const LONGEST_STAY: Micros = 15 * SECOND;
+/// So many datagrams at the end of a send are often lost.
+const LOST_TAIL: u32 = 4;
 /// Blocks that are never repaired are not kept, and may be overtaken by this many later ones.
 const UNKEPT_REORDER_BLOCKS: u16 = 256;
 
@@ -57,8 +59,20 @@ struct Pending {
     first_at: Micros,
     last: Departure,
     repairs: u8,
+    was_repaired: bool,
+    /// The number that follows its last send.
+    sent_until: u32,
     /// The fewest shards that it has been reported to need.
     need: u8,
+}
+
+impl Pending {
+    /// Whether the `seen` number shows that a `Bulk` block's send has arrived, with too few shards. The next report may be a tenth
+    /// of a second off, so this one must do. A repair is too short to tell its loss from its being overtaken.
+    fn fell_short(&self, need: u8, seen: u32) -> bool {
+        let has_passed = seen.saturating_add(LOST_TAIL) >= self.sent_until;
+        self.block.message.class == Class::Bulk && need != WHOLE_BLOCK && !self.was_repaired && has_passed
+    }
 }
 
 #[derive(Default)]
@@ -136,6 +150,8 @@ impl Outbound {
                 first_at: departure.at,
                 last: departure,
                 repairs: 0,
+                was_repaired: false,
+                sent_until: u32::MAX,
                 need: WHOLE_BLOCK,
             };
             self.pending.push_back(Some(pending));
@@ -157,7 +173,7 @@ impl Outbound {
     }
 
     /// Forgets the blocks that have arrived, and returns their size. Adds to `lost` each other block that left before
-    /// `overdue` in both time and number, with the shards that it needs.
+    /// `overdue` in both time and number, or that fell short, with the shards that it needs.
     pub fn on_progress(
         &mut self,
         now: Micros,
@@ -183,7 +199,9 @@ impl Outbound {
             if need == 0 {
                 self.bytes -= pending.block.bytes();
                 *slot = None;
-            } else if pending.last.number < overdue.number && pending.last.at <= overdue.at {
+            } else if pending.last.number < overdue.number
+                && (pending.last.at <= overdue.at || pending.fell_short(need, overdue.number))
+            {
                 lost.push((sequence, need));
             }
         }
@@ -199,10 +217,10 @@ impl Outbound {
         self.get(sequence).is_some()
     }
 
-    /// Notes that more of a block has left.
-    pub fn on_sent(&mut self, sequence: u32, departure: Departure) {
+    /// Notes that more of a block has left, in a send of so many `datagrams`.
+    pub fn on_sent(&mut self, sequence: u32, departure: Departure, datagrams: u32) {
         if let Some(pending) = self.get(sequence) {
-            pending.last = departure;
+            (pending.last, pending.sent_until) = (departure, departure.number + datagrams);
         }
     }
 
@@ -219,6 +237,7 @@ impl Outbound {
         // A receiver that has nothing is best served by the data itself, which needs no decoding.
         let first = if need == WHOLE_BLOCK { 0 } else { pending.next_index % MAX_SHARDS };
         (pending.next_index, pending.last, pending.repairs) = (first + plan.shards, departure, pending.repairs + 1);
+        pending.was_repaired = true;
         let block = pending.block.clone();
         Some((self.burst(sequence, &block, first), plan))
     }

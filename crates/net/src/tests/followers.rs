@@ -1,7 +1,7 @@
 //! Links without priority, whose far end is slow.
 
 use super::{Line, World, config};
-use crate::{Class, MS, SECOND};
+use crate::{Class, MS, Micros, SECOND};
 
 /// Node 0 sends node 1, which has no priority, a shard of 15 KB every 100 ms. Returns the percentage that arrived.
 fn feed(world: &mut World, seconds: usize) -> usize {
@@ -64,4 +64,75 @@ fn a_silent_follower_is_probed_about_five_times_a_second() {
     world.run(8 * SECOND);
     let probes = world.stats(0).probes - before;
     assert!((35..45).contains(&probes), "{probes}");
+}
+
+/// Node 0 sends a stripe at the peak, and all that it sends is dropped for `outage` in each second. Gives the chunks' delays in ms.
+fn stream(world: &mut World, seconds: u64, outage: Micros) -> Vec<Micros> {
+    for _ in 0..50 * seconds {
+        world.line = (world.now % SECOND < outage).then_some(Line { bytes_per_micro: 1, queue: 0, free_at: 0 });
+        world.send_stamped(0, 1, Class::Bulk, 36_000);
+        world.run(20 * MS);
+    }
+    world.line = None;
+    world.run(SECOND);
+    let mut delays = Vec::from_iter(world.latencies(1).iter().map(|delay| delay / MS));
+    delays.sort_unstable();
+    delays
+}
+
+/// The delay's p99 in ms, and each chunk's datagrams and sends, with such an `outage` at 20% loss.
+fn with_dropped_bursts(outage: Micros) -> (Micros, f64, f64) {
+    let mut world = followers(0.2);
+    stream(&mut world, 4, 0);
+    let before = [world.datagrams, world.sends];
+    let delays = stream(&mut world, 20, outage);
+    assert_eq!(delays.len(), 1_000);
+    (delays[990], (world.datagrams - before[0]) as f64 / 1e3, (world.sends - before[1]) as f64 / 1e3)
+}
+
+#[test]
+fn a_stream_goes_on_at_once_after_a_burst_of_it_was_dropped() {
+    let (p99_ms, ..) = with_dropped_bursts(100 * MS);
+    assert!(p99_ms < 200, "{p99_ms}");
+}
+
+#[test]
+fn a_dropped_burst_is_not_taken_for_a_driver_that_cuts_sends() {
+    let (.., sends) = with_dropped_bursts(100 * MS);
+    assert!(sends < 2.2, "{sends}");
+}
+
+#[test]
+fn a_dropped_chunk_costs_its_repair_and_brings_the_others_no_parity() {
+    let [(_, calm, _), (_, dropping, _)] = [0, 40 * MS].map(with_dropped_bursts);
+    // Two chunks in fifty are sent again, with the parity of a repair.
+    assert!(dropping < 1.065 * calm, "{dropping} against {calm}");
+}
+
+#[test]
+fn a_chunk_that_falls_short_is_repaired_in_one_round_trip_however_that_varies() {
+    let mut world = followers(0.2);
+    world.jitter = 15 * MS;
+    for _ in 0..400 {
+        world.send_stamped(0, 1, Class::Bulk, 170_000);
+        world.run(100 * MS);
+    }
+    let late = world.latencies(1).into_iter().skip(50).filter(|delay| *delay > 70 * MS).count();
+    assert!(late <= 7, "{late} of 350");
+}
+
+#[test]
+fn a_stream_passes_a_driver_that_does_cut_sends() {
+    for passed in [0, 1] {
+        let mut world = followers(0.2);
+        world.segments_passed = Some(passed);
+        stream(&mut world, 4, 0);
+        let delays = stream(&mut world, 10, 0);
+        assert!(
+            delays.len() == 500 && delays[400] < 50,
+            "{} came with {passed} passed: {:?}",
+            delays.len(),
+            delays.get(400)
+        );
+    }
 }

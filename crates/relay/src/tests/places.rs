@@ -129,6 +129,20 @@ fn any_number_of_followers_get_a_gateways_places_and_one_more_in_each_stripe() {
     }
 }
 
+#[test]
+fn only_among_many_is_a_gateway_too_busy_to_lend_while_it_is_on_duty_or_cannot_keep_up() {
+    for gateways in [8, 20] {
+        let schedule = schedule_of(gateways);
+        for id in 0..gateways {
+            let Bench { mut relay, .. } = Bench::within(id, schedule.clone());
+            let is_on_duty = schedule.duty(SLOT).unwrap().involves(id);
+            assert_eq!(relay.gateways.is_busy(&schedule, SLOT), gateways == 20 && is_on_duty);
+            relay.set_weak(vec![id]);
+            assert_eq!(relay.gateways.is_busy(&schedule, SLOT), gateways == 20);
+        }
+    }
+}
+
 /// A follower whose home stripe stalls below so many `levels`. Returns after how many tenths of a second it complains, and to whom.
 fn complaint(levels: u32) -> (usize, PublicKey, Bench) {
     let ((mut bench, parents), home) = (Bench::follower(), home_stripe(&key(100).public()));
@@ -165,11 +179,23 @@ fn a_silence_makes_a_follower_below_the_top_complain_but_it_declines_the_place_i
     let parent = parents[usize::from(home)];
     bench.tell(parent, Message::Accept { stripe: home, path: vec![key(300).public()] });
     for _ in 0..30 {
-        bench.relay.parents.score(bench.now.at.micros(), home, true);
+        bench.relay.parents.score(bench.now.at.micros(), home, true, false);
         assert_eq!(bench.wait(15).subscriptions(), []);
     }
     let [(gateway, ..)] = bench.wait(60).subscriptions()[..] else { panic!("one complaint") };
-    bench.relay.parents.score(bench.now.at.micros(), home, true);
+    bench.relay.parents.score(bench.now.at.micros(), home, true, false);
     let sent = bench.tell(gateway, Message::Accept { stripe: home, path: Vec::new() }).sent;
     assert_eq!(sent, [(gateway, Message::Leave { stripe: home, was_late: false })]);
+}
+
+#[test]
+fn a_silence_after_old_chunks_moves_nobody() {
+    let ((mut bench, parents), home) = (Bench::follower(), home_stripe(&key(100).public()));
+    bench.tell(parents[usize::from(home)], Message::Accept { stripe: home, path: vec![key(300).public()] });
+    for pause_ms in [[15; 30].as_slice(), &[60, 100, 100]].concat() {
+        if pause_ms == 15 {
+            bench.relay.parents.score(bench.now.at.micros(), home, true, true);
+        }
+        assert_eq!(bench.wait(pause_ms).subscriptions(), []);
+    }
 }
