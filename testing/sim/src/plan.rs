@@ -202,6 +202,8 @@ pub struct Plan {
     pub bursts_per_s: u64,
     /// The gateway that gets nine in ten of them.
     pub busiest: Option<usize>,
+    /// Whether that one gets the tenth too.
+    pub busiest_gets_all: bool,
     /// The share of new transactions that name a predecessor, where the rules let them. At 100 each connection is one chain.
     /// Below that, some name a transaction of another connection.
     pub successors_percent: u32,
@@ -242,6 +244,7 @@ impl Plan {
             has_balances: true,
             bursts_per_s: 5,
             busiest: None,
+            busiest_gets_all: false,
             successors_percent: 0,
             patience_ms: 3_000,
             heal_ms: 10 * SLOT_MS,

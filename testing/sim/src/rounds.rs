@@ -19,7 +19,7 @@ impl World<'_> {
     pub fn burst(&mut self) {
         let index =
             self.rng.usize(..self.plan.gateways + self.plan.spares).min(self.rng.usize(..self.plan.gateways + 4));
-        let index = self.plan.busiest.filter(|_| self.rng.u32(..10) > 0).unwrap_or(index);
+        let index = self.plan.busiest.filter(|_| self.plan.busiest_gets_all || self.rng.u32(..10) > 0).unwrap_or(index);
         if self.hosts[index].process.is_none() {
             return;
         }

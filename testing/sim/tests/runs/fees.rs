@@ -2,7 +2,7 @@
 
 use tidewater_sim::{Action::*, Lie as L, Mix, Plan, Target::*};
 
-use crate::{count, each_seed, longest_gap, short};
+use crate::{count, duty, each_seed, longest_gap, seeds_with, short};
 
 const MIB: u64 = 1 << 20;
 
@@ -58,4 +58,26 @@ fn a_gateway_that_registers_again_signs_under_its_new_id() {
             .with(51_000, Hosts(&[8]), RegisterAgain, None)
     });
     assert_eq!((count(&outcomes, "new id"), count(&outcomes, "bytes billed to an honest leader")), (1, 0));
+}
+
+/// All users are at one gateway, so only its appeals can depose a leader.
+#[test]
+fn a_censor_loses_its_turn_after_others_have_given_way_to_many_appeals() {
+    let takeovers = [false, true].map(|has_fees| {
+        let plan = |seed| {
+            let users = Plan { payload_bytes: 12_000, bursts_per_s: 8, busiest: Some(0), ..short(seed, 8) };
+            let gives_way = Lie(L::CensorOneGateway);
+            Plan { heal_ms: 42_000, has_fees, busiest_gets_all: true, ..users }.with(
+                0,
+                Hosts(&[1, 2, 3, 4, 5, 6, 7]),
+                gives_way,
+                Some(36_000),
+            )
+        };
+        let seed = seeds_with(plan, |schedule| duty(schedule, 19).leader != 0).next().unwrap();
+        let outcomes = each_seed(1, |_| plan(seed).with(38_100, Leader, Lie(L::Censor), Some(1_800)));
+        assert!(count(&outcomes, "censor at one gateway") >= 12 && count(&outcomes, "censor") > 0);
+        count(&outcomes, "takeover")
+    });
+    assert_eq!(takeovers, [1, 1], "without fees and with them");
 }
