@@ -9,7 +9,7 @@ The ledger's half is in `inbox`, and [the gateways' half](#the-gateways-half) in
 
 ```
 Fees  { free_bytes_per_s, target_bytes_per_s, least_price, most_price }     in `Money`, as in withdrawals.md; prices are for a MiB
-Total { gateway, slot, fragment: Hash, bytes }                              signed as tagged("total", Total), for the purpose `ledger` and this chain
+Total { gateway, slot, covers, bytes }                                      signed as tagged("total", Total), for the purpose `ledger` and this chain
 Bill  { slot, leader, witnesses, price, times, bytes, its fragments' hashes, each gateway's highest total, closes_height }
 Tab   { gateway, brought_bytes, paid, earned, debt, credit, free_from_ms }  one for each stake, under the state root
 Funds { price, open_from, purses: [{ gateway, staker, available }] }        all that a gateway reads of it, once in a block
@@ -95,15 +95,12 @@ Each leader forgives a 64th of the allowance, in a set of 64, so all together fo
 
 ### Appeals
 
-Every gateway forwards an appeal, the leader takes the first copy, and only the appellant signs. One that never does could make leaders pay for 64 KiB a second through each of 64 forwarders, and get those barred.
-So a forwarder takes 256 KiB from one appellant, and then its own share of that one's allowance. Only what gets saved counts, so a censor cannot use that up by ignoring it.
-Rejected: forwarders naming the appellant to the leader. That needs signed appeals, and a leader that then refuses must prove to the forwarders that it is no censor.
+Every gateway forwards an appeal, and the leader takes the first copy. At first each forwarder had a budget for each appellant, which broke promise 9. Now [the appellant signs for each appeal](signed-appeals.md).
 
 ### What a liar can still shift to honest leaders
 
 - 4 MiB and a fragment for each leader, so about 270 MiB in a set of 64, which costs each of them 0.006% of a stake at the top price. It gets that again from a leader that restarts, and by leaving and staking anew, which takes over ten minutes.
-- 16 MiB of appeals, as often.
-- Then two allowances, and a 32nd of what it pays for.
+- Then one allowance, and a 32nd of what it pays for.
 - Its bytes of the last second before a leader's crash.
 
 ### Not built

@@ -1,28 +1,22 @@
-//! Which transactions a gateway can afford to take, and whose appeals.
+//! Which transactions a gateway can afford to take.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    hash::Hash,
-};
+use std::{collections::VecDeque, hash::Hash};
 
-use tidewater_rules::{Fees, GatewayId, MAX_PAYLOAD_BYTES, Schedule, Slot};
-use tidewater_time::{Moment, RateLimiter, Span};
+use tidewater_rules::{Fees, GatewayId, Schedule, Slot};
+use tidewater_time::{Moment, Span};
 
 use crate::{Funds, SharedBucket, fees_of};
 
 /// What is sponsored and not used is kept for this long.
 const SPONSORED_BURST: Span = Span::from_ms(2_000);
-/// How much of one gateway's appeals may be saved at once.
-const APPEAL_BURST_BYTES: u64 = 2 * MAX_PAYLOAD_BYTES as u64;
 
 /// `C` tells clients apart.
 pub struct Budget<C> {
     /// How much it pays for that nobody vouches for.
     pub sponsored_bytes_per_s: u64,
-    /// The running slot, its fees, and the size of its set.
+    /// The running slot and its fees.
     slot: Slot,
     fees: Option<Fees>,
-    gateways: u64,
     /// How many bytes its balance buys. Until the ledger has said, it goes on as if they were enough.
     affordable_bytes: Option<u64>,
     /// What it has taken at its own cost and the ledger has yet to charge, by slot and in all.
@@ -30,34 +24,28 @@ pub struct Budget<C> {
     unbilled_bytes: u64,
     allowance: SharedBucket<C>,
     sponsored: SharedBucket<C>,
-    appeals: BTreeMap<GatewayId, RateLimiter>,
 }
 
 impl<C> Default for Budget<C> {
     fn default() -> Self {
-        let (unbilled, allowance, sponsored, appeals) = Default::default();
+        let (unbilled, allowance, sponsored) = Default::default();
         Budget {
             sponsored_bytes_per_s: 0,
             slot: Slot::MAX,
             fees: None,
-            gateways: 1,
             affordable_bytes: None,
             unbilled,
             unbilled_bytes: 0,
             allowance,
             sponsored,
-            appeals,
         }
     }
 }
 
 impl<C: Copy + Eq + Hash> Budget<C> {
     pub fn follow_slot(&mut self, schedule: &Schedule, running: Slot) {
-        if running != self.slot
-            && let Ok(epoch) = schedule.epoch(running)
-        {
-            (self.slot, self.fees, self.gateways) = (running, fees_of(schedule, running), epoch.members.len() as u64);
-            self.appeals.retain(|id, _| schedule.member(*id).is_some());
+        if running != self.slot && schedule.epoch(running).is_ok() {
+            (self.slot, self.fees) = (running, fees_of(schedule, running));
         }
     }
 
@@ -84,22 +72,5 @@ impl<C: Copy + Eq + Hash> Budget<C> {
             return true;
         }
         self.allowance.take(now, client, bytes, fees.free_bytes_per_s, Span::from_ms(Fees::FREE_BURST_MS))
-    }
-
-    /// Nobody can make an appellant sign for its bytes. So each gateway forwards only its own share of that one's allowance.
-    fn appeal_bytes_per_s(&self) -> Option<u64> {
-        self.fees.map(|fees| fees.free_bytes_per_s.div_ceil(self.gateways))
-    }
-
-    pub fn heeds_appeal(&self, now: Moment, appellant: GatewayId) -> bool {
-        let spent = self.appeal_bytes_per_s().zip(self.appeals.get(&appellant));
-        spent.is_none_or(|(rate, spent)| spent.debt(now).ms().saturating_mul(rate) / 1_000 < APPEAL_BURST_BYTES)
-    }
-
-    /// Only what gets saved counts, so a censor that ignores appeals does not use them up.
-    pub fn appeal_saved(&mut self, now: Moment, appellant: GatewayId, bytes: u64) {
-        if let Some(rate) = self.appeal_bytes_per_s() {
-            self.appeals.entry(appellant).or_default().charge(now, bytes, rate);
-        }
     }
 }

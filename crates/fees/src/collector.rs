@@ -8,14 +8,14 @@ use std::{
 use tidewater_rules::{Fees, Fragment, FragmentId, GatewayId, Hash, MAX_PAYLOAD_BYTES, Schedule, Slot};
 use tidewater_time::Moment;
 
-use crate::{Funds, SignedTotal, fees_of};
+use crate::{Covers, Funds, HEEDED_BYTES_PER_S, Pledge, SignedTotal, Total, fees_of};
 
 /// What one gateway may leave unsigned with one leader, over all its turns. That is twice the largest send window, and a
 /// total leaves with the batches that its bytes have made room for. So an honest gateway never meets it.
 pub const MARGIN_BYTES: u64 = 4 << 20;
 /// Each byte that a gateway signs for forgives one part in this many of a byte that a crash has left unsigned.
 const FORGIVEN_PARTS: u64 = 32;
-/// What a gateway may bring beyond its means in a slot: others' appeals, and what it has taken during a stall.
+/// What a gateway may bring in a slot beyond its means, as after a stall, and beyond the pace of another's appeals.
 const SLACK_BYTES: u64 = 2 * MAX_PAYLOAD_BYTES as u64;
 /// A total can come after its slot has ended.
 const KEPT_TURNS: usize = 4;
@@ -38,6 +38,30 @@ struct Turn {
     saved: HashMap<Hash, u64>,
     saved_bytes: u64,
     accounts: BTreeMap<GatewayId, Account>,
+    /// The appeals that it has collected, and what each forwarder has brought of each appellant's.
+    appeals: BTreeSet<(GatewayId, Hash)>,
+    heeded: BTreeMap<(GatewayId, GatewayId), u64>,
+}
+
+impl Turn {
+    /// Whether the appellant answers for a transaction of this appeal. It does only for as much as an honest forwarder heeds,
+    /// or two liars could flood at any rate on the credit of one.
+    fn accepts(
+        &mut self,
+        now: Moment,
+        forwarder: GatewayId,
+        signed: SignedTotal,
+        collected: &mut Vec<SignedTotal>,
+    ) -> bool {
+        let Total { gateway, covers: Covers::Appeal(hash), bytes, .. } = signed.total else { return false };
+        let heeded = self.heeded.entry((forwarder, gateway)).or_default();
+        let most = SLACK_BYTES + now.since(self.began_at).ms() * HEEDED_BYTES_PER_S / 1_000;
+        if *heeded + bytes <= most && self.appeals.insert((gateway, hash)) {
+            *heeded += bytes;
+            collected.push(signed);
+        }
+        self.appeals.contains(&(gateway, hash))
+    }
 }
 
 #[derive(Default)]
@@ -81,8 +105,9 @@ impl Collector {
         for (gateway, bytes) in Vec::from_iter(unsaved.flatten()) {
             self.forgive(gateway, bytes);
         }
-        let (unsaved, saved, accounts) = Default::default();
-        self.turns.insert(slot, Turn { fees, began_at: now, unsaved, saved, saved_bytes: 0, accounts });
+        let (unsaved, saved, accounts, appeals, heeded) = Default::default();
+        self.turns
+            .insert(slot, Turn { fees, began_at: now, unsaved, saved, saved_bytes: 0, accounts, appeals, heeded });
         if self.turns.len() > KEPT_TURNS {
             self.turns.pop_first();
         }
@@ -95,14 +120,34 @@ impl Collector {
         }
     }
 
-    /// It has signed a fragment, whose entries are these runs: each a gateway and a number of entries.
-    pub fn ordered(&mut self, fragment: &Fragment, runs: impl Iterator<Item = (GatewayId, u32)>) {
-        let Some(turn) = self.turns.get_mut(&fragment.header().slot) else { return };
-        if fragment.entries().is_empty() || turn.unsaved.contains_key(&fragment.id()) {
-            return;
+    /// It has signed a fragment, whose entries are these runs: each a gateway and a number of entries. The checked `pledges`
+    /// have come with those gateways' batches.
+    pub fn ordered<'a>(
+        &mut self,
+        now: Moment,
+        fragment: &Fragment,
+        runs: impl Iterator<Item = (GatewayId, u32)>,
+        pledges: impl Iterator<Item = (GatewayId, &'a Pledge)>,
+    ) {
+        let slot = fragment.header().slot;
+        let Some(turn) = self.turns.get_mut(&slot).filter(|_| !fragment.entries().is_empty()) else { return };
+        let mut pledged = BTreeMap::new();
+        for (forwarder, pledge) in pledges.filter(|(_, pledge)| pledge.signed.total.slot == slot) {
+            pledged.extend(pledge.entries.iter().map(|(id, size)| ((forwarder, id, *size), &pledge.signed)));
         }
-        let mut sizes = fragment.entries().iter().map(|(_, entry)| entry.bytes().len() as u64);
-        let shares = Vec::from_iter(runs.map(|(gateway, count)| (gateway, sizes.by_ref().take(count as usize).sum())));
+        let forwarders = runs.flat_map(|(gateway, count)| std::iter::repeat_n(gateway, count as usize));
+        let mut shares: Vec<(GatewayId, u64)> = Vec::new();
+        for (forwarder, (id, entry)) in forwarders.zip(fragment.entries().iter()) {
+            let size = entry.bytes().len() as u32;
+            let payer = match pledged.get(&(forwarder, id, size)) {
+                Some(signed) if turn.accepts(now, forwarder, **signed, &mut self.collected) => signed.total.gateway,
+                _ => forwarder,
+            };
+            match shares.last_mut() {
+                Some((last, bytes)) if *last == payer => *bytes += u64::from(size),
+                _ => shares.push((payer, u64::from(size))),
+            }
+        }
         for &(gateway, bytes) in &shares {
             turn.accounts.entry(gateway).or_default().ordered += bytes;
             *self.owed.entry(staker(&self.funds, gateway)).or_default() += bytes;
@@ -118,7 +163,7 @@ impl Collector {
         if turn.unsaved.remove(&id).is_some() {
             turn.saved_bytes += bytes;
             turn.saved.insert(id.hash, turn.saved_bytes);
-            let names_it = |waiting: &mut SignedTotal| waiting.total.fragment == id.hash;
+            let names_it = |waiting: &mut SignedTotal| waiting.total.covers == Covers::Fragment(id.hash);
             let ready = turn.accounts.values_mut().filter_map(|account| account.waiting.take_if(names_it));
             Vec::from_iter(ready).into_iter().for_each(|signed| self.hear(signed));
         }
@@ -127,9 +172,9 @@ impl Collector {
     /// Takes a total whose signature has been checked, if the ledger will.
     pub fn hear(&mut self, signed: SignedTotal) {
         let total = signed.total;
-        let Some(turn) = self.turns.get_mut(&total.slot) else { return };
+        let (Some(turn), Covers::Fragment(fragment)) = (self.turns.get_mut(&total.slot), total.covers) else { return };
         let account = turn.accounts.entry(total.gateway).or_default();
-        match turn.saved.get(&total.fragment) {
+        match turn.saved.get(&fragment) {
             None => account.waiting = Some(signed),
             Some(most) if (account.signed + 1..=*most).contains(&total.bytes) => {
                 let more = total.bytes - std::mem::replace(&mut account.signed, total.bytes);

@@ -5,7 +5,7 @@
 //! | Part | Job |
 //! | --- | --- |
 //! | [`Budget`] | Takes only what the gateway's allowance covers, or what it can and wants to pay for |
-//! | [`Meter`] | Signs for its bytes once they are saved |
+//! | [`Meter`] | Signs for its bytes once they are saved, and for its appeals |
 //! | [`Collector`] | As leader: gathers the others' totals, and stops serving those that are behind or cannot pay |
 
 mod bucket;
@@ -13,6 +13,7 @@ mod budget;
 mod collector;
 mod funds;
 mod meter;
+mod pledge;
 #[cfg(test)]
 mod tests;
 mod total;
@@ -23,7 +24,8 @@ pub use self::{
     collector::{Collector, MARGIN_BYTES},
     funds::{Funds, Purse},
     meter::Meter,
-    total::{MAX_TOTALS, SignedTotal, Total, WaitingTotals},
+    pledge::{APPEAL_BYTES, HEEDED_BYTES_PER_S, Pledge},
+    total::{Covers, MAX_TOTALS, SignedTotal, Total, WaitingTotals},
 };
 
 /// The fees of a slot, if it is scheduled and has any.

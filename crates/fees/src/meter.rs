@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{FragmentId, GatewayId, Schedule, SecretKey, Slot};
+use tidewater_rules::{Entries, FragmentId, GatewayId, Schedule, SecretKey, Slot};
 use tidewater_time::{Moment, Span};
 
-use crate::{MARGIN_BYTES, SignedTotal, Total, fees_of};
+use crate::{Covers, MARGIN_BYTES, SignedTotal, Total, fees_of};
 
 /// A total is signed this long after its first new byte, or once it has grown by this much.
 const SIGN_AFTER: Span = Span::from_ms(500);
@@ -44,6 +44,10 @@ impl Meter {
         }
     }
 
+    pub fn sign_appeal(&self, schedule: &Schedule, me: GatewayId, slot: Slot, entries: &Entries) -> SignedTotal {
+        Total::of_appeal(me, slot, entries).sign(schedule.chain(), &self.key)
+    }
+
     /// The totals that are due, or all that are left if it `is_stopping`.
     pub fn sign(&mut self, now: Moment, schedule: &Schedule, me: GatewayId, is_stopping: bool) -> Vec<SignedTotal> {
         let is_due = |due_at| due_at <= now || (is_stopping && due_at != Moment::NEVER);
@@ -53,7 +57,7 @@ impl Meter {
         let mut signed = Vec::new();
         for (&slot, count) in self.counts.iter_mut().filter(|(_, count)| is_due(count.due_at)) {
             (count.signed_bytes, count.due_at) = (count.bytes, Moment::NEVER);
-            let total = Total { gateway: me, slot, fragment: count.last.hash, bytes: count.bytes };
+            let total = Total { gateway: me, slot, covers: Covers::Fragment(count.last.hash), bytes: count.bytes };
             if fees_of(schedule, slot).is_some() && total.signer(schedule).is_ok() {
                 signed.push(total.sign(schedule.chain(), &self.key));
             }

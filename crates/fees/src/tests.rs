@@ -1,12 +1,12 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    Entries, Fees, Fragment, GatewayId, Genesis, Hash, Header, Member, Replica, SLOT_MS, Schedule, SecretKey, Slot,
-    Transaction,
+    Entries, Fragment, GatewayId, Genesis, Hash, Header, Member, Replica, SLOT_MS, Schedule, SecretKey, Slot,
+    Transaction, Verify,
 };
 use tidewater_time::{Moment, Span};
 
-use crate::{Budget, Collector, Funds, MARGIN_BYTES, Meter, Purse, SignedTotal, Total, WaitingTotals};
+use crate::{Budget, Collector, Covers, Funds, MARGIN_BYTES, Meter, Pledge, Purse, SignedTotal, Total, WaitingTotals};
 
 const SLOT: Slot = Slot(0);
 const NOW: Moment = Moment::from_ms(60_000);
@@ -47,11 +47,20 @@ impl Rig {
     }
 
     fn order(&mut self) -> Fragment {
-        let sign = |size| Transaction::sign(self.schedule.chain(), &key(50), 0, SLOT, &vec![0; size]).unwrap();
+        self.order_appeal(NOW, None, |_| ())
+    }
+
+    /// The entry comes with the pledge of `appellant`, if any, which a liar may have changed.
+    fn order_appeal(&mut self, now: Moment, appellant: Option<GatewayId>, change: impl Fn(&mut Pledge)) -> Fragment {
+        let nonce = u64::from(self.tip.sequence);
+        let sign = |size| Transaction::sign(self.schedule.chain(), &key(50), nonce, SLOT, &vec![0; size]).unwrap();
         let entries = Entries::from_iter([&sign(ENTRY_BYTES as usize - sign(0).bytes().len())]);
         let fragment = Fragment::sign(self.schedule.chain(), &key(0), &self.tip, None, entries, false);
         self.tip = fragment.header().header;
-        self.collector.ordered(&fragment, [(1, 1)].into_iter());
+        let sign = |id| Meter::new(key(id)).sign_appeal(&self.schedule, id, self.tip.slot, fragment.entries());
+        let mut pledge = appellant.map(|id| Pledge::new(sign(id), fragment.entries()));
+        pledge.iter_mut().for_each(change);
+        self.collector.ordered(now, &fragment, [(1, 1)].into_iter(), pledge.iter().map(|pledge| (1, pledge)));
         fragment
     }
 
@@ -74,7 +83,8 @@ impl Rig {
     }
 
     fn total(&self, fragment: Hash, bytes: u64) -> SignedTotal {
-        Total { gateway: 1, slot: self.tip.slot, fragment, bytes }.sign(self.schedule.chain(), &key(1))
+        Total { gateway: 1, slot: self.tip.slot, covers: Covers::Fragment(fragment), bytes }
+            .sign(self.schedule.chain(), &key(1))
     }
 
     fn lead_again(&mut self, after: Span) {
@@ -174,32 +184,62 @@ fn the_balance_goes_only_to_what_is_vouched_for_or_sponsored_and_only_once() {
     assert!((4_000_000..7_500_000).contains(&flood(&mut budget, 6, false)));
 }
 
+/// The forwarder has no balance, and the liars never sign a total.
 #[test]
-fn appeals_that_get_saved_use_up_the_appellants_share_alone() {
-    let mut budget = Budget::<u8>::default();
-    budget.follow_slot(&schedule(), SLOT);
-    budget.appeal_saved(NOW, 1, ENTRY_BYTES);
-    assert!(budget.heeds_appeal(NOW, 1));
-    budget.appeal_saved(NOW, 1, ENTRY_BYTES + FREE_BYTES_PER_S);
-    let heeds = |after_ms, appellant| budget.heeds_appeal(NOW + Span::from_ms(after_ms), appellant);
-    assert_eq!([heeds(7_900, 1), heeds(8_100, 1), heeds(0, 2)], [false, true, true]);
-    assert_eq!(Fees::for_stake(1 << 30).free_bytes_per_s, FREE_BYTES_PER_S);
-}
-
-/// Expected to fail. A forwarder's budget is for each appellant, but a leader's margin is for each forwarder. So two liars
-/// that appeal only in one leader's slots use up the margins of honest gateways there.
-#[test]
-#[should_panic(expected = "an honest forwarder is barred")]
 fn unsigned_appeals_get_no_honest_forwarder_barred() {
-    let (mut rig, mut forwarder, round) = (Rig::new(), Budget::<u8>::default(), Span::from_ms(8 * SLOT_MS));
-    forwarder.follow_slot(&rig.schedule, SLOT);
-    for turn in 1..=500 {
+    let (mut rig, round) = (Rig::new(), Span::from_ms(8 * SLOT_MS));
+    rig.collector.hear_funds(funds(0, 1, SLOT));
+    for turn in 1..=150 {
         rig.lead_again(round * turn);
-        for liar in [2, 3] {
-            if forwarder.heeds_appeal(NOW + round * turn, liar) {
-                forwarder.appeal_saved(NOW + round * turn, liar, rig.serve(1, false));
-            }
+        for liar in 2..8 {
+            let fragment = rig.order_appeal(NOW + round * turn, Some(liar), |_| ());
+            rig.collector.saved(&fragment);
         }
         assert!(!rig.is_barred(), "an honest forwarder is barred after {turn} turns");
+        assert_eq!(rig.collector.take_collected().len(), 6);
     }
+    assert!(rig.collector.barred(NOW).iter().copied().eq(2..8));
+}
+
+#[test]
+fn a_pledge_excuses_a_forwarder_only_at_the_pace_of_appeals_and_for_what_it_names() {
+    let excused = |after_ms, change: fn(&mut Pledge)| {
+        let mut rig = Rig::new();
+        let served = (0..).take_while(|_| {
+            rig.order_appeal(NOW + Span::from_ms(after_ms), Some(2), change);
+            !rig.is_barred()
+        });
+        let excused = served.count() + 1 - (MARGIN_BYTES / ENTRY_BYTES) as usize;
+        assert_eq!(rig.collector.take_collected().len(), excused);
+        excused
+    };
+    assert_eq!([excused(0, |_| ()), excused(6_000, |_| ())], [2, 5]);
+    assert_eq!(excused(0, |pledge| pledge.entries[0].1 = 1), 0);
+    assert_eq!(excused(0, |pledge| pledge.signed.total.slot += 1), 0);
+}
+
+#[test]
+fn a_pledge_is_valid_only_for_its_own_entries_and_their_bytes() {
+    let mut rig = Rig::new();
+    let (entries, chain) = (rig.order().entries().clone(), rig.schedule.chain());
+    let total = Total::of_appeal(2, SLOT, &entries);
+    let is_valid = |total: Total, signer, entries| {
+        Pledge::new(total.sign(chain, &key(signer)), entries).verify(&rig.schedule).is_ok()
+    };
+    assert!(is_valid(total, 2, &entries) && !is_valid(total, 3, &entries));
+    assert!(!is_valid(Total { bytes: total.bytes - 1, ..total }, 2, &entries));
+    let none = Entries::default();
+    assert!(!is_valid(total, 2, &none));
+}
+
+#[test]
+fn a_flood_of_appeals_crowds_out_no_other_total() {
+    let (rig, mut waiting) = (Rig::new(), WaitingTotals::default());
+    let kept = rig.total(Hash::ZERO, 1);
+    waiting.add(kept);
+    for number in 0..20_000u32 {
+        let total = Total { covers: Covers::Appeal(Hash::of(&number.to_le_bytes())), ..kept.total };
+        waiting.add(SignedTotal { total, ..kept });
+    }
+    assert_eq!(waiting.due(SLOT + 1)[0], kept);
 }

@@ -14,12 +14,20 @@ pub const MAX_TOTALS: usize = 1_024;
 const MAX_KEPT: usize = 16 * MAX_TOTALS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Covers {
+    /// All of the gateway's bytes up to the fragment with this hash. It is void unless that settles, so a leader cannot
+    /// charge it for another branch.
+    Fragment(Hash),
+    /// The appeal with this hash. A gateway's appeals add up, and stand in as far as the other kind falls short.
+    Appeal(Hash),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Total {
     pub gateway: GatewayId,
     pub slot: Slot,
-    /// The hash of the last fragment with entries that it counts. It is void unless that settles, so a leader cannot charge
-    /// it for another branch.
-    pub fragment: Hash,
+    pub covers: Covers,
     pub bytes: u64,
 }
 
@@ -35,10 +43,15 @@ impl Total {
     }
 
     /// A gateway serves users from the time that an epoch names it, so it may sign for the slots before its own.
-    pub(crate) fn signer(&self, schedule: &Schedule) -> Result<PublicKey, Invalid> {
+    pub fn signer(&self, schedule: &Schedule) -> Result<PublicKey, Invalid> {
         let mut epochs = schedule.epochs().rev().take_while(|epoch| epoch.end_slot > self.slot);
         let member = epochs.find_map(|epoch| epoch.member(self.gateway));
         member.map(|member| member.key).ok_or(Invalid::WrongSigner(self.gateway))
+    }
+
+    /// Of the totals with one key, only the highest counts.
+    fn key(&self) -> (Option<Hash>, Slot, GatewayId) {
+        (if let Covers::Appeal(hash) = self.covers { Some(hash) } else { None }, self.slot, self.gateway)
     }
 
     pub fn sign(self, chain: &ChainId, key: &SecretKey) -> SignedTotal {
@@ -53,32 +66,35 @@ impl Verify for SignedTotal {
     }
 }
 
-/// Those that wait for their slots to settle: the highest of each gateway.
+/// Those that wait for their slots to settle: the highest of each gateway, and behind those the appeals.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct WaitingTotals(BTreeMap<(Slot, GatewayId), SignedTotal>);
+pub struct WaitingTotals(BTreeMap<(Option<Hash>, Slot, GatewayId), SignedTotal>);
 
 impl WaitingTotals {
     pub fn add(&mut self, signed: SignedTotal) {
-        let kept = self.0.entry((signed.total.slot, signed.total.gateway)).or_insert(signed);
+        let kept = self.0.entry(signed.total.key()).or_insert(signed);
         if kept.total.bytes < signed.total.bytes {
             *kept = signed;
         }
         if self.0.len() > MAX_KEPT {
-            self.0.pop_first();
+            // Appeals go first, since liars can make many.
+            match self.0.last_entry().filter(|last| last.key().0.is_some()) {
+                Some(appeal) => _ = appeal.remove(),
+                None => _ = self.0.pop_first(),
+            }
         }
     }
 
     /// One request's worth of those that the ledger can take once its log ends in slot `settled`.
     pub fn due(&self, settled: Slot) -> Vec<SignedTotal> {
-        self.0.range(..(settled, 0)).map(|(_, signed)| *signed).take(MAX_TOTALS).collect()
+        self.0.values().filter(|signed| signed.total.slot < settled).copied().take(MAX_TOTALS).collect()
     }
 
     /// The ledger has answered for these.
     pub fn remove(&mut self, answered: &[SignedTotal]) {
         for signed in answered {
-            let place = (signed.total.slot, signed.total.gateway);
-            if self.0.get(&place) == Some(signed) {
-                self.0.remove(&place);
+            if self.0.get(&signed.total.key()) == Some(signed) {
+                self.0.remove(&signed.total.key());
             }
         }
     }

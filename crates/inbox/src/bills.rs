@@ -1,7 +1,7 @@
 //! Charging each settled slot's bytes to those who brought them, and paying those who saved them. journal/fees.md has the argument.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{Fees, GatewayId, Hash, Schedule, Slot};
 
 use crate::{
-    BatchSummary, Funds, Gateway, Metered, Purse, Rejection, Standing, Total, accounts::Accounts, registry::Registry,
-    rejection::ensure,
+    APPEAL_BYTES, BatchSummary, Covers, Funds, Gateway, Metered, Purse, Rejection, Standing, Total, accounts::Accounts,
+    registry::Registry, rejection::ensure,
 };
 
 /// How many blocks a bill takes totals for, once its slot has settled. Five minutes let a leader restart.
@@ -31,7 +31,15 @@ struct Bill {
     fragments: Vec<Hash>,
     /// The highest that each gateway has signed.
     totals: BTreeMap<GatewayId, u64>,
+    appeals: BTreeMap<GatewayId, Appeals>,
     closes_height: Option<u64>,
+}
+
+/// Those that one gateway has signed in a slot, and their sum.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Appeals {
+    hashes: BTreeSet<Hash>,
+    bytes: u64,
 }
 
 /// Those that are open, in the order of their slots. They are shared, since the state is cloned far more often than one changes.
@@ -68,6 +76,7 @@ impl Bills {
             bytes: 0,
             fragments: Vec::new(),
             totals: BTreeMap::new(),
+            appeals: BTreeMap::new(),
             closes_height: None,
         })
     }
@@ -77,7 +86,15 @@ impl Bills {
         let place = self.0.binary_search_by_key(&total.slot, |bill| bill.slot).ok()?;
         let bill = &self.0[place];
         let is_higher = total.bytes > bill.totals.get(&total.gateway).copied().unwrap_or(0);
-        (is_higher && total.bytes <= bill.bytes && bill.fragments.contains(&total.fragment)).then_some(place)
+        let counts = match total.covers {
+            Covers::Fragment(hash) => is_higher && total.bytes <= bill.bytes && bill.fragments.contains(&hash),
+            // So a bill keeps few hashes for its size.
+            Covers::Appeal(hash) => {
+                let adds = |known: &Appeals| known.bytes < bill.bytes && !known.hashes.contains(&hash);
+                total.bytes >= APPEAL_BYTES as u64 && bill.appeals.get(&total.gateway).is_none_or(adds)
+            }
+        };
+        counts.then_some(place)
     }
 
     pub fn screen(&self, totals: &[Total]) -> Result<(), Rejection> {
@@ -88,8 +105,15 @@ impl Bills {
     pub fn add(&mut self, totals: &[Total]) -> Result<(), Rejection> {
         self.screen(totals)?;
         for total in totals {
-            if let Some(place) = self.raised_by(total) {
-                Arc::make_mut(&mut self.0[place]).totals.insert(total.gateway, total.bytes);
+            let Some(place) = self.raised_by(total) else { continue };
+            let bill = Arc::make_mut(&mut self.0[place]);
+            match total.covers {
+                Covers::Fragment(_) => _ = bill.totals.insert(total.gateway, total.bytes),
+                Covers::Appeal(hash) => {
+                    let appeals = bill.appeals.entry(total.gateway).or_default();
+                    appeals.hashes.insert(hash);
+                    appeals.bytes = appeals.bytes.saturating_add(total.bytes);
+                }
             }
         }
         Ok(())
@@ -149,7 +173,13 @@ impl Bill {
             collected += charged.paid;
             pay += charged.pay;
         }
-        // These earn nobody anything, or a witness could gain by leaving bytes unsigned.
+        // The rest earn nobody anything, or a witness could gain by leaving bytes unsigned.
+        for (&appellant, appeals) in &self.appeals {
+            let beyond_total = appeals.bytes.saturating_sub(self.totals.get(&appellant).copied().unwrap_or(0));
+            let charged = self.charge(appellant, beyond_total.min(unsigned), true, registry, accounts);
+            unsigned -= charged.covered;
+            collected += charged.paid;
+        }
         collected += self.charge(self.leader, unsigned, false, registry, accounts).paid;
 
         let each = pay / 2 / self.witnesses.len() as u64;

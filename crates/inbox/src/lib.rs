@@ -74,6 +74,6 @@ pub use slashing::Slashing;
 pub use stall::{GRACE_MS, MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES, StallRequest};
 pub use state::State;
 pub use tabs::Tab;
-pub use tidewater_fees::{Funds, MAX_TOTALS, Purse, SignedTotal, Total, WaitingTotals};
+pub use tidewater_fees::{APPEAL_BYTES, Covers, Funds, MAX_TOTALS, Purse, SignedTotal, Total, WaitingTotals};
 pub use vote::{VOTE_RULES, Vote};
 pub use withdrawals::{Paid, Payout};

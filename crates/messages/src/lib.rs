@@ -19,5 +19,5 @@ pub use self::{
     pool::PooledBatch,
     saving::{Origin, ShardList},
     sync::{SEGMENT_BYTES, segment, segment_within},
-    verify::{APPEAL_BYTES, Checked, MAX_BATCH_BYTES, MAX_HEADERS, MAX_POOLED_RECEIPTS, check},
+    verify::{Checked, MAX_BATCH_BYTES, MAX_HEADERS, MAX_POOLED_RECEIPTS, check},
 };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_fees::SignedTotal;
+use tidewater_fees::{Pledge, SignedTotal};
 use tidewater_rules::{
     ArmVote, Certificate, Entries, Fragment, FragmentId, GatewayId, Generation, Hash, Header, Offence, Position,
     Segment, Signature, SignedEpoch, SignedHeader, SignedSeal, Slot, Vote,
@@ -191,6 +191,17 @@ pub enum Message {
     },
     /// Gateway to a slot's leader, during the slot and after it.
     Total(SignedTotal),
+    /// In place of a [`Message::Appeal`] in a slot with fees, with the sender's total for it.
+    SignedAppeal {
+        signed: SignedTotal,
+        entries: Entries,
+    },
+    /// In place of a [`Message::Forward`] that has transactions of such appeals.
+    Adopted {
+        slot: Slot,
+        batch: PooledBatch,
+        pledges: Vec<Pledge>,
+    },
 }
 
 impl Message {
@@ -199,7 +210,8 @@ impl Message {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
             Message::Query { slot, .. } => Some(*slot),
-            Message::ToHub { slot, .. } | Message::Pool { slot, .. } => Some(*slot),
+            Message::ToHub { slot, .. } | Message::Pool { slot, .. } | Message::Adopted { slot, .. } => Some(*slot),
+            Message::SignedAppeal { signed, .. } => Some(signed.total.slot),
             Message::Taken { header, .. } => Some(header.slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
             Message::Appeal { slot, .. } | Message::Shard { slot, .. } | Message::PeerShard { slot, .. } => Some(*slot),

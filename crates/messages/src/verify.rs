@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_fees::{APPEAL_BYTES, Pledge};
 use tidewater_rules::{
     Batch, Entries, Fragment, Invalid, MAX_FRAGMENT_BYTES, MAX_GATEWAYS, PublicKey, Schedule, Segment, Verify,
 };
@@ -10,22 +11,24 @@ use crate::{CompactFragment, Message, PooledBatch};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such batch whole.
 pub const MAX_BATCH_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
-/// The most transaction bytes in a [`Message::Appeal`], unless it has only one.
-pub const APPEAL_BYTES: usize = 8 << 10;
 /// The most headers in one [`Message::Headers`] or [`Message::Placed`].
 pub const MAX_HEADERS: usize = 64;
 /// The most receipts in one [`Message::Receipts`].
 pub const MAX_POOLED_RECEIPTS: usize = 128;
 /// More transactions than a fragment can have.
 const MAX_SKIPPED: usize = MAX_FRAGMENT_BYTES / 100;
+/// More transactions than an appeal can have.
+const MAX_APPEALED: usize = APPEAL_BYTES / 100;
 
 impl Message {
     /// The users' transactions that it carries outside a fragment.
     fn entries(&self) -> impl Iterator<Item = &Entries> {
         let (own, pooled) = match self {
-            Message::Forward { entries, .. } | Message::Appeal { entries, .. } | Message::Supply { entries, .. } => {
-                (Some(entries), &[][..])
-            }
+            Message::Forward { entries, .. }
+            | Message::Appeal { entries, .. }
+            | Message::SignedAppeal { entries, .. }
+            | Message::Supply { entries, .. } => (Some(entries), &[][..]),
+            Message::Adopted { batch, .. } => (Some(&batch.entries), &[][..]),
             Message::Compact(compact) => (Some(&compact.rest), &[][..]),
             Message::Pool { batches, .. } if fits_a_pool(batches) => (None, &batches[..]),
             _ => (None, &[][..]),
@@ -50,6 +53,10 @@ fn fits_a_pool(batches: &[PooledBatch]) -> bool {
     batches.iter().map(PooledBatch::size).sum::<usize>() <= MAX_BATCH_BYTES
 }
 
+fn fits_an_appeal(entries: &Entries) -> bool {
+    entries.len() == 1 || entries.bytes().len() <= APPEAL_BYTES
+}
+
 fn bounded(fits: bool) -> Result<(), Invalid> {
     if fits { Ok(()) } else { Err(Invalid::Malformed("the message is too large")) }
 }
@@ -66,7 +73,18 @@ impl Verify for Message {
                 batches.iter().try_for_each(|pooled| pooled.entries.collect(schedule.chain(), batch))
             }
             Message::Appeal { entries, .. } => {
-                bounded(entries.len() == 1 || entries.bytes().len() <= APPEAL_BYTES)?;
+                bounded(fits_an_appeal(entries))?;
+                entries.collect(schedule.chain(), batch)
+            }
+            Message::SignedAppeal { signed, entries } => {
+                bounded(fits_an_appeal(entries))?;
+                Pledge::new(*signed, entries).collect(schedule, batch)?;
+                entries.collect(schedule.chain(), batch)
+            }
+            Message::Adopted { batch: PooledBatch { entries, .. }, pledges, .. } => {
+                bounded(entries.bytes().len() <= MAX_BATCH_BYTES && pledges.len() <= entries.len())?;
+                bounded(pledges.iter().all(|pledge| pledge.entries.len() <= MAX_APPEALED))?;
+                pledges.iter().try_for_each(|pledge| pledge.collect(schedule, batch))?;
                 entries.collect(schedule.chain(), batch)
             }
             Message::Placed { header, later, .. } => {
@@ -180,7 +198,11 @@ pub fn check(
         }
     }
     let mut batch = Batch::default();
-    let mut collect = |(from, message): (PublicKey, Message)| {
+    let mut collect = |(from, mut message): (PublicKey, Message)| {
+        // The forwarder may know of a newcomer that this node does not, and its stream must not stop for that.
+        if let Message::Adopted { pledges, .. } = &mut message {
+            pledges.retain(|pledge| pledge.signed.total.signer(schedule).is_ok());
+        }
         let start = batch.0.len();
         let outcome = message.collect(schedule, &mut batch).map(|()| Checked { from, message });
         if outcome.is_err() {

@@ -31,6 +31,8 @@ impl Channel {
             Message::Forward { .. }
             | Message::Pool { .. }
             | Message::Appeal { .. }
+            | Message::SignedAppeal { .. }
+            | Message::Adopted { .. }
             | Message::Propose { .. }
             | Message::Compact(_)
             | Message::Supply { .. } => Channel::Transactions,

@@ -157,6 +157,8 @@ impl EquivocationDetector {
             | Message::Echo { .. }
             | Message::Behind { .. }
             | Message::Appeal { .. }
+            | Message::SignedAppeal { .. }
+            | Message::Adopted { .. }
             | Message::Shard { .. }
             | Message::PeerShard { .. }
             | Message::WantEpoch { .. }

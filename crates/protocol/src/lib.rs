@@ -18,7 +18,7 @@ pub use gateway::attendance::{Attendance, Attendee, Condition, Remedy};
 pub use io::{Config, Input, LedgerWord, Machine, Now, Status};
 pub use node::Node;
 pub use recovery::keeper::Keeper;
-pub use tidewater_fees::Funds;
+pub use tidewater_fees::{Funds, Total};
 pub use tidewater_messages::{
     Checked, CompactFragment, Delivery, Event, MAX_POOLED_RECEIPTS, Message, Origin, Output, PooledBatch, Presence,
     Promised, ShardList, Share, Ticket, check, checksum,

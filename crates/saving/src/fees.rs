@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewater_fees::Funds;
+use tidewater_fees::{Funds, fees_of};
 use tidewater_messages::{Delivery, Message, Output};
+use tidewater_rules::{Entries, Slot};
 
 use crate::Context;
 
@@ -13,6 +14,15 @@ impl Context {
             self.budget.hear_funds(&funds, me);
         }
         self.collector.hear_funds(funds);
+    }
+
+    pub(crate) fn appeal(&self, slot: Slot, entries: Entries) -> Message {
+        match (self.me, &self.meter, fees_of(&self.schedule, slot)) {
+            (Some(me), Some(meter), Some(_)) => {
+                Message::SignedAppeal { signed: meter.sign_appeal(&self.schedule, me, slot, &entries), entries }
+            }
+            _ => Message::Appeal { slot, entries },
+        }
     }
 
     /// Sends the totals that are due to their slots' leaders. Both ends bring them to the ledger, since either may crash.

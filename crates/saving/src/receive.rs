@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewater_messages::{Delivery, Message};
+use tidewater_fees::Pledge;
+use tidewater_messages::{Delivery, Message, PooledBatch};
 use tidewater_rules::{Certificate, GatewayId, Slot, VoteKind};
 use tidewater_safety::{Chain, Permit};
 
@@ -34,13 +35,23 @@ impl Saving {
                 if is_open && ctx.leads(slot) =>
             {
                 if start < to {
-                    let batch = Batch { entries, relies_on, copied_by: copied.then_some(from) };
+                    let batch = Batch { entries, relies_on, copied_by: copied.then_some(from), pledges: Vec::new() };
                     state.intake.add(from, stream, (start, to), batch, signed);
                 } else {
                     for (start, to) in state.intake.gaps(from, stream, to) {
                         ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
                     }
                 }
+            }
+            Message::Adopted { batch, pledges, .. } if is_open && ctx.leads(slot) && batch.from < batch.to => {
+                let PooledBatch { stream, from: start, to, entries, relies_on, signed, .. } = batch;
+                state.intake.add(
+                    from,
+                    stream,
+                    (start, to),
+                    Batch { entries, relies_on, copied_by: None, pledges },
+                    signed,
+                );
             }
             Message::Forward { from: start, to, entries, copied: true, .. } if is_filling => {
                 state.copies.add(from, from, start..to, entries);
@@ -84,7 +95,10 @@ impl Saving {
             }
             Message::Taken { header, taken } if from_leader => self.outbox.taken(ctx, &header, taken),
             Message::Behind { .. } if ctx.leads(slot) => state.proposal_window.hear_behind(ctx, &state.duty, from),
-            Message::Appeal { entries, .. } if slot == chain.running() => self.hear_appeal(scope, from, &entries),
+            Message::Appeal { entries, .. } if slot == chain.running() => self.hear_appeal(scope, from, &entries, None),
+            Message::SignedAppeal { signed, entries } if slot == chain.running() && signed.total.gateway == from => {
+                self.hear_appeal(scope, from, &entries, Some(Pledge::new(signed, &entries)))
+            }
             Message::Placed { .. } if state.duty.involves(from) => {
                 self.outbox.placed(ctx, &message, from_leader);
                 if let Some(receipts) = message.placed_certificate() {

@@ -1,4 +1,4 @@
-//! A gateway that tries to have a sound leader deposed as a censor.
+//! A gateway that tries to have a sound leader deposed as a censor, or to have others pay for its appeals.
 
 use tidewater_protocol::{Checked, Message, Moment, Span};
 use tidewater_rules::{SignedHeader, Transaction, VALIDITY_SLOTS};
@@ -40,9 +40,28 @@ impl FalseAppeals {
     }
 
     pub fn poll(&mut self, stage: &mut Stage) {
-        if !stage.is_on(Lie::FalseAppeals) || stage.now.at < self.appeal_at {
+        if stage.now.at < self.appeal_at {
             return;
         }
+        if stage.is_on(Lie::FalseAppeals) {
+            self.accuse(stage);
+        } else if stage.is_on(Lie::FloodAppeals) {
+            self.flood(stage);
+        }
+    }
+
+    fn flood(&mut self, stage: &mut Stage) {
+        self.appeal_at = stage.now.at + APPEAL_EVERY;
+        let (slot, me) = (stage.running, stage.me());
+        for forwarder in stage.alive.clone().into_iter().filter(|id| Some(*id) != me) {
+            self.appeals += 1;
+            let junk = Transaction::sign(stage.chain(), &stage.key, self.appeals, slot + 1, &[0; 8_000]);
+            stage.send(stage.keys([forwarder]), stage.appeal(slot, junk.iter().collect()));
+        }
+        stage.report(Lie::FloodAppeals, slot, Vec::new());
+    }
+
+    fn accuse(&mut self, stage: &mut Stage) {
         self.appeal_at = stage.now.at + APPEAL_EVERY;
         self.appeals += 1;
         let slot = stage.running;
@@ -54,7 +73,7 @@ impl FalseAppeals {
             3 => expiring(slot + VALIDITY_SLOTS + 1),
             _ => self.ordered.clone(),
         };
-        let appeal = Message::Appeal { slot, entries: transaction.iter().collect() };
+        let appeal = stage.appeal(slot, transaction.iter().collect());
         stage.send(stage.keys(stage.alive.clone()), appeal);
         stage.report(Lie::FalseAppeals, slot, Vec::new());
     }

@@ -52,18 +52,17 @@ impl Intake {
         {
             stage.report(Lie::Overtake, *slot, Vec::new());
             // Its node takes up an appeal without a user to answer.
-            let appeal = Message::Appeal { slot: *slot, entries: [&last].into_iter().collect() };
-            return check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), appeal)])
-                .pop()?
-                .ok()
-                .map(Input::Message);
+            let appeal = stage.appeal(*slot, [&last].into_iter().collect());
+            let is_signed = matches!(appeal, Message::SignedAppeal { .. });
+            let from = if is_signed { stage.key.public() } else { checked.sender() };
+            return check(&stage.schedule, &stage.key.public(), vec![(from, appeal)]).pop()?.ok().map(Input::Message);
         }
         if stage.is_on(Lie::Censor) {
             input = self.censor(stage, input)?;
         }
         if stage.is_on(Lie::CensorOneGateway)
             && let Input::Message(checked) = &input
-            && let Message::Forward { slot, .. } = *checked.message()
+            && let Message::Forward { slot, .. } | Message::Adopted { slot, .. } = *checked.message()
             && stage.leads(slot)
             && *self.victim.get_or_insert(checked.sender()) == checked.sender()
         {
@@ -73,7 +72,7 @@ impl Intake {
         let slot = match &input {
             Input::Submit(_) => stage.running,
             Input::Message(checked)
-                if let Message::Forward { slot, .. } = checked.message()
+                if let Message::Forward { slot, .. } | Message::Adopted { slot, .. } = checked.message()
                     && stage.leads(*slot) =>
             {
                 *slot
@@ -141,8 +140,9 @@ impl Intake {
                 self.count(stage, segment.fragments.iter().flat_map(|fragment| senders(fragment.entries())));
             }
             // The honest node would forward these to itself.
-            Message::Appeal { .. } if stage.leads(stage.running) => return None,
-            &Message::Forward { slot, ref entries, .. } => {
+            Message::Appeal { .. } | Message::SignedAppeal { .. } if stage.leads(stage.running) => return None,
+            &Message::Forward { slot, ref entries, .. }
+            | &Message::Adopted { slot, batch: PooledBatch { ref entries, .. }, .. } => {
                 self.count(stage, senders(entries));
                 let passed: Vec<_> = entries.transactions().filter(|transaction| self.passes(transaction)).collect();
                 if passed.len() < entries.len() {
@@ -158,7 +158,10 @@ impl Intake {
 
 /// The same piece of a gateway's stream, with these entries in place of its own.
 fn forwarding_only(stage: &Stage, piece: &Checked, entries: Entries) -> Option<Input> {
-    let mut message = piece.message().clone();
+    let mut message = match piece.message().clone() {
+        Message::Adopted { slot, batch, .. } => batch.into_forward(slot, false),
+        other => other,
+    };
     if let Message::Forward { entries: all, .. } = &mut message {
         *all = entries;
     }

@@ -79,6 +79,8 @@ pub enum Lie {
     ShufflePools,
     /// Signs for none of its bytes, and takes all that its users bring, whatever its balance.
     Freeload,
+    /// Appeals other junk to each gateway, as often as that heeds it, and signs no total for it.
+    FloodAppeals,
 }
 
 /// Something that the honest node did not sign.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use fastrand::Rng;
-use tidewater_protocol::{Delivery, Message, Now, Output};
-use tidewater_rules::{ChainId, Duty, GatewayId, PublicKey, Schedule, SecretKey, Slot};
+use tidewater_protocol::{Delivery, Message, Now, Output, Total};
+use tidewater_rules::{ChainId, Duty, Entries, GatewayId, PublicKey, Schedule, SecretKey, Slot};
 
 use crate::{Deed, Lie, Signed};
 
@@ -51,6 +51,17 @@ impl Stage {
 
     pub fn keys(&self, gateways: impl IntoIterator<Item = GatewayId>) -> Vec<PublicKey> {
         gateways.into_iter().filter_map(|id| self.schedule.key(id).ok()).collect()
+    }
+
+    /// An appeal in its own name, signed if the slot has fees.
+    pub fn appeal(&self, slot: Slot, entries: Entries) -> Message {
+        match self.me().filter(|_| self.schedule.terms(slot).is_ok_and(|terms| terms.fees().is_some())) {
+            Some(me) => {
+                let signed = Total::of_appeal(me, slot, &entries).sign(self.chain(), &self.key);
+                Message::SignedAppeal { signed, entries }
+            }
+            None => Message::Appeal { slot, entries },
+        }
     }
 
     pub fn meet(&mut self, peer: PublicKey) {

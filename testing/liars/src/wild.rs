@@ -117,7 +117,9 @@ fn any_bench(stage: &mut Stage) -> Option<Bench> {
 fn twisted(stage: &mut Stage, mut message: Message) -> Message {
     match &mut message {
         Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [&mut slot.0, stream, from, to]),
-        Message::ToHub { batch, .. } => twist_all(stage, [&mut batch.stream, &mut batch.from, &mut batch.to]),
+        Message::ToHub { batch, .. } | Message::Adopted { batch, .. } => {
+            twist_all(stage, [&mut batch.stream, &mut batch.from, &mut batch.to])
+        }
         Message::Pool { batches, copied, .. } => {
             *copied ^= stage.rng.u32(..4) == 0;
             batches.extend_from_within(..stage.rng.usize(..=batches.len()));
@@ -155,6 +157,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         Message::Gap { slot, from, to } => twist_all(stage, [&mut slot.0, from, to]),
         Message::Tail { tip } => twist_position(stage, &mut tip.position),
         Message::Appeal { slot, .. } | Message::Behind { slot } => twist(stage, &mut slot.0),
+        Message::SignedAppeal { signed, .. } => twist_all(stage, [&mut signed.total.slot.0, &mut signed.total.bytes]),
         Message::Armed { slot } | Message::Working { slot } => twist(stage, &mut slot.0),
         Message::Restarted { nonce } => twist(stage, nonce),
         Message::Horizon { wished, .. } if stage.rng.bool() => *wished = stage.schedule.end_slot() - 1,

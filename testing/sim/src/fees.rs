@@ -5,8 +5,8 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_inbox::{BILL_BLOCKS, Command, Page, Query, Request, SignedTotal, State, WaitingTotals};
-use tidewater_protocol::{Input, Machine, Message};
+use tidewater_inbox::{BILL_BLOCKS, Command, Covers, Page, Query, Request, SignedTotal, State, WaitingTotals};
+use tidewater_protocol::{Input, Machine, Message, PooledBatch};
 use tidewater_rules::{GatewayId, Genesis, Hash, MONEY_RULES, Slot};
 
 use crate::{Plan, world::World};
@@ -47,7 +47,8 @@ fn accounts(state: &State) -> Page {
 
 impl Till {
     pub fn note_forwarded(&mut self, index: usize, message: &Message) {
-        if let Message::Forward { entries, .. } = message {
+        if let Message::Forward { entries, .. } | Message::Adopted { batch: PooledBatch { entries, .. }, .. } = message
+        {
             self.brought.extend(entries.ids().iter().map(|id| (index, *id)));
         }
     }
@@ -61,9 +62,12 @@ impl World<'_> {
             *waiting = WaitingTotals::default();
         }
         waiting.add(signed);
-        if !host.lied && self.ledger.schedule.key(total.gateway) == Ok(host.key.public()) {
-            let highest = self.till.signed.entry((total.slot, total.gateway)).or_insert((index, 0, total.fragment));
-            *highest = (index, total.bytes, total.fragment).max(*highest);
+        if let Covers::Fragment(fragment) = total.covers
+            && !host.lied
+            && self.ledger.schedule.key(total.gateway) == Ok(host.key.public())
+        {
+            let highest = self.till.signed.entry((total.slot, total.gateway)).or_insert((index, 0, fragment));
+            *highest = (index, total.bytes, fragment).max(*highest);
         }
     }
 

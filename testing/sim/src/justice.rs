@@ -112,6 +112,7 @@ impl World<'_> {
             (Lie::FloodClosings, _) => "flood of closings",
             (Lie::Oversize, _) => "oversized piece",
             (Lie::FalseAppeals, _) => "false appeal",
+            (Lie::FloodAppeals, _) => "flood of appeals",
             (Lie::Freeload, _) => "freeloading",
         });
         self.note_obstacle(host, &deed);

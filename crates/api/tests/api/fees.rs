@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidewater_api::Ledger;
-use tidewater_inbox::{BILL_BLOCKS, Query, Request, Total};
+use tidewater_inbox::{BILL_BLOCKS, Covers, Query, Request, Total};
 
 use crate::{
     vectors::pin,
@@ -18,7 +18,8 @@ async fn vectors() {
     world.leave_genesis_epoch();
     world.settle();
     let (slot, bytes) = (fragment.header().slot, fragment.entries().bytes().len() as u64);
-    let total = Total { gateway: 3, slot, fragment: fragment.id().hash, bytes }.sign(&world.chain, &gateway_key(3));
+    let total = Total { gateway: 3, slot, covers: Covers::Fragment(fragment.id().hash), bytes }
+        .sign(&world.chain, &gateway_key(3));
     world.apply(Request::Totals(vec![total])).unwrap();
     (0..=BILL_BLOCKS).for_each(|_| drop(world.settle()));
     let state = json!(world.query(Query::FEES).await.unwrap());

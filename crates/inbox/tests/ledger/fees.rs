@@ -3,8 +3,8 @@
 mod random;
 
 use tidewater_inbox::{
-    Action, BILL_BLOCKS, BatchSummary, Command, MAX_TOTALS, Order, OwnerAction, Query, Rejection, Request, Standing,
-    Tab, Total, check_batch,
+    APPEAL_BYTES, Action, BILL_BLOCKS, BatchSummary, Command, Covers, MAX_TOTALS, Order, OwnerAction, Query, Rejection,
+    Request, Standing, Tab, Total, check_batch,
 };
 use tidewater_rules::{Fees, GatewayId, Genesis, Hash, Money, Segment, Slot};
 
@@ -56,7 +56,7 @@ impl World {
             (metered.time_ms, metered.bytes) = (self.time_ms(), bytes as u32);
         }
         self.apply(Command::Batch(summary)).unwrap();
-        Total { gateway: 0, slot: self.now, fragment, bytes }
+        Total { gateway: 0, slot: self.now, covers: Covers::Fragment(fragment), bytes }
     }
 
     /// Checks that totals get into the log exactly if they will be taken.
@@ -127,7 +127,8 @@ fn totals_that_must_not_count_are_refused_and_the_leader_owes_the_bytes() {
     assert_refused(world.hand_in(Total { gateway: 9, ..total }), "may not sign");
     let many = Request::Totals(vec![total.sign(&world.chain, &key(total.gateway)); MAX_TOTALS + 1]);
     assert_refused(world.request(many).map(drop), "too many totals");
-    let (other_branch, other_slot) = (Total { fragment: Hash::ZERO, ..total }, Total { slot: total.slot - 1, ..total });
+    let (other_branch, other_slot) =
+        (Total { covers: Covers::Fragment(Hash::ZERO), ..total }, Total { slot: total.slot - 1, ..total });
     for void in [other_branch, other_slot, Total { bytes: total.bytes + 1, ..total }, Total { bytes: 0, ..total }] {
         assert_eq!(world.hand_in(void), Err(Rejection::NothingNew));
     }
@@ -138,6 +139,38 @@ fn totals_that_must_not_count_are_refused_and_the_leader_owes_the_bytes() {
     world.fund(leader, FUNDS);
     world.run_blocks(1);
     assert_eq!((world.tab(leader).debt, world.state.totals().burnt), (0, 2_800), "unsigned bytes earn nobody anything");
+}
+
+#[test]
+fn appeals_add_up_and_stand_in_for_a_total_only_while_bytes_are_unsigned() {
+    // The MiB that the appellant and another have signed for, and what the appellant and the leader then pay for.
+    for (own, others, billed) in [(0, 0, [3, 2]), (2, 0, [3, 2]), (4, 0, [4, 1]), (1, 4, [1, 0]), (1, 3, [2, 0])] {
+        let mut world = charging();
+        let total = world.bill(5 * MIB);
+        let (duty, gateway) = (*world.schedule().duty(total.slot).unwrap(), world.bystander(total.slot));
+        world.fund(gateway, FUNDS);
+        let appeal = |number, bytes| Total { gateway, covers: Covers::Appeal(Hash([number; 32])), bytes, ..total };
+        (0..3).for_each(|number| world.hand_in(appeal(number, MIB)).unwrap());
+        for void in [appeal(0, 2 * MIB), appeal(3, APPEAL_BYTES as u64 - 1)] {
+            assert_eq!(world.hand_in(void), Err(Rejection::NothingNew));
+        }
+        for (gateway, mib) in [(gateway, own), (duty.witnesses[0], others)] {
+            assert_eq!(world.hand_in(Total { gateway, bytes: mib * MIB, ..total }).is_ok(), mib > 0);
+        }
+        world.restart();
+        world.close_bills();
+        assert_eq!([gateway, duty.leader].map(|id| world.tab(id).brought_bytes), billed.map(|mib| mib * MIB));
+        let earned = FEES.pay((own * MIB).saturating_sub(FREE)) / 2;
+        assert_eq!(world.tab(duty.leader).earned, earned, "appeals earn nobody anything");
+    }
+}
+
+#[test]
+fn a_bill_keeps_no_more_appeals_than_cover_it() {
+    let mut world = charging();
+    let total = world.bill(10 * APPEAL_BYTES as u64);
+    let appeal = |number| Total { covers: Covers::Appeal(Hash([number; 32])), bytes: APPEAL_BYTES as u64, ..total };
+    assert_eq!((0..100).filter(|number| world.hand_in(appeal(*number)).is_ok()).count(), 10);
 }
 
 #[test]
@@ -156,7 +189,8 @@ fn a_batch_meters_only_entries_and_each_once() {
     assert_eq!(borsh::from_slice::<BatchSummary>(&borsh::to_vec(&pieces).unwrap()).unwrap(), world.summary(first));
     world.apply(Command::Batch(pieces)).unwrap();
 
-    let total = Total { gateway: 0, slot: world.now, fragment: last, bytes: 3 * entry.bytes().len() as u64 };
+    let total =
+        Total { gateway: 0, slot: world.now, covers: Covers::Fragment(last), bytes: 3 * entry.bytes().len() as u64 };
     assert_eq!(world.hand_in(Total { bytes: total.bytes + 1, ..total }), Err(Rejection::NothingNew));
     world.hand_in(total).unwrap();
 }

@@ -38,12 +38,9 @@ impl Gateway {
 
     fn receive_in_slot(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
         if base.ctx.leader(slot) == Some(from) {
-            if let (Message::Propose { fragment, origins }, true) = (&message, base.ctx.me == Some(from)) {
-                base.ctx.saving.collector.ordered(fragment, origins.iter().map(|run| (run.gateway, run.count)));
-            }
             self.hear_leader(base, slot, &message);
         }
-        if matches!(message, Message::Appeal { .. }) && slot == base.chain.running() {
+        if matches!(message, Message::Appeal { .. } | Message::SignedAppeal { .. }) && slot == base.chain.running() {
             self.follow_chain(base);
         }
         let (saving, mut scope) = self.saving(base);

@@ -2,6 +2,9 @@
 
 mod holding;
 
+use std::sync::Arc;
+
+use tidewater_fees::{Pledge, fees_of};
 use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::fair_queue::{Service, Usage, Windows};
@@ -89,18 +92,27 @@ impl Saving {
     }
 
     /// Takes up another gateway's appeal, for those of its transactions that the running leader is bound to order.
-    pub(crate) fn hear_appeal(&mut self, scope: &mut Scope, from: GatewayId, entries: &Entries) {
+    /// Where there are fees, only one that its sender pays for.
+    pub(crate) fn hear_appeal(
+        &mut self,
+        scope: &mut Scope,
+        from: GatewayId,
+        entries: &Entries,
+        pledge: Option<Pledge>,
+    ) {
         if self.closed(scope.ctx, scope.chain, scope.view).is_some()
+            || pledge.is_some() != fees_of(&scope.ctx.schedule, scope.chain.running()).is_some()
             || !self.outbox.heeds(scope.ctx, from, entries.bytes().len())
         {
             return;
         }
+        let pledge = pledge.map(Arc::new);
         for transaction in entries.transactions() {
             let fields = transaction.fields();
             let is_owed = fields.is_valid_in(scope.chain.running())
                 && matches!(self.judge_by_log(scope.chain, &transaction), Verdict::Take)
                 && fields.after().is_none_or(|after| self.outbox.leads_up_to(after, scope.chain, &self.seen));
-            if is_owed && !self.outbox.adopt(scope.ctx, from, transaction) {
+            if is_owed && !self.outbox.adopt(scope.ctx, from, transaction, pledge.as_ref()) {
                 return;
             }
         }

@@ -404,13 +404,11 @@ impl Outbox {
                 self.rely_on(fragment);
             }
             self.saved_end = self.saved_end.max(offset + 1);
-            let Item { client, forwarded_at, ref transaction, .. } = *self.item(offset);
-            match (client, transaction.bytes().len() as u64) {
-                _ if forwarded_at == Moment::START => {}
-                (Client::Gateway(appellant), bytes) => ctx.budget.appeal_saved(ctx.signer.now, appellant, bytes),
-                (_, bytes) => own_bytes += bytes,
+            let item = self.item(offset);
+            if item.forwarded_at != Moment::START && !item.is_adopted() {
+                own_bytes += item.transaction.bytes().len() as u64;
             }
-            let state = if self.item(offset).is_adopted() { State::Done } else { State::Saved(fragment) };
+            let state = if item.is_adopted() { State::Done } else { State::Saved(fragment) };
             let tickets = self.resolve(id, state);
             answered.add(place, &self.item(offset).transaction, tickets);
         }

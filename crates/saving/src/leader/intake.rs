@@ -5,6 +5,7 @@ use std::{
     ops::Range,
 };
 
+use tidewater_fees::Pledge;
 use tidewater_rules::{Entries, FragmentId, GatewayId};
 use tidewater_safety::Seen;
 
@@ -23,6 +24,8 @@ pub(crate) struct Batch {
     pub relies_on: Vec<FragmentId>,
     /// Its gateway or a hub, if that says that it has sent it to the witnesses too.
     pub copied_by: Option<GatewayId>,
+    /// For those of its transactions that other gateways have appealed.
+    pub pledges: Vec<Pledge>,
 }
 
 #[derive(Default)]
@@ -47,7 +50,9 @@ struct Stream {
 }
 
 fn cost(batch: &Batch) -> usize {
-    batch.entries.bytes().len() + size_of_val(&batch.relies_on[..]) + BATCH_OVERHEAD
+    let pledged: usize =
+        batch.pledges.iter().map(|pledge| size_of_val(pledge) + size_of_val(&pledge.entries[..])).sum();
+    batch.entries.bytes().len() + size_of_val(&batch.relies_on[..]) + pledged + BATCH_OVERHEAD
 }
 
 /// What one gateway contributes to a fragment.
@@ -56,6 +61,12 @@ pub(crate) struct Taken {
     /// Each with the offsets of its start and its end in the stream.
     pub batches: Vec<(Range<u64>, Batch)>,
     pub wants_signed: bool,
+}
+
+impl Taken {
+    pub fn pledges(&self) -> impl Iterator<Item = (GatewayId, &Pledge)> {
+        self.batches.iter().flat_map(|(_, batch)| &batch.pledges).map(|pledge| (self.origin, pledge))
+    }
 }
 
 #[derive(Default)]
@@ -73,7 +84,7 @@ impl Intake {
         let PooledBatch { origin, stream: id, from, to, entries, relies_on, signed, .. } = batch;
         let known = self.streams.get(&origin);
         if from < to && known.is_none_or(|stream| stream.id == id && !stream.early.contains_key(&from)) {
-            self.add(origin, id, (from, to), Batch { entries, relies_on, copied_by }, signed);
+            self.add(origin, id, (from, to), Batch { entries, relies_on, copied_by, pledges: Vec::new() }, signed);
         }
     }
 

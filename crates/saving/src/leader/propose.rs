@@ -10,7 +10,7 @@ use tidewater_safety::{Chain, Permit, Proposer, Seen, Tally};
 
 use super::{
     compactor::Compactor,
-    intake::Intake,
+    intake::{Intake, Taken},
     proposal_window::ProposalWindow,
     publish::{Haste, Publisher},
 };
@@ -341,6 +341,8 @@ impl Leader {
         else {
             return;
         };
+        let runs = origins.iter().map(|run| (run.gateway, run.count));
+        ctx.collector.ordered(ctx.signer.now, &fragment, runs, takens.iter().flat_map(Taken::pledges));
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         if shares.iter().any(|share| share.copied > 0) {
             self.compactor.send(ctx, &self.duty, &fragment, shares, copiers);

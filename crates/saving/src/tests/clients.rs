@@ -319,7 +319,7 @@ fn a_gateway_stands_by_an_answer_that_its_log_lacks() {
 fn what_a_gateway_has_forwarded_for_an_appeal_is_not_refused() {
     let mut rig = Rig::voting();
     let transaction = rig.transactions(1, 0).remove(0);
-    assert!(rig.saving.outbox.adopt(&rig.base.ctx.saving, rig.leader, transaction.clone()));
+    assert!(rig.saving.outbox.adopt(&rig.base.ctx.saving, rig.leader, transaction.clone(), None));
     let (screened, answer) = answers_when_closed(&mut rig, &transaction);
     assert!(screened.is_empty() && answer.is_none(), "{answer:?}");
     assert!(rig.saving.outbox.holds(&transaction.id()));

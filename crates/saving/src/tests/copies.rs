@@ -58,8 +58,12 @@ fn a_leader_inlines_only_the_batches_that_were_not_copied() {
     let mut rig = Rig::voting();
     let (all, mut leader, mut intake) = (rig.transactions(3, 10), rig.lead(Slot(1)), Intake::default());
     for (transaction, offset) in all.iter().zip(0..) {
-        let batch =
-            Batch { entries: entries(transaction), relies_on: Vec::new(), copied_by: (offset > 0).then_some(SOURCE) };
+        let batch = Batch {
+            entries: entries(transaction),
+            relies_on: Vec::new(),
+            copied_by: (offset > 0).then_some(SOURCE),
+            pledges: Vec::new(),
+        };
         intake.add(SOURCE, 0, (offset, offset + 1), batch, false);
     }
     rig.extend(&mut leader, &mut intake, &mut ProposalWindow::new(0));

@@ -1,6 +1,6 @@
-//! Whose bytes a gateway pays for, and how much it forwards for others.
+//! Whose bytes a gateway pays for, and what it forwards for others.
 
-use tidewater_fees::Meter;
+use tidewater_fees::{Meter, Pledge, Total};
 
 use super::{appeals::save, *};
 
@@ -29,20 +29,39 @@ fn only_a_stranger_whom_nobody_vouches_for_is_held_to_the_allowance() {
     assert_eq!(senders.map(is_refused), [true, false, false, false]);
 }
 
+fn signed_appeal(rig: &Rig, signer: GatewayId, transaction: &Transaction) -> Message {
+    let entries = [transaction].into_iter().collect();
+    let signed = Total::of_appeal(signer, Slot(1), &entries).sign(rig.base.ctx.schedule.chain(), &key(signer));
+    Message::SignedAppeal { signed, entries }
+}
+
 #[test]
-fn a_forwarder_takes_only_so_much_from_an_appellant_and_signs_for_none_of_it() {
+fn a_forwarder_takes_every_signed_appeal_passes_its_pledge_on_and_signs_for_none_of_it() {
     let mut rig = charged();
-    let appeals = rig.transactions(4, 100_000);
-    let adopted = appeals.chunks(1).map(|one| {
+    for transaction in rig.transactions(8, 100_000) {
         rig.base.ctx.now += 2_000 * MS;
         rig.base.chain.progress_at = rig.base.ctx.now;
-        rig.hear(rig.leader, Message::Appeal { slot: Slot(1), entries: one.iter().collect() });
-        let is_adopted = rig.saving.outbox.holds(&one[0].id());
+        let appeal = signed_appeal(&rig, rig.leader, &transaction);
+        rig.hear(rig.leader, appeal.clone());
         rig.saving.outbox.forward(&mut rig.base.ctx.saving, Some(Slot(1)), None, false);
-        save(&mut rig, one);
-        is_adopted
-    });
-    assert_eq!(Vec::from_iter(adopted), [true, true, true, false]);
+        let Message::SignedAppeal { signed, entries } = appeal else { unreachable!() };
+        let pledges = |sent| if let Message::Adopted { pledges, .. } = sent { pledges } else { Vec::new() };
+        assert_eq!(Vec::from_iter(rig.sent().flat_map(pledges)), [Pledge::new(signed, &entries)]);
+        save(&mut rig, &[transaction]);
+    }
     rig.base.ctx.saving.pass_totals_on(true);
     assert!(!rig.base.ctx.outputs().iter().any(|output| matches!(output, Output::Total(_))));
+}
+
+#[test]
+fn an_appeal_counts_only_if_its_sender_has_signed_it() {
+    let mut rig = charged();
+    let transaction = rig.transactions(1, 0).remove(0);
+    let unsigned = Message::Appeal { slot: Slot(1), entries: [&transaction].into_iter().collect() };
+    let appeals = [unsigned, signed_appeal(&rig, rig.me, &transaction), signed_appeal(&rig, rig.leader, &transaction)];
+    let is_adopted = appeals.map(|appeal| {
+        rig.hear(rig.leader, appeal);
+        rig.saving.outbox.holds(&transaction.id())
+    });
+    assert_eq!(is_adopted, [false, false, true]);
 }

@@ -9,7 +9,13 @@ fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
     let intake = &mut leader.saving.slots.begin(&leader.base.ctx.saving, Slot(2)).unwrap().intake;
     for message in gateway.sent_to_all() {
         if let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message {
-            intake.add(0, stream, (from, to), Batch { entries, relies_on, copied_by: copied.then_some(0) }, false);
+            intake.add(
+                0,
+                stream,
+                (from, to),
+                Batch { entries, relies_on, copied_by: copied.then_some(0), pledges: Vec::new() },
+                false,
+            );
         }
     }
     let shares = intake.take(usize::MAX, &leader.saving.seen);
@@ -107,7 +113,13 @@ fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
             let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message else { continue };
             let is_first = !std::mem::replace(&mut spoilt, true);
             let (to, entries) = if is_first { (u64::MAX, Default::default()) } else { (to, entries) };
-            intake.add(0, stream, (from, to), Batch { entries, relies_on, copied_by: copied.then_some(0) }, false);
+            intake.add(
+                0,
+                stream,
+                (from, to),
+                Batch { entries, relies_on, copied_by: copied.then_some(0), pledges: Vec::new() },
+                false,
+            );
         }
     }
     let shares = intake.take(usize::MAX, &leader.saving.seen);

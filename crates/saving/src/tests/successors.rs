@@ -202,7 +202,8 @@ fn an_appeal_for_a_successor_is_taken_up_only_once_its_predecessor_is_saved() {
 /// What the leader of slot 1 makes of one batch.
 fn cut(mut rig: Rig, batch: &[&Transaction]) -> Arc<Fragment> {
     let (mut leader, mut intake) = (rig.lead(Slot(1)), Intake::default());
-    let batch = Batch { entries: batch.iter().copied().collect(), relies_on: Vec::new(), copied_by: None };
+    let batch =
+        Batch { entries: batch.iter().copied().collect(), relies_on: Vec::new(), copied_by: None, pledges: Vec::new() };
     intake.add(rig.me, 0, (0, 1), batch, false);
     rig.extend(&mut leader, &mut intake, &mut ProposalWindow::new(0));
     let Some(Message::Propose { fragment, .. }) = rig.base.ctx.saving.loopback.pop_back() else {

@@ -40,7 +40,13 @@ fn a_leader_signs_only_an_empty_opening_beyond_the_limit() {
         let mut rig = long_log(short);
         let (origin, entries) = (rig.me, rig.transactions(1, 0).iter().collect());
         let (mut leader, mut intake) = (rig.lead(Slot(2)), Intake::default());
-        intake.add(origin, 0, (0, 1), Batch { entries, relies_on: Vec::new(), copied_by: None }, false);
+        intake.add(
+            origin,
+            0,
+            (0, 1),
+            Batch { entries, relies_on: Vec::new(), copied_by: None, pledges: Vec::new() },
+            false,
+        );
         for _ in 0..6 {
             rig.extend(&mut leader, &mut intake, &mut ProposalWindow::new(0));
             rig.base.ctx.now += 30 * MS;

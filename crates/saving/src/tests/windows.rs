@@ -92,7 +92,13 @@ fn gateways_share_a_small_window_evenly_whatever_the_size_of_their_batches() {
     let (mut intake, seen, mut taken) = (Intake::default(), &rig.saving.seen, [0; 64]);
     for (origin, n) in (0..64).flat_map(|origin| (0..20).map(move |n| (origin, n))) {
         let entries = batches[usize::from(origin == 0)].iter().collect();
-        intake.add(origin, 0, (n, n + 1), Batch { entries, relies_on: Vec::new(), copied_by: None }, false);
+        intake.add(
+            origin,
+            0,
+            (n, n + 1),
+            Batch { entries, relies_on: Vec::new(), copied_by: None, pledges: Vec::new() },
+            false,
+        );
     }
     for share in (0..40).flat_map(|_| intake.take(32_000, seen)) {
         taken[share.origin as usize] += share.batches.iter().map(|batch| batch.1.entries.len()).sum::<usize>();
@@ -112,7 +118,12 @@ fn what_a_leader_has_yet_to_relay_narrows_its_window_and_never_closes_it() {
 
 fn add_batches(intake: &mut Intake, origin: GatewayId, offsets: std::ops::Range<u64>, transactions: &[Transaction]) {
     for n in offsets {
-        let batch = Batch { entries: transactions.iter().collect(), relies_on: Vec::new(), copied_by: None };
+        let batch = Batch {
+            entries: transactions.iter().collect(),
+            relies_on: Vec::new(),
+            copied_by: None,
+            pledges: Vec::new(),
+        };
         intake.add(origin, 0, (n, n + 1), batch, false);
     }
 }
@@ -133,8 +144,12 @@ fn is_shown_the_heartbeat(unsaved: u64) -> bool {
     let (answered, transactions) = (rig.me, rig.transactions(1 + unsaved, 32 << 10));
     let mut leader = rig.lead(Slot(1));
     let (mut intake, mut proposal_window) = (Intake::default(), ProposalWindow::new(0));
-    let batch =
-        |part: &[Transaction]| Batch { entries: part.iter().collect(), relies_on: Vec::new(), copied_by: Some(0) };
+    let batch = |part: &[Transaction]| Batch {
+        entries: part.iter().collect(),
+        relies_on: Vec::new(),
+        copied_by: Some(0),
+        pledges: Vec::new(),
+    };
 
     intake.add(answered, 0, (0, 1), batch(&transactions[..1]), false);
     rig.extend(&mut leader, &mut intake, &mut proposal_window);
@@ -177,8 +192,20 @@ fn no_batch_that_a_leader_cannot_take_counts_as_ready() {
     assert_eq!([2, 3].map(|count| forward(batch(count)).verify(&rig.base.ctx.schedule).is_ok()), [true, false]);
 
     let (mut intake, small) = (Intake::default(), rig.transactions(1, 0));
-    intake.add(0, 0, (5, 6), Batch { entries: batch(2), relies_on: Vec::new(), copied_by: None }, false);
-    intake.add(0, 0, (0, 1), Batch { entries: small.iter().collect(), relies_on: Vec::new(), copied_by: None }, false);
+    intake.add(
+        0,
+        0,
+        (5, 6),
+        Batch { entries: batch(2), relies_on: Vec::new(), copied_by: None, pledges: Vec::new() },
+        false,
+    );
+    intake.add(
+        0,
+        0,
+        (0, 1),
+        Batch { entries: small.iter().collect(), relies_on: Vec::new(), copied_by: None, pledges: Vec::new() },
+        false,
+    );
     assert!((1..1_000).contains(&intake.ready_bytes()));
 }
 

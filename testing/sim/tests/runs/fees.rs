@@ -81,3 +81,14 @@ fn a_censor_loses_its_turn_after_others_have_given_way_to_many_appeals() {
     });
     assert_eq!(takeovers, [1, 1], "without fees and with them");
 }
+
+#[test]
+fn liars_pay_for_all_that_they_appeal_and_get_nobody_barred() {
+    let users = |seed| Plan { busiest: Some(2), busiest_gets_all: true, ..short(seed, 8) };
+    let plan = |seed| Plan { has_balances: false, heal_ms: 50_000, ..users(seed) };
+    let outcomes = each_seed(1, |seed| plan(seed).with(0, Hosts(&[0, 1]), Lie(L::FloodAppeals), Some(48_000)));
+    let counts = &outcomes[0].counts;
+    assert!(count(&outcomes, "billed bytes") > 30 * MIB && count(&outcomes, "liars' debt") > 0, "{counts:?}");
+    assert_eq!(["bytes billed to an honest leader", "takeover"].map(|path| count(&outcomes, path)), [0, 0]);
+    assert!(outcomes[0].slowest_answer_ms < 200, "{} ms", outcomes[0].slowest_answer_ms);
+}

@@ -53,10 +53,10 @@ impl Run {
             (random.random_ratio(1, 12), random.random_ratio(1, 3), random.random_ratio(1, 12));
         let has_rival = has_rival && leader < liars;
         let lost = self.world.fragment(slot, &self.world.head(), &[self.world.transaction(1, 1)]);
-        let signed = |fragment| shares.iter().map(move |&(gateway, _, bytes)| Total { gateway, slot, fragment, bytes });
+        let signed = |covers| shares.iter().map(move |&(gateway, _, bytes)| Total { gateway, slot, covers, bytes });
         // After a sign-off or a rewind, they have signed for a fragment that never settles.
         if is_lost || has_rival {
-            self.signed.extend(signed(lost.id().hash));
+            self.signed.extend(signed(Covers::Fragment(lost.id().hash)));
         }
         if is_lost || is_barred(&leader) {
             return self.world.idle(1);
@@ -73,7 +73,7 @@ impl Run {
                 self.world.report(&Offence::ConflictingHeaders(*winner.header(), *lost.header()), leader).unwrap();
             }
         } else {
-            for (total, &(id, brought, signed)) in signed(total.fragment).zip(&shares) {
+            for (total, &(id, brought, signed)) in signed(total.covers).zip(&shares) {
                 self.may_owe(id, brought);
                 self.may_owe(leader, brought - signed);
                 self.flood_cost += if id < liars { 2 * FEES.pay(signed) } else { 0 };

@@ -4,14 +4,19 @@
 //! sees some ignored appeals: it hands them to the others, who forward them too. Each gives up on the leader only if it is passed
 //! over in its own stream. So an appeal asks for no trust, and against a sound leader it only gets transactions ordered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
+use tidewater_fees::{APPEAL_BYTES, HEEDED_BYTES_PER_S, Pledge};
 use tidewater_rules::{Entries, GatewayId, Position, Slot, Transaction};
 use tidewater_safety::Chain;
 
 use super::{Item, Outbox, Stream};
 use crate::{Client, Context};
-use tidewater_messages::{APPEAL_BYTES, Delivery, Message};
+use tidewater_messages::{Delivery, Message};
 use tidewater_time::{Moment, Span};
 
 /// Answers can overtake each other by two trips and this.
@@ -20,6 +25,8 @@ const MARGIN: Span = Span::from_ms(30);
 const SHUT_OUT: Span = Span::from_ms(200);
 /// Every gateway forwards what is appealed, so each one's appeals are this far apart, and further after a large transaction.
 const SPACING: Span = Span::from_ms(250);
+// A leader excuses a forwarder for just what that heeds.
+const _: () = assert!(HEEDED_BYTES_PER_S * SPACING.ms() == 2_000 * APPEAL_BYTES as u64);
 
 fn spacing(bytes: usize) -> Span {
     SPACING * bytes.max(APPEAL_BYTES) as u64 / APPEAL_BYTES as u64
@@ -51,6 +58,8 @@ pub(super) struct Appeals {
     /// When this gateway may next appeal, and when it next heeds each of the others.
     next_at: Moment,
     heeds_at: BTreeMap<GatewayId, Moment>,
+    /// Those of the adopted items, by offset.
+    pledges: BTreeMap<u64, Arc<Pledge>>,
 }
 
 impl Outbox {
@@ -99,7 +108,7 @@ impl Outbox {
             let is_worth_it = overdue.is_some() || self.starved_for(ctx).min(growing_for) > wait;
             self.appeals.next_at = ctx.now + if is_worth_it { spacing(bytes) } else { SPACING };
             if is_worth_it && !entries.is_empty() {
-                ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, Message::Appeal { slot, entries });
+                ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, ctx.appeal(slot, entries));
             }
         }
         if overdue.and_then(|suspicion| suspicion.taken_in).is_some_and(has_log_to) {
@@ -143,10 +152,10 @@ impl Outbox {
         own.map(|item| &item.transaction).take_while(fits).collect()
     }
 
-    /// Whether `from` has waited long enough since its last appeal to make one of this size, and has allowance left for it.
+    /// Whether `from` has waited long enough since its last appeal to make one of this size.
     pub fn heeds(&mut self, ctx: &Context, from: GatewayId, bytes: usize) -> bool {
         let heeds_at = self.appeals.heeds_at.entry(from).or_default();
-        let is_due = ctx.now >= *heeds_at && ctx.budget.heeds_appeal(ctx.now, from);
+        let is_due = ctx.now >= *heeds_at;
         if is_due {
             // Half, since the network may bring two appeals closer together.
             *heeds_at = ctx.now + spacing(bytes) / 2;
@@ -155,12 +164,29 @@ impl Outbox {
     }
 
     /// Forwards a transaction that `from` has appealed and the running slot can order. False if the send window does not cover it.
-    pub fn adopt(&mut self, ctx: &Context, from: GatewayId, transaction: Transaction) -> bool {
+    pub fn adopt(
+        &mut self,
+        ctx: &Context,
+        from: GatewayId,
+        transaction: Transaction,
+        pledge: Option<&Arc<Pledge>>,
+    ) -> bool {
         let (client, is_new) = (Client::Gateway(from), !self.holds(&transaction.id()));
         let is_covered = self.clients.covers(client, &transaction, self.open_send_window(ctx));
         if is_new && is_covered {
+            self.appeals.pledges = self.appeals.pledges.split_off(&self.first_waiting);
+            self.appeals.pledges.extend(pledge.map(|pledge| (self.end(), pledge.clone())));
             self.push(ctx, client, None, transaction);
         }
         is_covered
+    }
+
+    /// Those for what is in flight at these offsets.
+    pub(super) fn pledges(&self, offsets: Range<u64>) -> Vec<Pledge> {
+        let is_sent = |offset: u64| self.queue[(offset - self.front) as usize].is_in_flight();
+        let sent = self.appeals.pledges.range(offsets).filter(|(offset, _)| is_sent(**offset));
+        let mut pledges = Vec::from_iter(sent.map(|(_, pledge)| pledge));
+        pledges.dedup();
+        pledges.into_iter().map(|pledge| Pledge::clone(pledge)).collect()
     }
 }

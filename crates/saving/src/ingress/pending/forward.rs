@@ -6,7 +6,7 @@ use tidewater_rules::{Hash, Header, Position, Slot};
 
 use super::Outbox;
 use crate::Context;
-use tidewater_messages::{Delivery, PooledBatch};
+use tidewater_messages::{Delivery, Message, PooledBatch};
 use tidewater_time::{MS, Moment, Span};
 
 /// The most that a gateway sends beyond what the leader has taken.
@@ -211,7 +211,8 @@ impl Outbox {
         copying: Copying,
     ) -> (u64, usize) {
         let Range { start: from, end: limit } = offsets;
-        let mut to = from.max(self.first_waiting).min(limit);
+        let first = from.max(self.first_waiting).min(limit);
+        let mut to = first;
         let (mut batch, mut bytes, mut oldest) = (Vec::new(), 0, None);
         // Every gateway sends what it has adopted, and the witnesses need it only once.
         let mut has_adopted = false;
@@ -236,10 +237,12 @@ impl Outbox {
         let (stream, entries, signed) = (self.stream_id, batch.into_iter().collect(), self.wants_signed);
         let batch =
             PooledBatch { origin: ctx.me.unwrap_or(0), stream, from, to, entries, relies_on, signed, tag: [0; _] };
+        let pledges = if has_adopted { self.pledges(first..to) } else { Vec::new() };
+        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
         match copying {
             Copying::NotInlined if !has_adopted => self.route.send(ctx, slot, batch),
-            Copying::Repeat => ctx.send(ctx.leader(slot), Delivery::Repeat, batch.into_forward(slot, false)),
-            _ => ctx.send(ctx.leader(slot), Delivery::Urgent, batch.into_forward(slot, false)),
+            _ if pledges.is_empty() => ctx.send(ctx.leader(slot), delivery, batch.into_forward(slot, false)),
+            _ => ctx.send(ctx.leader(slot), delivery, Message::Adopted { slot, batch, pledges }),
         }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
