@@ -6,7 +6,7 @@ use tidewater_fees::{Funds, fees_of};
 use tidewater_messages::{Delivery, Message, Output};
 use tidewater_rules::{Entries, Slot};
 
-use crate::Context;
+use crate::{Client, Context, Submission, Vouch};
 
 impl Context {
     pub fn hear_funds(&mut self, funds: Arc<Funds>) {
@@ -14,6 +14,12 @@ impl Context {
             self.budget.hear_funds(&funds, me);
         }
         self.collector.hear_funds(funds);
+    }
+
+    /// Takes a submission's bytes out of the budget, if that covers them.
+    pub(crate) fn affords(&mut self, Submission { client, vouch, transaction, .. }: &Submission) -> bool {
+        let is_vouched = *vouch != Vouch::None || matches!(client, Client::Trusted(_));
+        self.budget.take(self.signer.now, *client, transaction.bytes().len() as u64, is_vouched)
     }
 
     pub(crate) fn appeal(&self, slot: Slot, entries: Entries) -> Message {

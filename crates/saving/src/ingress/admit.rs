@@ -41,7 +41,10 @@ impl Saving {
         for submission in submissions {
             let Submission { ticket, client, ref transaction, .. } = submission;
             if self.outbox.holds(&transaction.id()) {
-                self.outbox.join_or_push(scope.ctx, submission);
+                // It would pay for one that came with an appeal. If it cannot, it says nothing, since a refusal would be untrue.
+                if !self.outbox.has_adopted(&transaction.id()) || scope.ctx.affords(&submission) {
+                    self.outbox.join_or_push(scope.ctx, submission);
+                }
                 continue;
             }
             let hurries = self.hurries(scope, &submission);

@@ -65,3 +65,23 @@ fn an_appeal_counts_only_if_its_sender_has_signed_it() {
     });
     assert_eq!(is_adopted, [false, false, true]);
 }
+
+/// A liar appeals a transaction, and sends it as a user too while the leader holds it back.
+#[test]
+fn a_stranger_gets_no_more_than_the_allowance_by_repeating_what_was_appealed() {
+    let mut rig = charged();
+    for transaction in rig.transactions(5, 100_000) {
+        rig.base.ctx.now += 2_000 * MS;
+        rig.base.chain.progress_at = rig.base.ctx.now;
+        rig.hear(rig.leader, signed_appeal(&rig, rig.leader, &transaction));
+        let (client, vouch) = (Client::Address(0), Vouch::None);
+        rig.admit(vec![Submission { ticket: 0, client, connection: 0, vouch, transaction: transaction.clone() }]);
+        rig.saving.outbox.forward(&mut rig.base.ctx.saving, Some(Slot(1)), None, false);
+        save(&mut rig, &[transaction]);
+    }
+    rig.base.ctx.saving.pass_totals_on(true);
+    let outputs = rig.base.ctx.outputs();
+    assert!(!outputs.iter().any(|output| matches!(output, Output::Refused { .. })));
+    let signed = outputs.iter().map(|output| if let Output::Total(signed) = output { signed.total.bytes } else { 0 });
+    assert_eq!(signed.max().unwrap() / 100_000, 1);
+}

@@ -34,12 +34,10 @@ impl Saving {
 
     /// Takes an admitted submission, if the gateway can afford it.
     pub(super) fn take(&mut self, scope: &mut Scope, submission: Submission, hurries: bool) {
-        let Submission { client, vouch, ref transaction, .. } = submission;
-        let is_vouched = vouch != Vouch::None || matches!(client, Client::Trusted(_));
-        if !scope.ctx.budget.take(scope.ctx.signer.now, client, transaction.bytes().len() as u64, is_vouched) {
+        if !scope.ctx.affords(&submission) {
             return self.refuse_held(scope, submission, Refusal::AllowanceSpent);
         }
-        let after = transaction.fields().after();
+        let after = submission.transaction.fields().after();
         let predecessor = after.map_or(Whereabouts::Ahead, |after| self.whereabouts(scope, submission.client, after));
         if hurries {
             self.enqueue(scope, submission);

@@ -11,7 +11,7 @@ use std::{
 };
 
 use tidewater_fees::{APPEAL_BYTES, HEEDED_BYTES_PER_S, Pledge};
-use tidewater_rules::{Entries, GatewayId, Position, Slot, Transaction};
+use tidewater_rules::{Entries, GatewayId, Hash, Position, Slot, Transaction};
 use tidewater_safety::Chain;
 
 use super::{Item, Outbox, Stream};
@@ -179,6 +179,10 @@ impl Outbox {
             self.push(ctx, client, None, transaction);
         }
         is_covered
+    }
+
+    pub fn has_adopted(&self, id: &Hash) -> bool {
+        self.waiting.get(id).is_some_and(|offset| self.queue[(offset - self.front) as usize].is_adopted())
     }
 
     /// Those for what is in flight at these offsets.
