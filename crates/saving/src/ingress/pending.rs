@@ -73,6 +73,18 @@ struct Item {
 }
 
 impl Item {
+    fn new(submitted_at: Moment, client: Client, transaction: Transaction, state: State) -> Item {
+        Item {
+            transaction,
+            state,
+            is_parked: false,
+            logged_in: None,
+            client,
+            submitted_at,
+            forwarded_at: Moment::START,
+        }
+    }
+
     /// It came with an appeal. It is for the running leader only, since its own gateway keeps its order.
     fn is_adopted(&self) -> bool {
         matches!(self.client, Client::Gateway(_))
@@ -311,16 +323,7 @@ impl Outbox {
         let Entry::Vacant(place) = self.placed.entry(transaction.id()) else { return };
         place.insert((holder, index, transaction.fields().expiry()));
         self.rely_on(holder);
-        let state = State::Saved(holder);
-        self.queue.push_back(Item {
-            transaction,
-            state,
-            is_parked: false,
-            logged_in: None,
-            client,
-            submitted_at: ctx.now,
-            forwarded_at: Moment::START,
-        });
+        self.queue.push_back(Item::new(ctx.now, client, transaction, State::Saved(holder)));
         self.skip_what_no_leader_needs();
     }
 
@@ -339,16 +342,7 @@ impl Outbox {
         self.waiting.insert(transaction.id(), offset);
         self.first_waiting = self.first_waiting.min(offset);
         self.clients.sent(client, &transaction);
-        let state = State::Waiting { ticket, repeats: Vec::new() };
-        Item {
-            transaction,
-            state,
-            is_parked: false,
-            logged_in: None,
-            client,
-            submitted_at: ctx.now,
-            forwarded_at: Moment::START,
-        }
+        Item::new(ctx.now, client, transaction, State::Waiting { ticket, repeats: Vec::new() })
     }
 
     fn rely_on(&mut self, fragment: FragmentId) {
@@ -547,15 +541,8 @@ mod tests {
     fn items_are_freed_a_few_at_a_time_and_none_after_one_that_is_still_needed() {
         let transaction =
             Transaction::sign(&ChainId::new(Hash::ZERO), &SecretKey::from_seed([1; 32]), 0, Slot(1), b"").unwrap();
-        let item = |n| Item {
-            transaction: transaction.clone(),
-            state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },
-            is_parked: false,
-            logged_in: None,
-            client: Client::Trusted(0),
-            submitted_at: Moment::START,
-            forwarded_at: Moment::START,
-        };
+        let state = |n| if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done };
+        let item = |n| Item::new(Moment::START, Client::Trusted(0), transaction.clone(), state(n));
         let mut outbox = Outbox { queue: (0..64_000).map(item).collect(), ..Outbox::new(0) };
         outbox.free_done();
         assert_eq!(outbox.front, 1_000);

@@ -155,24 +155,21 @@ impl Leader {
         let answering = |spread: Span| self.routes.answering(spread + ctx.uplink.slack_for(largest_bytes));
         let rule = self.duty.rule;
         // Haste gains nothing if the takeover would wait for the late ones' seals.
-        let is_better_replaced = !self.awaits_opening()
-            && !self.is_strained(ctx)
-            && (rule.seals..rule.receipts).contains(&answering(self.save_time + HEARTBEAT / 2));
+        let is_better_replaced =
+            self.is_quick(ctx) && (rule.seals..rule.receipts).contains(&answering(self.save_time + HEARTBEAT / 2));
         !ctx.uplink.is_in_doubt && (is_better_replaced || answering(WIDE_SPREAD + 4 * lag) < rule.receipts)
     }
 
-    /// Behind busy machines or a full line, answers come in fits.
-    fn is_strained(&self, ctx: &Context) -> bool {
+    /// Whether sound witnesses answer close together. They do not for an opening, nor behind busy machines or a full line.
+    fn is_quick(&self, ctx: &Context) -> bool {
+        let awaits_opening = self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0);
         let has_met_limit =
             ctx.uplink.limit_bytes_per_s.is_some_and(|rate| rate < ROOMY_LINE * ctx.uplink.log_bytes_per_s);
-        has_met_limit
-            || !self.began_calm
-            || !ctx.distance.is_calm()
-            || self.save_time > 2 * ctx.distance.round_trip + HEARTBEAT / 2
-    }
-
-    fn awaits_opening(&self) -> bool {
-        self.unsaved.front().is_some_and(|oldest| oldest.fragment.header().sequence == 0)
+        !awaits_opening
+            && !has_met_limit
+            && self.began_calm
+            && ctx.distance.is_calm()
+            && self.save_time <= 2 * ctx.distance.round_trip + HEARTBEAT / 2
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
@@ -229,9 +226,8 @@ impl Leader {
         let room = proposal_window.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
         let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
-        let is_quick = !self.awaits_opening() && !self.is_strained(ctx);
         // All that it signs without enough witnesses, a takeover must fetch and adopt.
-        let window_full = window_full || (is_quick && self.lacks_witnesses(ctx, Span::ZERO));
+        let window_full = window_full || (self.is_quick(ctx) && self.lacks_witnesses(ctx, Span::ZERO));
         if self.proposer.is_closed() || window_full || chain.connected(&self.proposer.tip().hash()).is_none() {
             return;
         }
