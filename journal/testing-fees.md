@@ -34,7 +34,7 @@ With no balances and the ledger down from the third second, its answers took ove
 
 - [Nothing said that a gateway was held to its allowance](bugs/nothing-says-that-a-gateway-is-held-to-its-allowance.md): fixed
 - [Unsigned appeals get honest forwarders barred](bugs/unsigned-appeals-bar-honest-forwarders.md): fixed
-- [A restarted gateway forgets its balance](bugs/restarted-gateway-forgets-its-balance.md): open
+- [A restarted gateway forgets its balance](bugs/restarted-gateway-forgets-its-balance.md): fixed
 
 ## Mutations in `saving`
 

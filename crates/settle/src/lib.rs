@@ -283,7 +283,7 @@ impl Settler {
             heads: watch::Sender::new(block),
             bulletin: watch::Sender::new(None),
             reports: Reports::open(file(config.dir.join("proofs"))),
-            money: Money::open(file(config.dir.join("totals"))),
+            money: Money::open(file(config.dir.join("totals")), file(config.dir.join("funds"))),
             notes_file: file(config.dir.join("notes")),
             errands: Mutex::default(),
             unlisted: Mutex::default(),
@@ -382,7 +382,8 @@ impl Settler {
             () = self.0.ledger_file.keep() => {}
             () = self.0.notes_file.keep() => {}
             () = self.0.reports.file.keep() => {}
-            () = self.0.money.file.keep() => {}
+            () = self.0.money.totals_file.keep() => {}
+            () = self.0.money.funds_file.keep() => {}
             () = self.0.money.store_totals() => {}
             () = tasks.deal_in_money(), if self.0.config.gateway => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}

@@ -17,15 +17,17 @@ pub struct Money {
     totals: Mutex<WaitingTotals>,
     /// It has a total of another gateway's that is not in the file.
     collected: Notify,
-    pub file: File,
+    pub totals_file: File,
+    /// So that a gateway which starts while the ledger is down knows what it can pay.
+    pub funds_file: File,
     /// The funds, the tabs and the bridge, as last read.
     accounts: Mutex<Arc<Page>>,
 }
 
 impl Money {
-    pub fn open(file: File) -> Money {
-        let totals = Mutex::new(file.read().unwrap_or_default());
-        Money { totals, collected: Notify::new(), file, accounts: Mutex::default() }
+    pub fn open(totals_file: File, funds_file: File) -> Money {
+        let totals = Mutex::new(totals_file.read().unwrap_or_default());
+        Money { totals, collected: Notify::new(), totals_file, funds_file, accounts: Mutex::default() }
     }
 
     /// A leader pays for the totals that it loses. Its own are with other leaders too, so they are worth no write.
@@ -34,7 +36,7 @@ impl Money {
             self.collected.notified().await;
             sleep(PAUSE).await;
             let totals = self.totals.lock().clone();
-            self.file.put(&totals);
+            self.totals_file.put(&totals);
         }
     }
 }
@@ -57,9 +59,9 @@ impl Settler {
 impl Tasks<'_> {
     pub async fn deal_in_money(&self) {
         let (genesis, mut heads) = (self.shared.client.genesis(), self.shared.heads.subscribe());
-        if heads.borrow().is_none() {
-            self.tell_of(Page { funds: Funds::at_genesis(genesis), ..Page::default() }).await;
-        }
+        let at_genesis = || Funds::at_genesis(genesis).filter(|_| heads.borrow().is_none());
+        let funds = self.shared.money.funds_file.read().or_else(at_genesis);
+        self.tell_of(Page { funds, ..Page::default() }).await;
         let mut done_height = 0;
         loop {
             let is_new = |head: &Option<tidewater_rules::Block>| head.is_some_and(|block| block.height > done_height);
@@ -112,6 +114,9 @@ impl Tasks<'_> {
         };
         let fees = read(Query::FEES, terms.fees().is_some() || held.funds.is_some()).await?;
         let bridge = read(Query::BRIDGE, terms.attesters().is_some()).await?.bridge;
+        if let Some(funds) = &fees.funds {
+            self.shared.money.funds_file.put(funds);
+        }
         self.tell_of(Page { bridge, ..fees }).await;
         Ok(())
     }

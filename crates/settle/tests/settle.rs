@@ -25,7 +25,7 @@ use std::{
 
 use common::*;
 use parking_lot::Mutex;
-use tidewater_inbox::{Query, Standing};
+use tidewater_inbox::{Action, Funds, Query, Standing};
 use tidewater_ledger_client::{Client, ClockOffsets, Direction, Gate, system_clock};
 use tidewater_rules::{Genesis, Level, Offence, PublicKey, Record, Schedule, Segment, Slot, VALIDITY_SLOTS, Verify};
 use tidewater_settle::{Config, Settings, Settler, Update};
@@ -38,6 +38,7 @@ struct Seen {
     offences: Vec<Arc<Offence>>,
     schedule: Option<Schedule>,
     boards: usize,
+    funds: Option<Arc<Funds>>,
     bulletin: Option<Arc<tidewater_relay::Bulletin>>,
 }
 
@@ -113,7 +114,7 @@ fn node_on(cluster: &Cluster, n: u32, disk: Arc<dyn Disk>, settler: impl FnOnce(
                 | Update::Damaged { .. }
                 | Update::Salvaged(_) => {}
                 Update::Offence(offence) => notes.lock().offences.push(offence),
-                Update::Funds(_) => {}
+                Update::Funds(funds) => notes.lock().funds = Some(funds),
                 Update::Diverged(position) => panic!("the ledger has another fragment at {position:?}"),
             }
         }
@@ -250,6 +251,20 @@ async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger
         let schedule = settler(&cluster, 21, &dir, Settings::default()).schedule();
         assert!(schedule.epochs().all(|epoch| restarted.schedule().epoch(epoch.first_slot) == Ok(epoch)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_restarts_without_the_ledger_knows_that_it_has_no_money() {
+    let mut cluster = Cluster::plan(1, 1, |genesis| genesis.charge_fees(1_000)).started().await;
+    cluster.client.order(&key(0), Action::Transfer { to: key(1).public(), amount: 1_000 }).await.unwrap();
+    let balance = |node: &Node| node.seen.lock().funds.as_ref().map(|funds| funds.of(0));
+    let (first, dir) = (node(&cluster, 0, Settings::default()), folder(&cluster, 0));
+    until(|| balance(&first) == Some(0) && dir.join("funds").exists()).await;
+    first.stop().await;
+    cluster.stop(0).await;
+    let restarted = node(&cluster, 0, Settings::default());
+    until(|| balance(&restarted).is_some()).await;
+    assert_eq!(balance(&restarted), Some(0));
 }
 
 /// Counts the bytes that come from the ledger.
