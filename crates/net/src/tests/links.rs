@@ -276,6 +276,24 @@ fn the_present_round_trip_soon_follows_a_delay_of_a_second_and_its_end() {
 }
 
 #[test]
+fn a_node_whose_links_get_longer_is_unheard_only_once_its_peers_stop() {
+    let mut world = linked(4);
+    let unheard_for = |world: &mut World, ms: u64, delay: fn(Micros) -> Micros| {
+        let step = |step: &u64| {
+            world.delay = ONE_WAY + delay(step * 10 * MS);
+            world.post_stamped(0, &[1, 2, 3], Effort::Sure, 100);
+            world.run(10 * MS);
+            world.nodes[0].mesh.as_ref().unwrap().is_unheard
+        };
+        10 * (0..ms / 10).filter(step).count()
+    };
+    assert_eq!(unheard_for(&mut world, 1_000, |_| 0), 0);
+    assert_eq!(unheard_for(&mut world, 10_000, |since| since.min(SECOND) * 18 / 100), 0);
+    world.nodes[1..].iter_mut().for_each(|node| node.running = false);
+    assert!(unheard_for(&mut world, 1_000, |_| 180 * MS) > 0);
+}
+
+#[test]
 fn a_link_that_works_both_ways_spares_the_pings_and_hides_no_silence() {
     let mut world = linked(2);
     let exchange = |world: &mut World, rounds| {
