@@ -72,7 +72,7 @@ impl Arrivals {
         jitter: Micros,
         priority: bool,
     ) {
-        let longest_burst = if priority { LONGEST_BURST.0 } else { LONGEST_BURST.1 };
+        let longest_burst = if priority || crate::tw(16) { LONGEST_BURST.0 } else { LONGEST_BURST.1 };
         if let Some(gap) = number.checked_sub(self.seen) {
             if gap >= WINDOW {
                 self.settle(self.seen, longest_burst);

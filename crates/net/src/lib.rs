@@ -70,3 +70,8 @@ const NEVER: Micros = Micros::MAX;
 fn on_tick(time: Micros) -> Micros {
     time.checked_next_multiple_of(10 * MS).unwrap_or(NEVER)
 }
+
+pub(crate) fn tw(bit: u32) -> bool {
+    static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TW").map_or(0, |v| v.parse().unwrap()));
+    *V & bit != 0
+}

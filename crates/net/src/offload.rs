@@ -73,7 +73,7 @@ impl Offload {
             if 4 * self.missing_bytes >= 3 * self.rider_bytes && now >= self.paused_until {
                 let last = self.pause;
                 self.pause = (8 * last).clamp(PAUSES.0, PAUSES.1);
-                self.paused_until = now + if priority { self.pause } else { last };
+                self.paused_until = now + if priority || crate::tw(8) { self.pause } else { last };
             }
             (self.riders, self.rider_bytes, self.missing_bytes) = (0, 0, 0);
         }

@@ -246,7 +246,7 @@ impl Path {
         let lane = Class::Bulk as usize;
         self.excess_lost_bytes = (self.excess_lost_bytes + needed).saturating_sub(acknowledged);
         // A stream cannot live on one block at a time, and any queue drops a burst now and then. So its repairs must be lost too.
-        let bearable = if self.priority { in_flight / 2 } else { in_flight };
+        let bearable = if self.priority || crate::tw(1) || (crate::tw(4) && shared.pacer.lock().limit_bytes_per_s(now).is_some()) { in_flight / 2 } else { in_flight };
         if self.excess_lost_bytes > bearable.max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
             self.excess_lost_bytes = 0;
             self.windows[lane].0 = self.windows[lane].0.min(in_flight / 2).max(LEAST_WINDOW_BYTES[lane]);

@@ -391,7 +391,7 @@ impl Session {
         (self.probes, self.ask_at) = (0, now + step.ask_every());
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
-            let (progress, is_stream) = (&report.progress[lane], class == Class::Bulk && !step.path.priority);
+            let (progress, is_stream) = (&report.progress[lane], class == Class::Bulk && !step.path.priority && !crate::tw(2) && !(crate::tw(4) && step.shared.pacer.lock().limit_bytes_per_s(now).is_some()));
             let acknowledged = self.outbound[lane].on_progress(now, progress, overdue, is_stream, &mut lost);
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));

@@ -40,3 +40,8 @@ pub use wire::{CHANNEL, carries_shard, false_complaint, is_leave};
 
 /// A millisecond, in the microseconds of every timer here.
 const MS: u64 = 1_000;
+
+pub(crate) fn tw(bit: u32) -> bool {
+    static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TW").map_or(0, |v| v.parse().unwrap()));
+    *V & bit != 0
+}

@@ -204,7 +204,7 @@ impl Parents {
     /// A follower that is behind gets its chunks in bursts. So a silence after one that `is_old` is no sign of a stall.
     pub fn score(&mut self, now: u64, stripe: Stripe, was_first: bool, is_old: bool) {
         let pause = (now - std::mem::replace(&mut self.fed_at, now)).min(PROBE);
-        self.is_fed = !is_old;
+        self.is_fed = !is_old || crate::tw(32);
         self.usual_pause = (15 * self.usual_pause + pause) / 16;
         let feed = &mut self.feeds[usize::from(stripe)];
         feed.stalled_since = None;

@@ -127,7 +127,7 @@ impl Link {
     pub fn is_unanswered(&self, now: Micros) -> bool {
         let since = self.current().and_then(|stream| stream.sender.window.since());
         // The calm timeout takes half a minute to follow a link that has become longer.
-        let patience = (2 * self.path.calm_timeout(Class::Urgent) + SUSPECT_AFTER).max(2 * self.path.round_trip);
+        let patience = (2 * self.path.calm_timeout(Class::Urgent) + SUSPECT_AFTER).max(if crate::tw(64) { 0 } else { 2 * self.path.round_trip });
         self.way == Way::Down || since.is_some_and(|since| now > since + patience)
     }
 
