@@ -125,6 +125,26 @@ impl Context {
     }
 
     pub fn send_keys(&mut self, to: Vec<PublicKey>, delivery: Delivery, message: Message) {
+        if tw(1) && !to.is_empty() {
+            match &message {
+                Message::SignedAppeal { signed, entries } => eprintln!(
+                    "T {} {:?} APPEAL {} {}",
+                    self.now.ms(),
+                    self.me,
+                    signed.total.slot.0,
+                    entries.bytes().len()
+                ),
+                Message::Adopted { slot, batch, pledges } => eprintln!(
+                    "T {} {:?} ADOPTED {} {} {}",
+                    self.now.ms(),
+                    self.me,
+                    slot.0,
+                    batch.entries.bytes().len(),
+                    pledges.iter().map(|p| 121 + 36 * p.entries.len()).sum::<usize>()
+                ),
+                _ => {}
+            }
+        }
         if !to.is_empty() {
             self.outputs().push(Output::Send { to, delivery, message });
         }
@@ -137,6 +157,9 @@ impl Context {
     }
 
     pub fn event(&mut self, event: Event) {
+        if tw(1) && !matches!(event, Event::Stage { .. }) {
+            eprintln!("T {} {:?} {event:?}", self.now.ms(), self.me);
+        }
         self.outputs().push(Output::Event(event));
     }
 
@@ -159,4 +182,11 @@ impl Context {
         }
         self.deferred.push_back(Deferred { statement, to, delivery, began: self.now });
     }
+}
+
+/// Trial switches: 1 traces, 2 sends no pledges, 4 sends unsigned appeals too, 8 sends no appeals.
+pub(crate) fn tw(bit: u32) -> bool {
+    static TW: std::sync::LazyLock<u32> =
+        std::sync::LazyLock::new(|| std::env::var("TW").map_or(0, |tw| tw.parse().unwrap()));
+    *TW & bit != 0
 }

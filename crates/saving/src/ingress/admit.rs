@@ -104,7 +104,8 @@ impl Saving {
         pledge: Option<Pledge>,
     ) {
         if self.closed(scope.ctx, scope.chain, scope.view).is_some()
-            || pledge.is_some() != fees_of(&scope.ctx.schedule, scope.chain.running()).is_some()
+            || (!crate::context::tw(4)
+                && pledge.is_some() != fees_of(&scope.ctx.schedule, scope.chain.running()).is_some())
             || !self.outbox.heeds(scope.ctx, from, entries.bytes().len())
         {
             return;

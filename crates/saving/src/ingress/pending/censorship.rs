@@ -107,7 +107,7 @@ impl Outbox {
                 + ctx.uplink.time_for(bytes.saturating_sub(APPEAL_BYTES) * audience.len());
             let is_worth_it = overdue.is_some() || self.starved_for(ctx).min(growing_for) > wait;
             self.appeals.next_at = ctx.now + if is_worth_it { spacing(bytes) } else { SPACING };
-            if is_worth_it && !entries.is_empty() {
+            if is_worth_it && !entries.is_empty() && !crate::context::tw(8) {
                 ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, ctx.appeal(slot, entries));
             }
         }

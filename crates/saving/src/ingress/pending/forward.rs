@@ -237,7 +237,7 @@ impl Outbox {
         let (stream, entries, signed) = (self.stream_id, batch.into_iter().collect(), self.wants_signed);
         let batch =
             PooledBatch { origin: ctx.me.unwrap_or(0), stream, from, to, entries, relies_on, signed, tag: [0; _] };
-        let pledges = if has_adopted { self.pledges(first..to) } else { Vec::new() };
+        let pledges = if has_adopted && !crate::context::tw(2) { self.pledges(first..to) } else { Vec::new() };
         let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
         match copying {
             Copying::NotInlined if !has_adopted => self.route.send(ctx, slot, batch),
