@@ -38,6 +38,11 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
 }
 
 fn live(mut config: Config, mut environment: Environment) -> Result<()> {
+    _ = tidewater_runtime::trial::ROLE.set(match config.role {
+        Role::Gateway => "gateway",
+        Role::Follower => "follower",
+        Role::Ledger => "ledger",
+    });
     heap::return_in_background()?;
     if config.role == Role::Gateway {
         Priority::Brief.apply();
@@ -66,8 +71,10 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
         environment.machine = marks::marking_in_file(environment.machine, path)?;
     }
     let threads = if config.role == Role::Ledger { REPLICA_THREADS.min(cores()) } else { config.api.threads };
+    let threads = tidewater_runtime::trial::number("api", threads as u64) as usize;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name("api");
+    builder.on_thread_start(tidewater_runtime::trial::schedule);
     let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(async {
         let signals = Signals::listen()?;

@@ -9,6 +9,7 @@
 mod allowance;
 mod priority;
 mod system;
+pub mod trial;
 mod watch;
 
 use std::{io, sync::Arc, time::Instant};

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-thread_local!(static BACKGROUND: Cell<bool> = const { Cell::new(false) });
+thread_local!(pub static BACKGROUND: Cell<bool> = const { Cell::new(false) });
 
 pub fn in_background() -> bool {
     BACKGROUND.get()

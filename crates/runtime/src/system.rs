@@ -50,6 +50,7 @@ pub fn spawn(
 ) -> io::Result<Arc<dyn Thread>> {
     let handle = thread::Builder::new().name(name.into()).spawn(move || {
         priority.apply();
+        crate::trial::schedule();
         loop {
             match step() {
                 Next::Now => {}
@@ -103,6 +104,7 @@ pub fn spawn_on_alarm(
     let alarm = Arc::new(Timer { started, descriptor, watch: Mutex::default() });
     let timer = alarm.clone();
     thread::Builder::new().name(name.into()).spawn(move || {
+        crate::trial::schedule();
         let mut next = Next::WhenWoken;
         while next != Next::Never {
             if let Next::At(time) = next {
