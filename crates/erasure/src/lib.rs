@@ -5,7 +5,7 @@
 
 pub mod sliding;
 
-use fec_rs::galois::{self, div, mul_slice};
+use fec_rs::galois::{div, mul_slice, mul_slice_xor};
 
 /// The most data shards in a block, so that a `u64` can say which have arrived.
 pub const MAX_DATA_SHARDS: usize = 64;
@@ -15,22 +15,6 @@ pub const MAX_SHARDS: usize = 256;
 /// The weight of data shard `column` in parity shard `index`. Parity indices follow data indices, so the two differ.
 fn weight(index: u8, column: usize) -> u8 {
     div(1, index ^ column as u8)
-}
-
-/// Adds `factor` times `input` to `out`.
-///
-/// The library multiplies what is left after its last whole vector byte by byte, from a table of 64 KiB that is seldom in the
-/// cache. So that part goes as one more vector, which overlaps the one before.
-fn mul_slice_xor(factor: u8, input: &[u8], out: &mut [u8]) {
-    const VECTOR: usize = 32;
-    let whole = input.len() - input.len() % VECTOR;
-    let Some(last) = input.last_chunk::<VECTOR>().filter(|_| whole < input.len()) else {
-        return galois::mul_slice_xor(factor, input, out);
-    };
-    let mut end: [u8; VECTOR] = *out.last_chunk().expect("they are equally long");
-    galois::mul_slice_xor(factor, last, &mut end);
-    galois::mul_slice_xor(factor, &input[..whole], &mut out[..whole]);
-    out[input.len() - VECTOR..].copy_from_slice(&end);
 }
 
 /// Adds parity shard `index` of `data` into `parity`. A short last shard counts as padded with zeros.

@@ -5,9 +5,7 @@
 
 use std::{collections::VecDeque, mem, ops::Range};
 
-use fec_rs::galois::div;
-
-use crate::mul_slice_xor;
+use fec_rs::galois::{div, mul_slice, mul_slice_xor};
 
 /// The most symbols that one parity symbol covers.
 pub const MAX_SPAN: u32 = 64;
@@ -244,9 +242,8 @@ impl Decoder {
                 }
             }
             self.saved_work -= ((end - index) as usize * (sum.len() + STEP_WORK)) as isize;
-            let mut symbol = self.spares.take(sum.len());
-            symbol.resize(sum.len(), 0);
-            mul_slice_xor(div(1, weights[column(index)]), &sum, &mut symbol);
+            let mut symbol = self.spares.copy_of(&sum);
+            mul_slice(div(1, weights[column(index)]), &sum, &mut symbol);
             each(&symbol);
             self.replace(index, Slot::Known(symbol));
             self.spares.give(sum, SPARE_BUFFERS);

@@ -30,17 +30,13 @@ impl CheckpointRequests {
 
     /// Votes for the newest one that it holds.
     pub fn vote(&mut self, Scope { ctx, chain, .. }: &mut Scope, permit: Permit) {
-        let is_early = |id: &FragmentId| id.position.sequence < EARLY_SEQUENCES;
-        if self.vote_at.is_some_and(|due| ctx.now < due) && !self.asked.iter().any(is_early) {
-            return;
-        }
         let Some(place) = self.asked.iter().position(|id| chain.is_saved_in_log(id)) else {
             return;
         };
         let fragment = self.asked[place];
         let due =
             *self.vote_at.get_or_insert_with(|| ctx.now + Span::from_micros(ctx.random() % CHECKPOINT_SPREAD.micros()));
-        if ctx.now < due && !is_early(&fragment) {
+        if ctx.now < due && fragment.position.sequence >= EARLY_SEQUENCES {
             return;
         }
         self.vote_at = None;

@@ -89,9 +89,6 @@ impl Context {
 
     /// Works out a few of the secrets that it lacks. All at once would hold up the start of its turn to lead.
     pub(crate) fn prepare_secrets(&mut self, audience: &[GatewayId]) {
-        if self.secrets.keys().eq(audience) {
-            return;
-        }
         self.secrets.retain(|id, _| audience.binary_search(id).is_ok());
         let lacking = Vec::from_iter(audience.iter().filter(|id| !self.secrets.contains_key(id)).take(4));
         lacking.into_iter().for_each(|id| _ = self.secret_with(*id));
