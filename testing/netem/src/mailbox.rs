@@ -32,6 +32,8 @@ const STAMP_BYTES: usize = 8;
 const MAX_DATAGRAM_BYTES: usize = 65_507 - STAMP_BYTES;
 /// Reads of the socket in a row, after which what is due gets its turn.
 const MAX_READS: usize = 64;
+/// A read that brings fewer batches has emptied the socket.
+const FULL_READ: u64 = 32;
 
 fn mailbox_of(owner: SocketAddr) -> Option<SocketAddr> {
     (owner.ip() == Ipv4Addr::LOCALHOST && owner.port() != 0).then(|| (ADDRESS, owner.port()).into())
@@ -61,11 +63,17 @@ impl Queue {
     }
 
     fn push_stamped(&mut self, from: SocketAddr, batch: &[u8], segment: usize) {
-        let stamped: Vec<_> = batch.chunks(segment.max(1)).filter_map(<[u8]>::split_last_chunk).collect();
-        for run in stamped.chunk_by(|one, next| one.1 == next.1) {
-            let datagrams = run.iter().map(|(datagram, _)| *datagram).collect::<Vec<_>>().concat();
-            let due = Duration::from_nanos(u64::from_le_bytes(*run[0].1));
-            self.push(due, Batch { from, datagrams, segment: run[0].0.len() });
+        let mut stamped = batch.chunks(segment.max(1)).filter_map(<[u8]>::split_last_chunk).peekable();
+        while let Some((first, stamp)) = stamped.next() {
+            let mut datagrams = Vec::with_capacity(batch.len());
+            datagrams.extend_from_slice(first);
+            while let Some((datagram, _)) = stamped.next_if(|(_, next)| *next == stamp) {
+                datagrams.extend_from_slice(datagram);
+            }
+            self.push(
+                Duration::from_nanos(u64::from_le_bytes(*stamp)),
+                Batch { from, datagrams, segment: first.len() },
+            );
         }
     }
 
@@ -169,7 +177,11 @@ impl Mailbox {
     ) -> Option<io::Result<()>> {
         let mailbox = mailbox_of(to).filter(|_| delay >= LEAD && (1..=MAX_DATAGRAM_BYTES).contains(&segment))?;
         let stamp = ((now() + delay).as_nanos() as u64).to_le_bytes();
-        let stamped = batch.chunks(segment).flat_map(|datagram| [datagram, &stamp[..]]).collect::<Vec<_>>().concat();
+        let mut stamped = Vec::with_capacity(batch.len() + batch.len().div_ceil(segment) * STAMP_BYTES);
+        for datagram in batch.chunks(segment) {
+            stamped.extend_from_slice(datagram);
+            stamped.extend_from_slice(&stamp);
+        }
         Some(socket.send(mailbox.into(), &stamped, STAMP_BYTES + segment))
     }
 
@@ -218,7 +230,7 @@ impl Mailbox {
                 socket.receive_prompt(&mut |from, batch, segment| {
                     held.on_the_way.push_stamped(from.route.remote, batch, segment)
                 })?;
-                if held.on_the_way.arrivals == before {
+                if held.on_the_way.arrivals < before + FULL_READ {
                     held.emptied_at = started;
                     break;
                 }
@@ -269,13 +281,17 @@ impl Mailbox {
         let Some(socket) = self.socket.as_ref().filter(|_| posted || started >= held.emptied_at + LEAD / 2) else {
             return Ok(());
         };
-        for _ in 0..MAX_READS {
-            if readable([descriptor(socket)?], 1, Some(Duration::ZERO))? == [false] {
+        for read in 0..MAX_READS {
+            let before = held.on_the_way.arrivals;
+            if (posted && read == 0) || readable([descriptor(socket)?], 1, Some(Duration::ZERO))? == [true] {
+                socket.receive(&mut |from, batch, segment| {
+                    held.on_the_way.push_stamped(from.route.remote, batch, segment)
+                })?;
+            }
+            if held.on_the_way.arrivals < before + FULL_READ {
                 held.emptied_at = started;
                 break;
             }
-            socket
-                .receive(&mut |from, batch, segment| held.on_the_way.push_stamped(from.route.remote, batch, segment))?;
         }
         Ok(())
     }
