@@ -13,6 +13,7 @@ use tidewater_client::{keys, read_genesis};
 use tidewater_runtime::Priority;
 use tokio::{
     net::TcpListener,
+    runtime::{Builder, Runtime},
     signal::unix::{Signal, SignalKind, signal},
 };
 
@@ -71,20 +72,28 @@ fn live(mut config: Config, mut environment: Environment) -> Result<()> {
         environment.machine = marks::marking_in_file(environment.machine, path)?;
     }
     let threads = if config.role == Role::Ledger { REPLICA_THREADS.min(cores()) } else { config.api.threads };
-    let threads = tidewater_runtime::trial::number("api", threads as u64) as usize;
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name("api");
-    builder.on_thread_start(tidewater_runtime::trial::schedule);
-    let runtime = builder.enable_all().build()?;
-    let outcome = runtime.block_on(async {
+    let threads =
+        tidewater_runtime::trial::number(if config.role == Role::Ledger { "replica" } else { "api" }, threads as u64)
+            as usize;
+    let api = task_threads("api", threads)?;
+    let own = task_threads("ledger", 1)?;
+    let split = config.role != Role::Ledger && tidewater_runtime::trial::number("split", 0) == 1;
+    let outcome = if split { &own } else { &api }.block_on(async {
         let signals = Signals::listen()?;
         match config.role {
             Role::Ledger => replica::run(config, genesis, key, environment, signals).await,
-            Role::Gateway | Role::Follower => sequencer::run(config, genesis, key, environment, signals).await,
+            Role::Gateway | Role::Follower => {
+                sequencer::run(config, genesis, key, environment, signals, api.handle()).await
+            }
         }
     });
-    runtime.shutdown_background();
+    [api, own].into_iter().for_each(Runtime::shutdown_background);
     outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+fn task_threads(name: &str, threads: usize) -> io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name(name).enable_all().build()
 }
 
 pub fn cores() -> usize {

@@ -12,6 +12,7 @@ use tidewater_runtime::Runtime;
 use tidewater_settle::{Settler, Update};
 use tidewater_store::{Log, TenureFile};
 use tokio::{
+    runtime::Handle,
     sync::mpsc,
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -51,9 +52,10 @@ pub async fn run(
     key: SecretKey,
     environment: Environment,
     mut signals: Signals,
+    api: &Handle,
 ) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
-    let (core, answered) = start(&config, genesis, key, environment, failures)?;
+    let (core, answered) = start(&config, genesis, key, environment, failures, api)?;
     let life = async {
         if signals.next().await == Stop::AfterHandover && config.role == Role::Gateway {
             tokio::select! {
@@ -93,6 +95,7 @@ fn start(
     key: SecretKey,
     environment: Environment,
     failures: mpsc::Sender<Error>,
+    api: &Handle,
 ) -> Result<(Core, Arc<AnswerQueue>)> {
     let Environment { socket, network: on_network, disk, clock, ledger_gate, machine, relayed } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
@@ -145,7 +148,10 @@ fn start(
     };
     let unconnected = Unconnected::new(config, parts)?;
 
-    let listener = bind_api(config.api.listen)?;
+    let listener = {
+        let _there = api.enter();
+        bind_api(config.api.listen)?
+    };
     let listen = config.network.listen;
     let udp = UdpSocket::bind(listen).map_err(|error| cannot_listen("network.listen", listen, error))?;
     let core = unconnected.connect(socket(Arc::new(udp))?)?;
@@ -198,6 +204,7 @@ fn start(
         tokio::spawn(watch_ledger(backend.clone()));
         tokio::spawn(ask_inbox(backend.clone(), ledger));
     }
+    let _there = api.enter();
     tokio::spawn(tidewater_api::serve(
         listener,
         identity,

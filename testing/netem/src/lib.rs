@@ -7,6 +7,7 @@ mod delay;
 mod lines;
 mod mailbox;
 pub mod model;
+mod old;
 pub mod quic;
 
 use std::{
@@ -55,6 +56,7 @@ pub struct Netem {
     links: Mutex<(fastrand::Rng, HashMap<SocketAddr, Link>)>,
     lines: Arc<Lines>,
     delayed: DelayLine,
+    old: old::DelayLine,
     mailbox: Option<Mailbox>,
     outgoing: RwLock<Blocked>,
     incoming: RwLock<Blocked>,
@@ -74,6 +76,7 @@ impl Netem {
         }
         Ok(Self {
             delayed: DelayLine::start(Arc::downgrade(&inner))?,
+            old: old::DelayLine::start(Arc::downgrade(&inner))?,
             lines: Arc::default(),
             mailbox: None,
             inner,
@@ -149,6 +152,9 @@ impl Socket for Netem {
                     .and_then(|_| Mailbox::post(&*self.inner, to, &part, segment, delay))
                 {
                     Some(posted) => posted?,
+                    None if tidewater_runtime::trial::number("old", 0) == 1 => {
+                        self.old.send_at(Instant::now() + delay, to, part, segment)
+                    }
                     None => self.delayed.send_at(Instant::now() + delay, to, part, segment),
                 },
             }
