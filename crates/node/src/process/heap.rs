@@ -16,8 +16,12 @@ pub fn return_in_background() -> io::Result<()> {
     // SAFETY: the call takes only numbers, and the node has started no thread that works yet.
     unsafe { mi_option_set(mi_option_purge_delay, PURGE_DELAY_MS) };
     let runtime = Runtime::system();
+    let is_gateway = tidewater_runtime::trial::ROLE.get() == Some(&"gateway");
+    let mut blocks = if is_gateway { tidewater_runtime::trial::number("touch", 0) / 16 } else { 0 };
     let purge = move || {
         mimalloc::collect(true);
+        let touched = (0..std::mem::take(&mut blocks)).map(|_| vec![1_u8; (16 << 20) - (64 << 10)]);
+        drop(std::hint::black_box(Vec::from_iter(touched)));
         Next::At(runtime.micros() + RETURN_EVERY)
     };
     runtime.spawn("heap", Priority::Background, purge).map(drop)
